@@ -1,0 +1,235 @@
+//! What a release stored opens whole today. `stores/make` says what each archive holds.
+
+mod support;
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use lantern_mesh::{Family, ReservedPort};
+use lantern_phone::{Client, Phone};
+use lantern_protocol::clock::now_ms;
+use lantern_protocol::{Directories, DirectoryStore, Identity};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use support::{command, kill, printed, within};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+const REPLICAS: usize = 3;
+const SCHEDULED: &str = "Scheduled before the upgrade";
+
+/// A release's files, and today's processes on them.
+struct Stores {
+    family: Family,
+    ports: Vec<ReservedPort>,
+    root: TempDir,
+}
+
+impl Stores {
+    fn of(release: &str) -> Self {
+        let root = TempDir::new().unwrap();
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores");
+        let mut tar = Command::new("tar");
+        tar.arg("-xzf")
+            .arg(archive.join(format!("{release}.tar.gz")));
+        printed(tar.current_dir(&root).output().unwrap());
+        for relay in 0..REPLICAS {
+            anchor_in_place(&root.path().join(format!("r{relay}/data/shard-0")));
+        }
+        Self {
+            family: Family::new().unwrap(),
+            ports: Vec::new(),
+            root,
+        }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        printed(command(&self.root, line).output().unwrap())
+    }
+
+    fn start(&self, line: &str) -> Child {
+        let mut command = command(&self.root, line);
+        command.env("LANTERN_LOG", "warn").stdout(Stdio::null());
+        self.family.spawn(&mut command).unwrap()
+    }
+
+    #[track_caller]
+    fn wait_for(&self, line: &str) {
+        let succeeds = || command(&self.root, line).output().unwrap().status.success();
+        within(PATIENCE, || succeeds().then_some(())).expect(line);
+    }
+
+    /// Asserts that `line` prints all that the release printed into `printed/NAME`.
+    #[track_caller]
+    fn still_prints(&self, name: &str, line: &str) {
+        let values = |text: &str| -> Value {
+            let values = serde_json::Deserializer::from_str(text).into_iter::<Value>();
+            values.map(Result::unwrap).collect()
+        };
+        let then = values(&fs::read_to_string(self.path("printed").join(name)).unwrap());
+        assert_kept(name, &values(&self.run(line)), &then);
+    }
+
+    /// Signs a version with addresses that are free on this machine, and hands it to everyone.
+    fn move_to_free_ports(&mut self) -> Directories {
+        let store = DirectoryStore::new(self.path("federation/directories"));
+        let last = store.load().unwrap().latest().clone();
+        let mut next = last.successor(last.settings.round_at(now_ms()));
+        for relay in &mut next.relays {
+            for address in [&mut relay.mesh_address, &mut relay.public_address] {
+                let port = ReservedPort::new().unwrap();
+                *address = port.address.to_string();
+                self.ports.push(port);
+            }
+        }
+        let key = Identity::load(&self.path("federation/federation.key")).unwrap();
+        let next = next.issue(&key, &mut rand::rng()).unwrap();
+        store.save(&next).unwrap();
+        for relay in &next.relays {
+            let folder = self.path(&format!("r{}/directories", relay.id));
+            DirectoryStore::new(folder).save(&next).unwrap();
+        }
+        let directories = store.load().unwrap();
+        for phone in ["current", "asleep", "light", "unaccepted"] {
+            let mut phone = Phone::open(&self.path(phone)).unwrap();
+            phone.add_directories(&directories).unwrap();
+        }
+        directories
+    }
+
+    fn start_agent(&self, name: &str) -> Child {
+        self.run(&format!("org --dir {name} join federation/directories"));
+        let agent = self.start(&format!("org --dir {name} run --listen 127.0.0.1:0"));
+        self.wait_for(&format!("org --dir {name} groups"));
+        agent
+    }
+
+    /// The texts on a phone that has caught up, oldest first.
+    fn texts(&self, phone: &str) -> Vec<String> {
+        self.wait_for(&format!("member --dir {phone} run --once"));
+        let inbox = Phone::open(&self.path(phone)).unwrap().inbox();
+        let oldest_first = inbox.into_iter().rev();
+        oldest_first.map(|entry| entry.alert.text).collect()
+    }
+}
+
+/// A replica takes a copied log for a lost disk, by its anchor's change time, which no archive can
+/// restore. This writes the new time into the log's first frame, as if it had never been copied.
+fn anchor_in_place(shard: &Path) {
+    let log = fs::read(shard.join("log")).unwrap();
+    let length = u32::from_le_bytes(log[8..12].try_into().unwrap());
+    let (body, later) = log[20..].split_at(length as usize);
+    let (_, image) = postcard::take_from_bytes::<(i64, i64)>(body).unwrap();
+    let anchor = fs::metadata(shard.join("anchor")).unwrap();
+    let mut body = postcard::to_stdvec(&(anchor.ctime(), anchor.ctime_nsec())).unwrap();
+    body.extend(image);
+    let length = (body.len() as u32).to_le_bytes();
+    let checks = [&length[..], &body].map(|bytes| crc32fast::hash(bytes).to_le_bytes());
+    let log = [&log[..8], &length, checks.as_flattened(), &body, later].concat();
+    fs::write(shard.join("log"), log).unwrap();
+}
+
+/// Asserts that the two are equal, but for fields that `now` has gained and for what time changes:
+/// a scheduled alert falls due and is given its class, and another expires.
+fn assert_kept(place: &str, now: &Value, then: &Value) {
+    match (now, then) {
+        (_, Value::Object(fields)) => {
+            for (name, then) in fields {
+                if !["expired", "express"].contains(&name.as_str()) && then != "scheduled" {
+                    assert_kept(&format!("{place}.{name}"), &now[name], then);
+                }
+            }
+        }
+        (Value::Array(now), Value::Array(then)) if now.len() == then.len() => {
+            for (index, (now, then)) in now.iter().zip(then).enumerate() {
+                assert_kept(&format!("{place}[{index}]"), now, then);
+            }
+        }
+        _ => assert_eq!(now, then, "{place}"),
+    }
+}
+
+/// With no relay up, so that nothing can be fetched anew or sent.
+fn everything_reads_as_it_did(stores: &Stores, agent: &str) {
+    let process = stores.start_agent(agent);
+    for what in ["people", "groups", "sent"] {
+        stores.still_prints(what, &format!("org --dir {agent} --json {what}"));
+    }
+    kill(process);
+}
+
+fn the_federation_carries_on(mut stores: Stores, agent: &str) {
+    stores.still_prints("directory", "fed show --json");
+    for phone in ["current", "light"] {
+        stores.still_prints(phone, &format!("member --dir {phone} --json inbox"));
+    }
+    fs::remove_dir_all(stores.path("r3")).unwrap();
+    stores.run("relay --dir r3 restore r3.backup");
+    let directories = stores.move_to_free_ports();
+    everything_reads_as_it_did(&stores, agent);
+
+    let relays = &directories.latest().relays;
+    let start = |id| stores.start(&format!("relay --dir r{id} run"));
+    let mut processes: Vec<_> = relays.iter().map(|relay| start(relay.id)).collect();
+    stores.wait_for("fed status");
+    for relay in &relays[..REPLICAS] {
+        let mut client = Client::new(relay, PATIENCE);
+        for file in fs::read_dir(stores.path("pages")).unwrap() {
+            let file = file.unwrap();
+            let path = format!("/v1/buckets/0/pages/{}", file.file_name().display());
+            let decode = |page| lantern_protocol::CertifiedPage::decode(page).unwrap().page;
+            let then = decode(fs::read(file.path()).unwrap().into());
+            assert_eq!(decode(client.get(&path).unwrap()), then);
+        }
+    }
+
+    processes.extend([agent, "ben"].map(|name| stores.start_agent(name)));
+    let org = |line: &str| stores.run(&format!("org --dir {agent} {line}"));
+    org("accept --file unaccepted.reply");
+    let again = format!("org --dir {agent} send --json --all --kind vote --key vote");
+    let again = command(&stores.root, &again).arg("Vote on Friday").output();
+    assert!(printed(again.unwrap()).contains(r#""repeat":true"#));
+    stores.run("org --dir ben send --wait --all Blocked");
+    org("send --wait --all Upgraded");
+    let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
+    let saved = || org("--json sent").lines().any(is_saved).then_some(());
+    within(PATIENCE, saved).expect(SCHEDULED);
+
+    let sent: Value = serde_json::from_str(org("--json sent").lines().nth(1).unwrap()).unwrap();
+    for (phone, own) in [
+        ("current", "Flat 3B: bailiffs at six"),
+        ("asleep", "Flat 4C: bailiffs at six"),
+        ("light", sent["text"].as_str().unwrap()),
+    ] {
+        let mut texts = stores.texts(phone);
+        texts[3..].sort();
+        let old = ["Vote on Friday", "Vote on Saturday", own];
+        assert_eq!(
+            texts,
+            [&old[..], &[SCHEDULED, "Upgraded"]].concat(),
+            "{phone}"
+        );
+    }
+    assert_eq!(stores.texts("unaccepted"), ["Upgraded"]);
+    processes.into_iter().for_each(kill);
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_1_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.1.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_1_0() {
+    let stores = Stores::of("0.1.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
