@@ -28,11 +28,17 @@ pub struct Prepared {
     pub contents: Vec<(ColumnHash, Option<DraftId>)>,
 }
 
+/// All that one shard's offer reads, so that what it holds back says nothing of any other shard.
+#[derive(Default)]
+pub struct Rack {
+    /// For each batch, parcels in the order in which they should go.
+    pub shelves: Vec<Vec<Prepared>>,
+    pub odds: Odds,
+}
+
 pub struct Shelves {
-    /// For each shard and each of its batches, parcels in the order in which they should go.
-    parcels: Vec<Mutex<Vec<Vec<Prepared>>>>,
-    /// One for each shard, so that what an offer holds back says nothing of any other shard.
-    odds: Vec<Mutex<Odds>>,
+    /// For each shard.
+    racks: Vec<Mutex<Rack>>,
     /// Under a budget, units that the ledger has paid for and the wire has yet to collect.
     pub claims: AtomicU64,
 }
@@ -40,28 +46,23 @@ pub struct Shelves {
 impl Shelves {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            parcels: settings.all_shards().map(|_| Mutex::default()).collect(),
-            odds: settings.all_shards().map(|_| Mutex::default()).collect(),
+            racks: settings.all_shards().map(|_| Mutex::default()).collect(),
             claims: AtomicU64::new(0),
         }
     }
 
-    pub fn lock(&self, shard: Shard) -> MutexGuard<'_, Vec<Vec<Prepared>>> {
-        self.parcels[usize::from(shard.0)].lock()
-    }
-
-    pub fn odds(&self, shard: Shard) -> MutexGuard<'_, Odds> {
-        self.odds[usize::from(shard.0)].lock()
+    pub fn lock(&self, shard: Shard) -> MutexGuard<'_, Rack> {
+        self.racks[usize::from(shard.0)].lock()
     }
 
     /// The parcels for an invite's `slots`, or none if the desk is in the way.
     pub fn take(&self, shard: Shard, round: Round, slots: &[Vec<Slot>]) -> Vec<Prepared> {
-        let Some(mut batches) = self.parcels[usize::from(shard.0)].try_lock_for(PATIENCE) else {
+        let Some(mut rack) = self.racks[usize::from(shard.0)].try_lock_for(PATIENCE) else {
             return Vec::new();
         };
-        let odds = self.odds[usize::from(shard.0)].try_lock();
-        let limit = |shelf: &[Prepared]| odds.as_ref()?.limit(shelf.first()?.batch, round);
-        let shelves = batches.iter_mut().zip(slots);
+        let Rack { shelves, odds } = &mut *rack;
+        let limit = |shelf: &[Prepared]| odds.limit(shelf.first()?.batch, round);
+        let shelves = shelves.iter_mut().zip(slots);
         shelves
             .flat_map(|(shelf, slots)| deal(limit(shelf), slots, shelf))
             .collect()

@@ -148,7 +148,7 @@ impl Line {
             return false;
         };
         loop {
-            let to_beat = shelves.lock(self.shard)[self.shelf]
+            let to_beat = shelves.lock(self.shard).shelves[self.shelf]
                 .get(last_lane)
                 .map(|parcel| parcel.priority);
             let pressing = |queue: &Queue| queue.packer.queued_columns(news) > 0;
@@ -159,7 +159,7 @@ impl Line {
                 return self.queues.iter().any(|queue| queue.is_hungry());
             };
             let displaced = {
-                let shelf = &mut shelves.lock(self.shard)[self.shelf];
+                let shelf = &mut shelves.lock(self.shard).shelves[self.shelf];
                 shelf.insert(
                     shelf.partition_point(|other| other.priority <= parcel.priority),
                     parcel,

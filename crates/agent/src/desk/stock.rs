@@ -61,7 +61,7 @@ impl Stock {
         let mut lines = Vec::new();
         for shard in settings.all_shards() {
             let batches = directory.batches(shard);
-            *shelves.lock(shard) = batches.iter().map(|_| Vec::new()).collect();
+            shelves.lock(shard).shelves = batches.iter().map(|_| Vec::new()).collect();
             lines.extend(batches.into_iter().enumerate().map(|(shelf, batch)| Line {
                 shard,
                 shelf,
@@ -133,7 +133,7 @@ impl Stock {
             .filter_map(|person| self.place(person, roster));
         for index in places.map(|(line, _)| line).collect::<BTreeSet<_>>() {
             let line = &mut self.lines[index];
-            let shelved = std::mem::take(&mut self.shelves.lock(line.shard)[line.shelf]);
+            let shelved = std::mem::take(&mut self.shelves.lock(line.shard).shelves[line.shelf]);
             line.queues
                 .iter_mut()
                 .for_each(|queue| queue.packer.cancel(alert.id));
@@ -244,7 +244,8 @@ impl Stock {
             }
         }
         self.shelves
-            .odds(receipt.shard)
+            .lock(receipt.shard)
+            .odds
             .record(receipt.round, &outcomes);
         for index in 0..self.lines.len() {
             if self.lines[index].shard == receipt.shard {

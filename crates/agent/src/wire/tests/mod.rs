@@ -89,7 +89,7 @@ impl Relays {
     fn offer(&self, duty: Duty, parcels: &[Prepared]) -> Option<Offer> {
         let admitted = self.hand(&mut self.agent(), self.invite(duty)).unwrap();
         let shelves = Shelves::new(&self.local.directory.settings);
-        *shelves.lock(SHARD) = vec![Vec::new(), parcels.to_vec()];
+        shelves.lock(SHARD).shelves = vec![Vec::new(), parcels.to_vec()];
         let parcels = shelves.take(SHARD, duty.round, &admitted.invite().slots);
         offer::seal(&admitted, &parcels, &mut rand::rng())
     }

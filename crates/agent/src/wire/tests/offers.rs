@@ -72,7 +72,7 @@ fn an_offer_waits_for_the_lease_but_never_for_the_desk() {
     create(dir.path()).unwrap();
     let (shared, duty) = (relays.wire(dir.path()).shared(), relays.duty(ROUND));
     let real = || relays.parcel(Priority::Express, 1);
-    *shared.shelves.lock(SHARD) = vec![Vec::new(), vec![real()]];
+    shared.shelves.lock(SHARD).shelves = vec![Vec::new(), vec![real()]];
     let first_parcel = || {
         let late_ms = relays.now_ms() + 5_000;
         let admitted = relays.agent().admit(
