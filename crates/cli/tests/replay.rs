@@ -1,13 +1,19 @@
 //! `lantern replay` on small federations of real processes, read back through its files.
 
+mod support;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{Output, Stdio};
 use std::time::UNIX_EPOCH;
 
 use lantern_mesh::{Family, ReservedPort};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+
+use support::command;
 
 const SMALL: &str = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --duration 1";
 /// Of "hello", by sha256sum.
@@ -15,24 +21,35 @@ const HELLO_SHA256: &str = "2cf24dba5fb0a30e26e83b2ac5b9e29e1b161e5c1fa7425e7304
 
 type Row = BTreeMap<String, String>;
 
-fn command(folder: &Path, line: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lantern"));
-    command.current_dir(folder).args(line.split_whitespace());
-    command
-}
-
 fn lantern(folder: &Path, line: &str) -> Output {
     command(folder, line).output().unwrap()
 }
 
+#[track_caller]
 fn succeed(folder: &Path, line: &str) {
     let output = lantern(folder, line);
     let printed = [output.stdout, output.stderr].concat();
-    assert!(
-        output.status.success(),
-        "{}",
-        String::from_utf8_lossy(&printed)
+    let printed = String::from_utf8_lossy(&printed);
+    assert!(output.status.success(), "{printed}");
+}
+
+/// Writes a small workload, and a stage for four relays on these ports.
+fn prepare(root: &Path) -> [ReservedPort; 8] {
+    succeed(
+        root,
+        "workload citywide --members 1000 --organizers 3 --out .",
     );
+    let ports = [(); 8].map(|()| ReservedPort::new().unwrap());
+    let hosts = ports
+        .chunks(2)
+        .map(|pair| format!("{}:{}", pair[0].address, pair[1].address.port()));
+    let hosts = hosts.collect::<Vec<_>>().join(",");
+    let settings = "--relays 4 --buckets 4 --round-ms 500 --peak 1000 --pace 32 --phones 20";
+    succeed(
+        root,
+        &format!("replay prepare . --stage stage --hosts {hosts} {settings}"),
+    );
+    ports
 }
 
 fn write_lines(path: &Path, lines: &[Value]) {
@@ -204,21 +221,7 @@ fn a_malformed_workload_is_refused_before_anything_starts() {
 fn parts_that_are_started_by_hand_merge_into_the_usual_result() {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path();
-    succeed(
-        root,
-        "workload citywide --members 1000 --organizers 3 --out .",
-    );
-    let ports = [(); 8].map(|()| ReservedPort::new().unwrap());
-    let hosts = ports
-        .chunks(2)
-        .map(|pair| format!("{}:{}", pair[0].address, pair[1].address.port()));
-    let hosts = hosts.collect::<Vec<_>>().join(",");
-    let settings = "--relays 4 --buckets 4 --round-ms 500 --peak 1000 --pace 32 --phones 20";
-    succeed(
-        root,
-        &format!("replay prepare . --stage stage --hosts {hosts} {settings}"),
-    );
-
+    let _ports = prepare(root);
     let family = Family::new().unwrap();
     let spawn = |line: String| {
         family
@@ -253,4 +256,30 @@ fn parts_that_are_started_by_hand_merge_into_the_usual_result() {
         (&summary["saved"], &summary["live_phones"]),
         (&json!(300), &json!(20))
     );
+}
+
+#[test]
+fn phones_that_are_stopped_while_they_wait_leave_a_record_that_says_so() {
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path();
+    let _ports_where_no_relay_runs = prepare(root);
+    let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
+    let part =
+        |role| format!("replay {role} . --stage stage --start {start} --duration 1 --out {role}");
+    let family = Family::new().unwrap();
+    let mut phones = command(root, &part("phones"));
+    let mut phones = family
+        .spawn(phones.stdout(Stdio::null()).stderr(Stdio::piped()))
+        .unwrap();
+    let mut log = BufReader::new(phones.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("waiting for 24 phones")));
+    kill_process(Pid::from_child(&phones), Signal::TERM).unwrap();
+    assert!(log.any(|line| line.unwrap().contains("wrote phones")));
+    assert!(phones.wait().unwrap().success());
+
+    succeed(root, &part("organizers"));
+    let merge = "replay merge . --stage stage --out result organizers phones";
+    assert!(!lantern(root, merge).status.success());
+    let alarms = &summary(&root.join("result"))["alarms"];
+    assert_eq!(alarms, &json!(["stopped with 24 phones still reading"]));
 }

@@ -132,13 +132,11 @@ impl Folders {
 
 impl Player {
     fn play(self, play: fn(Stage, Part, Times, &Path) -> Result<Record>) -> Result<ExitCode> {
-        play(
-            self.folders.open()?,
-            self.part,
-            self.times,
-            &self.folders.stage,
-        )?
-        .write(&self.out)?;
+        let stage = self.folders.open()?;
+        play(stage, self.part, self.times, &self.folders.stage)?.write(&self.out)?;
+        if self.times.start.is_some() {
+            tracing::info!("wrote {}", self.out.display());
+        }
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -198,12 +198,10 @@ impl Conductor<'_> {
     }
 
     fn finish(mut self, stage: &Stage) -> Result<Vec<Record>> {
-        tracing::info!("reading every replica's log");
         while !self.all_reached(Some("phones"), Milestone::Read) {
             self.attend(POLL)?;
         }
         (0..stage.directory().relays.len()).try_for_each(|relay| self.mesh.kill(relay))?;
-        tracing::info!("verifying the members who were not live");
         while self.attend(POLL)? > 0 {}
         (self
             .players

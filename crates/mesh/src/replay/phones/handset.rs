@@ -22,6 +22,8 @@ pub struct Handset {
     pub round: AtomicU64,
     /// Whether it has caught up at least once.
     pub connected: AtomicBool,
+    /// Whether this run's last word was that it is current, and not cut off.
+    pub current: AtomicBool,
     pub overflowed: AtomicBool,
     /// With Unix times.
     pub shown: Mutex<Vec<(u64, Alert)>>,
@@ -37,6 +39,7 @@ impl Handset {
             runs: Mutex::default(),
             round: AtomicU64::default(),
             connected: AtomicBool::default(),
+            current: AtomicBool::default(),
             overflowed: AtomicBool::default(),
             shown: Mutex::default(),
             alarms: Mutex::default(),
@@ -55,6 +58,7 @@ impl Handset {
         if self.is_online() {
             return;
         }
+        self.current.store(false, Relaxed);
         let control = Control::default();
         self.runs.lock().push(control.clone());
         let run = move || {
@@ -67,7 +71,11 @@ impl Handset {
                         on_page(&page).unwrap_or_else(|error| self.alarm(error));
                         self.round.store(page.header().round.0, Relaxed);
                     }
-                    Event::Current => self.connected.store(true, Relaxed),
+                    Event::Current => {
+                        self.connected.store(true, Relaxed);
+                        self.current.store(true, Relaxed);
+                    }
+                    Event::CutOff => self.current.store(false, Relaxed),
                     Event::Overflow => self.overflowed.store(true, Relaxed),
                     Event::Fork(fork) => self.alarm(format_args!("{fork:?}")),
                     _ => {}

@@ -3,6 +3,7 @@
 
 mod handset;
 mod logs;
+mod settle;
 mod watcher;
 
 use std::collections::HashMap;
@@ -19,7 +20,7 @@ use lantern_protocol::Bucket;
 use rayon::prelude::*;
 
 use super::cast::Cast;
-use super::cues::{Clock, Milestone, POLL, unix_ms, wait_until};
+use super::cues::{Clock, Milestone, POLL};
 use super::record::{self, Alert, Received, Record, Seen};
 use super::{Part, Stage, Times};
 use crate::workload::{Absences, Id, PhoneState};
@@ -28,10 +29,6 @@ use watcher::Watcher;
 
 /// How long phones may wait for a first page before the workload starts without.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
-/// After the stop, how long phones go on with nothing new shown. The promise is 10 s.
-const SETTLE_PATIENCE: Duration = Duration::from_secs(15);
-/// Light readers also get the time to fetch this many columns, which the longest text fills.
-const SETTLE_COLUMNS: u32 = 16;
 
 struct Phones<'a> {
     stage: &'a Stage,
@@ -52,13 +49,13 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     })?;
     let length = |watcher: &Watcher| (watcher.handset.bucket, watcher.pages.load(Relaxed));
     let lengths: Vec<_> = phones.watchers.iter().map(length).collect();
+    tracing::info!("reading every replica's log");
     received.pages = logs::pull(stage.directory(), &lengths);
     Milestone::Read.announce();
 
-    received.alarms = (phones
-        .handsets()
-        .flat_map(|phone| phone.alarms.lock().clone()))
-    .collect();
+    tracing::info!("verifying the members who were not live; the relays may stop now");
+    let alarms = |phone: &Handset| phone.alarms.lock().clone();
+    received.alarms.extend(phones.handsets().flat_map(alarms));
     let mut alerts = HashMap::new();
     for (id, bucket, shown) in phones.live_shown(&clock).chain(phones.sweep(&clock)?) {
         let mut number = |alert| {
@@ -166,7 +163,7 @@ impl<'a> Phones<'a> {
         });
         received.received_bytes = bytes(Control::received_bytes) - received_before;
         events.join().expect("playing events does not panic");
-        self.settle();
+        received.alarms.extend(self.settle()?);
         Ok(clock)
     }
 
@@ -183,42 +180,6 @@ impl<'a> Phones<'a> {
                     PhoneState::Online => phone.go_online(scope, |_| Ok(())),
                     PhoneState::Offline => phone.go_offline(),
                 }
-            }
-        }
-    }
-
-    /// Waits until every online phone has passed the round of the stop, and so all that was saved.
-    /// A light reader passes no pages, and is done when it has shown all that was sent to it.
-    fn settle(&self) {
-        let (workload, light) = (&self.stage.workload, self.stage.casting.light());
-        let last_round = self.stage.directory().settings.round_at(unix_ms()).0;
-        let has_passed = |phone: &Handset| phone.round.load(Relaxed) >= last_round;
-        let mut expected: HashMap<Id, usize> = self.live.keys().map(|id| (*id, 0)).collect();
-        for member in workload
-            .sends
-            .iter()
-            .flat_map(|send| workload.audience(send))
-        {
-            expected.entry(member).and_modify(|count| *count += 1);
-        }
-        let is_done = |(id, phone): (&Id, &Handset)| match light {
-            _ if !phone.is_online() => true,
-            Some(_) => phone.shown.lock().len() >= expected[id],
-            None => has_passed(phone),
-        };
-        let settled = || {
-            self.watchers
-                .iter()
-                .all(|watcher| has_passed(&watcher.handset))
-                && self.live.iter().all(is_done)
-        };
-        let fetching = light.map(|light| light.tick * SETTLE_COLUMNS / u32::from(light.columns));
-        let patience_ms = (SETTLE_PATIENCE + fetching.unwrap_or_default()).as_millis() as u64;
-        let shown = || (self.live.values().map(|phone| phone.shown.lock().len())).sum::<usize>();
-        loop {
-            let before = shown();
-            if wait_until(unix_ms() + patience_ms, settled) || shown() == before {
-                return;
             }
         }
     }
