@@ -7,8 +7,10 @@
 # RELAYS, PHONES   How many of each.
 # KBIT             A relay's uplink for each of its phones, packet headers included. 24 is what
 #                  1 Gbit/s gives each of 41,667.
+# QUEUE_MS         What the uplink queues before it drops packets.
+# TELL             Set it to 0 to keep the uplink's speed from the relays.
 # SECONDS_TO_RUN   How long the clients run.
-# KILL             Relays to kill 20 s in, such as "3 17". They restart 30 s later.
+# KILL             Relays to kill 20 s in, such as "3 17". They restart DOWN_S (30) later.
 #
 # Offers and replication cross the delays. Phones are on a second network, which has the shaping and
 # no delay, because the program that delays packets cannot carry their traffic.
@@ -17,6 +19,8 @@ set -euo pipefail
 lantern=$(realpath "$1") workload=$2 result=$3
 shift 3
 relays=${RELAYS:-48} phones=${PHONES:-48000} kbit=${KBIT:-24} duration=${SECONDS_TO_RUN:-100}
+uplink_kbit=$((kbit * phones / relays))
+if [[ ${TELL:-1} == 1 ]]; then export LANTERN_UPLINK_MBIT=${uplink_kbit}e-3; fi
 site_delays_ms=(5 10 20 20)
 scratch=$(mktemp -d)
 prefix=lantern$$
@@ -79,7 +83,7 @@ for relay in $(seq 0 $((relays - 1))); do
     plug "r$relay" "site$((relay * 4 / relays))" "10.1.0.$((relay + 1))"
     plug "r$relay" street "10.2.0.$((relay + 1))"
     inside "r$relay" tc qdisc add dev street root tbf \
-        rate "$((kbit * phones / relays))kbit" burst 64kb latency 500ms
+        rate "${uplink_kbit}kbit" burst 64kb latency "${QUEUE_MS:-100}ms"
     inside phones ip route add "10.1.0.$((relay + 1))" via "10.2.0.$((relay + 1))"
     "$lantern" relay found --dir "$scratch/stage/relay-$relay" >/dev/null
 done
@@ -100,7 +104,7 @@ for part in $(seq 0 $((parts - 1))); do client phones phones "$part" "$parts"; d
 if [[ -n ${KILL:-} ]]; then
     sleep $((start + 20 - $(date +%s)))
     for relay in $KILL; do ip netns pids "$prefix-r$relay" | xargs kill -KILL; done
-    sleep 30
+    sleep "${DOWN_S:-30}"
     for relay in $KILL; do start_relay "$relay"; done
 fi
 for client in "${clients[@]}"; do wait "$client"; done

@@ -8,6 +8,7 @@ mod certificate;
 pub mod clock;
 mod directory;
 mod duty;
+pub mod egress;
 pub mod files;
 pub mod fixed_bytes;
 pub mod founding;

@@ -84,18 +84,14 @@ pub fn lanes_among(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::CertifiedPage;
+    use crate::egress;
 
     #[test]
     fn the_citywide_pace_just_fits_a_gigabit_relay() {
         let settings = Settings::sized_for(48, 600_000);
-        let bytes_per_s = |pace| {
-            // One TLS record, in packets that have 66 bytes of headers for 1,448 of payload.
-            let record = CertifiedPage::wire_bytes(&settings, pace) + 22;
-            (record + 66 * record.div_ceil(1448)) * 1000 / settings.round_ms as usize
-        };
-        assert!(bytes_per_s(settings.pace) <= 3000);
-        assert!(bytes_per_s(settings.pace + 1) > 3000);
+        let bytes_per_s = |pace| egress::stream_bytes_per_s(&Settings { pace, ..settings });
+        assert!(bytes_per_s(settings.pace) <= 3000.0);
+        assert!(bytes_per_s(settings.pace + 1) > 3000.0);
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! What all of a running relay's tasks and threads share.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use lantern_link::Credentials;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directories, Identity, RelayId, SignedDirectory};
+use lantern_protocol::{Directories, Identity, RelayId, Round, Shard, SignedDirectory};
+use lantern_serve::{Server, Share};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -31,6 +32,8 @@ pub struct Node {
     pub pacing: Pacing,
     pub counters: Counters,
     pub rounds: mpsc::Sender<Input>,
+    /// Weak, because the server holds this node.
+    pub server: OnceLock<Weak<Server>>,
     directories: watch::Sender<Arc<Directories>>,
     /// Held from checking a version to announcing it.
     accepting: Mutex<()>,
@@ -57,6 +60,7 @@ impl Node {
             shards: Shards::default(),
             counters: Counters::default(),
             rounds,
+            server: OnceLock::new(),
             directories: watch::Sender::new(Arc::new(directories)),
             accepting: Mutex::new(()),
         };
@@ -69,6 +73,20 @@ impl Node {
 
     pub fn watch_directories(&self) -> watch::Receiver<Arc<Directories>> {
         self.directories.subscribe()
+    }
+
+    /// How much of the full pace this relay can send to its phones.
+    pub fn share(&self) -> Share {
+        let server = self.server.get().and_then(Weak::upgrade);
+        server.map_or(Share::FULL, |server| server.stats().share)
+    }
+
+    /// The columns in a round's pages: the pace, unless a replica's uplink cannot carry it.
+    pub fn columns(&self, directories: &Directories, shard: Shard, round: Round) -> u16 {
+        let directory = directories.at(round);
+        let share = self.peers.least_share(directory.replicas(shard));
+        let carried = (share.min(self.share())).columns(directory.settings.pace, round.0);
+        self.pacing.pace(directories, round).min(carried)
     }
 
     /// Verifies the next version and stores it before anything acts on it. Blocks on the disk.

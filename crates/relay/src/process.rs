@@ -27,6 +27,8 @@ pub struct Options {
     pub admin_listen: Option<SocketAddr>,
     /// Phones past this many are told to come back later.
     pub max_phones: Option<usize>,
+    /// What the link to the internet carries, if phones could fill it.
+    pub uplink_bits_per_s: Option<u64>,
     /// A folder in memory, for notes that outlive the process but not a reboot.
     pub runtime_dir: Option<PathBuf>,
     pub peer_addresses: BTreeMap<RelayId, String>,
@@ -59,12 +61,14 @@ async fn run_tasks(
     tracing::info!(relay = %node.me, mesh = %mesh_at, public = %public_at, "listening");
     let mut limits = Limits::default();
     limits.connections = options.max_phones.unwrap_or(limits.connections);
+    limits.uplink_bits_per_s = options.uplink_bits_per_s;
     let server = Arc::new(Server::start(
         public,
         &node.credentials,
         node.clone(),
         limits,
     )?);
+    node.server.get_or_init(|| Arc::downgrade(&server));
 
     let mut tasks = JoinSet::new();
     tasks.spawn(rounds::run(node.clone(), inputs));

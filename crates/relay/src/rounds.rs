@@ -142,7 +142,7 @@ impl Rounds {
                 unsealing: Arc::new(Semaphore::new(UNSEALING_ROUNDS)),
             });
             let standing = post.standing(&held, self.agent_links.len(), now_ms);
-            let pace = |round| node.pacing.pace(&self.directories, round);
+            let pace = |round| node.columns(&self.directories, shard, round);
             post.opener.handle_time(standing, pace, &mut rand::rng());
             while let Some(output) = post.opener.poll_output() {
                 post.carry_out(node, shard, &held, output);

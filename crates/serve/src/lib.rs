@@ -2,6 +2,7 @@
 //!
 //! `listen` admits connections and `routes` answers requests. A stream that has caught up leaves
 //! the async runtime for `fanout`, where a page costs each phone one encryption and one write.
+//! Both take turns on the `uplink`.
 //! Nothing here keeps or logs a phone's address.
 
 mod fanout;
@@ -9,6 +10,7 @@ mod light;
 mod listen;
 mod routes;
 mod shelf;
+mod uplink;
 
 use std::io;
 use std::ops::Range;
@@ -25,6 +27,8 @@ use tokio::sync::Semaphore;
 use crate::fanout::Fanout;
 use crate::light::Light;
 use crate::shelf::Shelf;
+pub use crate::uplink::Share;
+use crate::uplink::Uplink;
 
 /// What the relay gives the server to serve.
 pub trait Source: Send + Sync + 'static {
@@ -54,6 +58,8 @@ pub struct Limits {
     pub connections: usize,
     /// Threads for handshakes and pulls. Streams have one more.
     pub threads: usize,
+    /// What the relay's link carries, packet headers included. `None` if that is more than enough.
+    pub uplink_bits_per_s: Option<u64>,
 }
 
 /// Counts since the start. None depends on what is real.
@@ -65,6 +71,9 @@ pub struct Stats {
     pub served_bytes: u64,
     /// Connections and requests turned away for lack of room, and streams that fell behind.
     pub shed: u64,
+    /// Streams that were ended so that their phones would try a replica with more room.
+    pub moved_on: u64,
+    pub share: Share,
 }
 
 /// Dropping it closes the listener and every connection.
@@ -76,6 +85,7 @@ pub struct Server {
 struct Shared {
     shelf: Arc<Shelf>,
     fanout: Fanout,
+    uplink: Arc<Uplink>,
     light: Light,
     counters: Arc<Counters>,
     limits: Limits,
@@ -88,6 +98,7 @@ struct Shared {
 struct Counters {
     served_bytes: AtomicU64,
     shed: AtomicU64,
+    moved_on: AtomicU64,
 }
 
 impl Default for Limits {
@@ -97,6 +108,7 @@ impl Default for Limits {
         Self {
             connections: files.saturating_sub(2500).clamp(64, 100_000) as usize,
             threads: 2,
+            uplink_bits_per_s: None,
         }
     }
 }
@@ -117,8 +129,10 @@ impl Server {
             .build()?;
         let shelf = Arc::new(Shelf::new(source));
         let counters = Arc::<Counters>::default();
+        let uplink = Arc::new(Uplink::new(limits.uplink_bits_per_s));
         let shared = Arc::new(Shared {
-            fanout: Fanout::start(shelf.clone(), counters.clone())?,
+            fanout: Fanout::start(shelf.clone(), uplink.clone(), counters.clone())?,
+            uplink,
             light: Light::new(&shelf),
             shelf,
             counters,
@@ -141,7 +155,7 @@ impl Server {
     /// Call it for every newly certified page. It does not block.
     pub fn publish(&self, bucket: Bucket, number: PageNumber, page: Bytes) {
         self.shared.shelf.put(bucket, number, page);
-        self.shared.fanout.published(bucket);
+        self.shared.fanout.published(bucket, number);
     }
 
     pub fn stats(&self) -> Stats {
@@ -150,6 +164,8 @@ impl Server {
             connections: (shared.limits.connections - shared.room.available_permits()) as u64,
             served_bytes: shared.counters.served_bytes.load(Relaxed),
             shed: shared.counters.shed.load(Relaxed),
+            moved_on: shared.counters.moved_on.load(Relaxed),
+            share: shared.uplink.share(),
         }
     }
 }

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::body::Body;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -22,6 +23,7 @@ use tokio_rustls::server::TlsStream;
 use crate::Shared;
 use crate::fanout::Subscriber;
 use crate::routes::{self, Answer};
+use crate::uplink::NoRoom;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Between the requests of one connection.
@@ -37,6 +39,9 @@ const TURN_AWAY_LIMIT: Duration = Duration::from_secs(2);
 const STREAM_HEAD: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-type: application/octet-stream\r\n\
     cache-control: no-store\r\nx-accel-buffering: no\r\nconnection: close\r\n\r\n";
 const BACKLOG_STEP_BYTES: usize = 32 << 10;
+/// What a relay sends to open and close a connection, and the head of a response.
+const HANDSHAKE_BYTES: usize = 900;
+const RESPONSE_HEAD_BYTES: usize = 120;
 
 pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener> {
     listener.set_nonblocking(true)?;
@@ -60,6 +65,7 @@ pub(crate) async fn accept(listener: TcpListener, tls: TlsAcceptor, shared: Arc<
                 continue;
             }
         };
+        shared.uplink.charge(HANDSHAKE_BYTES);
         if let Ok(place) = shared.room.clone().try_acquire_owned() {
             tokio::spawn(serve(socket, tls.clone(), shared.clone(), place));
         } else if let Ok(turn) = turning_away.clone().acquire_owned().await {
@@ -99,7 +105,18 @@ async fn serve(
         let (shared, wants_stream) = (&shared, &wants_stream);
         async move {
             match routes::answer(shared, request).await {
-                Answer::Response(response) => Ok::<_, Infallible>(response),
+                Answer::Response(response) => {
+                    let bytes = response.body().size_hint().lower() as usize;
+                    Ok::<_, Infallible>(
+                        match shared.uplink.pull(RESPONSE_HEAD_BYTES + bytes).await {
+                            Ok(()) => response,
+                            Err(NoRoom) => {
+                                shared.counters.count_shed();
+                                routes::overloaded()
+                            }
+                        },
+                    )
+                }
                 Answer::Stream {
                     bucket,
                     from,
@@ -143,6 +160,10 @@ async fn subscribe(
             .shelf
             .run(bucket, next, held.end - next, BACKLOG_STEP_BYTES);
         let (pages, count) = run.await?;
+        if let Err(NoRoom) = shared.uplink.pull(pages.len()).await {
+            shared.counters.count_shed();
+            return Ok(());
+        }
         stream.write_all(&pages).await?;
         shared.counters.count_served(pages.len());
         next += count;

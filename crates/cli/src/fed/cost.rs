@@ -2,15 +2,10 @@
 
 use lantern_budget::Terms;
 use lantern_phone::Light;
-use lantern_protocol::{CertifiedPage, Directory};
+use lantern_protocol::{CertifiedPage, Directory, egress};
 use lantern_round::parcel;
 
 const DAY_S: f64 = 86_400.0;
-/// A TLS 1.3 record's header, type and tag.
-const TLS_BYTES: usize = 22;
-/// Ethernet, IP and TCP headers, and the payload that they carry at an MTU of 1,500.
-const PACKET_HEADER_BYTES: usize = 66;
-const PACKET_PAYLOAD_BYTES: usize = 1448;
 
 pub fn print(directory: &Directory, members: u64) {
     let settings = &directory.settings;
@@ -41,9 +36,8 @@ fn print_reading(directory: &Directory, members: u64) {
         0 => 0,
         _ => CertifiedPage::wire_bytes(settings, pace),
     };
-    let streamed = |pace| stored(pace) + TLS_BYTES * usize::from(pace > 0);
-    let sent =
-        |pace| streamed(pace) + PACKET_HEADER_BYTES * streamed(pace).div_ceil(PACKET_PAYLOAD_BYTES);
+    let streamed = |pace| egress::with_tls(stored(pace));
+    let sent = |pace| egress::with_packets(stored(pace));
     let per_s = |bytes: usize| bytes as f64 * 1000.0 / f64::from(settings.round_ms);
     let light = |pace: u16| Light::default().wire_bytes_per_s(settings, pace.max(1));
     let relays = directory.relays.len() as f64;

@@ -76,6 +76,10 @@ struct Run {
     /// Tell phones past this many to come back later [default: what the open-file limit allows].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     max_phones: Option<u32>,
+    /// The speed of this relay's link to the internet. Without it, a full link stalls some phones
+    /// for minutes.
+    #[arg(long = "uplink-mbit", value_name = "MBIT_PER_S", env = "LANTERN_UPLINK_MBIT", value_parser = megabits)]
+    uplink_bits_per_s: Option<u64>,
     /// A folder on a memory filesystem. With it, a relay whose process alone restarted rejoins at
     /// once, even while two of a shard's other replicas are down.
     #[arg(long, value_name = "FOLDER", env = "RUNTIME_DIRECTORY")]
@@ -119,6 +123,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 public_listen: run.public_listen,
                 admin_listen: run.admin_listen,
                 max_phones: run.max_phones.map(|count| count as usize),
+                uplink_bits_per_s: run.uplink_bits_per_s,
                 runtime_dir: run.runtime_dir,
                 peer_addresses: run.peer_address.into_iter().collect(),
             };
@@ -142,6 +147,12 @@ fn host_and_port(text: &str) -> anyhow::Result<String> {
     let sound = !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0);
     anyhow::ensure!(sound, "expected HOST:PORT, with a port from 1 to 65535");
     Ok(text.into())
+}
+
+fn megabits(text: &str) -> anyhow::Result<u64> {
+    let megabits: f64 = text.parse()?;
+    anyhow::ensure!((0.1..=1e6).contains(&megabits), "expected 0.1 to 1000000");
+    Ok((megabits * 1e6) as u64)
 }
 
 fn peer_address(text: &str) -> anyhow::Result<(RelayId, String)> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use lantern_link::{Link, Receiver, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{PublicKey, RelayId};
+use lantern_serve::Share;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
@@ -36,6 +37,7 @@ struct Peer {
     outbox: Outbox,
     /// Its clock minus ours, give or take the time that a frame takes.
     clock_offset_ms: i64,
+    share: Share,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +60,13 @@ impl Peers {
     pub fn clock_offsets_ms(&self) -> Vec<i64> {
         let linked = self.linked.lock();
         linked.values().map(|peer| peer.clock_offset_ms).collect()
+    }
+
+    /// The least that any of these relays can carry, of those that are linked.
+    pub fn least_share(&self, relays: &[RelayId]) -> Share {
+        let linked = self.linked.lock();
+        let shares = relays.iter().filter_map(|id| Some(linked.get(id)?.share));
+        shares.min().unwrap_or_default()
     }
 
     pub(super) fn called_by(&self, relay: RelayId) {
@@ -147,10 +156,14 @@ async fn read_replies(
     loop {
         match timeout(SILENCE_LIMIT, link.receive()).await?? {
             // The first pong shows that the other relay has admitted this one.
-            Reply::Pong { clock_ms } => {
+            Reply::Pong {
+                clock_ms,
+                short_share,
+            } => {
                 let peer = Peer {
                     outbox: outbox.clone(),
                     clock_offset_ms: clock_ms.wrapping_sub(now_ms()) as i64,
+                    share: short_share.map_or(Share::FULL, |percent| Share { percent }),
                 };
                 node.peers.linked.lock().insert(relay, peer);
             }

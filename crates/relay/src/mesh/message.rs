@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_link::MAX_FRAME_BYTES;
 use lantern_protocol::{Directory, Shard};
 use lantern_round::parcel;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::duty::{ToGatherer, ToOpener};
 
@@ -55,10 +55,18 @@ pub enum Call {
 pub enum Reply {
     Pong {
         clock_ms: u64,
+        /// The percentage of the pace that its uplink carries. Left out when that is all of it.
+        #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "trailing")]
+        short_share: Option<u8>,
     },
     /// The file of the version after the one that a ping named.
     Directory(Bytes),
     Duty(ToOpener),
+}
+
+/// A last field, which the frame may end before.
+fn trailing<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<u8>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 #[cfg(test)]

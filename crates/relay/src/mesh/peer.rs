@@ -5,6 +5,7 @@ use std::io;
 use lantern_link::{Receiver, encode};
 use lantern_protocol::RelayId;
 use lantern_protocol::clock::now_ms;
+use lantern_serve::Share;
 use tokio::time::timeout;
 
 use super::message::SILENCE_LIMIT;
@@ -25,7 +26,11 @@ pub async fn read_calls(
     loop {
         match timeout(SILENCE_LIMIT, link.receive()).await?? {
             Call::Ping { directory } => {
-                outbox.push(encode(&Reply::Pong { clock_ms: now_ms() }));
+                let share = node.share();
+                outbox.push(encode(&Reply::Pong {
+                    clock_ms: now_ms(),
+                    short_share: (share < Share::FULL).then_some(share.percent),
+                }));
                 if let Some(next) = node.directories().version(directory.saturating_add(1)) {
                     outbox.push(encode(&Reply::Directory(next.bytes().clone())));
                 }

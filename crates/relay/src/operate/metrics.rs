@@ -78,6 +78,14 @@ pub(super) fn render(counters: &Counters, status: &Status, phones: Stats) -> Str
     registry.register("served_bytes", "Bytes served to phones", served);
     let shed = ConstCounter::new(phones.shed);
     registry.register("phones_shed", "Phones told to come back later", shed);
+    let moved_on = ConstCounter::new(phones.moved_on);
+    registry.register(
+        "phones_moved_on",
+        "Streams ended to even out load",
+        moved_on,
+    );
+    let share = ConstGauge::new(f64::from(phones.share.percent) / 100.0);
+    registry.register("pace_carried", "The part that the uplink carries", share);
     register_gauges(&mut registry, status, phones.connections);
     register_shards(&mut registry, &status.shards);
 

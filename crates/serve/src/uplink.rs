@@ -1,0 +1,180 @@
+//! Sharing an uplink that is nearly full.
+//!
+//! Left to TCP, thousands of small flows overrun the link's queue, and some of them stall for minutes.
+//! So everything sent to phones waits its turn here, and the queue stays empty. What streams need
+//! beyond the link is reported as a [`Share`], so that openers publish less until it fits.
+//!
+//! All of this follows from the number of phones and the sizes of pages, and from nothing real.
+
+use std::time::{Duration, Instant};
+
+use lantern_protocol::egress;
+use parking_lot::Mutex;
+
+/// The rest is for replication, batches and receipts, which take about 1% of a gigabit.
+const FOR_PHONES: f64 = 0.985;
+/// Idle time that may be made up in one burst. It covers a thread that wakes late.
+const BURST: Duration = Duration::from_millis(20);
+/// Shorter waits are put off until they add up.
+const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
+/// Pulls may take this much of the link from streams, since phones that change replica catch up by them.
+const PULLS_AT_LEAST: f64 = 0.5;
+/// An answer of one packet, such as a head, waits for no backlog.
+const SMALL_BYTES: usize = 1400;
+/// A phone allows a replica 3 s.
+const LONGEST_PULL_WAIT: Duration = Duration::from_secs(2);
+/// A shard's pages come together and take a fifth of a round to send, so some lag is usual.
+const USUAL_LAG: Duration = Duration::from_millis(700);
+/// Lag beyond that is worked off over this time. Openers act about 4 s later, so less would oscillate.
+const DRAIN_S: f64 = 10.0;
+/// The part of the surplus streams that is moved on each second, and the most of all streams.
+const MOVE_SURPLUS_PER_S: f64 = 0.2;
+const MOVE_AT_MOST_PER_S: f64 = 0.04;
+
+/// How much of the full pace a relay can send to its phones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Share {
+    pub percent: u8,
+}
+
+/// The pulls that are waiting already fill the time that a phone would wait.
+pub(crate) struct NoRoom;
+
+/// Does nothing if the link's speed is not known.
+pub(crate) struct Uplink(Option<Mutex<Schedule>>);
+
+struct Schedule {
+    bytes_per_s: f64,
+    /// When the link will have sent all that it was given.
+    idle_at: Instant,
+    /// When pulls will have had their part of it.
+    pulls_done_at: Instant,
+    /// What the streams need at the full pace, as a part of the link.
+    load: f64,
+    /// How long the page that is going out has waited.
+    lag: Duration,
+}
+
+impl Share {
+    pub const FULL: Self = Self { percent: 100 };
+    /// No relay slows a shard by more, whatever it claims.
+    const LEAST: Self = Self { percent: 50 };
+
+    /// A round's columns. They vary from round to round, so that their mean is this share of `full`.
+    pub fn columns(self, full: u16, round: u64) -> u16 {
+        let hundredths = u64::from(full) * u64::from(self.clamp(Self::LEAST, Self::FULL).percent);
+        ((hundredths + round % 100 * hundredths % 100) / 100).max(1) as u16
+    }
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self::FULL
+    }
+}
+
+impl Uplink {
+    pub fn new(bits_per_s: Option<u64>) -> Self {
+        Self(bits_per_s.map(|bits| Mutex::new(Schedule::new(bits, Instant::now()))))
+    }
+
+    /// Counts bytes that go at once.
+    pub fn charge(&self, bytes: usize) {
+        self.with(|schedule| schedule.charge(bytes, Instant::now()));
+    }
+
+    /// Blocks until a stream may be sent these bytes.
+    pub fn stream(&self, bytes: usize) {
+        let wait = self.with(|schedule| schedule.charge(bytes, Instant::now()));
+        if let Some(wait) = wait.filter(|wait| *wait >= SHORTEST_SLEEP) {
+            std::thread::sleep(wait);
+        }
+    }
+
+    /// Waits until a response or a backlog may be sent. Streams then make way for it.
+    pub async fn pull(&self, bytes: usize) -> Result<(), NoRoom> {
+        let wait = self.with(|schedule| schedule.admit_pull(bytes, Instant::now()));
+        if let Some(wait) = wait.transpose()?.filter(|wait| *wait >= SHORTEST_SLEEP) {
+            tokio::time::sleep(wait).await;
+        }
+        self.charge(bytes);
+        Ok(())
+    }
+
+    /// Notes what the streams need at the full pace, and how late they are.
+    pub fn observe(&self, bytes_per_s: f64, lag: Duration) {
+        self.with(|schedule| {
+            schedule.load = bytes_per_s / schedule.bytes_per_s;
+            schedule.lag = lag;
+        });
+    }
+
+    pub fn share(&self) -> Share {
+        self.with(|schedule| schedule.share()).unwrap_or_default()
+    }
+
+    /// The part of the streams to end in each second, so that phones drift to replicas with room.
+    pub fn moves_per_s(&self) -> f64 {
+        self.with(|schedule| schedule.moves_per_s()).unwrap_or(0.0)
+    }
+
+    fn with<T>(&self, change: impl FnOnce(&mut Schedule) -> T) -> Option<T> {
+        Some(change(&mut self.0.as_ref()?.lock()))
+    }
+}
+
+impl Schedule {
+    fn new(bits_per_s: u64, now: Instant) -> Self {
+        Self {
+            bytes_per_s: FOR_PHONES * bits_per_s.max(1) as f64 / 8.0,
+            idle_at: now,
+            pulls_done_at: now,
+            load: 0.0,
+            lag: Duration::ZERO,
+        }
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(egress::with_packets(bytes) as f64 / self.bytes_per_s)
+    }
+
+    /// Returns how long the link needs for what came before these bytes.
+    fn charge(&mut self, bytes: usize, now: Instant) -> Duration {
+        let turn = self.idle_at.max(now - BURST);
+        self.idle_at = turn + self.time_for(bytes);
+        turn.saturating_duration_since(now)
+    }
+
+    /// Returns how long to wait.
+    fn admit_pull(&mut self, bytes: usize, now: Instant) -> Result<Duration, NoRoom> {
+        let turn = self.pulls_done_at.max(now - BURST);
+        let wait = turn.saturating_duration_since(now);
+        if wait > LONGEST_PULL_WAIT {
+            return Err(NoRoom);
+        }
+        let part = PULLS_AT_LEAST.max(1.0 - self.load);
+        self.pulls_done_at = turn + self.time_for(bytes).div_f64(part);
+        Ok(if bytes <= SMALL_BYTES {
+            Duration::ZERO
+        } else {
+            wait
+        })
+    }
+
+    fn share(&self) -> Share {
+        let room = 1.0 - self.lag.saturating_sub(USUAL_LAG).as_secs_f64() / DRAIN_S;
+        let share = if self.load > room {
+            room / self.load
+        } else {
+            1.0
+        };
+        Share {
+            percent: (100.0 * share) as u8,
+        }
+    }
+
+    fn moves_per_s(&self) -> f64 {
+        let surplus = 1.0 - 1.0 / self.load.max(1.0);
+        MOVE_AT_MOST_PER_S.min(MOVE_SURPLUS_PER_S * surplus)
+    }
+}
