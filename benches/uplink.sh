@@ -94,7 +94,7 @@ clients=()
 # client HOST ROLE PART PARTS
 client() {
     inside "$1" "$lantern" replay "$2" "$workload" --stage "$scratch/stage" --part "$3/$4" \
-        --start "$start" --duration "$duration" --out "$scratch/record-$2-$3" &
+        --start "$start" --duration "$duration" --out "$scratch/record-$2-$3" >/dev/null &
     clients+=($!)
 }
 for site in 0 1 2 3; do client "org$site" organizers "$site" 4; done

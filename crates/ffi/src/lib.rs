@@ -141,7 +141,7 @@ impl From<phone::Error> for PhoneError {
 fn parse(files: Vec<Vec<u8>>) -> Result<Directories, phone::Error> {
     let mut versions = files
         .into_iter()
-        .map(|file| SignedDirectory::parse(file.into()));
+        .map(|file| SignedDirectory::parse_for_phone(file.into()));
     let mut directories = Directories::new(versions.next().ok_or(DirectoryError::Missing(1))??)?;
     for version in versions {
         directories.add(version?)?;

@@ -158,7 +158,7 @@ fn store(connection: &Connection, state: &State, events: &[Event]) -> Result<(),
 fn load(connection: &Connection) -> Result<State, Error> {
     let mut versions = rows(connection, "directories")?
         .into_iter()
-        .map(|file| SignedDirectory::parse(file.into()));
+        .map(|file| SignedDirectory::parse_for_phone(file.into()));
     let mut directories = Directories::new(versions.next().ok_or(Error::Damaged)??)?;
     for version in versions {
         directories.add(version?)?;

@@ -10,8 +10,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Card, Identity, OrganizerId, PublicKey, RelayId, Round, Settings, Shard, Signature};
 
-const FILE_PREFIX: &[u8] = b"lantern-directory-1 ";
-const PURPOSE: &str = "lantern directory";
+/// The two kinds of file. Neither's signature passes for the other's.
+pub(crate) struct Edition {
+    prefix: &'static [u8],
+    purpose: &'static str,
+}
+
+/// The JSON of a file.
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    #[serde(flatten)]
+    directory: Directory,
+    abridged_signature: Option<Signature>,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -63,6 +74,8 @@ pub struct OrganizerEntry {
 pub struct SignedDirectory {
     directory: Arc<Directory>,
     file: Bytes,
+    is_abridged: bool,
+    abridged_signature: Option<Signature>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,6 +98,24 @@ pub enum DirectoryError {
     Conflict(u32),
     #[error("{0}: {1}")]
     Io(std::path::PathBuf, std::io::Error),
+}
+
+impl Edition {
+    const WHOLE: Self = Self {
+        prefix: b"lantern-directory-1 ",
+        purpose: "lantern directory",
+    };
+    pub const ABRIDGED: Self = Self {
+        prefix: b"lantern-abridged-directory-1 ",
+        purpose: "lantern abridged directory",
+    };
+
+    pub fn file(&self, signature: &Signature, json: &[u8]) -> Bytes {
+        let digits = hex::encode(signature.0);
+        [self.prefix, digits.as_bytes(), b"\n", json, b"\n"]
+            .concat()
+            .into()
+    }
 }
 
 impl Directory {
@@ -134,10 +165,15 @@ impl Directory {
 
     /// Checks the rules and signs.
     pub fn sign(&self, federation: &Identity) -> Result<SignedDirectory, DirectoryError> {
-        let json = serde_json::to_vec(self).map_err(DirectoryError::Malformed)?;
-        let signature = hex::encode(federation.sign(PURPOSE, &json).0);
-        let file = [FILE_PREFIX, signature.as_bytes(), b"\n", &json, b"\n"].concat();
-        SignedDirectory::parse(file.into())
+        let abridged = serde_json::to_vec(&self.abridged()).map_err(DirectoryError::Malformed)?;
+        let signature = federation.sign(Edition::ABRIDGED.purpose, &abridged);
+        let contents = Contents {
+            directory: self.clone(),
+            abridged_signature: Some(signature),
+        };
+        let json = serde_json::to_vec(&contents).map_err(DirectoryError::Malformed)?;
+        let signature = federation.sign(Edition::WHOLE.purpose, &json);
+        SignedDirectory::parse(Edition::WHOLE.file(&signature, &json))
     }
 
     fn check(&self) -> Result<(), &'static str> {
@@ -188,23 +224,41 @@ impl SignedDirectory {
     /// Checks the file against the federation key that it names. The caller must compare that key
     /// with one it trusts, as [`crate::Directories::add`] does.
     pub fn parse(file: Bytes) -> Result<Self, DirectoryError> {
+        Self::parse_as(&Edition::WHOLE, file)
+    }
+
+    /// Takes the abridged edition too. A relay or an agent must not, as it would be left without keys.
+    pub fn parse_for_phone(file: Bytes) -> Result<Self, DirectoryError> {
+        match file.starts_with(Edition::ABRIDGED.prefix) {
+            true => Self::parse_as(&Edition::ABRIDGED, file),
+            false => Self::parse(file),
+        }
+    }
+
+    fn parse_as(edition: &Edition, file: Bytes) -> Result<Self, DirectoryError> {
         if file.len() > Self::MAX_BYTES {
             return Err(DirectoryError::TooLarge);
         }
         let (digits, json) = file
-            .strip_prefix(FILE_PREFIX)
+            .strip_prefix(edition.prefix)
             .and_then(|rest| rest.split_at_checked(128))
             .ok_or(DirectoryError::NotADirectory)?;
         let json = json.trim_ascii();
         let signature = hex::FromHex::from_hex(digits).or(Err(DirectoryError::BadSignature))?;
-        let directory: Directory =
-            serde_json::from_slice(json).map_err(DirectoryError::Malformed)?;
-        if !(directory.federation).verifies(PURPOSE, json, &Signature(signature)) {
+        let Contents {
+            directory,
+            abridged_signature,
+        } = serde_json::from_slice(json).map_err(DirectoryError::Malformed)?;
+        if !(directory.federation).verifies(edition.purpose, json, &Signature(signature)) {
             return Err(DirectoryError::BadSignature);
         }
         directory.check().map_err(DirectoryError::Invalid)?;
-        let directory = Arc::new(directory);
-        Ok(Self { directory, file })
+        Ok(Self {
+            directory: Arc::new(directory),
+            is_abridged: edition.prefix == Edition::ABRIDGED.prefix,
+            abridged_signature,
+            file,
+        })
     }
 
     pub fn read(path: &std::path::Path) -> Result<Self, DirectoryError> {
@@ -215,6 +269,18 @@ impl SignedDirectory {
     /// The file, for storing or passing on.
     pub fn bytes(&self) -> &Bytes {
         &self.file
+    }
+
+    pub(crate) fn abridged_signature(&self) -> Option<Signature> {
+        self.abridged_signature
+    }
+
+    /// Whether the two say the same, as far as both go.
+    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
+        match self.is_abridged || other.is_abridged {
+            true => self.abridged() == other.abridged(),
+            false => self.directory == other.directory,
+        }
     }
 }
 

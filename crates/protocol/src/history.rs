@@ -28,7 +28,7 @@ impl Directories {
             return Err(DirectoryError::OtherFederation);
         }
         match self.version(next.version) {
-            Some(known) if **known == *next => return Ok(false),
+            Some(known) if known.agrees_with(&next) => return Ok(false),
             Some(_) => return Err(DirectoryError::Conflict(next.version)),
             None if next.version - 1 > latest.version => {
                 return Err(DirectoryError::Missing(latest.version + 1));

@@ -3,6 +3,7 @@
 //! Every role links this crate, so it holds nothing that can tell real bytes from cover. It opens
 //! no socket. Only [`files`] and [`DirectoryStore`] touch the disk, and only [`clock`] reads the time.
 
+mod abridged;
 mod budget;
 mod certificate;
 pub mod clock;
@@ -24,6 +25,7 @@ mod settings;
 mod shared_keys;
 pub mod sizing;
 
+pub use abridged::Changes;
 pub use budget::Budget;
 pub use certificate::{Certificate, CertificateError, Hash};
 pub use directory::{Directory, DirectoryError, OrganizerEntry, RelayEntry, SignedDirectory};

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use lantern_protocol::founding::{self, Local, Request, RequestError, Role};
 use lantern_protocol::{
-    Bucket, Directories, DirectoryError, DirectoryStore, Identity, MacKey, OrganizersKey, RelayId,
-    Round, Settings, SignedDirectory,
+    Bucket, Changes, Directories, DirectoryError, DirectoryStore, Identity, MacKey, OrganizerId,
+    OrganizersKey, RelayId, Round, Settings, SignedDirectory,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -172,4 +172,66 @@ fn an_edited_request_is_refused() {
     assert_eq!(Request::parse(&request.to_file()).unwrap(), request);
     let edited = Request::parse(&request.to_file().replace("Tenants", "Owners"));
     assert!(matches!(edited, Err(RequestError::BadSignature)));
+}
+
+/// Version 2 has lost one organizer, gained another and has a relay at a new address.
+fn changed(local: &Local) -> SignedDirectory {
+    let mut next = local.directory.successor(Round(10));
+    let mut newcomer = next.organizers.remove(0);
+    newcomer.id = OrganizerId(7);
+    newcomer.card = Identity::from_seed(&[7; 32]).card();
+    next.organizers.push(newcomer);
+    next.relays[3].public_address = "elsewhere:443".into();
+    next.issue(&local.federation, &mut rng(3)).unwrap()
+}
+
+#[test]
+fn a_phone_rebuilds_the_next_version_from_a_few_bytes() {
+    let local = found(48, 1);
+    let whole = changed(&local);
+    let changes = Changes::between(&local.directory, &whole).unwrap().encode();
+    assert!(changes.len() < 1400 && whole.bytes().len() > 20_000);
+    let rebuilt = Changes::apply(&changes, &local.directory).unwrap();
+    assert!(rebuilt.organizer(OrganizerId(0)).is_none());
+    assert_eq!(rebuilt.relays[3].public_address, "elsewhere:443");
+
+    let mut history = Directories::new(local.directory.clone()).unwrap();
+    let stored = SignedDirectory::parse_for_phone(rebuilt.bytes().clone()).unwrap();
+    assert!(history.add(stored).unwrap());
+    assert!(!history.add(whole.clone()).unwrap());
+    let rival = local.directory.successor(Round(10));
+    let conflict = history.add(rival.sign(&local.federation).unwrap());
+    assert!(matches!(conflict, Err(DirectoryError::Conflict(2))));
+
+    let mut third = whole.successor(Round(20));
+    third.shards[0].swap(0, 1);
+    let third = third.issue(&local.federation, &mut rng(4)).unwrap();
+    let changes = Changes::between(&whole, &third).unwrap().encode();
+    let rebuilt = Changes::apply(&changes, history.latest()).unwrap();
+    assert_eq!(rebuilt.shards, third.shards);
+}
+
+#[test]
+fn altered_changes_are_refused_and_relays_take_no_abridged_directory() {
+    let local = found(6, 1);
+    let changes = Changes::between(&local.directory, &changed(&local))
+        .unwrap()
+        .encode();
+    let rebuilt = Changes::apply(&changes, &local.directory).unwrap();
+    let text = String::from_utf8(changes.clone()).unwrap();
+    let unrevoked = text.replace("\"removed_organizers\":[0]", "\"removed_organizers\":[]");
+    let outcome = Changes::apply(unrevoked.as_bytes(), &local.directory);
+    assert!(matches!(outcome, Err(DirectoryError::BadSignature)));
+    let mut rng = rng(5);
+    for _ in 0..300 {
+        let mut damaged = changes.clone();
+        damaged[rng.random_range(0..changes.len())] = rng.random();
+        let outcome = Changes::apply(&damaged, &local.directory);
+        assert!(outcome.ok().is_none_or(|same| *same == *rebuilt));
+    }
+
+    assert!(SignedDirectory::parse(rebuilt.bytes().clone()).is_err());
+    let relabelled = String::from_utf8_lossy(rebuilt.bytes()).replace("-abridged", "");
+    let outcome = SignedDirectory::parse(relabelled.into());
+    assert!(matches!(outcome, Err(DirectoryError::BadSignature)));
 }

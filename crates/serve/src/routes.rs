@@ -92,10 +92,9 @@ async fn route(shared: &Shared, request: Request<Incoming>) -> Result<Answer, Re
             binary(source.directories().latest().bytes().clone(), NO_STORE)
         }
         (&Method::GET, ["v1", "directory", version]) => {
-            let directories = source.directories();
-            let directory = directories.version(number(version)?);
-            let directory = directory.ok_or(Refusal::NotFound("no such version"))?;
-            binary(directory.bytes().clone(), IMMUTABLE)
+            let as_changes = parameter("changes")? == Some(1);
+            let body = shared.shelf.directory(number(version)?, as_changes);
+            binary(body.ok_or(Refusal::NotFound("no such version"))?, IMMUTABLE)
         }
         (&Method::POST, ["v1", "directory"]) => accept_directory(shared, body).await?,
         (&Method::GET, ["v1", "status"]) => json(&source.status()),

@@ -1,11 +1,12 @@
-//! The newest pages of each bucket in memory, in front of the relay's archive.
+//! What every phone asks for at once, kept in memory in front of the relay's archive.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::{Bucket, PageNumber};
+use lantern_protocol::{Bucket, Changes, PageNumber};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Source;
@@ -17,6 +18,8 @@ pub(crate) struct Shelf {
     pub source: Arc<dyn Source>,
     /// Indexed by bucket.
     recent: Vec<watch::Sender<Recent>>,
+    /// By the version of the directory that they lead to.
+    changes: Mutex<HashMap<u32, Option<Bytes>>>,
 }
 
 /// Consecutive pages, ending with the newest.
@@ -43,7 +46,24 @@ impl Shelf {
         Self {
             source,
             recent: (0..buckets).map(|_| Default::default()).collect(),
+            changes: Mutex::default(),
         }
+    }
+
+    /// A version's file, or its changes if those are wanted and can be had.
+    pub fn directory(&self, version: u32, as_changes: bool) -> Option<Bytes> {
+        let directories = self.source.directories();
+        let directory = directories.version(version)?;
+        let changes = directories.version(version - 1).filter(|_| as_changes);
+        let changes = changes.and_then(|previous| {
+            let encode = || Some(Changes::between(previous, directory)?.encode().into());
+            self.changes
+                .lock()
+                .entry(version)
+                .or_insert_with(encode)
+                .clone()
+        });
+        changes.or_else(|| Some(directory.bytes().clone()))
     }
 
     pub fn put(&self, bucket: Bucket, number: PageNumber, page: Bytes) {

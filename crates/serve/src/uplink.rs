@@ -163,7 +163,7 @@ impl Schedule {
 
     fn share(&self) -> Share {
         let room = 1.0 - self.lag.saturating_sub(USUAL_LAG).as_secs_f64() / DRAIN_S;
-        let share = if self.load > room {
+        let share = if self.load > room.max(0.0) {
             room / self.load
         } else {
             1.0
@@ -176,5 +176,66 @@ impl Schedule {
     fn moves_per_s(&self) -> f64 {
         let surplus = 1.0 - 1.0 / self.load.max(1.0);
         MOVE_AT_MOST_PER_S.min(MOVE_SURPLUS_PER_S * surplus)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIGABIT: u64 = 1_000_000_000;
+    const PAGE_BYTES: usize = 5440;
+
+    #[test]
+    fn idle_time_is_not_saved_up_for_a_burst() {
+        let start = Instant::now();
+        let mut schedule = Schedule::new(GIGABIT, start);
+        let later = start + Duration::from_secs(60);
+        let waits: Vec<_> = (0..41_667)
+            .map(|_| schedule.charge(PAGE_BYTES, later))
+            .collect();
+        let at_once = waits.iter().filter(|wait| wait.is_zero()).count();
+        assert!((400..450).contains(&at_once), "{at_once}");
+        assert_eq!(waits[41_666].as_millis() / 100, 19);
+    }
+
+    #[test]
+    fn pulls_get_half_of_a_full_link_and_are_then_refused() {
+        let now = Instant::now();
+        for (load, pages) in [(0.0, 42_900..43_100), (1.2, 21_450..21_550)] {
+            let mut schedule = Schedule::new(GIGABIT, now);
+            schedule.load = load;
+            let waits = std::iter::from_fn(|| schedule.admit_pull(PAGE_BYTES, now).ok());
+            let admitted = waits.count();
+            assert!(pages.contains(&admitted), "{admitted} at a load of {load}");
+        }
+    }
+
+    #[test]
+    fn the_share_falls_with_too_many_streams_and_with_lag() {
+        let share = |load, lag_ms| {
+            let mut schedule = Schedule::new(GIGABIT, Instant::now());
+            (schedule.load, schedule.lag) = (load, Duration::from_millis(lag_ms));
+            (schedule.share().percent, schedule.moves_per_s() > 0.0)
+        };
+        assert_eq!(share(0.0, 60_000), (100, false));
+        assert_eq!(share(0.98, 400), (100, false));
+        assert_eq!(share(1.25, 400), (80, true));
+        assert_eq!(share(0.98, 2700), (81, false));
+    }
+
+    #[test]
+    fn columns_average_to_the_share_and_no_claim_takes_more_than_half() {
+        let total = |percent, full| -> u16 {
+            let rounds = u64::MAX - 100..u64::MAX;
+            rounds
+                .map(|round| Share { percent }.columns(full, round))
+                .sum()
+        };
+        assert_eq!(total(100, 13), 1300);
+        assert_eq!(total(93, 13), 1209);
+        assert_eq!(total(0, 13), 650);
+        assert_eq!(total(255, 13), 1300);
+        assert_eq!(total(50, 1), 100);
     }
 }

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lantern_protocol::{
-    Bucket, Directories, Header, PageNumber, RelayEntry, RelayId, Shard, SignedDirectory,
+    Bucket, Changes, Directories, Header, PageNumber, RelayEntry, RelayId, Shard, SignedDirectory,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -267,19 +267,27 @@ impl<'a, T: Transport> Reader<'a, T> {
 
     /// Fetches the version after the newest that the phone has.
     fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
-        let version = self.directories.latest().version + 1;
-        self.allow_one_exchange();
-        let path = format!("/v1/directory/{version}");
-        self.transport
-            .request(&self.directories, source, &path, None)?;
-
-        let file = read_body(&mut self.transport, SignedDirectory::MAX_BYTES)?;
-        let directory = SignedDirectory::parse(file.into())?;
+        let answer = self.get_next_directory(source, "?changes=1")?;
+        let rebuilt = Changes::apply(&answer, self.directories.latest());
+        let directory = match rebuilt.or_else(|_| SignedDirectory::parse(answer.into())) {
+            Ok(directory) => directory,
+            // A later release may have signed fields that this one would leave out.
+            Err(_) => SignedDirectory::parse(self.get_next_directory(source, "")?.into())?,
+        };
         if !self.directories.add(directory.clone())? {
             return Err(Trouble::Malformed);
         }
         (self.report)(Report::Directory(directory));
         Ok(())
+    }
+
+    fn get_next_directory(&mut self, source: Source, query: &str) -> Result<Vec<u8>, Trouble> {
+        let version = self.directories.latest().version + 1;
+        self.allow_one_exchange();
+        let path = format!("/v1/directory/{version}{query}");
+        self.transport
+            .request(&self.directories, source, &path, None)?;
+        read_body(&mut self.transport, SignedDirectory::MAX_BYTES)
     }
 
     fn get(&mut self, path_in_bucket: &str) -> Result<(), Trouble> {

@@ -126,17 +126,29 @@ impl<T: Transport> Reader<'_, T> {
             self.get(&format!("pages/{}", self.next()))?;
             self.accept_next()?;
         }
-        self.get(&format!("stream?from={}&chained=1", self.next()))?;
         loop {
-            self.accept_next()?;
+            self.get(&format!("stream?from={}&chained=1", self.next()))?;
+            let version = self.directories.latest().version;
+            while self.directories.latest().version == version {
+                self.accept_next()?;
+            }
         }
     }
 
+    /// A page under the next directory ends the response, as that must be fetched. The page is kept
+    /// meanwhile, because all phones get here together and the uplinks have no room to repeat it.
     fn accept_next(&mut self) -> Result<(), Trouble> {
-        let page = self.receive_page(self.context())?;
-        self.accept(vec![
-            page.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?,
-        ])
+        let context = self.context();
+        let page = read_page(&mut self.transport, context)?;
+        let page = page.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
+        if page.page.header.directory == self.directories.latest().version + 1 {
+            self.fetch_directory(self.source)?;
+        }
+        self.accept(vec![VerifiedPage::new(
+            &self.directories,
+            self.bucket,
+            page,
+        )?])
     }
 
     /// What the cursor implies about the next page. A forked page that leaves this out fails its
@@ -211,7 +223,7 @@ impl<T: Transport> Reader<'_, T> {
             Reads::Poll => self.get(&format!("pages/{from}"))?,
             _ => self.get(&format!("pages?from={from}&count={count}"))?,
         }
-        while let Some(page) = self.receive_page(None)? {
+        while let Some(page) = self.receive_page()? {
             if chain.next.0 - from.0 == count {
                 return Err(Trouble::WrongPage);
             }
@@ -225,8 +237,8 @@ impl<T: Transport> Reader<'_, T> {
         }
     }
 
-    fn receive_page(&mut self, context: Option<Vec<u8>>) -> Result<Option<VerifiedPage>, Trouble> {
-        let page = read_page(&mut self.transport, context)?;
+    fn receive_page(&mut self) -> Result<Option<VerifiedPage>, Trouble> {
+        let page = read_page(&mut self.transport, None)?;
         page.map(|page| VerifiedPage::new(&self.directories, self.bucket, page))
             .transpose()
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use lantern_protocol::light::{Prepared, Query, Run};
 use lantern_protocol::page::CONTEXT_BYTES;
-use lantern_protocol::{Directories, RelayId};
+use lantern_protocol::{Changes, Directories, RelayId};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -211,6 +211,12 @@ impl Replicas<'_> {
             page => Ok(page),
         };
         match words[..] {
+            ["directory", version, "changes", "1"] => {
+                let (directories, version) = (&self.world.directories, number(version) as u32);
+                let next = directories.version(version).ok_or(Trouble::Status(404))?;
+                let changes = Changes::between(directories.version(version - 1).unwrap(), next);
+                self.push(relay, now_ms, changes.unwrap().encode().into());
+            }
             ["directory", version] => {
                 let directory = self.world.directories.version(number(version) as u32);
                 self.push(

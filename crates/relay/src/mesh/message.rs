@@ -76,6 +76,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_pong_grows_only_when_the_uplink_is_short() {
+        let pong = |short_share| Reply::Pong {
+            clock_ms: 5,
+            short_share,
+        };
+        for (pong, frame) in [(pong(None), &[0, 5][..]), (pong(Some(80)), &[0, 5, 1, 80])] {
+            assert_eq!(lantern_link::encode(&pong), frame);
+            assert_eq!(postcard::from_bytes::<Reply>(frame).unwrap(), pong);
+        }
+    }
+
+    #[test]
     fn a_directory_whose_batches_would_not_fit_a_frame_is_refused() {
         let verdict = |lanes: u16| {
             let settings = Settings::sized_for(48, 600_000);

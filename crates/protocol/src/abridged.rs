@@ -1,0 +1,90 @@
+//! A directory without its sealed keys, and the changes from which a phone rebuilds one.
+//!
+//! Every phone needs a new version at the same moment. Each version seals fresh keys to everyone, so the
+//! whole file would fill the relays' uplinks for most of a minute, though phones use none of those keys.
+//! The federation therefore also signs the file without them. [`Changes`] are not trusted: what is
+//! rebuilt from them must have that signature.
+
+use serde::{Deserialize, Serialize};
+
+use crate::directory::Edition;
+use crate::{Directory, DirectoryError, OrganizerId, RelayId, Signature, SignedDirectory};
+
+/// What turns one version into the abridged edition of the next.
+#[derive(Serialize, Deserialize)]
+pub struct Changes {
+    signature: Signature,
+    /// Its lists have only the entries that are new or differ, and its shards are empty if none does.
+    next: Directory,
+    removed_relays: Vec<RelayId>,
+    removed_organizers: Vec<OrganizerId>,
+}
+
+impl Directory {
+    pub(crate) fn abridged(&self) -> Self {
+        let mut abridged = self.clone();
+        (abridged.relays.iter_mut()).for_each(|relay| relay.sealed_key.clear());
+        (abridged.organizers.iter_mut()).for_each(|entry| entry.sealed_key.clear());
+        abridged
+    }
+}
+
+impl Changes {
+    /// `None` if the federation signed no abridged edition of `next`.
+    pub fn between(previous: &Directory, next: &SignedDirectory) -> Option<Self> {
+        let signature = next.abridged_signature()?;
+        let (previous, mut next) = (previous.abridged(), next.abridged());
+        let relays = previous.relays.iter().map(|relay| relay.id);
+        let removed_relays = relays.filter(|id| next.relay(*id).is_none()).collect();
+        let organizers = previous.organizers.iter().map(|entry| entry.id);
+        let removed_organizers = organizers
+            .filter(|id| next.organizer(*id).is_none())
+            .collect();
+        (next.relays).retain(|relay| previous.relay(relay.id) != Some(relay));
+        (next.organizers).retain(|entry| previous.organizer(entry.id) != Some(entry));
+        if next.shards == previous.shards {
+            next.shards.clear();
+        }
+        Some(Self {
+            signature,
+            next,
+            removed_relays,
+            removed_organizers,
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("changes are plain data")
+    }
+
+    /// Rebuilds the version after `previous` from encoded changes, and checks its signature.
+    pub fn apply(encoded: &[u8], previous: &Directory) -> Result<SignedDirectory, DirectoryError> {
+        let changes: Self = serde_json::from_slice(encoded).map_err(DirectoryError::Malformed)?;
+        let (previous, mut next) = (previous.abridged(), changes.next);
+        merge(
+            &mut next.relays,
+            previous.relays,
+            changes.removed_relays,
+            |relay| relay.id,
+        );
+        merge(
+            &mut next.organizers,
+            previous.organizers,
+            changes.removed_organizers,
+            |entry| entry.id,
+        );
+        if next.shards.is_empty() {
+            next.shards = previous.shards;
+        }
+        let json = serde_json::to_vec(&next).map_err(DirectoryError::Malformed)?;
+        SignedDirectory::parse_for_phone(Edition::ABRIDGED.file(&changes.signature, &json))
+    }
+}
+
+/// Adds the old entries that were neither changed nor removed.
+fn merge<T, Id: Ord>(changed: &mut Vec<T>, old: Vec<T>, mut gone: Vec<Id>, id: impl Fn(&T) -> Id) {
+    gone.extend(changed.iter().map(&id));
+    gone.sort();
+    changed.extend((old.into_iter()).filter(|entry| gone.binary_search(&id(entry)).is_err()));
+    changed.sort_by_key(id);
+}
