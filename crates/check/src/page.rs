@@ -1,16 +1,19 @@
 //! The checker's own reading of a page (docs/pages.md), which shares no code with the product's.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use ed25519_dalek::{Signature, VerifyingKey};
 
 use crate::record::Sha256;
 use crate::sha256;
 
-/// What the federation publishes, as far as pages depend on it.
+/// One version of the directory, as far as pages depend on it.
 pub struct Published {
     pub federation: [u8; 32],
+    pub activation: u64,
     pub digest_bytes: usize,
-    pub relay_keys: Vec<[u8; 32]>,
+    pub relay_keys: BTreeMap<usize, [u8; 32]>,
     /// The relays that hold each bucket.
     pub replicas: Vec<Vec<usize>>,
 }
@@ -21,6 +24,7 @@ pub struct Page<'a> {
     pub bucket: usize,
     pub number: u64,
     pub round: u64,
+    pub directory: u32,
     pub previous: Sha256,
     pub columns: Vec<&'a [u8]>,
     signatures: &'a [[u8; 66]],
@@ -48,6 +52,7 @@ impl<'a> Page<'a> {
             bucket: number(1, 2) as usize,
             number: number(3, 8),
             round: number(46, 8),
+            directory: number(54, 4) as u32,
             previous: header[13..45].try_into()?,
             columns: wire[61..body_end].chunks(column_bytes).collect(),
             signatures: wire[body_end..].as_chunks().0,
@@ -87,14 +92,14 @@ impl<'a> Page<'a> {
         }
     }
 
-    /// Whether a majority of the bucket's replicas have signed `head`.
+    /// Whether a majority of the bucket's replicas have signed `head`, under a version in force.
     pub fn is_certified(&self, published: &Published, head: &Sha256) -> bool {
         let statement = [&b"lantern committed\0"[..], head].concat();
         let Some(replicas) = published.replicas.get(self.bucket) else {
             return false;
         };
         let signed = |&&relay: &&usize| {
-            let key = VerifyingKey::from_bytes(&published.relay_keys[relay]);
+            let key = VerifyingKey::from_bytes(&published.relay_keys[&relay]);
             let entry = self
                 .signatures
                 .iter()
@@ -104,6 +109,7 @@ impl<'a> Page<'a> {
                 .zip(signature)
                 .is_some_and(|(key, s)| key.verify_strict(&statement, &s).is_ok())
         };
-        replicas.iter().filter(signed).count() > replicas.len() / 2
+        self.round >= published.activation
+            && replicas.iter().filter(signed).count() > replicas.len() / 2
     }
 }

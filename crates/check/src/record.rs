@@ -1,7 +1,7 @@
 //! What a run leaves for the judges: what clients sent and got back, what the replicas served, what
 //! crossed the wire, and what the checker did to the mesh. Times are milliseconds on one clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
@@ -31,8 +31,8 @@ impl fmt::Display for Node {
 pub struct Record {
     /// The relays that hold each bucket.
     pub replicas: Vec<Vec<usize>>,
-    /// Whether the pace is constant, as it is at ε = 0.
-    pub constant_pace: bool,
+    /// The versions of the directory with ε above 0, under which the pace moves.
+    pub budgeted: BTreeSet<u32>,
     pub sends: Vec<Send>,
     pub shown: Vec<Shown>,
     /// Pages that the replicas served while the run went on.
@@ -105,6 +105,7 @@ pub struct Page {
     pub bucket: usize,
     pub number: u64,
     pub round: u64,
+    pub directory: u32,
     pub bytes: usize,
     /// Covers what all replicas must agree on.
     #[serde(with = "hex")]
@@ -136,6 +137,8 @@ pub struct Outage {
 pub enum OutageKind {
     /// Dead, so that it has to recover from its peers when it starts.
     Crashed,
+    /// Only the process died, so it owes its work as soon as it runs again.
+    Killed,
     /// Alive, and unable to do its work.
     Stalled,
     /// These relays reach each other and no other relay.

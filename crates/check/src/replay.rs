@@ -79,7 +79,7 @@ struct Summary {
 pub fn read(workload: &Path, result: &Path) -> Result<Record> {
     let summary: Summary = serde_json::from_str(&text(&result.join("summary.json"))?)?;
     let mut record = Record {
-        constant_pace: summary.epsilon == 0.0,
+        budgeted: (summary.epsilon > 0.0).then_some(1).into_iter().collect(),
         ..Record::default()
     };
     for row in rows::<PageRow>(&result.join("pages.csv"))? {
@@ -96,6 +96,7 @@ pub fn read(workload: &Path, result: &Path) -> Result<Record> {
             bucket,
             number,
             round,
+            directory: 1,
             bytes,
             sha256,
             authentic: None,

@@ -55,7 +55,7 @@ fn caught_up(record: &Record) -> Finding {
     for crash in record
         .outages
         .iter()
-        .filter(|outage| outage.kind == OutageKind::Crashed)
+        .filter(|outage| matches!(outage.kind, OutageKind::Crashed | OutageKind::Killed))
     {
         let mut announced: HashMap<usize, u64> = HashMap::new();
         for head in record

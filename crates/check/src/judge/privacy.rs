@@ -52,13 +52,14 @@ pub fn judge(record: &Record) -> Vec<Finding> {
     findings
 }
 
-/// With a budget the pace may move, but it moves for all the buckets of a shard at once.
+/// A new directory may set another pace. With a budget it moves, for all of a shard's buckets at once.
 fn page_sizes(record: &Record) -> Finding {
     let mut finding = Finding::new(Promise::Traffic, "pages have one size, whatever the load");
     let mut sizes = BTreeMap::new();
     for page in &record.logs {
-        let peers = (!record.constant_pace).then(|| (&record.replicas[page.bucket], page.round));
-        let size = *sizes.entry(peers).or_insert(page.bytes);
+        let budgeted = record.budgeted.contains(&page.directory);
+        let peers = budgeted.then(|| (&record.replicas[page.bucket], page.round));
+        let size = *sizes.entry((page.directory, peers)).or_insert(page.bytes);
         finding.case(page.bytes == size, || {
             let (number, bucket, bytes) = (page.number, page.bucket, page.bytes);
             format!("page {number} of bucket {bucket} has {bytes} bytes, not {size}")

@@ -29,7 +29,12 @@ pub fn majority_windows(outages: &[Outage], replicas: &[usize]) -> Vec<(u64, u64
                 .collect()
         };
         let crashed = |index| under(index, OutageKind::Crashed).contains(&true);
-        let works = |index| !crashed(index) && !under(index, OutageKind::Stalled).contains(&true);
+        let works = |index| {
+            let stops = [OutageKind::Crashed, OutageKind::Killed, OutageKind::Stalled];
+            stops
+                .into_iter()
+                .all(|kind| !under(index, kind).contains(&true))
+        };
         let group = |index| -> Vec<usize> {
             let same_side =
                 |peer| under(peer, OutageKind::CutOff) == under(index, OutageKind::CutOff);

@@ -13,6 +13,7 @@ fn sound() -> Record {
         bucket: 0,
         number,
         round: 100 + number,
+        directory: 1,
         bytes: 900,
         sha256: [number as u8; 32],
         authentic: Some(true),
@@ -25,7 +26,6 @@ fn sound() -> Record {
     let (text_sha256, at_ms) = ([1; 32], Some(4_000));
     Record {
         replicas: vec![vec![0, 1, 2, 3, 4]],
-        constant_pace: true,
         sends: vec![Send {
             organizer: 0,
             at_ms: 1_000,
@@ -120,6 +120,16 @@ fn a_restarted_replica_counts_once_three_peers_run() {
     assert_eq!(
         majority_windows(&outages, &[0, 1, 2, 3, 4]),
         [(0, 20), (50, u64::MAX)]
+    );
+}
+
+#[test]
+fn a_replica_whose_process_alone_died_counts_as_soon_as_it_runs() {
+    let killed = |relays, from, to| outage(OutageKind::Killed, relays, from, to);
+    let outages = [killed(&[0, 1], 10, 50), killed(&[2], 20, 30)];
+    assert_eq!(
+        majority_windows(&outages, &[0, 1, 2, 3, 4]),
+        [(0, 20), (30, u64::MAX)]
     );
 }
 

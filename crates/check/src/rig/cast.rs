@@ -20,7 +20,6 @@ pub struct Cast {
     /// The bucket of each member whom every organizer has.
     pub buckets: Arc<Vec<usize>>,
     pub member_keys: Vec<[u8; 32]>,
-    pub directories: Directories,
     devices: Vec<VerifyingKey>,
     seed: u64,
 }
@@ -34,9 +33,9 @@ impl Cast {
             .map(|member| key(seed, member).public())
             .collect();
         let bucket = |key| federation.directory.settings.bucket_of(key).0.into();
+        let directories = Directories::new(federation.directory.clone())?;
         let cast = Self {
             buckets: Arc::new(member_keys.iter().map(bucket).collect()),
-            directories: Directories::new(federation.directory.clone())?,
             devices: federation
                 .organizers
                 .iter()
@@ -47,7 +46,7 @@ impl Cast {
         };
         for member in 0..shape.phones {
             let folder = folder.join(Node::Phone(member).to_string());
-            Phone::create(&folder, cast.directories.clone(), cast.member(member))?;
+            Phone::create(&folder, directories.clone(), cast.member(member))?;
         }
         for (organizer, identity) in federation.organizers[..shape.organizers].iter().enumerate() {
             let roster = shape.members
@@ -62,7 +61,7 @@ impl Cast {
             };
             let folder = folder.join(Node::Agent(organizer).to_string());
             let lock = Lock::passphrase(PASSPHRASE);
-            Agent::create(&folder, identity, &cast.directories, &lock)?;
+            Agent::create(&folder, identity, &directories, &lock)?;
             tokio::runtime::Runtime::new()?.block_on(async {
                 let agent = Agent::start(&folder, &lock, Default::default()).await?;
                 agent.enrol((0..roster).map(enrolment).collect()).await?;

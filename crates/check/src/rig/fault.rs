@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 
-use super::Rig;
+use super::{Change, Rig};
 use crate::record::{Node, Outage, OutageKind};
 use crate::shim::{Control, Loss};
 
@@ -36,6 +36,8 @@ pub enum Action {
     Wipe(usize),
     /// Kills a relay, and flips a bit this far through each of its data files.
     Corrupt(usize, f64),
+    /// Kills whatever it replaces.
+    Administer(Change),
 }
 
 /// Separates `side` from the other relays.
@@ -52,6 +54,8 @@ pub struct Cut {
 #[derive(PartialEq)]
 pub(super) enum Cause {
     Dead(Node),
+    /// It replaces another relay, and may not be a voter yet.
+    Joining(Node),
     Paused(Node),
     Trickling(Node),
     Set(Node, Control),
@@ -62,7 +66,7 @@ impl Rig {
     pub fn apply(&mut self, action: &Action) -> Result<()> {
         self.note(action)?;
         match action {
-            Action::Kill(nodes) => self.crash(nodes)?,
+            Action::Kill(nodes) => self.crash(nodes, OutageKind::Killed)?,
             Action::LosePower(nodes, loss) => self.lose_power(nodes, *loss)?,
             Action::Start(nodes) => {
                 for &node in nodes {
@@ -112,7 +116,7 @@ impl Rig {
                 self.mesh.wipe(*relay)?;
             }
             Action::Rollback(relay) => {
-                self.crash(&[Node::Relay(*relay)])?;
+                self.crash(&[Node::Relay(*relay)], OutageKind::Crashed)?;
                 self.mesh.wipe(*relay)?;
                 self.restore(*relay)?;
             }
@@ -121,9 +125,10 @@ impl Rig {
                 self.restore(*relay)?;
             }
             Action::Corrupt(relay, share) => {
-                self.crash(&[Node::Relay(*relay)])?;
+                self.crash(&[Node::Relay(*relay)], OutageKind::Crashed)?;
                 self.corrupt(*relay, *share)?;
             }
+            Action::Administer(change) => self.administer(change)?,
         }
         Ok(())
     }
@@ -135,10 +140,34 @@ impl Rig {
             .any(|(_, index)| self.record.outages[*index].nodes.contains(&node))
     }
 
-    fn crash(&mut self, nodes: &[Node]) -> Result<()> {
+    /// To be called once `fed status` finds every replica voting.
+    pub(super) fn end_joins(&mut self) {
+        for node in self.nodes(Node::Relay) {
+            self.close(&Cause::Joining(node));
+        }
+    }
+
+    fn administer(&mut self, change: &Change) -> Result<()> {
+        match *change {
+            Change::ReplaceOrganizer(id) => self.crash(&[Node::Agent(id)], OutageKind::Killed)?,
+            Change::ReplaceRelay(relay) => {
+                let node = Node::Relay(relay);
+                self.lose_power(&[node], Loss::Clean)?;
+                self.stall(Cause::Joining(node), node, true);
+            }
+            _ => {}
+        }
+        self.change(change)
+    }
+
+    fn crash(&mut self, nodes: &[Node], kind: OutageKind) -> Result<()> {
         nodes.iter().try_for_each(|&node| self.pause(node, true))?;
         for &node in nodes {
-            self.open(Cause::Dead(node), vec![node], OutageKind::Crashed);
+            if kind == OutageKind::Crashed {
+                // That is worse than whatever it died of before.
+                self.close(&Cause::Dead(node));
+            }
+            self.open(Cause::Dead(node), vec![node], kind);
             self.close(&Cause::Paused(node));
             self.kill(node)?;
         }
@@ -146,7 +175,7 @@ impl Rig {
     }
 
     fn lose_power(&mut self, nodes: &[Node], loss: Loss) -> Result<()> {
-        self.crash(nodes)?;
+        self.crash(nodes, OutageKind::Crashed)?;
         let mut undone = 0;
         for node in nodes {
             let (disk, memory) = (self.disk(*node), self.runtime_folder(*node));

@@ -21,7 +21,7 @@ impl Rig {
         let mut longest: Vec<Vec<Vec<u8>>> = vec![Vec::new(); self.record.replicas.len()];
         let mut census = Census::default();
         for relay in 0..self.directory().relays.len() {
-            let replica = Replica::new(self.directory(), relay)?;
+            let replica = Replica::new(&self.history, relay)?;
             for &bucket in &replica.buckets {
                 let mut position = Position::default();
                 let pulled = wait_for(Duration::from_secs(3), || {
@@ -118,9 +118,10 @@ impl Rig {
         let mut members: Vec<_> = numbers
             .map(|number| (number, self.cast.member(number)))
             .collect();
+        let directories = self.history.get();
         let verify = |wire: Vec<u8>| {
             let page = CertifiedPage::decode(wire.into()).ok()?;
-            VerifiedPage::new(&self.cast.directories, Bucket(bucket as u16), page).ok()
+            VerifiedPage::new(&directories, Bucket(bucket as u16), page).ok()
         };
         let mut window = Window::default();
         for page in pages.into_iter().map_while(verify) {

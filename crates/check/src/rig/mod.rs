@@ -1,8 +1,10 @@
 //! A mesh of real relay, agent and phone processes, each under a shim and wired through one tap.
 
+mod administrator;
 mod cast;
 mod fault;
 mod harvest;
+mod history;
 mod observer;
 mod office;
 mod screens;
@@ -12,18 +14,21 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use lantern_mesh::{Mesh, Plan, ReservedPort};
-use lantern_protocol::{Budget, Directory, Settings, sizing};
+use lantern_protocol::{Budget, Directories, Directory, Settings, sizing};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
+pub use administrator::Change;
 pub use cast::Cast;
 pub use fault::{Action, Cut};
+pub use history::History;
 pub use observer::Observer;
 use observer::Replica;
 pub use office::{Desk, MARKER, Office, POLL};
@@ -34,6 +39,8 @@ use crate::record::{Node, Record};
 use crate::shim::{Control, Shim};
 use crate::tap::Tap;
 
+/// A link in the mesh's folder, to the binary that a process runs when it starts.
+const INSTALLED: &str = "lantern";
 pub const DAY_S: u64 = 86_400;
 /// How long a mesh has to come up, or to come back after a fault.
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -57,6 +64,7 @@ pub struct Rig {
     pub mesh: Mesh,
     pub tap: Tap,
     pub cast: Cast,
+    pub history: History,
     pub screens: Screens,
     pub shims: BTreeMap<Node, Shim>,
     pub record: Record,
@@ -101,7 +109,9 @@ impl Rig {
     /// Makes every key and folder under `folder`, and starts nothing.
     pub fn found(options: &Options, folder: &Path, shape: Shape) -> Result<Self> {
         fs::create_dir_all(folder)?;
-        let mesh = Mesh::found(&options.lantern, folder, shape.plan(options.epsilon))?;
+        let first = options.upgrade_from.as_ref().unwrap_or(&options.lantern);
+        symlink(first, folder.join(INSTALLED))?;
+        let mesh = Mesh::found(folder.join(INSTALLED), folder, shape.plan(options.epsilon))?;
         let tap = Tap::start()?;
         let relays = (0..shape.relays.into()).map(Node::Relay);
         let clients = (0..shape.organizers)
@@ -122,9 +132,11 @@ impl Rig {
             }
             admin_ports.push(ReservedPort::new()?);
         }
+        (mesh.federation().federation).save(&folder.join("federation.key"))?;
+        let history = History::new(Directories::new(directory.clone())?);
         let record = Record {
-            replicas: observer::published(directory).replicas,
-            constant_pace: options.epsilon == 0.0,
+            replicas: history.published(1).context("no directory")?.replicas,
+            budgeted: (options.epsilon > 0.0).then_some(1).into_iter().collect(),
             ..Record::default()
         };
         Ok(Self {
@@ -142,6 +154,7 @@ impl Rig {
             phone_argument: None,
             snapshot: BTreeMap::new(),
             mesh,
+            history,
             tap,
             shims,
             record,
@@ -163,6 +176,7 @@ impl Rig {
         self.ahead_s * 1000
     }
 
+    /// The first version.
     pub fn directory(&self) -> &Directory {
         &self.mesh.federation().directory
     }
@@ -174,7 +188,8 @@ impl Rig {
             .collect()
     }
 
-    /// Starts the relays, and then the clients once every replica has a page.
+    /// Starts the relays, and then the clients once every replica has a page. Later starts run the
+    /// binary under check, whichever these ran.
     pub fn start_all(&mut self) -> Result<()> {
         self.nodes(Node::Relay)
             .into_iter()
@@ -185,17 +200,20 @@ impl Rig {
             .try_for_each(|node| self.start(node))?;
         self.nodes(Node::Phone)
             .into_iter()
-            .try_for_each(|node| self.start(node))
+            .try_for_each(|node| self.start(node))?;
+        fs::remove_file(self.folder.join(INSTALLED))?;
+        Ok(symlink(&self.options.lantern, self.folder.join(INSTALLED))?)
     }
 
     /// Waits until every replica says that it is current and has a page that it did not have.
     pub fn wait_until_current(&mut self) -> Result<()> {
-        let directory = self.directory().clone();
-        let replicas = (0..directory.relays.len()).map(|relay| Replica::new(&directory, relay));
+        let replicas = (0..self.history.seats()).map(|relay| Replica::new(&self.history, relay));
         let replicas: Vec<Replica> = replicas.collect::<Result<_>>()?;
         let mut first_heads = BTreeMap::new();
         wait_for(PATIENCE, || {
             self.revive()?;
+            self.changes_are_complete()?;
+            self.end_joins();
             let mut behind = Vec::new();
             for replica in &replicas {
                 for &bucket in &replica.buckets {
@@ -254,7 +272,7 @@ impl Rig {
             .create(true)
             .append(true)
             .open(self.log(node))?;
-        let mut command = Command::new(&self.options.lantern);
+        let mut command = Command::new(self.folder.join(INSTALLED));
         match node {
             Node::Phone(_) => command
                 .args(["member", "run", "--json"])

@@ -7,10 +7,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lantern_protocol::{Bucket, Directory, PublicKey};
+use lantern_protocol::PublicKey;
 use reqwest::blocking::Client;
 
-use crate::page::{Page, Published};
+use super::History;
+use crate::page::Page;
 use crate::record::{self, Head, Record, Sha256};
 
 const POLL: Duration = Duration::from_millis(150);
@@ -24,37 +25,14 @@ pub fn client(relay: Option<PublicKey>) -> Result<Client> {
         .build()?)
 }
 
-pub fn published(directory: &Directory) -> Published {
-    let settings = &directory.settings;
-    let replicas = |bucket| {
-        let shard = settings
-            .shard_of(Bucket(bucket))
-            .expect("the bucket exists");
-        directory
-            .replicas(shard)
-            .iter()
-            .map(|relay| relay.0.into())
-            .collect()
-    };
-    Published {
-        federation: directory.federation.0,
-        digest_bytes: settings.digest_bytes.into(),
-        relay_keys: directory
-            .relays
-            .iter()
-            .map(|relay| relay.card.signing.0)
-            .collect(),
-        replicas: (0..settings.buckets).map(replicas).collect(),
-    }
-}
-
 /// One relay's public interface.
 pub struct Replica {
     pub relay: usize,
     pub buckets: Vec<usize>,
     url: String,
+    key: PublicKey,
     client: Client,
-    published: Published,
+    history: History,
 }
 
 /// How far one replica's log of one bucket has been read.
@@ -65,30 +43,36 @@ pub struct Position {
 }
 
 impl Replica {
-    pub fn new(directory: &Directory, relay: usize) -> Result<Self> {
-        let (entry, published) = (&directory.relays[relay], published(directory));
+    pub fn new(history: &History, relay: usize) -> Result<Self> {
+        let entry = history.seated(relay);
+        let published = history.published(1).context("no directory")?;
         let holds = |&bucket: &usize| published.replicas[bucket].contains(&relay);
         Ok(Self {
             relay,
             buckets: (0..published.replicas.len()).filter(holds).collect(),
             url: format!("https://{}/v1/buckets", entry.public_address),
+            key: entry.card.signing,
             client: client(Some(entry.card.signing))?,
-            published,
+            history: history.clone(),
         })
     }
 
     /// The number of the bucket's next page, if the replica vouches for it.
     pub fn head(&self, bucket: usize) -> Result<u64> {
+        let (next, current) = self.end(bucket)?;
+        ensure!(current, "the replica says that it is not current");
+        Ok(next)
+    }
+
+    /// The number of the bucket's next page here, and whether the replica says that it is current.
+    fn end(&self, bucket: usize) -> Result<(u64, bool)> {
         let response = self
             .client
             .get(format!("{}/{bucket}/head", self.url))
             .send()?;
         let head: serde_json::Value = response.error_for_status()?.json()?;
-        ensure!(
-            head["current"] == true,
-            "the replica says that it is not current"
-        );
-        head["next"].as_u64().context("a head has no `next`")
+        let next = head["next"].as_u64().context("a head has no `next`")?;
+        Ok((next, head["current"] == true))
     }
 
     /// Reads on from `position` to page `end`, and hands over each page with its bytes.
@@ -106,7 +90,9 @@ impl Replica {
             let mut rest = &body[..];
             loop {
                 let page = Page::take(&mut rest)?;
-                let head = page.head(&self.published);
+                let published = self.history.published(page.directory);
+                let head = published.as_ref().map(|p| page.head(p)).unwrap_or_default();
+                let certified = published.is_some_and(|p| page.is_certified(&p, &head));
                 let asked_for = (page.bucket, page.number) == (bucket, position.next);
                 let chained = asked_for && page.previous == position.head;
                 let seen = record::Page {
@@ -114,9 +100,10 @@ impl Replica {
                     bucket,
                     number: page.number,
                     round: page.round,
+                    directory: page.directory,
                     bytes: page.wire.len(),
                     sha256: head,
-                    authentic: Some(chained && page.is_certified(&self.published, &head)),
+                    authentic: Some(chained && certified),
                 };
                 take(seen, &page);
                 *position = Position {
@@ -139,12 +126,12 @@ pub struct Observer {
 }
 
 impl Observer {
-    pub fn start(directory: &Directory) -> Result<Self> {
+    pub fn start(history: &History) -> Result<Self> {
         let stop = Arc::new(AtomicBool::new(false));
         let mut threads = Vec::new();
-        for relay in 0..directory.relays.len() {
-            let (replica, stop) = (Replica::new(directory, relay)?, stop.clone());
-            threads.push(thread::spawn(move || follow(&replica, &stop)));
+        for relay in 0..history.seats() {
+            let (replica, stop) = (Replica::new(history, relay)?, stop.clone());
+            threads.push(thread::spawn(move || follow(replica, &stop)));
         }
         Ok(Self { stop, threads })
     }
@@ -165,26 +152,38 @@ impl Drop for Observer {
     }
 }
 
-/// A relay that is down or refuses is simply asked again.
-fn follow(replica: &Replica, stop: &AtomicBool) -> (Vec<Head>, Vec<record::Page>) {
+/// A relay that is down or refuses is simply asked again. Pages count whether or not the replica
+/// calls itself current, and one that was away is also read again from its first page.
+fn follow(mut replica: Replica, stop: &AtomicBool) -> (Vec<Head>, Vec<record::Page>) {
     let (mut heads, mut pages) = (Vec::new(), Vec::new());
     let mut positions: HashMap<usize, Position> = HashMap::new();
+    let mut rereads: HashMap<usize, Position> = HashMap::new();
     while !stop.load(Relaxed) {
+        if replica.history.seated(replica.relay).card.signing != replica.key {
+            replica = Replica::new(&replica.history, replica.relay).unwrap_or(replica);
+        }
         for &bucket in &replica.buckets {
             let asked_ms = crate::now_ms();
-            let Ok(next) = replica.head(bucket) else {
+            let Ok((next, current)) = replica.end(bucket) else {
+                rereads.insert(bucket, Position::default());
                 continue;
             };
             let (relay, answered_ms) = (replica.relay, crate::now_ms());
-            heads.push(Head {
+            heads.extend(current.then_some(Head {
                 relay,
                 bucket,
                 asked_ms,
                 answered_ms,
                 next,
-            });
+            }));
             let position = positions.entry(bucket).or_default();
             let _ = replica.pull(bucket, position, next, |page, _| pages.push(page));
+            if let Some(reread) = rereads.get_mut(&bucket) {
+                let _ = replica.pull(bucket, reread, next, |page, _| pages.push(page));
+                if reread.next >= position.next {
+                    rereads.remove(&bucket);
+                }
+            }
         }
         thread::sleep(POLL);
     }

@@ -67,7 +67,7 @@ impl Desk {
             (status, answer) if status.is_success() => {
                 Ok(Some(answer["alert"].as_str().context("no id")?.to_owned()))
             }
-            (StatusCode::TOO_MANY_REQUESTS | StatusCode::INSUFFICIENT_STORAGE, _) => Ok(None),
+            (_, answer) if !answer["refusal"].is_null() => Ok(None),
             (status, answer) => bail!("{status}: {answer}"),
         }
     }

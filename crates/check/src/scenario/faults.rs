@@ -120,13 +120,17 @@ pub fn lying_disks(options: &Options, folder: &Path) -> Result<Record> {
 
 /// Keeps the outbox busy with alerts to many, and sends one to a live phone every second or so.
 ///
-/// A light reader drains a burst at its fixed rate, so it gets no more than ordinary alerts do.
+/// A light reader fetches at a fixed rate, which that would outrun for ever. It gets an alert of
+/// its own about twice a minute, and is in about one alert to many in 80.
 fn surge(shape: Shape, light: bool) -> impl FnMut(&mut Office) {
     let (first, lone_odds) = if light { (shape.phones, 50) } else { (0, 6) };
     move |office| {
         if office.backlog() < BACKLOG {
             let mut members: BTreeSet<usize> = (first..shape.phones).collect();
             members.extend((0..40).map(|_| office.rng.random_range(first..shape.members)));
+            if light && office.rng.random_ratio(1, 10) {
+                members.insert(office.rng.random_range(0..shape.phones));
+            }
             let text_bytes = *[60, 280, 280, 280, 1_500]
                 .choose(&mut office.rng)
                 .unwrap_or(&280);
@@ -146,16 +150,14 @@ fn play(rig: &mut Rig, episode: &Episode, rng: &mut ChaCha8Rng) -> Result<()> {
     let shard = Shard(bucket as u16);
     let mut replicas = rig.record.replicas[bucket].clone();
     replicas.sort_by_cached_key(|&relay| !leads(rig, relay, shard));
-    let directory = rig.directory();
+    let directories = rig.history.get();
+    let directory = directories.latest();
     let round = directory.next_round(shard, now_ms() + rig.ahead_ms());
     let start_ms = directory.offer_time_ms(shard, round) - rig.ahead_ms();
     let mut aim = Aim {
-        gatherer: directory
-            .gatherers(shard, round)
-            .first()
-            .context("no gatherer")?
-            .0
-            .into(),
+        gatherer: (directory.gatherers(shard, round).first())
+            .and_then(|&relay| rig.history.seat_of(relay))
+            .context("no gatherer")?,
         round_ms: directory.settings.round_ms.into(),
         relays: rig.nodes(Node::Relay),
         agents: rig.nodes(Node::Agent),
@@ -180,5 +182,6 @@ fn leads(rig: &Rig, relay: usize, shard: Shard) -> bool {
     let status = rig.admin(relay, "/status").unwrap_or_default();
     let status: serde_json::Value = serde_json::from_str(&status).unwrap_or_default();
     let mut shards = status["shards"].as_array().into_iter().flatten();
-    shards.any(|held| held["shard"] == shard.0 && held["leader"] == relay)
+    let id = rig.history.seated(relay).id.0;
+    shards.any(|held| held["shard"] == shard.0 && held["leader"] == id)
 }

@@ -38,6 +38,7 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
     let mut forger = Forger::start(options, folder)?;
     forger.forge_notifications()?;
     forger.tamper_with_pages()?;
+    forger.send_after_revocation()?;
     forger.finish()
 }
 
@@ -79,7 +80,7 @@ pub fn stolen_keys(options: &Options, folder: &Path) -> Result<Record> {
     for columns in [&columns[..], &[]] {
         forger.stage.log.truncate(1);
         forger.publish(columns)?;
-        let observer = Observer::start(forger.rig.directory())?;
+        let observer = Observer::start(&forger.rig.history)?;
         std::thread::sleep(Duration::from_secs(2));
         observer.finish(&mut forger.rig.record);
     }
@@ -146,6 +147,15 @@ impl Forger {
         self.publish(&columns)?;
         let afterwards = self.send(VICTIM, 280, Outcome::Saved(now_ms()));
         self.publish(&afterwards)
+    }
+
+    /// A thief has all of the organizer's secrets, and her alert is in the very first page after.
+    fn send_after_revocation(&mut self) -> Result<()> {
+        let before = self.send(VICTIM, 280, Outcome::Saved(now_ms()));
+        self.stage.append(&before);
+        self.stage.revoke(0)?;
+        let stolen = self.seal(0, VICTIM, 280).0;
+        self.publish(&stolen)
     }
 
     /// The phone must stop at each lie, and go on once it is served the truth.

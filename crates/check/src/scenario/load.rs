@@ -19,7 +19,7 @@ pub fn under_load<H: FnMut(&mut Office)>(
     habit: impl Fn() -> H + Sync,
     work: impl FnOnce(&mut Rig) -> Result<()>,
 ) -> Result<Vec<Office>> {
-    let observer = Observer::start(rig.directory())?;
+    let observer = Observer::start(&rig.history)?;
     let organizers = 0..rig.nodes(Node::Agent).len();
     let mut offices: Vec<Office> = organizers
         .map(|organizer| Office::new(rig, organizer))

@@ -5,7 +5,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::record::Node;
 use crate::rig::Action::{self, *};
-use crate::rig::Cut as Side;
+use crate::rig::{Change, Cut as Side};
 use crate::shim::{Control, Loss};
 
 /// Longer than the 10 s of the first promise, so that waiting a fault out cannot pass.
@@ -128,7 +128,16 @@ pub const FAULTS: &[Fault] = &[
     fault("all-lose-power", |aim| {
         power(aim.everyone(), Loss::Torn, aim)
     }),
+    fault("restart-with-two-down", restart_with_two_down),
+    fault("new-pace", |aim| unheard(aim, Change::Pace)),
+    fault("new-budget", |aim| unheard(aim, Change::Budget)),
+    fault("stolen-laptop", stolen_laptop),
+    destroying("replace-relay", replace_relay),
     destroying("corrupt-record", corrupt_record),
+    destroying("corrupt-after-reboot", |aim| {
+        let reboot = (0, LosePower(aim.first(1), Loss::Clean));
+        [vec![reboot], corrupt_record(aim)].concat()
+    }),
     destroying("empty-disk", |aim| forgetful(aim, Wipe)),
     destroying("old-disk", |aim| forgetful(aim, Rollback)),
     destroying("old-image", |aim| forgetful(aim, Rewind)),
@@ -259,6 +268,42 @@ fn rolling_restart(aim: &mut Aim) -> Script {
         down(at_ms, vec![relay], at_ms + 300)
     };
     aim.relays.iter().enumerate().flat_map(restart).collect()
+}
+
+/// A third replica restarts, and must make a majority with the two that are left.
+fn restart_with_two_down(aim: &mut Aim) -> Script {
+    let third = aim.first(3).split_off(2);
+    [
+        down(0, aim.first(2), 4_000 + HOLD_MS),
+        down(3_000 + aim.in_commit(), third, 4_000),
+    ]
+    .concat()
+}
+
+/// The directory changes while the leader, an agent and a phone are down and cannot hear of it.
+fn unheard(aim: &mut Aim, change: Change) -> Script {
+    let absent = [&aim.first(1), &aim.agents[1..2], &aim.phones[2..3]].concat();
+    let mut script = down(0, absent, HOLD_MS);
+    script.push((aim.in_commit(), Administer(change)));
+    script
+}
+
+/// An agent with a full outbox is revoked and runs on. Then its store moves to a new device.
+fn stolen_laptop(aim: &mut Aim) -> Script {
+    vec![
+        (aim.in_commit(), Administer(Change::Revoke(0))),
+        (HOLD_MS, Administer(Change::ReplaceOrganizer(0))),
+        (HOLD_MS, Start(aim.agents[..1].to_vec())),
+    ]
+}
+
+/// The leader is seized, and its successor starts after the new directory has taken effect.
+fn replace_relay(aim: &mut Aim) -> Script {
+    let seized = Change::ReplaceRelay(aim.replicas[0]);
+    vec![
+        (aim.in_commit(), Administer(seized)),
+        (HOLD_MS, Start(aim.first(1))),
+    ]
 }
 
 fn corrupt_record(aim: &mut Aim) -> Script {

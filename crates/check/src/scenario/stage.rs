@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use lantern_link::Credentials;
 use lantern_protocol::founding::Local;
@@ -25,7 +25,9 @@ pub struct Stage {
     /// Pages are made faster than rounds pass, so the stage's time runs ahead by this much.
     pub ahead_ms: u64,
     bucket: Bucket,
+    /// With the newest directory.
     federation: Local,
+    directories: Directories,
     listeners: Vec<TcpListener>,
     servers: Vec<Server>,
 }
@@ -44,6 +46,7 @@ impl Stage {
         Ok(Self {
             listeners: replicas.iter().map(listen).collect::<Result<_, _>>()?,
             federation: rig.mesh.federation().clone(),
+            directories: rig.history.get(),
             bucket: Bucket(bucket as u16),
             log: Vec::new(),
             ahead_ms: 0,
@@ -94,6 +97,19 @@ impl Stage {
         }
     }
 
+    /// Pages from now on are under a directory that no longer lists this organizer.
+    pub fn revoke(&mut self, organizer: usize) -> Result<()> {
+        let last = self.log.last().context("nothing is published yet")?;
+        let mut next = self
+            .federation
+            .directory
+            .successor(last.header.round.next());
+        next.organizers.remove(organizer);
+        self.federation.directory = next.issue(&self.federation.federation, &mut rand::rng())?;
+        self.directories.add(self.federation.directory.clone())?;
+        Ok(())
+    }
+
     pub fn signed_by(&self, page: &Page, relays: &[usize]) -> CertifiedPage {
         let head = page.head(&self.federation.directory);
         let sign = |&relay: &usize| {
@@ -119,7 +135,7 @@ impl Stage {
         let honest = &self.log[..self.log.len() - usize::from(last.is_some())];
         let pages = honest.iter().map(|page| self.certified(page)).chain(last);
         let script = Arc::new(Script {
-            directories: Arc::new(Directories::new(self.federation.directory.clone())?),
+            directories: Arc::new(self.directories.clone()),
             bucket: self.bucket,
             pages: pages.map(|page| page.encode()).collect(),
         });

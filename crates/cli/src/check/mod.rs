@@ -37,6 +37,9 @@ pub struct Args {
     /// How the phones read.
     #[arg(long, default_value = "whole", value_parser = ["whole", "light"])]
     reads: String,
+    /// An earlier release's binary. Meshes start on it, and each restart upgrades a process.
+    #[arg(long, value_name = "BINARY")]
+    upgrade_from: Option<PathBuf>,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -67,6 +70,8 @@ fn check(args: &Args) -> anyhow::Result<Report> {
     eprintln!("Seed {seed}. The evidence goes to {}.", folder.display());
     let options = Options {
         lantern: std::env::current_exe()?,
+        upgrade_from: (args.upgrade_from.as_ref().map(fs::canonicalize).transpose())
+            .context("cannot find the binary to upgrade from")?,
         seed: seed.into(),
         minutes: args.minutes.into(),
         relays: args.relays,
