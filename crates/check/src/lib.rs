@@ -37,13 +37,17 @@ pub struct Options {
     /// Scenarios that run at one time.
     pub jobs: usize,
     pub epsilon: f64,
+    /// What the relays are told of their uplinks.
+    pub uplink_mbit: Option<f64>,
     /// Whether the phones use light reads.
     pub light: bool,
 }
 
-/// Judges the result of `lantern replay` against its workload.
-pub fn judge_replay(workload: &Path, result: &Path) -> anyhow::Result<Report> {
-    let findings = judge::judge(&replay::read(workload, result)?);
+/// Judges the result of `lantern replay` against its workload. It is `shaped` if the relays were
+/// told their uplinks.
+pub fn judge_replay(workload: &Path, result: &Path, shaped: bool) -> anyhow::Result<Report> {
+    let record = replay::read(workload, result)?;
+    let findings = judge::judge(&record::Record { shaped, ..record });
     let run = Run {
         name: "replay".into(),
         breaks: Vec::new(),

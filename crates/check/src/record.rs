@@ -33,6 +33,8 @@ pub struct Record {
     pub replicas: Vec<Vec<usize>>,
     /// The versions of the directory with ε above 0, under which the pace moves.
     pub budgeted: BTreeSet<u32>,
+    /// Whether the relays were told their uplinks, and so may publish fewer columns.
+    pub shaped: bool,
     pub sends: Vec<Send>,
     pub shown: Vec<Shown>,
     /// Pages that the replicas served while the run went on.

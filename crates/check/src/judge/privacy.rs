@@ -52,13 +52,18 @@ pub fn judge(record: &Record) -> Vec<Finding> {
     findings
 }
 
-/// A new directory may set another pace. With a budget it moves, for all of a shard's buckets at once.
+/// A new directory may set another pace. A budget or a full uplink moves it, for all of a shard's
+/// buckets at once.
 fn page_sizes(record: &Record) -> Finding {
-    let mut finding = Finding::new(Promise::Traffic, "pages have one size, whatever the load");
+    let rule = match record.shaped || !record.budgeted.is_empty() {
+        true => "pages have one size, in each shard and round if the pace moves",
+        false => "pages have one size, whatever the load",
+    };
+    let mut finding = Finding::new(Promise::Traffic, rule);
     let mut sizes = BTreeMap::new();
     for page in &record.logs {
-        let budgeted = record.budgeted.contains(&page.directory);
-        let peers = budgeted.then(|| (&record.replicas[page.bucket], page.round));
+        let moves = record.shaped || record.budgeted.contains(&page.directory);
+        let peers = moves.then(|| (&record.replicas[page.bucket], page.round));
         let size = *sizes.entry((page.directory, peers)).or_insert(page.bytes);
         finding.case(page.bytes == size, || {
             let (number, bucket, bytes) = (page.number, page.bucket, page.bytes);

@@ -136,6 +136,7 @@ impl Rig {
         let history = History::new(Directories::new(directory.clone())?);
         let record = Record {
             replicas: history.published(1).context("no directory")?.replicas,
+            shaped: options.uplink_mbit.is_some(),
             budgeted: (options.epsilon > 0.0).then_some(1).into_iter().collect(),
             ..Record::default()
         };
@@ -260,6 +261,11 @@ impl Rig {
             let adjust = |command: &mut Command| {
                 command
                     .args(["--admin-listen", &admin])
+                    .args(
+                        self.options
+                            .uplink_mbit
+                            .map(|mbit| format!("--uplink-mbit={mbit}")),
+                    )
                     .args(&self.relay_argument);
                 shim.preload(command.env("RUNTIME_DIRECTORY", runtime));
             };

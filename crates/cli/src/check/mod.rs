@@ -37,6 +37,9 @@ pub struct Args {
     /// How the phones read.
     #[arg(long, default_value = "whole", value_parser = ["whole", "light"])]
     reads: String,
+    /// Tell the relays this uplink. With --replay: they were told one, so pages may be shorter.
+    #[arg(long, value_name = "MBIT_PER_S")]
+    uplink_mbit: Option<f64>,
     /// An earlier release's binary. Meshes start on it, and each restart upgrades a process.
     #[arg(long, value_name = "BINARY")]
     upgrade_from: Option<PathBuf>,
@@ -48,7 +51,9 @@ pub struct Args {
 /// Exits with 0 only if every run finished, no promise was broken and every control was caught.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let report = match args.replay.as_deref() {
-        Some([workload, result]) => lantern_check::judge_replay(workload, result)?,
+        Some([workload, result]) => {
+            lantern_check::judge_replay(workload, result, args.uplink_mbit.is_some())?
+        }
         _ => check(&args)?,
     };
     match args.json {
@@ -79,6 +84,7 @@ fn check(args: &Args) -> anyhow::Result<Report> {
             .jobs
             .map_or(2 * std::thread::available_parallelism()?.get(), usize::from),
         epsilon: args.epsilon,
+        uplink_mbit: args.uplink_mbit,
         light: args.reads == "light",
     };
     let report = lantern_check::check(&options, &args.only, &folder)?;
