@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, CertifiedReceipt, Directories, Identity, PageNumber,
+    Bucket, Certificate, CertifiedPage, CertifiedReceipt, Directories, Hash, Identity, PageNumber,
     RelayId, Round, Shard, Signature, SignedDirectory,
 };
 use serde::{Deserialize, Serialize};
@@ -31,29 +31,22 @@ impl Certified {
         self.receipt.len() + self.pages.iter().map(|(_, page)| page.len()).sum::<usize>()
     }
 
-    /// Whether a peer's copy is what it claims to be.
-    pub(crate) fn verifies(&self, directories: &Directories, shard: Shard) -> bool {
-        let Ok(certified) = postcard::from_bytes::<CertifiedReceipt>(&self.receipt) else {
-            return false;
-        };
+    /// Each bucket's head, if a peer's copy is what it claims to be.
+    pub(crate) fn verify(&self, directories: &Directories, shard: Shard) -> Option<Vec<Hash>> {
+        let certified: CertifiedReceipt = postcard::from_bytes(&self.receipt).ok()?;
         let receipt = &certified.receipt;
-        let Some(directory) = directories.version(receipt.directory) else {
-            return false;
+        let directory = directories.version(receipt.directory)?;
+        let head = |(bucket, bytes): &(Bucket, Bytes)| {
+            let page = CertifiedPage::decode(bytes.clone()).ok()?;
+            let header = page.page.header;
+            let placed = (header.bucket, header.number) == (*bucket, self.number);
+            page.verify(directory).ok().filter(|_| placed)
         };
-        let page_verifies = |(bucket, bytes): &(Bucket, Bytes)| {
-            CertifiedPage::decode(bytes.clone()).is_ok_and(|page| {
-                let header = page.page.header;
-                (header.bucket, header.number) == (*bucket, self.number)
-                    && page.verify(directory).is_ok()
-            })
-        };
-        (receipt.shard, receipt.number, receipt.round) == (shard, self.number, self.round)
-            && directory
-                .settings
-                .buckets_of(shard)
-                .eq(self.pages.iter().map(|page| page.0))
-            && certified.verify(directory).is_ok()
-            && self.pages.iter().all(page_verifies)
+        let sound = (receipt.shard, receipt.number, receipt.round)
+            == (shard, self.number, self.round)
+            && (directory.settings.buckets_of(shard)).eq(self.pages.iter().map(|page| page.0))
+            && certified.verify(directory).is_ok();
+        sound.then(|| self.pages.iter().map(head).collect())?
     }
 }
 
@@ -61,6 +54,8 @@ struct Waiting {
     committed: Committed,
     directory: SignedDirectory,
     since_ms: u64,
+    /// We have yet to sign it.
+    held_back: bool,
     /// Verified, and never more than a majority, so that all pages have one size.
     signed: BTreeMap<RelayId, Vec<Signature>>,
     /// A peer's certified copy, which makes signatures unnecessary.
@@ -126,24 +121,15 @@ pub(crate) struct Certifier {
 }
 
 impl Certifier {
-    /// Takes a round that is committed and flushed here, and returns our signatures on it if the
-    /// round's directory lists us as a replica.
-    pub fn begin(
-        &mut self,
-        committed: Committed,
-        directory: &SignedDirectory,
-        (me, identity): (RelayId, &Identity),
-        now_ms: u64,
-    ) -> Option<Vec<Signature>> {
+    /// Takes a round that is committed and flushed here.
+    pub fn begin(&mut self, committed: Committed, directory: SignedDirectory, now_ms: u64) {
         let number = committed.receipt.number.0;
-        let listed = directory.replicas(committed.receipt.shard).contains(&me);
-        let sign = |hash| Certificate::sign(identity, hash);
-        let own: Option<Vec<_>> = listed.then(|| committed.hashes.iter().map(sign).collect());
         let mut waiting = Waiting {
             committed,
-            directory: directory.clone(),
+            directory,
             since_ms: now_ms,
-            signed: own.iter().map(|own| (me, own.clone())).collect(),
+            held_back: true,
+            signed: BTreeMap::new(),
             fetched: None,
         };
         for ((of, signer), signatures) in self.early.extract_if(.., |key, _| key.0 <= number) {
@@ -152,7 +138,23 @@ impl Certifier {
             }
         }
         self.waiting.insert(number, waiting);
-        own
+    }
+
+    /// Signs the waiting rounds that we have not, where their directory lists us as a replica.
+    pub fn sign(&mut self, me: RelayId, identity: &Identity) -> Vec<(u64, Vec<Signature>)> {
+        let mut all = Vec::new();
+        for (&number, waiting) in &mut self.waiting {
+            let replicas = waiting.directory.replicas(waiting.committed.receipt.shard);
+            if std::mem::take(&mut waiting.held_back) && replicas.contains(&me) {
+                let sign = |hash| Certificate::sign(identity, hash);
+                let own: Vec<_> = waiting.committed.hashes.iter().map(sign).collect();
+                if !waiting.has_majority() {
+                    waiting.signed.insert(me, own.clone());
+                }
+                all.push((number, own));
+            }
+        }
+        all
     }
 
     /// `next_page` is the first page that is not committed here.
@@ -190,6 +192,12 @@ impl Certifier {
     /// The oldest round still waiting.
     pub fn oldest(&self) -> Option<u64> {
         self.waiting.keys().next().copied()
+    }
+
+    /// The version that the newest waiting round names.
+    pub fn newest_directory(&self) -> Option<u32> {
+        let (_, waiting) = self.waiting.last_key_value()?;
+        Some(waiting.directory.version)
     }
 
     pub fn needs_directory_before(&self, version: u32) -> bool {

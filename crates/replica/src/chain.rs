@@ -81,7 +81,15 @@ impl Chain {
             && self.heads.len() == settings.buckets_of(shard).len()
     }
 
-    /// Adds a page to every bucket, unless the round is out of order or malformed.
+    /// Whether the round is in order and well formed.
+    pub fn admits(&self, proposal: &Proposal, directory: &Directory, shard: Shard) -> bool {
+        // The replicas of an older directory may have left, and then nobody could certify the round.
+        directory.version >= self.membership.version
+            && Some(proposal.round) > self.last_round
+            && proposal.fits(&directory.settings, shard)
+    }
+
+    /// Adds a page to every bucket, if the chain admits the round.
     pub fn publish(
         &mut self,
         proposal: &Proposal,
@@ -89,9 +97,7 @@ impl Chain {
         shard: Shard,
     ) -> Option<Committed> {
         let settings = &directory.settings;
-        // The replicas of an older directory may have left, and then nobody could certify the round.
-        let outdated = directory.version < self.membership.version;
-        if Some(proposal.round) <= self.last_round || outdated || !proposal.fits(settings, shard) {
+        if !self.admits(proposal, directory, shard) {
             return None;
         }
         let buckets = settings

@@ -31,6 +31,8 @@ pub(crate) struct ShardClock {
     /// Each peer's wall clock against our steady one, so that a jump of our own moves no reading.
     readings: BTreeMap<RelayId, Now>,
     off_since_ms: Option<u64>,
+    /// The latest time that two clocks have ever reached together.
+    seconded: Option<Now>,
 }
 
 impl ShardClock {
@@ -53,9 +55,22 @@ impl ShardClock {
             .unwrap_or(0)
     }
 
+    /// The latest that it may be without taking one peer's word: by our own clock, or by any two.
+    /// It outlives the readings, so that a replica goes on when its clock jumps back.
+    pub fn credible_ms(&self, now: Now) -> u64 {
+        now.wall_ms.max(self.seconded_ms(now))
+    }
+
+    fn seconded_ms(&self, now: Now) -> u64 {
+        let earlier = self.seconded.map_or(0, |then| then.wall_ms_at(now));
+        earlier.max(self.reached_ms(2, now))
+    }
+
     pub fn tick(&mut self, now: Now, tolerance_ms: u64) {
         self.readings
             .retain(|_, reading| now.steady_ms - reading.steady_ms < READING_LIFE_MS);
+        let wall_ms = self.seconded_ms(now);
+        self.seconded = Some(Now { wall_ms, ..now });
         let off = self.wall_ms(now).abs_diff(now.wall_ms) > tolerance_ms;
         self.off_since_ms = off.then(|| self.off_since_ms.unwrap_or(now.steady_ms));
     }

@@ -133,7 +133,7 @@ impl Membership {
                 push(ConfChangeType::RemoveNode, relay);
             }
             (Change::BeginSwap { version, voters }, false)
-                if !voters.is_empty() && is_distinct(voters) =>
+                if *version > self.version && !voters.is_empty() && is_distinct(voters) =>
             {
                 self.version = *version;
                 self.outgoing = std::mem::replace(&mut self.voters, voters.clone());

@@ -23,8 +23,6 @@ use crate::membership::{Membership, majority};
 
 /// How long a survey waits for the last replica before it assumes that at most one disk is bad.
 const PATIENCE_MS: u64 = 3_000;
-/// More relays than will ever have held one shard.
-const MAX_INCARNATIONS: usize = 256;
 
 /// One start of one replica. The nonce tells apart two starts that chose one count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,18 +46,24 @@ impl Incarnations {
         self.0.insert(me, Incarnation { count, nonce });
     }
 
+    /// `keep` is given each replica and its count of starts.
+    pub fn retain(&mut self, keep: impl Fn(RelayId, u64) -> bool) {
+        self.0.retain(|&relay, start| keep(relay, start.count));
+    }
+
+    #[cfg(test)]
+    pub fn forge(&mut self, relay: RelayId, count: u64) {
+        let nonce = u64::MAX;
+        self.0.insert(relay, Incarnation { count, nonce });
+    }
+
     /// Takes in what `other` knows, and returns the replicas that turn out to have restarted.
-    /// Returns `None`, with nothing changed, if the result would pass the size limit.
-    pub fn merge(&mut self, other: &Self) -> Option<Vec<RelayId>> {
-        let unknown = other.0.keys().filter(|id| !self.0.contains_key(id));
-        if self.0.len() + unknown.count() > MAX_INCARNATIONS {
-            return None;
-        }
+    pub fn merge(&mut self, other: &Self) -> Vec<RelayId> {
         let newer = |id: &RelayId| other.of(*id) > self.of(*id);
         let restarted: Vec<_> = other.0.keys().copied().filter(newer).collect();
         self.0
             .extend(restarted.iter().map(|&id| (id, other.of(id))));
-        Some(restarted)
+        restarted
     }
 }
 

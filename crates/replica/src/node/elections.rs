@@ -6,7 +6,7 @@ use lantern_protocol::{RelayId, Round};
 use rand::RngExt;
 
 use super::Node;
-use crate::chain::Chain;
+use crate::chain::{Chain, Proposal};
 use crate::log::{Entry, Position};
 use crate::membership::raft_id;
 use crate::message::RaftMessage;
@@ -67,7 +67,9 @@ impl<S: Store> Node<S> {
                 entries.truncate(self.acceptable(*previous, entries, *commit));
                 true
             }
-            RaftMessage::Snapshot(chain) => self.may_install(chain),
+            RaftMessage::Snapshot(chain) => {
+                self.is_plausible_snapshot(from, chain) && self.may_install(chain)
+            }
             RaftMessage::Heartbeat { commit: index }
             | RaftMessage::Appended { index, .. }
             | RaftMessage::Mismatch { index, .. } => *index <= last_index,
@@ -87,18 +89,27 @@ impl<S: Store> Node<S> {
         // No peer's word counts here, so one right clock in a quorum is enough.
         let now_ms = self.now.wall_ms.max(self.log_time_ms());
         let acceptable = |(entry, index): &(&Entry, u64)| {
-            entry.proposal().is_none_or(|proposal| {
+            let timely = entry.proposal().is_none_or(|proposal| {
                 held += u64::from(*index > held_until);
+                let releases = *index <= held_until + 1 && self.would_release(proposal);
                 // Twice the leader's own limit, so that small clock errors do not matter.
-                held <= self.max_logged_rounds()
+                (held <= self.max_logged_rounds() || releases)
                     && (*index <= commit || !self.is_ahead(proposal.round, 2, now_ms))
-            })
+            });
+            timely && self.is_plausible(&entry.command)
         };
         entries
             .iter()
             .zip(previous.index + 1..)
             .take_while(acceptable)
             .count()
+    }
+
+    /// Whether `proposal` would let held-back rounds be signed, and so may go into a full log.
+    fn would_release(&self, proposal: &Proposal) -> bool {
+        self.awaits_page_naming(proposal.directory)
+            && (self.setup.directories.version(proposal.directory))
+                .is_some_and(|directory| self.chain.admits(proposal, directory, self.setup.shard))
     }
 
     /// How late it must at least be, by the last committed round and our steady clock. It lets a
@@ -119,9 +130,6 @@ impl<S: Store> Node<S> {
     /// A snapshot replaces the log, which may be one of a committed round's last few copies. It
     /// waits until those rounds are in the archive or past retention.
     fn may_install(&mut self, snapshot: &Chain) -> bool {
-        if !snapshot.is_well_formed(self.settings(), self.setup.shard) {
-            return false;
-        }
         self.certifier.forget_before(snapshot.first_page);
         self.certifier.oldest().is_none()
             && self.chain.applied.index >= self.raft.raft.raft_log.committed

@@ -63,10 +63,7 @@ impl<S: Store> Node<S> {
     /// Takes in a sender's knowledge of restarts. Returns whether its message passed between the
     /// newest starts of both ends.
     pub(super) fn compare_incarnations(&mut self, from: RelayId, theirs: &Incarnations) -> bool {
-        let Some(restarted) = self.gate.incarnations.merge(theirs) else {
-            return false;
-        };
-        for relay in restarted {
+        for relay in self.gate.incarnations.merge(theirs) {
             if relay == self.setup.me {
                 self.begin_again();
             } else {

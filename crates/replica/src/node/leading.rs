@@ -91,8 +91,11 @@ impl<S: Store> Node<S> {
             self.pages_logged() - self.certifier.oldest().unwrap_or(self.chain.next_page);
         // Retention must not overtake a page that nobody has been able to read yet.
         let retention = self.setup.directories.latest().settings.retention_rounds;
+        let limit = retention.map_or(u64::MAX, |rounds| rounds.div_ceil(2));
+        let in_force = self.setup.directories.at_time(self.clock.wall_ms(self.now));
         raft_log.last_index() - raft_log.committed >= MAX_UNCOMMITTED
-            || uncertified >= MAX_UNCERTIFIED.min(retention.unwrap_or(u64::MAX))
+            || uncertified >= MAX_UNCERTIFIED.min(limit)
+                && !self.awaits_page_naming(in_force.version)
     }
 
     /// The replicas in the directory now in force, most preferred first.

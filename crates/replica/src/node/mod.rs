@@ -9,6 +9,7 @@ mod flush;
 mod gate;
 mod leading;
 mod pages;
+mod screen;
 mod status;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +25,7 @@ use self::elections::{ELECTION_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_TICKS};
 use self::flush::Writes;
 use self::gate::Gate;
 use self::leading::Leadership;
+use self::screen::Proof;
 use crate::backfill::Backfill;
 use crate::certify::Certifier;
 use crate::chain::Chain;
@@ -64,6 +66,7 @@ pub(crate) struct Node<S> {
     certifier: Certifier,
     signatures_due_ms: u64,
     backfill: Backfill,
+    proof: Proof,
     leadership: Leadership,
     /// When `chain.last_round` became known here.
     last_commit_ms: u64,
@@ -116,6 +119,7 @@ impl<S: Store> Node<S> {
             checkpoints: VecDeque::new(),
             certifier: Certifier::default(),
             signatures_due_ms: 0,
+            proof: Proof::default(),
             leadership: Leadership::default(),
             last_commit_ms: now.steady_ms,
             following_ms: None,
@@ -137,6 +141,11 @@ impl<S: Store> Node<S> {
         &self.store
     }
 
+    #[cfg(test)]
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
     pub fn set_directories(&mut self, directories: Directories) {
         self.setup.directories = directories;
     }
@@ -148,7 +157,7 @@ impl<S: Store> Node<S> {
             return;
         }
         let Some(Envelope {
-            incarnations,
+            mut incarnations,
             wall_ms,
             body,
         }) = Envelope::decode(bytes)
@@ -165,15 +174,19 @@ impl<S: Store> Node<S> {
         if !self.peers().contains(&from) {
             return;
         }
+        let limit = self.counter_limit();
+        incarnations.retain(|relay, count| count <= limit && self.was_ever_listed(relay));
         let fresh = self.compare_incarnations(from, &incarnations);
-        if fresh && self.chain.membership.votes(from) {
+        let membership = &self.chain.membership;
+        if fresh && (membership.votes(from) || membership.voters.is_empty()) {
             self.clock.observe(from, wall_ms, now);
         }
         match body {
+            Body::Raft { term, .. } if term > limit => {}
+            Body::Report { report, .. } if report.term > limit => {}
             Body::Raft { term, message } if fresh => self.handle_raft(from, term, message),
             Body::Report { report, .. } => self.handle_report(from, report, fresh),
             Body::Raft { .. } => {}
-
             Body::Signatures { number, signatures } => {
                 self.handle_signatures(from, number, signatures)
             }
@@ -239,15 +252,9 @@ impl<S: Store> Node<S> {
     /// The other relays that are, or may by now be, in the group.
     fn peers(&self) -> BTreeSet<RelayId> {
         let membership = &self.chain.membership;
-        let reported = self
-            .gate
-            .reports()
-            .flat_map(|(_, report)| report.membership.everyone());
-        let known = membership
+        membership
             .everyone()
-            .chain(self.listed_since(membership.version));
-        known
-            .chain(reported)
+            .chain(self.listed_since(membership.version))
             .filter(|&id| id != self.setup.me)
             .collect()
     }

@@ -1,11 +1,11 @@
 //! From committed entries to the archive: applying, signing, and fetching from peers.
 
-use lantern_protocol::{RelayId, Signature};
+use lantern_protocol::{RelayId, Signature, SignedDirectory};
 
 use raft::{INVALID_ID, StateRole};
 
 use super::Node;
-use crate::chain::Command;
+use crate::chain::{Command, Proposal};
 use crate::log::Position;
 use crate::message::{Body, CATCH_UP_BYTES, FETCH_PAGES};
 use crate::store::{Store, StoreError};
@@ -62,26 +62,38 @@ impl<S: Store> Node<S> {
                 }
             }
             Command::Publish(proposal) => {
-                let directory = self.setup.directories.version(proposal.directory)?;
-                let number = self.chain.next_page;
-                let committed = self.chain.publish(proposal, directory, self.setup.shard);
-                if committed.is_some() {
-                    self.last_commit_ms = self.now.steady_ms;
-                }
-                // After a restart most of the log is in the archive already.
-                let archived = number < self.store.pages().end && self.store.get(number).is_some();
-                if let Some(committed) = committed.filter(|_| !archived) {
-                    let signer = (self.setup.me, &*self.setup.identity);
-                    if let Some(signatures) =
-                        self.certifier
-                            .begin(committed, directory, signer, self.now.steady_ms)
-                    {
-                        self.broadcast(&Body::Signatures { number, signatures });
-                    }
-                }
+                let directory = self.setup.directories.version(proposal.directory)?.clone();
+                self.publish(proposal, directory);
             }
         }
         Some(())
+    }
+
+    /// Phones learn of a directory from the pages that name it. So a page that names an older one than
+    /// its round's is signed only once a page that hides nothing is committed after it. Refusing it
+    /// would not do: a leader that heard late may have committed it in good faith.
+    fn publish(&mut self, proposal: &Proposal, directory: SignedDirectory) {
+        let number = self.chain.next_page;
+        let Some(committed) = self.chain.publish(proposal, &directory, self.setup.shard) else {
+            return;
+        };
+        self.last_commit_ms = self.now.steady_ms;
+        // After a restart most of the log is in the archive already.
+        if number >= self.store.pages().end || self.store.get(number).is_none() {
+            (self.certifier).begin(committed, directory, self.now.steady_ms);
+        }
+        if proposal.directory >= self.setup.directories.at(proposal.round).version {
+            for (number, signatures) in self.certifier.sign(self.setup.me, &self.setup.identity) {
+                self.broadcast(&Body::Signatures { number, signatures });
+            }
+        }
+    }
+
+    /// Whether the log ends in uncertified pages of a directory before `version`. Peers may be holding
+    /// their signatures back until one more round comes, so no limit on the backlog may stop it.
+    pub(super) fn awaits_page_naming(&self, version: u32) -> bool {
+        self.pages_logged() == self.chain.next_page
+            && (self.certifier.newest_directory()).is_some_and(|newest| newest < version)
     }
 
     pub(super) fn archive_certified(
@@ -140,10 +152,11 @@ impl<S: Store> Node<S> {
 
     pub(super) fn handle_pages(&mut self, rounds: Vec<Certified>) {
         for certified in rounds {
+            self.consider_as_proof(&certified);
             let number = certified.number.0;
             let awaited = self.certifier.wants(number);
             if !(awaited || self.backfill.wants(number))
-                || !certified.verifies(&self.setup.directories, self.setup.shard)
+                || (certified.verify(&self.setup.directories, self.setup.shard)).is_none()
             {
                 continue;
             }

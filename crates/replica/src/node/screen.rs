@@ -1,0 +1,161 @@
+//! What no honest replica would say. Raft believes its peers, so these checks come before it.
+//!
+//! They keep one liar from leaving a state that outlasts it. Each rests on the signed directories,
+//! a certificate or two clocks, and never on one peer's word. They cannot see a liar that tells
+//! different replicas different things, each plausible.
+
+use lantern_protocol::{Hash, PageNumber, RelayId, Round};
+use rand::seq::IteratorRandom;
+
+use super::Node;
+use crate::Certified;
+use crate::chain::{Chain, Command};
+use crate::log::MAX_COUNTER;
+use crate::membership::{Change, Membership};
+use crate::message::Body;
+use crate::store::Store;
+
+/// The wait before another peer is asked for a snapshot's last page.
+const PROOF_WAIT_MS: u64 = 400;
+
+/// The certified page that must bear out a snapshot: its last.
+#[derive(Default)]
+pub(super) struct Proof {
+    wanted: Option<PageNumber>,
+    ask_again_ms: u64,
+    found: Option<Tip>,
+}
+
+/// The part of a [`Chain`] that its last page shows.
+#[derive(PartialEq)]
+struct Tip {
+    next_page: u64,
+    last_round: Option<Round>,
+    heads: Vec<Hash>,
+}
+
+impl Tip {
+    fn of(chain: &Chain) -> Self {
+        Self {
+            next_page: chain.next_page,
+            last_round: chain.last_round,
+            heads: chain.heads.clone(),
+        }
+    }
+
+    fn is_before_any_page(&self) -> bool {
+        (self.next_page, self.last_round) == (0, None)
+            && self.heads.iter().all(|head| *head == Hash::default())
+    }
+}
+
+impl<S: Store> Node<S> {
+    /// The highest believable term, index or count of starts: the time in microseconds. Under any
+    /// fixed limit a liar could jump to the last value, and leave no room for another election.
+    pub(super) fn counter_limit(&self) -> u64 {
+        let limit = self.clock.credible_ms(self.now).saturating_mul(1_000);
+        limit.min(MAX_COUNTER)
+    }
+
+    /// It holds for an entry that is called committed too, since that is only the leader's word.
+    pub(super) fn is_plausible(&self, command: &Command) -> bool {
+        match command {
+            Command::Publish(proposal) => {
+                let in_force = self.setup.directories.at(proposal.round).version;
+                self.has_come(proposal.round) && (1..=in_force).contains(&proposal.directory)
+            }
+            Command::Membership(Change::AddLearner(relay)) => self.was_ever_listed(*relay),
+            Command::Membership(Change::BeginSwap { version, voters }) => {
+                self.lists(*version, voters)
+            }
+            Command::Membership(Change::DropLearner(_) | Change::FinishSwap) | Command::Nothing => {
+                true
+            }
+        }
+    }
+
+    /// Asks for the snapshot's last page if only that is missing. The leader sends the snapshot again.
+    pub(super) fn is_plausible_snapshot(&mut self, leader: RelayId, snapshot: &Chain) -> bool {
+        let own = &self.chain;
+        let kept = self.shortest_retention();
+        let may_prune_before = own.first_page.max(snapshot.next_page.saturating_sub(kept));
+        let plausible = snapshot.is_well_formed(self.settings(), self.setup.shard)
+            && snapshot.applied.index <= self.counter_limit()
+            && snapshot.next_page >= own.next_page
+            && snapshot.first_page <= may_prune_before
+            && snapshot.last_round.is_none_or(|round| self.has_come(round))
+            && self.may_follow(&snapshot.membership);
+        // A retention shorter than the log may have pruned the proof.
+        let unprovable = kept <= 2 * self.max_logged_rounds();
+        plausible && (unprovable || self.prove(leader, &Tip::of(snapshot)))
+    }
+
+    /// Keeps `certified` if a snapshot waits for it.
+    pub(super) fn consider_as_proof(&mut self, certified: &Certified) {
+        if self.proof.wanted == Some(certified.number)
+            && let Some(heads) = certified.verify(&self.setup.directories, self.setup.shard)
+        {
+            self.proof.wanted = None;
+            self.proof.found = Some(Tip {
+                next_page: certified.number.0 + 1,
+                last_round: Some(certified.round),
+                heads,
+            });
+        }
+    }
+
+    pub(super) fn was_ever_listed(&self, relay: RelayId) -> bool {
+        self.listed_since(0).any(|listed| listed == relay)
+    }
+
+    fn prove(&mut self, leader: RelayId, tip: &Tip) -> bool {
+        let Some(number) = tip.next_page.checked_sub(1) else {
+            return tip.is_before_any_page();
+        };
+        if *tip == Tip::of(&self.chain) || self.proof.found.as_ref() == Some(tip) {
+            return true;
+        }
+        if self.now.steady_ms >= self.proof.ask_again_ms {
+            self.proof.ask_again_ms = self.now.steady_ms + PROOF_WAIT_MS;
+            let asked_before = self.proof.wanted.replace(PageNumber(number)).is_some();
+            let in_touch = self.gate.reports().map(|(peer, _)| peer);
+            let other = in_touch.choose(&mut self.rng).filter(|_| asked_before);
+            (self.outbox).push((other.unwrap_or(leader), Body::Fetch(vec![number])));
+            if let Some(certified) = self.store.get(number) {
+                self.consider_as_proof(&certified);
+            }
+        }
+        false
+    }
+
+    /// Whether steps that the directories allow lead from our membership to `next`.
+    fn may_follow(&self, next: &Membership) -> bool {
+        let own = &self.chain.membership;
+        let left = |version| self.lists(version, &next.outgoing);
+        self.lists(next.version, &next.voters)
+            && next.version >= own.version
+            && next.learners.iter().all(|&id| self.was_ever_listed(id))
+            && (next.outgoing.is_empty()
+                || (next.version, &next.outgoing) == (own.version, &own.outgoing)
+                || (own.version..next.version).any(left))
+    }
+
+    /// Whether directory `version` has come into force, with these replicas.
+    fn lists(&self, version: u32, voters: &[RelayId]) -> bool {
+        self.setup.directories.version(version).is_some_and(|it| {
+            self.has_come(it.activation) && it.replicas(self.setup.shard) == voters
+        })
+    }
+
+    fn has_come(&self, round: Round) -> bool {
+        !self.is_ahead(round, 2, self.clock.credible_ms(self.now))
+    }
+
+    /// Of the versions under which a round may still be published.
+    fn shortest_retention(&self) -> u64 {
+        let retentions = (self.setup.directories.iter())
+            .filter(|directory| directory.version >= self.chain.membership.version)
+            .filter_map(|directory| directory.settings.retention_rounds);
+        retentions.min().unwrap_or(u64::MAX)
+    }
+}
