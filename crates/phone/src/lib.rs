@@ -11,6 +11,7 @@ mod chain;
 mod database;
 mod digests;
 mod error;
+mod handover;
 mod member;
 mod net;
 mod phone;

@@ -1,7 +1,7 @@
 //! A phone: its state, where that is stored, and the two threads that run it.
 
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::mpsc::RecvTimeoutError;
 use std::thread;
 use std::time::Duration;
 
@@ -11,14 +11,15 @@ use lantern_protocol::{Directories, OrganizerId, PageNumber};
 
 use crate::chain::Cursor;
 use crate::database::Database;
+use crate::handover::{Taker, handover};
 use crate::net::Network;
 use crate::reader::{Reader, Report};
 use crate::state::{Record, State};
 use crate::{Control, Error, Event, Fork, InboxEntry, Member, Reads, Status};
 
-/// Reports that may wait for the keeper: two minutes of live pages, or six seconds of backlog. Only
-/// a keeper that is stuck for that long can hold the reader up.
-const QUEUED_REPORTS: usize = 64;
+/// An app may hang up when it first hears whether the phone is current. It hears that a whole number
+/// of these after the reader knew, so that the time spent on an alert does not show.
+const VERDICT_STEP_MS: u64 = 500;
 /// A run that is still catching up counts as cut off when it has got nowhere for this long.
 const CATCH_UP_STALL_MS: u64 = 15_000;
 
@@ -126,10 +127,9 @@ impl Phone {
         let start = self.update(&mut Vec::new(), |state, _| {
             Ok(state.begin_run(options.reads))
         })?;
-        let (sender, reports) = mpsc::sync_channel(QUEUED_REPORTS);
+        let (mut giver, reports) = handover();
         let read = move || {
-            // The keeper goes away only after stopping the run.
-            let mut report = |report| drop(sender.send(report));
+            let mut report = |report| giver.give(report);
             let (cached, rng) = (options.cache.is_some(), rand::make_rng());
             Reader::new(start, options.reads, cached, network, rng, &mut report).run();
         };
@@ -138,18 +138,19 @@ impl Phone {
                 .name("phone reader".into())
                 .spawn_scoped(scope, read)?;
             let _stop = StopOnDrop(control);
-            self.keep(reports, &mut on_event)
+            self.keep(reports, control, &mut on_event)
         })
     }
 
     fn keep(
         &mut self,
-        reports: Receiver<Report>,
+        reports: Taker,
+        control: &Control,
         on_event: &mut impl FnMut(Event),
     ) -> Result<(), Error> {
         let began_ms = now_ms();
         let (mut caught_up, mut said_current) = (false, None);
-        let mut events = Vec::new();
+        let (mut events, mut level_ms) = (Vec::new(), None);
         loop {
             caught_up |= self.state.has_caught_up();
             let look_again_ms = match caught_up {
@@ -157,7 +158,10 @@ impl Phone {
                 false => self.state.record.moved_ms.max(began_ms) + CATCH_UP_STALL_MS,
             };
             let in_time = now_ms() < look_again_ms;
-            if (caught_up || !in_time) && said_current.replace(in_time) != Some(in_time) {
+            if (caught_up || !in_time) && said_current != Some(in_time) {
+                if said_current.replace(in_time).is_none() {
+                    wait_for_step(control, level_ms.unwrap_or(look_again_ms));
+                }
                 on_event(if in_time {
                     Event::Current
                 } else {
@@ -167,16 +171,16 @@ impl Phone {
             let wait = look_again_ms
                 .checked_sub(now_ms())
                 .map(Duration::from_millis);
-            let first = match reports.recv_timeout(wait.unwrap_or(Duration::from_secs(1))) {
-                Ok(report) => report,
+            let batch = match reports.take(wait.unwrap_or(Duration::from_secs(1))) {
+                Ok(batch) => batch,
                 Err(RecvTimeoutError::Timeout) => continue,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             };
+            let level = batch.iter().find(|it| matches!(it, (Report::Level, _)));
+            level_ms = level_ms.or(level.map(|(_, at_ms)| *at_ms));
             self.update(&mut events, |state, events| {
-                let mut waiting = [first]
-                    .into_iter()
-                    .chain(reports.try_iter().take(QUEUED_REPORTS));
-                waiting.try_for_each(|report| state.apply(report, now_ms(), events))
+                (batch.into_iter())
+                    .try_for_each(|(report, at_ms)| state.apply(report, at_ms, events))
             })?;
             events.drain(..).for_each(&mut *on_event);
         }
@@ -192,6 +196,12 @@ impl Phone {
             None => change(&mut self.state, events),
         }
     }
+}
+
+/// Sleeps until the next whole step after `since_ms`.
+fn wait_for_step(control: &Control, since_ms: u64) {
+    let spent_ms = now_ms().saturating_sub(since_ms) % VERDICT_STEP_MS;
+    control.sleep_until(control.now_ms() + VERDICT_STEP_MS - spent_ms);
 }
 
 /// Ends the reader however the keeper ends, even by a panic in the app's callback.

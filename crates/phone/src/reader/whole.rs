@@ -116,9 +116,7 @@ impl<T: Transport> Reader<'_, T> {
     }
 
     pub(super) fn poll(&mut self) -> Result<(), Trouble> {
-        loop {
-            self.read_in_order(1)?;
-        }
+        self.at_backlog_pace(|reader| reader.read_in_order(1).map(|()| true))
     }
 
     pub(super) fn stream(&mut self) -> Result<(), Trouble> {
@@ -129,9 +127,27 @@ impl<T: Transport> Reader<'_, T> {
         loop {
             self.get(&format!("stream?from={}&chained=1", self.next()))?;
             let version = self.directories.latest().version;
-            while self.directories.latest().version == version {
-                self.accept_next()?;
+            self.at_backlog_pace(|reader| {
+                reader.accept_next()?;
+                Ok(reader.directories.latest().version == version)
+            })?;
+        }
+    }
+
+    /// Reads one page after another while `read_page` says so. A source that has more ready than it
+    /// admitted to gets no faster a pace than any backlog, or it could fill the keeper's queue.
+    fn at_backlog_pace(
+        &mut self,
+        read_page: impl Fn(&mut Self) -> Result<bool, Trouble>,
+    ) -> Result<(), Trouble> {
+        loop {
+            let began_ms = self.transport.now_ms();
+            for _ in 0..MAX_BATCH_PAGES {
+                if !read_page(self)? {
+                    return Ok(());
+                }
             }
+            self.transport.sleep_until(began_ms + BATCH_EVERY_MS);
         }
     }
 

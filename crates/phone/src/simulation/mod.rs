@@ -7,6 +7,7 @@ mod light;
 mod network;
 mod scenarios;
 mod schedules;
+mod timing;
 mod world;
 
 use std::cell::Cell;

@@ -1,0 +1,98 @@
+//! The queue from the reader to the keeper.
+//!
+//! The keeper's speed depends on what it finds, so the reader must not wait for it. The queue holds
+//! six seconds of backlog at the reader's fastest pace, however a relay cuts that into answers.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
+
+use lantern_protocol::clock::now_ms;
+
+use crate::reader::Report;
+
+const QUEUED_PAGES: usize = 4096;
+/// The most reports that share one transaction.
+const BATCH_REPORTS: usize = 256;
+
+/// A report, and when the reader made it. The keeper goes by that time and not by its own.
+pub(crate) type Stamped = (Report, u64);
+
+pub(crate) struct Giver {
+    reports: Sender<Stamped>,
+    taken_pages: Receiver<usize>,
+    queued_pages: usize,
+}
+
+pub(crate) struct Taker {
+    reports: Receiver<Stamped>,
+    taken_pages: Sender<usize>,
+}
+
+pub(crate) fn handover() -> (Giver, Taker) {
+    let (reports, taken_pages) = (mpsc::channel(), mpsc::channel());
+    let giver = Giver {
+        reports: reports.0,
+        taken_pages: taken_pages.1,
+        queued_pages: 0,
+    };
+    let taker = Taker {
+        reports: reports.1,
+        taken_pages: taken_pages.0,
+    };
+    (giver, taker)
+}
+
+impl Giver {
+    /// Waits only if the queue is full. The keeper goes away only after stopping the run.
+    pub fn give(&mut self, report: Report) {
+        self.queued_pages += pages_in(&report);
+        _ = self.reports.send((report, now_ms()));
+        self.queued_pages -= self.taken_pages.try_iter().sum::<usize>();
+        while self.queued_pages > QUEUED_PAGES
+            && let Ok(pages) = self.taken_pages.recv()
+        {
+            self.queued_pages -= pages;
+        }
+    }
+}
+
+impl Taker {
+    /// The reports that are waiting, or else the first to come in time.
+    pub fn take(&self, wait: Duration) -> Result<Vec<Stamped>, RecvTimeoutError> {
+        let mut batch = vec![self.reports.recv_timeout(wait)?];
+        batch.extend(self.reports.try_iter().take(BATCH_REPORTS - 1));
+        let pages = batch.iter().map(|(report, _)| pages_in(report)).sum();
+        _ = self.taken_pages.send(pages);
+        Ok(batch)
+    }
+}
+
+/// Any other report counts as a batch of backlog, which bounds those that hold digests or columns.
+fn pages_in(report: &Report) -> usize {
+    match report {
+        Report::Pages(pages) | Report::Preview(pages) => pages.len(),
+        _ => 64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_full_queue_holds_the_reader_until_the_keeper_takes_or_leaves() {
+        let (mut giver, taker) = handover();
+        let reader = thread::spawn(move || (0..1000).for_each(|_| giver.give(Report::Level)));
+        let mut taken = 0;
+        while taken < 500 {
+            let batch = taker.take(Duration::MAX).unwrap();
+            assert!(batch.len() <= QUEUED_PAGES / 64 + 1);
+            taken += batch.len();
+        }
+        assert!(!reader.is_finished());
+        drop(taker);
+        reader.join().unwrap();
+    }
+}
