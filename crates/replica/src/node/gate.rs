@@ -198,7 +198,9 @@ impl<S: Store> Node<S> {
             membership,
             pages_logged: self.pages_logged(),
             pages_archived: self.store.pages().end,
-            swept: self.backfill.is_swept() && self.chain.applied.is_entry(),
+            swept: self.backfill.is_swept()
+                && self.chain.applied.is_entry()
+                && !self.lacks_departing_pages(),
             reluctant: self.is_reluctant(),
             challenge: self.challenge,
             echo: None,

@@ -189,7 +189,7 @@ impl<S: Store> Node<S> {
         let may_change = raft.apply_to_current_term()
             && !raft.has_pending_conf()
             && membership.voters.contains(&self.setup.me)
-            && !self.certifier.needs_directory_before(membership.version);
+            && !self.lacks_departing_pages();
         if !may_change {
             return;
         }

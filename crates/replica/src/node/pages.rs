@@ -96,6 +96,11 @@ impl<S: Store> Node<S> {
             && (self.certifier.newest_directory()).is_some_and(|newest| newest < version)
     }
 
+    /// Whether a round that waits for its certificate may need a relay that is being replaced.
+    pub(super) fn lacks_departing_pages(&self) -> bool {
+        (self.certifier).needs_directory_before(self.chain.membership.version)
+    }
+
     pub(super) fn archive_certified(
         &mut self,
         emit: &mut impl FnMut(Event),
@@ -107,6 +112,8 @@ impl<S: Store> Node<S> {
         while let Some(certified) = self.certifier.ready() {
             let is_news = certified.number.0 >= self.store.pages().end;
             self.store.put(&certified)?;
+            // Its signers may be leaving, and then the log alone would not bring it back.
+            self.writes.must_rewrite |= self.lacks_departing_pages();
             self.certifier.forget_before(certified.number.0 + 1);
             if is_news {
                 emit(Event::Certified(certified));

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::message::{Body, Envelope};
+
 #[derive(Clone)]
 pub struct Packet {
     pub from: usize,
@@ -23,6 +25,8 @@ pub struct Network {
     pub trouble: f64,
     /// The chance that a byte of a message is altered.
     pub garbling: f64,
+    /// Loses every copy of a certified page that one replica sends another.
+    pub loses_pages: bool,
     /// By arrival time, then by order of sending.
     in_flight: BTreeMap<(u64, u64), Packet>,
     sent: u64,
@@ -30,6 +34,10 @@ pub struct Network {
 
 impl Network {
     pub fn send(&mut self, mut packet: Packet, at_ms: u64, rng: &mut ChaCha8Rng) {
+        let is_pages = |envelope: Envelope| matches!(envelope.body, Body::Pages(_));
+        if self.loses_pages && Envelope::decode(&packet.bytes).is_some_and(is_pages) {
+            return;
+        }
         if rng.random_bool(self.garbling) {
             let mut bytes = packet.bytes.to_vec();
             // The first fields of the body come after some 70 bytes of incarnations.

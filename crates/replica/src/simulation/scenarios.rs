@@ -284,6 +284,27 @@ fn a_dead_leader_is_replaced_by_a_newcomer_that_starts_as_a_learner() -> Outcome
     Ok(())
 }
 
+/// The newcomer cannot sign the old rounds in its log, so it needs the copies that are about to go.
+#[test]
+fn a_replaced_relay_leaves_only_when_its_pages_would_survive_a_power_cut() -> Outcome {
+    let mut world = World::new(1, 3, None);
+    world.compact_every = 32;
+    (0..3).for_each(|index| world.kill(index));
+    world.start_all();
+    world.publish(8, 10_000)?;
+    world.kill(1);
+    world.network.loses_pages = true;
+    world.replace(2, 0);
+    (0..4).for_each(|index| world.spread_directories(index));
+    world.start(3);
+    world.run_for(10_000)?;
+    world.network.loses_pages = false;
+    world.run_until(5_000, "it to leave", |world| world.machines[2].removed)?;
+    world.cut_power(3);
+    assert_eq!(world.hole(3, 8), None);
+    world.settle()
+}
+
 #[test]
 fn a_replica_that_was_away_past_retention_catches_up_on_what_is_kept() -> Outcome {
     let mut world = World::new(10, 5, Some(10));
