@@ -7,9 +7,10 @@ use std::sync::Arc;
 use lantern_notification::AlertId;
 use lantern_protocol::Directories;
 use parking_lot::Mutex;
+use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::desk::{Desk, Job, STEP_JOBS, Submission};
+use crate::desk::{self, Desk, Job, Submission, Trays};
 use crate::people::{check_label, check_limit};
 use crate::shelf::Shelves;
 use crate::store::Store;
@@ -20,10 +21,13 @@ use crate::{
     threads,
 };
 
-/// Long lists reach the desk in slices of some tens of milliseconds' work, so that a lone alert
-/// can pass between them.
-const ROW_SLICE: usize = 4_000;
-const CURVE_SLICE: usize = 400;
+/// Long lists reach the desk in slices of about twenty milliseconds' work. A lone alert may wait
+/// for one, and on a starved machine that takes thirty times as long.
+const ROW_SLICE: usize = 2_000;
+const DRAFT_SLICE: usize = 250;
+const CURVE_SLICE: usize = 200;
+/// A call with no more drafts than this passes the long lists.
+const PROMPT_DRAFTS: usize = 10;
 
 #[derive(Clone)]
 pub struct Options {
@@ -35,7 +39,7 @@ pub struct Options {
 /// Clones share one agent, which stops when the last is dropped. Its methods run on any runtime.
 #[derive(Clone)]
 pub struct Agent {
-    jobs: mpsc::Sender<Job>,
+    trays: Trays<mpsc::Sender<Job>>,
     wire: Arc<wire::Shared>,
     stop: Arc<Mutex<Option<oneshot::Sender<()>>>>,
     /// Closes once the store is released.
@@ -53,17 +57,30 @@ impl Default for Options {
 
 impl Agent {
     pub async fn start(dir: &Path, lock: &Lock, options: Options) -> Result<Self, Error> {
-        // Threads inherit their maker's priority, so the wire's must not be made by the desk's.
-        threads::wire();
         let (dir, lock) = (dir.to_owned(), lock.clone());
-        let start = move || Self::start_blocking(&dir, &lock, options);
-        threads::desk()
-            .spawn_blocking(start)
-            .await
-            .or(Err(Error::Stopped))?
+        let (sender, started) = oneshot::channel();
+        threads::spawn("agent-desk", move || {
+            let runtime = Builder::new_current_thread().enable_time().build();
+            let runtime = runtime.expect("a runtime with no I/O can be made");
+            match runtime.block_on(Self::open(&dir, &lock, options)) {
+                Ok((agent, desk)) => {
+                    drop(sender.send(Ok(agent)));
+                    runtime.block_on(desk);
+                }
+                Err(error) => drop(sender.send(Err(error))),
+            }
+        });
+        started.await.or(Err(Error::Stopped))?
     }
 
-    fn start_blocking(dir: &Path, lock: &Lock, options: Options) -> Result<Self, Error> {
+    /// Returns the agent and its desk's work. The passphrase and the roster take the same time
+    /// whatever is being sent, and offers wait for them, so they come before the priority falls.
+    /// The outbox is read once the wire runs, or its length would show in when that starts.
+    async fn open(
+        dir: &Path,
+        lock: &Lock,
+        options: Options,
+    ) -> Result<(Self, impl Future<Output = ()> + use<>), Error> {
         let store = Store::open(dir, lock)?;
         let (identity, directories) = (setup::identity(&store)?, setup::directories(&store)?);
         let shelves = Arc::new(Shelves::new(&directories.latest().settings));
@@ -75,22 +92,29 @@ impl Agent {
             shelves.clone(),
             notice_sender,
         )?;
-        let desk = Box::new(Desk::open(store, &identity, directories, shelves, options)?);
-        let (job_sender, jobs) = mpsc::channel(STEP_JOBS);
+        let mut desk = Desk::open(store, &identity, directories, shelves, options)?;
+        let (tray_senders, trays) = desk::trays();
         let (stop_sender, stop) = oneshot::channel();
         let (running_sender, running) = watch::channel(());
         let agent = Self {
-            jobs: job_sender,
+            trays: tray_senders,
             wire: wire.shared(),
             stop: Arc::new(Mutex::new(Some(stop_sender))),
             running,
         };
         let wire = threads::wire().spawn(wire.run(stop));
-        threads::desk().spawn(async move {
-            desk.run(jobs, notices, wire).await;
+        threads::lower_priority();
+        if let Err(error) = desk.requeue() {
+            // The store's lock also guards the lease, which the wire writes as it stops.
+            drop(agent);
+            let _stopped = wire.await;
+            return Err(error);
+        }
+        let work = async move {
+            desk.run(trays, notices, wire).await;
             drop(running_sender);
-        });
-        Ok(agent)
+        };
+        Ok((agent, work))
     }
 
     /// Stops the agent for all clones, and returns once its folder can be opened again.
@@ -110,46 +134,52 @@ impl Agent {
 
     /// Accepts or refuses each draft by itself, in order.
     pub async fn send_many(&self, drafts: Vec<Draft>) -> Vec<Result<Accepted, Error>> {
+        let tray = match drafts.len() {
+            ..=PROMPT_DRAFTS => &self.trays.prompt,
+            _ => &self.trays.long,
+        };
         let mut outcomes = Vec::with_capacity(drafts.len());
-        for slice in slices(drafts, ROW_SLICE) {
-            let (count, (sender, answer)) = (slice.len(), oneshot::channel());
-            if let Ok(ready) = self.try_merges(slice).await {
-                let _stopped = self.jobs.send(Job::Send(ready, sender)).await;
-            } else {
-                drop(sender);
-            }
-            outcomes.extend(
-                answer
-                    .await
-                    .unwrap_or_else(|_| vec![Err(Error::Stopped); count]),
-            );
+        for slice in slices(Submission::all(drafts), DRAFT_SLICE) {
+            let count = slice.len();
+            let answers = self.hand_in(tray, slice).await;
+            outcomes.extend(answers.unwrap_or_else(|error| vec![Err(error); count]));
         }
         outcomes
     }
 
+    async fn hand_in(
+        &self,
+        tray: &mpsc::Sender<Job>,
+        submissions: Vec<Submission>,
+    ) -> Result<Vec<Result<Accepted, Error>>, Error> {
+        let mut ready = Vec::with_capacity(submissions.len());
+        for submission in submissions {
+            ready.push(self.try_merges(submission).await?);
+        }
+        let (sender, answer) = oneshot::channel();
+        let _stopped = tray.send(Job::Send(ready, sender)).await;
+        answer.await.or(Err(Error::Stopped))
+    }
+
     pub async fn preview(&self, draft: Draft) -> Result<Preview, Error> {
-        let ready = self.try_merges(vec![draft]).await?.remove(0);
+        let ready = self.try_merges(draft.into()).await?;
         self.call(move |desk| desk.preview(ready)).await
     }
 
     /// Tries merge fields a slice at a time, so that other sends pass in between.
-    async fn try_merges(&self, drafts: Vec<Draft>) -> Result<Vec<Submission>, Error> {
-        let mut ready = Vec::with_capacity(drafts.len());
-        for mut submission in drafts.into_iter().map(Submission::from) {
-            while !submission.is_ready() {
-                let slice = move |desk: &mut Desk| {
-                    desk.try_ahead(&mut submission);
-                    Ok(submission)
-                };
-                submission = self.call(slice).await?;
-            }
-            ready.push(submission);
+    async fn try_merges(&self, mut submission: Submission) -> Result<Submission, Error> {
+        while !submission.is_ready() {
+            let slice = move |desk: &mut Desk| {
+                desk.try_ahead(&mut submission);
+                Ok(submission)
+            };
+            submission = self.call(slice).await?;
         }
-        Ok(ready)
+        Ok(submission)
     }
 
     pub async fn alert(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        self.call(move |desk| desk.alert(id)).await
+        ask(&self.trays.prompt, move |desk| desk.alert(id)).await
     }
 
     pub async fn alerts(&self, query: AlertsQuery) -> Result<AlertsPage, Error> {
@@ -159,7 +189,7 @@ impl Agent {
 
     /// Stops what is unsent. Parcels that are already offered may still be saved.
     pub async fn cancel(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        self.call(move |desk| desk.cancel(id)).await
+        ask(&self.trays.prompt, move |desk| desk.cancel(id)).await
     }
 
     /// Adds people, and replaces the details of those whose ids are known. Enrolment is kept.
@@ -260,7 +290,7 @@ impl Agent {
 
     pub async fn status(&self) -> Result<Status, Error> {
         let wire = self.wire.clone();
-        self.call(move |desk| desk.status(&wire)).await
+        ask(&self.trays.prompt, move |desk| desk.status(&wire)).await
     }
 
     pub async fn directories(&self) -> Result<Directories, Error> {
@@ -277,7 +307,11 @@ impl Agent {
         let wrapped = self
             .call(|desk| desk.flushed_store()?.wrapped_key())
             .await?;
-        let opens = threads::desk().spawn_blocking(move || lock.opens(&wrapped));
+        let (sender, opens) = oneshot::channel();
+        threads::spawn("agent-login", move || {
+            threads::lower_priority();
+            let _gone = sender.send(lock.opens(&wrapped));
+        });
         opens.await.or(Err(Error::Stopped))
     }
 
@@ -285,14 +319,21 @@ impl Agent {
         &self,
         work: impl FnOnce(&mut Desk) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let (sender, answer) = oneshot::channel();
-        let job = Job::Call(Box::new(move |desk| drop(sender.send(work(desk)))));
-        let _stopped = self.jobs.send(job).await;
-        answer.await.or(Err(Error::Stopped))?
+        ask(&self.trays.long, work).await
     }
 }
 
-fn slices<T>(items: Vec<T>, size: usize) -> impl Iterator<Item = Vec<T>> {
+async fn ask<T: Send + 'static>(
+    tray: &mpsc::Sender<Job>,
+    work: impl FnOnce(&mut Desk) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let (sender, answer) = oneshot::channel();
+    let job = Job::Call(Box::new(move |desk| drop(sender.send(work(desk)))));
+    let _stopped = tray.send(job).await;
+    answer.await.or(Err(Error::Stopped))?
+}
+
+fn slices<T>(items: impl IntoIterator<Item = T>, size: usize) -> impl Iterator<Item = Vec<T>> {
     let mut items = items.into_iter();
     std::iter::from_fn(move || {
         Some(items.by_ref().take(size).collect::<Vec<_>>()).filter(|slice| !slice.is_empty())

@@ -1,18 +1,43 @@
-//! The threads that every agent in a process shares.
+//! The agent's threads.
 //!
 //! Whatever relays can time runs on [`wire`], and does the same work whether or not anything is
-//! real. Whatever depends on real alerts runs on [`desk`] and [`signers`], at a lower priority.
+//! real. Whatever depends on real alerts runs at a lower priority: on each agent's own desk thread,
+//! and on the [`signers`] that all agents in a process share by [`Turn`]s.
 
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// A third of an ordinary thread's share of a contended core. At 0 a surge shows in the timing of
-/// offers, and at 10 a busy machine starves express alerts: see journal/offer-timing.md.
+/// A third of the wire's share of a contended core. At 0 a surge shows in the timing of offers,
+/// and at 10 a busy machine starves express alerts: see journal/offer-timing.md.
 const REAL_WORK_NICENESS: i32 = 5;
 
+/// One fewer than there are cores, so that an offer finds a core free.
+static SIGNERS: LazyLock<usize> =
+    LazyLock::new(|| (available_parallelism().map_or(1, usize::from) - 1).max(1));
+
+/// The right to keep some threads busy with bulk signing. A desk waits for it without blocking, and
+/// there are no more of these than signers, so an express alert never queues behind other agents.
+pub struct Turn(SemaphorePermit<'static>);
+
+impl Turn {
+    /// An agent's work grows with its lanes, so it gets a thread for each, as far as they go.
+    pub async fn wait(lanes: usize) -> Self {
+        static FREE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*SIGNERS));
+        let threads = FREE.acquire_many(lanes.clamp(1, *SIGNERS) as u32);
+        Self(threads.await.expect("the semaphore is never closed"))
+    }
+
+    pub fn threads(&self) -> usize {
+        self.0.num_permits()
+    }
+}
+
+/// Threads inherit their maker's priority, so the first call must not come from a lowered one.
 pub fn wire() -> &'static Runtime {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         Builder::new_multi_thread()
@@ -24,27 +49,11 @@ pub fn wire() -> &'static Runtime {
     &RUNTIME
 }
 
-pub fn desk() -> &'static Runtime {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        Builder::new_multi_thread()
-            .thread_name("agent-desk")
-            .worker_threads(2)
-            .max_blocking_threads(64)
-            .on_thread_start(lower_priority)
-            .enable_all()
-            .build()
-            .expect("threads can be started")
-    });
-    &RUNTIME
-}
-
-/// One thread fewer than there are cores, so that an offer finds a core free.
 pub fn signers() -> &'static ThreadPool {
     static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-        let cores = available_parallelism().map_or(1, usize::from);
         ThreadPoolBuilder::new()
             .thread_name(|_| "agent-signer".into())
-            .num_threads((cores - 1).max(1))
+            .num_threads(*SIGNERS)
             .start_handler(|_| lower_priority())
             .build()
             .expect("threads can be started")
@@ -52,9 +61,18 @@ pub fn signers() -> &'static ThreadPool {
     &POOL
 }
 
-/// On Linux, niceness belongs to the calling thread alone.
-fn lower_priority() {
-    if let Err(error) = rustix::process::setpriority_process(None, REAL_WORK_NICENESS) {
+/// Runs `work` on a new thread.
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    let thread = std::thread::Builder::new().name(name.into());
+    thread.spawn(work).expect("threads can be started");
+}
+
+/// Puts the calling thread below the main one, whatever niceness the process was started with.
+/// On Linux, each thread has its own.
+pub fn lower_priority() {
+    let lowered = getpriority_process(Some(getpid()))
+        .and_then(|main| setpriority_process(None, main + REAL_WORK_NICENESS));
+    if let Err(error) = lowered {
         tracing::debug!(%error, "the thread keeps its priority");
     }
 }

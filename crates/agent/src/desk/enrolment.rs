@@ -4,7 +4,7 @@ use lantern_notification::{InvitationSecret, Pair, RATCHET_MS, Reply};
 use roaring::RoaringBitmap;
 
 use super::Desk;
-use super::roster::Edit;
+use super::roster::{self, Edit};
 use crate::{Enrolment, Error, Invited, Person, Refusal, ReplyOutcome, Upserted, now_ms};
 
 /// Pairs that one step of the ratchet looks at.
@@ -145,16 +145,15 @@ impl Desk {
             return Ok(());
         };
         let end = self.roster.end().min(first + RATCHET_SLICE);
+        let numbers = Vec::from_iter(self.roster.enrolled().range(first..end));
         let mut edit = self.roster.edit(&self.store);
-        for number in first..end {
-            let Some((_, old)) = edit.roster().member(number) else {
-                continue;
-            };
+        for number in numbers {
+            let old = roster::pair(&self.store, number)?;
             let mut pair = old.clone();
             pair.forget_before(self.ratchet.keep_from_ms);
             pair.bind_as_organizer(&self.device)
                 .or(Err(Error::Damaged))?;
-            if pair != *old {
+            if pair != old {
                 edit.record(number)?.pair = Some(pair);
             }
         }

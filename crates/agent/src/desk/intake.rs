@@ -66,6 +66,7 @@ impl Desk {
                 .then(|| accepted(&earlier, repeat))
                 .ok_or(Error::KeyReused);
         }
+        let is_mailing = submission.is_mailing;
         let mut alert = self.check(submission, id, fingerprint)?.alert;
         let (recipients, bound) = (alert.recipients.len(), self.options.outbox_bound);
         if self
@@ -78,7 +79,8 @@ impl Desk {
         }
         let (mut allowance, per_minute) = (self.express, self.settings().express_per_minute);
         alert.express = alert.state == State::Queued
-            && allowance.take(recipients, alert.urgent, per_minute, now_ms());
+            && !is_mailing
+            && allowance.take(&alert, per_minute, now_ms());
         // A full outbox still takes a minute's worth of express alerts.
         let headroom = u64::from(alert.express) * u64::from(per_minute);
         if *queued + recipients > bound + headroom {
@@ -210,12 +212,12 @@ impl Desk {
         let checked = self.check(draft.into(), AlertId(0), [0; 16])?;
         let (alert, settings) = (&checked.alert, self.settings());
         let mut counts = vec![0; settings.buckets.into()];
-        for (_, pair) in alert
+        for (_, bucket) in alert
             .recipients
             .iter()
             .filter_map(|number| self.roster.member(number))
         {
-            counts[usize::from(settings.bucket_of(pair.member()).0)] += 1;
+            counts[usize::from(bucket.0)] += 1;
         }
         let fullest = counts.into_iter().max().unwrap_or(0);
         let text_bytes = checked.longest.len();

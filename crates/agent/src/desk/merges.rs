@@ -4,18 +4,20 @@
 
 use roaring::RoaringBitmap;
 
-use super::{Desk, roster};
+use super::{Desk, express, roster};
 use crate::merge::merge;
 use crate::{Audience, Draft, Error};
 
-/// Some tens of milliseconds' work.
-const SLICE: usize = 4_000;
+/// About ten milliseconds' work.
+const SLICE: usize = 2_000;
 /// Drafts come by the thousand, so only the smallest are left to the step that accepts them.
 const FEW_PEOPLE: usize = 4;
 
 /// A draft, and how far its merge fields have been tried.
 pub struct Submission {
     pub draft: Draft,
+    /// It came with many others of its kind, and so does not go express.
+    pub(super) is_mailing: bool,
     pub(super) merges: Merges,
     /// Whom to try ahead. `None` until the audience has been looked up.
     ahead: Option<RoaringBitmap>,
@@ -34,12 +36,22 @@ impl From<Draft> for Submission {
         Self {
             ahead: (few || !draft.merge).then(RoaringBitmap::new),
             merges: Merges::default(),
+            is_mailing: false,
             draft,
         }
     }
 }
 
 impl Submission {
+    /// Drafts that were handed in together.
+    pub fn all(drafts: Vec<Draft>) -> impl Iterator<Item = Self> {
+        let mailings = express::mailings(&drafts).into_iter();
+        mailings.zip(drafts).map(|(is_mailing, draft)| Self {
+            is_mailing,
+            ..draft.into()
+        })
+    }
+
     pub fn is_ready(&self) -> bool {
         self.ahead.as_ref().is_some_and(RoaringBitmap::is_empty)
     }
@@ -53,6 +65,7 @@ impl Desk {
             draft,
             merges,
             ahead,
+            ..
         } = submission;
         let ahead = ahead.get_or_insert_with(|| self.audience(&draft.to).unwrap_or_default());
         let slice: RoaringBitmap = ahead.iter().take(SLICE).collect();

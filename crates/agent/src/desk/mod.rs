@@ -1,16 +1,18 @@
 //! Everything that depends on what is real: the roster, the outbox and the signing.
 //!
-//! One task owns it all and works in short steps on low-priority threads, so nothing here needs a
-//! lock and nothing here can hold up an offer.
+//! One low-priority thread owns it all and works in short steps, so nothing here needs a lock and
+//! nothing here can hold up an offer.
 
 mod enrolment;
 mod express;
+mod feed;
 mod intake;
 mod line;
 mod merges;
 mod outbox;
 mod progress;
 mod roster;
+mod schedule;
 mod stock;
 #[cfg(test)]
 mod tests;
@@ -20,40 +22,30 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
+use lantern_notification::Priority;
 use lantern_protocol::{Directories, Identity, PublicKey, Settings};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::budget::{self, Claims};
 use crate::shelf::Shelves;
 use crate::store::{Row, Store, Table};
 use crate::wire::{self, Notice};
 use crate::{
-    Accepted, Error, Group, Listed, Options, Organizer, Outage, PeoplePage, PeopleQuery, Status,
-    now_ms, setup,
+    Error, Group, Listed, Options, Organizer, Outage, PeoplePage, PeopleQuery, Status, now_ms,
+    setup,
 };
-use line::Source;
+use feed::Source;
 pub use merges::Submission;
 use outbox::{Outbox, Stored};
 pub use roster::Record;
 use roster::Roster;
+pub use schedule::{Job, Trays, trays};
 use stock::Stock;
 
-/// The most jobs in one step, and so the most calls to `send` that share a sync.
-pub const STEP_JOBS: usize = 256;
-/// How long a step signs before it looks for new jobs.
+/// How long the desk signs before it looks for new jobs.
 const SIGNING_SLICE: Duration = Duration::from_millis(30);
 /// How often progress is written.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(1000);
 const KEPT_OUTAGES: u32 = 100;
-
-pub enum Job {
-    Send(
-        Vec<Submission>,
-        oneshot::Sender<Vec<Result<Accepted, Error>>>,
-    ),
-    Call(Box<dyn FnOnce(&mut Desk) + Send>),
-}
 
 impl Row for Outage {
     const TABLE: Table = Table::Outages;
@@ -80,7 +72,7 @@ pub struct Desk {
 }
 
 impl Desk {
-    /// Blocks on the disk.
+    /// Blocks on the disk. Nothing is sent until [`Desk::requeue`] has read the outbox.
     pub fn open(
         store: Store,
         identity: &Identity,
@@ -94,8 +86,8 @@ impl Desk {
         );
         let mut outbox = Outbox::default();
         outbox.next_number = store.next_number::<Stored>()?;
-        let mut desk = Self {
-            roster: Roster::load(&store)?,
+        Ok(Self {
+            roster: Roster::load(&store, &directories.latest().settings)?,
             stock: Stock::new(
                 directories.at_time(now_ms()).clone(),
                 &key,
@@ -115,45 +107,10 @@ impl Desk {
             notices: Vec::new(),
             flushed: Instant::now(),
             troubled: false,
-        };
-        desk.requeue()?;
-        Ok(desk)
+        })
     }
 
-    /// Runs until the wire has stopped.
-    pub async fn run(
-        mut self: Box<Self>,
-        mut jobs: mpsc::Receiver<Job>,
-        mut notices: mpsc::UnboundedReceiver<Notice>,
-        mut wire: JoinHandle<()>,
-    ) {
-        let mut ticks = tokio::time::interval(self.stock.round() / 10);
-        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut running = true;
-        while running {
-            let (mut step, mut heard) = (Vec::new(), Vec::new());
-            tokio::select! {
-                biased;
-                1.. = notices.recv_many(&mut heard, usize::MAX) => {}
-                _ = &mut wire => running = false,
-                1.. = jobs.recv_many(&mut step, STEP_JOBS) => {}
-                () = std::future::ready(()), if self.has_work() => {}
-                _ = ticks.tick() => {}
-            }
-            let room = STEP_JOBS - step.len();
-            step.extend(std::iter::from_fn(|| jobs.try_recv().ok()).take(room));
-            heard.into_iter().for_each(|notice| self.hear(notice));
-            if !step.is_empty() || self.has_work() || !running {
-                let work = spawn_blocking(move || {
-                    self.step(step, !running);
-                    self
-                });
-                self = work.await.expect("the desk does not panic");
-            }
-        }
-    }
-
-    /// Most notices are about cover, and end here without a change of thread.
+    /// Most notices are about cover, and end here.
     pub fn hear(&mut self, notice: Notice) {
         match notice {
             Notice::Offered {
@@ -172,15 +129,16 @@ impl Desk {
         }
     }
 
+    /// Whether a step is due with no job to prompt it.
     pub fn has_work(&self) -> bool {
         let flush_due = self.flushed.elapsed() >= FLUSH_INTERVAL;
         if self.troubled {
             return flush_due;
         }
         !self.notices.is_empty()
-            || self.stock.wants_work()
+            || self.stock.has_news(Priority::Express)
             || self.stock.is_impatient(Instant::now())
-            || self.ratchet.is_due()
+            || (self.ratchet.is_due() && !self.wants_turn())
             || self
                 .next_deadline_ms()
                 .is_some_and(|time_ms| time_ms <= now_ms())
@@ -188,7 +146,12 @@ impl Desk {
             || (flush_due && self.outbox.holds_rows())
     }
 
-    pub fn step(&mut self, jobs: Vec<Job>, last: bool) {
+    fn wants_turn(&self) -> bool {
+        !self.troubled && self.stock.has_news(Priority::Bulk)
+    }
+
+    /// Does the jobs, and all else that is due but bulk signing.
+    pub fn step(&mut self, jobs: Vec<Job>) {
         let (mut drafts, mut senders, mut calls) = (Vec::new(), Vec::new(), Vec::new());
         for job in jobs {
             match job {
@@ -203,10 +166,7 @@ impl Desk {
         for (count, sender) in senders {
             let _gone = sender.send(outcomes.by_ref().take(count).collect());
         }
-        if let Err(error) = self.work() {
-            tracing::error!(%error, "alerts wait until the store works again");
-            self.troubled = true;
-        }
+        self.attempt(Self::work);
         match (self.claims).charge(&self.store, self.stock.directory(), now_ms()) {
             Ok(units) => _ = self.shelves.claims.fetch_add(units, Ordering::Relaxed),
             Err(error) => {
@@ -214,12 +174,39 @@ impl Desk {
             }
         }
         calls.into_iter().for_each(|call| call(self));
-        if last || self.flushed.elapsed() >= FLUSH_INTERVAL {
-            self.flushed = Instant::now();
-            if let Err(error) = self.outbox.flush(&self.store) {
-                tracing::error!(%error, "progress is not being written, so a restart will resend");
-            }
+        if self.flushed.elapsed() >= FLUSH_INTERVAL {
+            self.flush();
         }
+    }
+
+    fn sign_bulk(&mut self, threads: usize) {
+        if self.wants_turn() {
+            self.attempt(|desk| desk.sign(Priority::Bulk, threads));
+        }
+    }
+
+    fn flush(&mut self) {
+        self.flushed = Instant::now();
+        if let Err(error) = self.outbox.flush(&self.store) {
+            tracing::error!(%error, "progress is not being written, so a restart will resend");
+        }
+    }
+
+    fn attempt(&mut self, work: impl FnOnce(&mut Self) -> Result<(), Error>) {
+        if let Err(error) = work(self) {
+            tracing::error!(%error, "alerts wait until the store works again");
+            self.troubled = true;
+        }
+    }
+
+    /// Stocks, for one slice of time, the shelves that have news of at least this priority.
+    fn sign(&mut self, priority: Priority, threads: usize) -> Result<(), Error> {
+        let started = Instant::now();
+        let source = Source::new(&mut self.store, &mut self.outbox, &self.roster);
+        while self.stock.has_news(priority) && started.elapsed() < SIGNING_SLICE {
+            self.stock.restock(&source, threads, now_ms())?;
+        }
+        Ok(())
     }
 
     fn work(&mut self) -> Result<(), Error> {
@@ -232,16 +219,9 @@ impl Desk {
             self.requeue()?;
         }
         self.meet_deadlines()?;
-        let started = Instant::now();
-        self.stock.give_up_on_express(started);
-        while self.stock.wants_work() && started.elapsed() < SIGNING_SLICE {
-            let source = Source {
-                rows: (&mut self.store, &mut self.outbox).into(),
-                roster: &self.roster,
-            };
-            self.stock.restock(&source, now_ms())?;
-        }
-        if !self.stock.wants_work()
+        self.stock.give_up_on_express(Instant::now());
+        self.sign(Priority::Express, 1)?;
+        if !self.wants_turn()
             && let Err(error) = self.ratchet_slice()
         {
             tracing::error!(%error, "old pair secrets stay until tomorrow, or a restart");

@@ -5,7 +5,7 @@ use lantern_protocol::Receipt;
 use roaring::RoaringBitmap;
 
 use super::Desk;
-use super::line::Notification;
+use super::feed::Notification;
 use super::outbox::Stored;
 use super::stock::Stock;
 use crate::{AlertStatus, AlertsPage, AlertsQuery, Error, Event, State, now_ms};
@@ -87,9 +87,7 @@ impl Desk {
         let per_minute = self.settings().express_per_minute;
         self.outbox.change(&self.store, number, |alert| {
             let recipients = alert.recipients.len();
-            alert.express = self
-                .express
-                .take(recipients, alert.urgent, per_minute, now_ms());
+            alert.express = self.express.take(alert, per_minute, now_ms());
             alert.state = State::Queued;
             self.claims.note(recipients, &alert.text, alert.merge);
             self.stock.enqueue(number, alert, &self.roster);
@@ -114,9 +112,7 @@ impl Desk {
                 (alert.id, people, alert.unsaved.is_empty())
             })?;
             if self.options.events.is_some() {
-                let members = people
-                    .into_iter()
-                    .filter_map(|person| self.roster.member(person));
+                let members = people.into_iter().filter_map(|it| self.roster.member(it));
                 let people = members.map(|(id, _)| id.to_owned()).collect();
                 self.announce(Event::Saved {
                     alert,
@@ -156,7 +152,7 @@ impl Desk {
     }
 
     /// Forgets all work in progress, and queues every unsaved notification again.
-    pub(super) fn requeue(&mut self) -> Result<(), Error> {
+    pub fn requeue(&mut self) -> Result<(), Error> {
         self.troubled = true;
         self.outbox.flush(&self.store)?;
         let directory = self.directories.at_time(now_ms()).clone();

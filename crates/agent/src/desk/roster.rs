@@ -1,4 +1,4 @@
-//! The roster. Ids, pairs and groups stay in memory; names and fields stay in the store.
+//! The roster. Ids, buckets and groups stay in memory; names, fields and pairs stay in the store.
 //!
 //! A person's number is never given to another, because alerts name recipients by number.
 
@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 
 use indexmap::IndexMap;
 use lantern_notification::{InvitationSecret, Pair};
+use lantern_protocol::{Bucket, Settings};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::store::{Row, Store, Table};
 use crate::{Error, Group, Listed, MAX_PEOPLE, PeoplePage, PeopleQuery, Person, Standing};
 
 /// A search reads this many rows before it lets the desk do something else.
-const SEARCH_SLICE: usize = 10_000;
+const SEARCH_SLICE: usize = 2_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -28,10 +29,12 @@ impl Row for Option<Record> {
     const TABLE: Table = Table::People;
 }
 
-#[derive(Default)]
 pub struct Roster {
-    /// Indexed by number. A removed person leaves a key that no id can equal.
-    pairs: IndexMap<Box<str>, Option<Pair>>,
+    /// Of any version of the directory, since all give a member the same bucket.
+    settings: Settings,
+    /// Each id, indexed by number, with a bucket once enrolled. A removed person leaves a key that
+    /// no id can equal.
+    people: IndexMap<Box<str>, Option<Bucket>>,
     present: RoaringBitmap,
     enrolled: RoaringBitmap,
     groups: BTreeMap<String, RoaringBitmap>,
@@ -73,35 +76,46 @@ pub fn record(store: &Store, number: u32) -> Result<Record, Error> {
     store.get::<Option<Record>>(number)?.ok_or(Error::Damaged)
 }
 
+/// The pair of someone who is enrolled.
+pub fn pair(store: &Store, number: u32) -> Result<Pair, Error> {
+    record(store, number)?.pair.ok_or(Error::Damaged)
+}
+
 impl Roster {
-    pub fn load(store: &Store) -> Result<Self, Error> {
-        let mut roster = Self::default();
+    pub fn load(store: &Store, settings: &Settings) -> Result<Self, Error> {
         let count = store.next_number::<Option<Record>>()? as usize;
-        roster.pairs.reserve(count.min(MAX_PEOPLE));
+        let mut roster = Self {
+            settings: settings.clone(),
+            people: IndexMap::with_capacity(count.min(MAX_PEOPLE)),
+            present: RoaringBitmap::new(),
+            enrolled: RoaringBitmap::new(),
+            groups: BTreeMap::new(),
+            invitations: HashMap::new(),
+        };
         store.scan(0, |number, record| {
             roster.apply(number, None, record);
             ControlFlow::Continue(())
         })?;
-        (roster.pairs.len() == count)
+        (roster.people.len() == count)
             .then_some(roster)
             .ok_or(Error::Damaged)
     }
 
     pub fn number(&self, id: &str) -> Result<u32, Error> {
-        let number = self.pairs.get_index_of(id).map(|index| index as u32);
+        let number = self.people.get_index_of(id).map(|index| index as u32);
         let number = number.filter(|number| self.present.contains(*number));
         number.ok_or_else(|| Error::UnknownPerson(id.into()))
     }
 
     /// One more than the highest number.
     pub fn end(&self) -> u32 {
-        self.pairs.len() as u32
+        self.people.len() as u32
     }
 
-    /// The id and pair of someone who is enrolled.
-    pub fn member(&self, number: u32) -> Option<(&str, &Pair)> {
-        let (id, pair) = self.pairs.get_index(number as usize)?;
-        Some((id, pair.as_ref()?))
+    /// The id and bucket of someone who is enrolled.
+    pub fn member(&self, number: u32) -> Option<(&str, Bucket)> {
+        let (id, bucket) = self.people.get_index(number as usize)?;
+        Some((id, (*bucket)?))
     }
 
     pub fn present(&self) -> &RoaringBitmap {
@@ -185,10 +199,15 @@ impl Roster {
             }
             None => (format!("\0{number}"), None),
         };
+        let bucket = pair.map(|pair| self.settings.bucket_of(pair.member()));
         if number == self.end() {
-            self.pairs.insert(id.into(), pair);
-        } else if self.pairs.replace_index(number as usize, id.into()).is_ok() {
-            self.pairs[number as usize] = pair;
+            self.people.insert(id.into(), bucket);
+        } else if self
+            .people
+            .replace_index(number as usize, id.into())
+            .is_ok()
+        {
+            self.people[number as usize] = bucket;
         }
     }
 

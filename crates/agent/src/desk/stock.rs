@@ -9,7 +9,8 @@ use lantern_notification::{Packer, Priority};
 use lantern_protocol::{Bucket, ColumnHash, PublicKey, Receipt, Round, Shard, SignedDirectory};
 use rayon::prelude::*;
 
-use super::line::{Line, Notification, Order, Queue, Source};
+use super::feed::{Notification, Queue, Source};
+use super::line::{Line, Order};
 use super::outbox::Stored;
 use super::roster::Roster;
 use crate::odds::Outcome;
@@ -102,8 +103,14 @@ impl Stock {
         &self.directory
     }
 
-    pub fn wants_work(&self) -> bool {
-        !self.wanting.is_empty()
+    pub fn lanes(&self) -> usize {
+        self.lanes
+    }
+
+    /// Whether any line has news of this priority, or of a more pressing one.
+    pub fn has_news(&self, priority: Priority) -> bool {
+        let mut news = self.wanting.iter().filter_map(|it| self.lines[*it].news);
+        news.any(|news| news <= priority)
     }
 
     pub fn awaits(&self, receipt: &Receipt) -> bool {
@@ -256,7 +263,7 @@ impl Stock {
     }
 
     /// Stocks the few shelves that can least wait: express news first, and then by offer time.
-    pub fn restock(&mut self, source: &Source, now_ms: u64) -> Result<(), Error> {
+    pub fn restock(&mut self, source: &Source, threads: usize, now_ms: u64) -> Result<(), Error> {
         let directory = &self.directory;
         let next_round = |line: &Line| directory.next_round(line.shard, now_ms);
         let mut chosen: Vec<usize> = self.wanting.iter().copied().collect();
@@ -271,7 +278,7 @@ impl Stock {
         if chosen.first().and_then(news) == Some(Priority::Express) {
             chosen.retain(|index| news(index) == Some(Priority::Express));
         }
-        chosen.truncate(2 * threads::signers().current_num_threads());
+        chosen.truncate(2 * threads);
         let mut lines = Vec::new();
         for (index, line) in self.lines.iter_mut().enumerate() {
             if !chosen.contains(&index) {
@@ -293,14 +300,18 @@ impl Stock {
             };
             line.restock(source, &self.shelves, news, &order)
         };
-        // A lone alert is signed here, so that it never queues behind another agent's surge.
-        match lines.len() {
+        match lines.len().min(threads) {
             0 | 1 => lines.into_iter().try_for_each(fill),
             _ => threads::signers().install(|| lines.into_par_iter().try_for_each(fill)),
         }
     }
 
+    /// Any news is express while the line has express work, so that it never waits for a turn.
     fn want(&mut self, index: usize, priority: Priority) {
+        let priority = match self.lines[index].queues.iter().any(Queue::has_express) {
+            true => Priority::Express,
+            false => priority,
+        };
         let news = &mut self.lines[index].news;
         if news.is_none() {
             self.wanting.insert(index);
@@ -316,10 +327,7 @@ impl Stock {
 
     /// The line and queue of a person's bucket.
     fn place(&self, person: u32, roster: &Roster) -> Option<(usize, usize)> {
-        let bucket = self
-            .directory
-            .settings
-            .bucket_of(roster.member(person)?.1.member());
+        let (_, bucket) = roster.member(person)?;
         let line = self.line_of(bucket);
         Some((line, usize::from(bucket.0 - self.lines[line].batch.first.0)))
     }

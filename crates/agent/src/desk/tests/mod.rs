@@ -1,5 +1,6 @@
 //! The desk against a mesh played by the test, with real phone code reading what it publishes.
 
+mod express;
 mod outbox;
 mod roster;
 mod slices;
@@ -15,10 +16,11 @@ use lantern_round::Slot;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
+use tokio::sync::mpsc;
 
 use super::*;
 use crate::shelf::Prepared;
-use crate::{Agent, Audience, Draft, Enrolment, Event, Lock, ReplyOutcome};
+use crate::{Accepted, Agent, Audience, Draft, Enrolment, Event, Lock, ReplyOutcome};
 
 const LANES: u16 = 3;
 const LOCK: [u8; 32] = [9; 32];
@@ -39,6 +41,8 @@ struct Bench {
     round: Round,
     /// The lanes are dealt this slot and the next ones.
     first_slot: u16,
+    /// Whether the desk is ever let do bulk signing.
+    gets_turns: bool,
     enrolled_ms: u64,
     /// For each bucket.
     pages: Vec<Vec<Columns>>,
@@ -88,6 +92,7 @@ impl Bench {
             },
             desk: None,
             first_slot: 0,
+            gets_turns: true,
             enrolled_ms: now_ms(),
             pages: vec![Vec::new(); 4],
             phones: BTreeMap::new(),
@@ -121,7 +126,7 @@ impl Bench {
             shelves,
             self.options.clone(),
         );
-        self.desk = Some(desk.unwrap());
+        self.desk.insert(desk.unwrap()).requeue().unwrap();
     }
 
     fn pair(&mut self, id: String) -> Enrolment {
@@ -182,8 +187,11 @@ impl Bench {
     }
 
     fn work(&mut self) {
-        while self.desk().has_work() {
-            self.desk().step(Vec::new(), false);
+        while self.desk().has_work() || (self.gets_turns && self.desk().wants_turn()) {
+            self.desk().step(Vec::new());
+            if self.gets_turns {
+                self.desk().sign_bulk(LANES.into());
+            }
         }
     }
 

@@ -1,4 +1,3 @@
-use lantern_notification::Priority;
 use rand::RngExt;
 
 use super::*;
@@ -115,7 +114,7 @@ fn written_progress_is_not_sent_again() {
         .filter(|id| !bench.texts(id).is_empty())
         .cloned()
         .collect();
-    bench.desk().step(Vec::new(), true);
+    bench.desk().flush();
     bench.restart();
     assert_eq!(bench.desk().alert(alert).unwrap().saved, saved);
     bench.drain();
@@ -178,54 +177,6 @@ fn past_its_bound_the_outbox_refuses_all_but_express_alerts_and_drops_nothing() 
         [50, 50, 0]
     );
     assert!(bench.send(to_all("c")).is_ok());
-}
-
-#[test]
-fn express_and_then_urgent_alerts_pass_the_backlog() {
-    let mut bench = Bench::new(600, 1);
-    let bulk = bench.send(to_all("bulk")).unwrap().alert;
-    bench.round(|_| true);
-    bench
-        .send(Draft {
-            urgent: true,
-            ..to_all("urgent")
-        })
-        .unwrap();
-    bench.work();
-    bench.send(to("7", "lone")).unwrap();
-    let before = bench.desk().alert(bulk).unwrap().saved;
-    bench.round(|parcel| parcel.priority == Priority::Express);
-    assert!(bench.texts("7").contains(&"lone"));
-    bench.round(|_| true);
-    assert!(bench.phones_with("urgent") > 0);
-    assert_eq!(bench.desk().alert(bulk).unwrap().saved, before);
-    bench.drain();
-    assert_eq!(
-        [bench.phones_with("bulk"), bench.phones_with("urgent")],
-        [600, 600]
-    );
-}
-
-#[test]
-fn an_express_alert_does_not_wait_out_a_round_that_left_no_page() {
-    let mut bench = Bench::new(1, 1);
-    let round = Duration::from_millis(bench.local.directory.settings.round_ms.into());
-    bench.send(to("0", "lone")).unwrap();
-    let mut offered = Vec::new();
-    for _ in 0..3 {
-        offered.push(bench.offer(|_| true).concat().len());
-        bench
-            .desk()
-            .stock
-            .give_up_on_express(Instant::now() + round);
-    }
-    assert!(offered[0] > 0 && offered[1] > 0);
-    assert_eq!(
-        offered[2], 0,
-        "with receipts this late, the copy waits for its answer"
-    );
-    bench.drain();
-    assert_eq!(bench.texts("0"), ["lone"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 use lantern_notification::RATCHET_MS;
 
 use super::*;
+use crate::desk::roster::pair;
 use crate::{Person, Standing, State, Upserted};
 
 fn person(id: &str, name: &str, group: &str) -> Person {
@@ -233,7 +234,7 @@ fn certified_time_moves_the_ratchet_and_erases_the_old_rows() {
             .all(|piece| !pieces.contains(piece))
     );
     bench.restart();
-    assert_eq!(bench.desk().roster.member(1199).unwrap().1, &expected);
+    assert_eq!(pair(&bench.desk().store, 1199).unwrap(), expected);
 }
 
 #[test]
@@ -263,14 +264,20 @@ fn a_damaged_store_is_an_error_and_never_another_roster() {
         damaged[bench.rng.random_range(0..sound.len())] ^= 1 << bench.rng.random_range(0..8);
         std::fs::write(&path, damaged).unwrap();
         let opened = Store::open(bench.dir.path(), &Lock::key(LOCK));
-        match opened.and_then(|store| Roster::load(&store)) {
-            Ok(roster) => {
-                let members = (0..roster.end()).filter_map(|number| roster.member(number));
-                assert!(
-                    members
-                        .into_iter()
-                        .all(|(id, pair)| bench.phones[id].contact.pair() == pair)
-                );
+        let members = |store: Store| {
+            let roster = Roster::load(&store, &bench.local.directory.settings)?;
+            let member = |it| Ok((roster.member(it).unwrap().0.to_owned(), pair(&store, it)?));
+            roster
+                .enrolled()
+                .iter()
+                .map(member)
+                .collect::<Result<Vec<_>, Error>>()
+        };
+        match opened.and_then(members) {
+            Ok(members) => {
+                let is_right =
+                    |(id, pair): &(String, Pair)| bench.phones[id].contact.pair() == pair;
+                assert!(members.iter().all(is_right));
             }
             Err(_) => errors += 1,
         }

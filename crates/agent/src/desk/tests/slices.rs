@@ -53,14 +53,14 @@ fn a_failed_round_holds_nothing_back() {
 
 #[test]
 fn merge_fields_are_tried_in_slices_and_nobody_is_skipped() {
-    let mut bench = Bench::new(4_100, 1);
+    let mut bench = Bench::new(2_100, 1);
     let named = |id: usize| Person {
         name: format!("Member {id}"),
         ..Person::with_id(id.to_string())
     };
     bench
         .desk()
-        .upsert((0..4_099).map(named).collect())
+        .upsert((0..2_099).map(named).collect())
         .unwrap();
     let tried = |bench: &mut Bench| {
         let mut submission = Submission::from(Draft {
@@ -79,9 +79,9 @@ fn merge_fields_are_tried_in_slices_and_nobody_is_skipped() {
         matches!(outcome, Err(Error::Invalid(reason)) if reason.contains(id))
     };
     let submission = tried(&mut bench);
-    assert!(is_refused_for("4099", &mut bench, submission));
+    assert!(is_refused_for("2099", &mut bench, submission));
 
-    bench.desk().upsert(vec![named(4_099)]).unwrap();
+    bench.desk().upsert(vec![named(2_099)]).unwrap();
     let submission = tried(&mut bench);
     let preview = bench.desk().preview(submission).unwrap();
     assert_eq!(
