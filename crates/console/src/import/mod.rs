@@ -74,21 +74,23 @@ pub enum Error {
 /// The people in a CSV or xlsx file. `report` is filled in on the way, even if reading fails.
 /// `groups` are those on the roster, whose spellings are kept.
 pub fn read(
-    file: &[u8],
+    file: impl AsRef<[u8]>,
     options: &Options,
     groups: &[Group],
     report: &mut Report,
 ) -> Result<List, Error> {
-    let table = match file {
-        _ if file.len() > MAX_FILE_BYTES => return Err(Error::file_too_large()),
-        [b'P', b'K', 3, 4, ..] => workbook::read(file, options, &mut report.sheets)?,
+    let table = match file.as_ref() {
+        bytes if bytes.len() > MAX_FILE_BYTES => return Err(Error::file_too_large()),
+        bytes @ [b'P', b'K', 3, 4, ..] => workbook::read(bytes, options, &mut report.sheets)?,
         [0xd0, 0xcf, 0x11, 0xe0, ..] => {
             return Err(Error::Unreadable(
                 "this is an old .xls file, or one with a password; save it as .xlsx or CSV".into(),
             ));
         }
-        _ => delimited::read(file, options)?,
+        bytes => delimited::read(bytes, options)?,
     };
+    // The index of the rows is as large again, and can take its memory.
+    drop(file);
     let layout = layout::Layout::find(&table, options, report)?;
     List::gather(table, layout, options, groups, report)
 }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use axum::body::{HttpBody, to_bytes};
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use futures_util::StreamExt;
 use lantern_agent::Agent;
 use lantern_agent::http::Problem;
 use tokio::runtime::Handle;
@@ -54,14 +55,12 @@ impl Importer {
             return Err(Error::file_too_large().into());
         }
         let turn = self.turn.lock_owned().await;
-        let file = to_bytes(request.into_body(), MAX_FILE_BYTES).await;
-        let file = file.or(Err(Error::file_too_large()))?;
+        let file = receive(request.into_body()).await?;
         let groups = self.agent.groups().await?;
         // On a thread of its own, an import also finishes when its caller hangs up.
         let work = tokio::task::spawn_blocking(move || {
             let (_turn, mut report) = (turn, Report::default());
-            let list = super::read(&file, &options, &groups, &mut report);
-            drop(file);
+            let list = super::read(file, &options, &groups, &mut report);
             let outcome = Handle::current().block_on(async {
                 let list = list?;
                 report.changes = roster::rehearse(&self.agent, &list).await?;
@@ -74,6 +73,20 @@ impl Importer {
         });
         Ok(work.await.or(Err(lantern_agent::Error::Stopped))?)
     }
+}
+
+/// Collecting a body's pieces before joining them, as axum does, would hold the file twice.
+async fn receive(body: Body) -> Result<Vec<u8>, Problem> {
+    let mut file = Vec::with_capacity(body.size_hint().lower() as usize);
+    let mut pieces = body.into_data_stream();
+    while let Some(piece) = pieces.next().await {
+        let piece = piece.map_err(|it| Problem::new(StatusCode::BAD_REQUEST, it.to_string()))?;
+        if file.len() + piece.len() > MAX_FILE_BYTES {
+            return Err(Error::file_too_large().into());
+        }
+        file.extend_from_slice(&piece);
+    }
+    Ok(file)
 }
 
 impl From<Error> for Problem {
