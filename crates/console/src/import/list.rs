@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
-use indexmap::IndexMap;
 use lantern_agent::{Group, Person};
+use string_interner::{DefaultStringInterner, Symbol};
 
 use super::groups::{self, Spellings};
 use super::layout::{Layout, Role};
@@ -20,8 +20,12 @@ pub struct List {
     layout: Layout,
     options: Options,
     spellings: Spellings,
-    /// For each id, in the file's order, the indexes of its rows.
-    rows: IndexMap<Box<str>, Vec<u32>>,
+    /// Numbered in the file's order.
+    ids: DefaultStringInterner,
+    /// For each id, the index of its first row.
+    first_rows: Vec<u32>,
+    /// The later rows of the ids that have any.
+    repeats: HashMap<usize, Vec<u32>>,
 }
 
 impl List {
@@ -37,7 +41,9 @@ impl List {
             layout,
             options: options.clone(),
             spellings: Spellings::default(),
-            rows: IndexMap::new(),
+            ids: DefaultStringInterner::new(),
+            first_rows: Vec::new(),
+            repeats: HashMap::new(),
         };
         known.iter().for_each(|it| list.spellings.settle(&it.name));
         let end = list.table.rows().len();
@@ -67,11 +73,11 @@ impl List {
 
     /// A field whose cell is blank is there, and empty.
     pub fn people(&self) -> impl Iterator<Item = Result<Person, Error>> {
-        self.rows.values().map(|rows| self.combine(rows))
+        (0..self.ids.len()).map(|id| self.combine(id))
     }
 
     pub(super) fn has(&self, id: &str) -> bool {
-        self.rows.contains_key(id)
+        self.ids.get(id).is_some()
     }
 
     /// What becomes of someone on the roster. What the file has no column for is kept.
@@ -104,14 +110,17 @@ impl List {
                 "this makes more than {MAX_GROUPS} groups; choose another column for groups"
             )));
         }
-        let rows = self.rows.entry(person.id.into());
-        rows.or_insert_with(|| Vec::with_capacity(1))
-            .push(row as u32);
+        match self.ids.get_or_intern(person.id).to_usize() {
+            id if id < self.first_rows.len() => {
+                self.repeats.entry(id).or_default().push(row as u32)
+            }
+            _ => self.first_rows.push(row as u32),
+        }
         Ok(())
     }
 
     fn summarize(&self, report: &mut Report) -> Result<(), Error> {
-        if self.rows.is_empty() {
+        if self.ids.is_empty() {
             return Err(Error::Unreadable(
                 "there is nobody below the headings".into(),
             ));
@@ -125,7 +134,7 @@ impl List {
                 *report.groups.entry(group).or_default() += 1;
             }
         }
-        report.people = self.rows.len() as u64;
+        report.people = self.ids.len() as u64;
         Ok(())
     }
 
@@ -218,15 +227,15 @@ impl List {
     }
 
     /// One person's rows add up: groups are joined, and a blank gives way to a value.
-    fn combine(&self, rows: &[u32]) -> Result<Person, Error> {
-        let mut rows = rows.iter().map(|index| self.table.row(*index as usize));
+    fn combine(&self, id: usize) -> Result<Person, Error> {
+        let row = |index: &u32| self.table.row(*index as usize);
         let describe = |row: Row| {
             self.describe(row)
                 .map_err(|it| Error::BadRow(row.number, it))
         };
-        let first = rows.next().expect("an id comes from a row");
+        let first = row(&self.first_rows[id]);
         let mut person = describe(first)?;
-        for row in rows {
+        for row in self.repeats.get(&id).into_iter().flatten().map(row) {
             let more = describe(row)?;
             person.groups.extend(more.groups);
             let kept = [&mut person.name]

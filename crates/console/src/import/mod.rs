@@ -89,7 +89,6 @@ pub fn read(
         }
         bytes => delimited::read(bytes, options)?,
     };
-    // The index of the rows is as large again, and can take its memory.
     drop(file);
     let layout = layout::Layout::find(&table, options, report)?;
     List::gather(table, layout, options, groups, report)
