@@ -69,7 +69,7 @@ impl Agent {
                 }
                 Err(error) => drop(sender.send(Err(error))),
             }
-        });
+        })?;
         started.await.or(Err(Error::Stopped))?
     }
 
@@ -311,7 +311,7 @@ impl Agent {
         threads::spawn("agent-login", move || {
             threads::lower_priority();
             let _gone = sender.send(lock.opens(&wrapped));
-        });
+        })?;
         opens.await.or(Err(Error::Stopped))
     }
 

@@ -4,6 +4,7 @@
 //! real. Whatever depends on real alerts runs at a lower priority: on each agent's own desk thread,
 //! and on the [`signers`] that all agents in a process share by [`Turn`]s.
 
+use std::io;
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
 
@@ -62,9 +63,9 @@ pub fn signers() -> &'static ThreadPool {
 }
 
 /// Runs `work` on a new thread.
-pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let thread = std::thread::Builder::new().name(name.into());
-    thread.spawn(work).expect("threads can be started");
+    thread.spawn(work).map(drop)
 }
 
 /// Puts the calling thread below the main one, whatever niceness the process was started with.
