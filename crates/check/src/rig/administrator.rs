@@ -1,11 +1,14 @@
 //! The administrator changes a running federation, with the commands of docs/administrator.md.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use lantern_agent::{Agent, Lock};
 use lantern_protocol::{DirectoryStore, OrganizerId};
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::Rig;
@@ -14,6 +17,9 @@ use crate::record::Node;
 
 /// Time for a new version to reach everyone who is running.
 const NOTICE_S: u64 = 3;
+
+/// The organizers whose agents may refuse an alert because the directory does not list them.
+pub type Revoked = Arc<Mutex<BTreeSet<usize>>>;
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Change {
@@ -44,7 +50,10 @@ impl Rig {
             Change::Revoke(id) if latest.organizer(OrganizerId(id as u32)).is_none() => {
                 return Ok(());
             }
-            Change::Revoke(id) => format!("revoke {id}"),
+            Change::Revoke(id) => {
+                self.revoked.lock().insert(id);
+                format!("revoke {id}")
+            }
             Change::ReplaceOrganizer(id) => {
                 self.new_device(id)?;
                 format!("replace-organizer {id} {}/request.json", Node::Agent(id))
@@ -74,8 +83,9 @@ impl Rig {
         Ok(())
     }
 
-    /// Whether the last change has taken effect, and `fed status` finds nothing amiss.
-    pub(super) fn changes_are_complete(&self) -> Result<()> {
+    /// Once the last change has taken effect and `fed status` finds nothing amiss, it excuses
+    /// nobody any longer. Until then this fails.
+    pub(super) fn complete_changes(&mut self) -> Result<()> {
         let history = self.history.get();
         let latest = history.latest().version;
         if latest == 1 {
@@ -95,7 +105,10 @@ impl Rig {
         let mut status = self.command("fed --dir . status");
         // It needs the mesh's time, and no fault has hold of a phone's shim between episodes.
         self.shims[&Node::Phone(0)].preload(&mut status);
-        succeed(status)
+        succeed(status)?;
+        self.revoked.lock().clear();
+        self.end_joins();
+        Ok(())
     }
 
     /// The backup is the store as the agent left it, so it holds all that was accepted.

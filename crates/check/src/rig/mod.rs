@@ -75,6 +75,7 @@ pub struct Rig {
     /// How far ahead all the right clocks in the mesh are.
     ahead_s: u64,
     options: Options,
+    revoked: administrator::Revoked,
     /// Agents and phones that run. The mesh holds the relays.
     clients: BTreeMap<Node, Child>,
     admin_ports: Vec<ReservedPort>,
@@ -149,6 +150,7 @@ impl Rig {
             options: options.clone(),
             clients: BTreeMap::new(),
             open: Vec::new(),
+            revoked: Default::default(),
             relay_argument: None,
             agent_argument: None,
             ahead_s: 0,
@@ -213,8 +215,7 @@ impl Rig {
         let mut first_heads = BTreeMap::new();
         wait_for(PATIENCE, || {
             self.revive()?;
-            self.changes_are_complete()?;
-            self.end_joins();
+            self.complete_changes()?;
             let mut behind = Vec::new();
             for replica in &replicas {
                 for &bucket in &replica.buckets {

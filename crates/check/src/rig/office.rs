@@ -14,6 +14,7 @@ use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
 use super::Rig;
+use super::administrator::Revoked;
 use crate::record::{Node, Outcome, Recipient, Send};
 
 /// Every text holds this, so that a search of a relay needs one pattern.
@@ -25,6 +26,8 @@ pub const POLL: Duration = Duration::from_millis(200);
 pub struct Desk {
     endpoint: PathBuf,
     http: Client,
+    organizer: usize,
+    revoked: Revoked,
 }
 
 impl Desk {
@@ -33,6 +36,8 @@ impl Desk {
         Self {
             endpoint,
             http: rig.http.clone(),
+            organizer,
+            revoked: rig.revoked.clone(),
         }
     }
 
@@ -67,7 +72,8 @@ impl Desk {
             (status, answer) if status.is_success() => {
                 Ok(Some(answer["alert"].as_str().context("no id")?.to_owned()))
             }
-            (_, answer) if !answer["refusal"].is_null() => Ok(None),
+            (StatusCode::TOO_MANY_REQUESTS | StatusCode::INSUFFICIENT_STORAGE, _) => Ok(None),
+            (StatusCode::FORBIDDEN, _) if self.revoked.lock().contains(&self.organizer) => Ok(None),
             (status, answer) => bail!("{status}: {answer}"),
         }
     }
