@@ -27,6 +27,11 @@ const LONGEST_PULL_WAIT: Duration = Duration::from_secs(2);
 const USUAL_LAG: Duration = Duration::from_millis(700);
 /// Lag beyond that is worked off over this time. Openers act about 4 s later, so less would oscillate.
 const DRAIN_S: f64 = 10.0;
+/// Phones that are catching up or turned away hold no stream to count. So while pulls wait for this
+/// long the share falls, and afterwards it rises more slowly, since those turned away will be back.
+const CROWDED_WAIT: Duration = Duration::from_secs(1);
+const CROWDED_FALL_PER_S: f64 = 0.1;
+const CROWDED_RISE_PER_S: f64 = 0.02;
 /// The part of the surplus streams that is moved on each second, and the most of all streams.
 const MOVE_SURPLUS_PER_S: f64 = 0.2;
 const MOVE_AT_MOST_PER_S: f64 = 0.04;
@@ -53,6 +58,9 @@ struct Schedule {
     load: f64,
     /// How long the page that is going out has waited.
     lag: Duration,
+    /// The most of the pace that leaves pulls the room that they need.
+    ceiling: f64,
+    observed_at: Instant,
 }
 
 impl Share {
@@ -103,10 +111,7 @@ impl Uplink {
 
     /// Notes what the streams need at the full pace, and how late they are.
     pub fn observe(&self, bytes_per_s: f64, lag: Duration) {
-        self.with(|schedule| {
-            schedule.load = bytes_per_s / schedule.bytes_per_s;
-            schedule.lag = lag;
-        });
+        self.with(|schedule| schedule.observe(bytes_per_s, lag, Instant::now()));
     }
 
     pub fn share(&self) -> Share {
@@ -131,6 +136,8 @@ impl Schedule {
             pulls_done_at: now,
             load: 0.0,
             lag: Duration::ZERO,
+            ceiling: 1.0,
+            observed_at: now,
         }
     }
 
@@ -161,6 +168,17 @@ impl Schedule {
         })
     }
 
+    fn observe(&mut self, bytes_per_s: f64, lag: Duration, now: Instant) {
+        (self.load, self.lag) = (bytes_per_s / self.bytes_per_s, lag);
+        let change_per_s = match self.pulls_done_at > now + CROWDED_WAIT {
+            true => -CROWDED_FALL_PER_S,
+            false => CROWDED_RISE_PER_S,
+        };
+        let elapsed = now - std::mem::replace(&mut self.observed_at, now);
+        let least = f64::from(Share::LEAST.percent) / 100.0;
+        self.ceiling = (self.ceiling + change_per_s * elapsed.as_secs_f64()).clamp(least, 1.0);
+    }
+
     fn share(&self) -> Share {
         let room = 1.0 - self.lag.saturating_sub(USUAL_LAG).as_secs_f64() / DRAIN_S;
         let share = if self.load > room.max(0.0) {
@@ -169,7 +187,7 @@ impl Schedule {
             1.0
         };
         Share {
-            percent: (100.0 * share) as u8,
+            percent: (100.0 * self.ceiling.min(share)) as u8,
         }
     }
 
@@ -222,6 +240,23 @@ mod tests {
         assert_eq!(share(0.98, 400), (100, false));
         assert_eq!(share(1.25, 400), (80, true));
         assert_eq!(share(0.98, 2700), (81, false));
+    }
+
+    #[test]
+    fn the_share_falls_while_pulls_queue_even_with_no_stream() {
+        let start = Instant::now();
+        let mut schedule = Schedule::new(GIGABIT, start);
+        let mut share_at = |second, crowded| {
+            let now = start + Duration::from_secs(second);
+            while crowded && schedule.admit_pull(1 << 18, now).is_ok() {}
+            schedule.observe(0.0, Duration::ZERO, now);
+            schedule.share().percent
+        };
+        assert_eq!(share_at(1, false), 100);
+        assert_eq!(share_at(2, true), 90);
+        assert_eq!(share_at(20, true), 50);
+        assert_eq!(share_at(25, false), 60);
+        assert_eq!(share_at(60, false), 100);
     }
 
     #[test]
