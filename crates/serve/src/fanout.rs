@@ -2,7 +2,8 @@
 //!
 //! These sockets are in no poller and have no task. A stream never reads, so a phone that has gone
 //! is noticed at the next write, and one whose socket is full is tried again on a timer. Pages go
-//! out in the order of their publishing, so on a full uplink all phones lag alike.
+//! out in the order of their publishing, so on a full uplink all phones lag alike. A phone that
+//! is behind gets one page at every turn, and more only while that makes no other phone late.
 
 use std::collections::HashMap;
 use std::io::{self, Write};
@@ -20,20 +21,18 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Counters;
 use crate::shelf::{Recent, Shelf};
-use crate::uplink::Uplink;
+use crate::uplink::{Streams, USUAL_LAG, Uplink};
 
 const REVIEW: Duration = Duration::from_millis(100);
-/// A phone this many pages behind is cut off. It comes back with its cursor.
-const MAX_LAG_PAGES: u64 = 16;
 
-/// A stream that has caught up.
+/// A stream whose next page is in memory, or still to come.
 pub(crate) struct Subscriber {
     pub socket: TcpStream,
     pub tls: ServerConnection,
     /// The page to send next.
     pub next: u64,
-    /// Whether pages go without their context.
-    pub chained: bool,
+    /// Pages from this one on go without their context.
+    pub chained_from: u64,
     pub _place: OwnedSemaphorePermit,
 }
 
@@ -42,7 +41,7 @@ pub(crate) struct Subscriber {
 pub(crate) struct Fanout(mpsc::Sender<Work>);
 
 enum Work {
-    Join(Bucket, Box<Subscriber>),
+    Join(Bucket, Box<Subscriber>, Instant),
     Published(Bucket, PageNumber, Instant),
 }
 
@@ -53,6 +52,16 @@ struct Audience {
     end: u64,
     /// Some subscriber's socket was full.
     stalled: bool,
+    /// Pages that the others still lacked after their last turn.
+    owed_pages: u64,
+}
+
+/// What a subscriber may be sent now.
+struct Turn {
+    recent: Recent,
+    end: u64,
+    /// After this, one page each.
+    late_at: Instant,
 }
 
 struct Worker {
@@ -88,7 +97,7 @@ impl Fanout {
     }
 
     pub fn join(&self, bucket: Bucket, subscriber: Subscriber) {
-        self.send(Work::Join(bucket, Box::new(subscriber)));
+        self.send(Work::Join(bucket, Box::new(subscriber), Instant::now()));
     }
 
     pub fn published(&self, bucket: Bucket, number: PageNumber) {
@@ -105,16 +114,16 @@ impl Worker {
         let mut review_at = Instant::now() + REVIEW;
         loop {
             match work.recv_timeout(review_at.saturating_duration_since(Instant::now())) {
-                Ok(Work::Join(bucket, subscriber)) => {
+                Ok(Work::Join(bucket, subscriber, at)) => {
                     let subscribers = &mut self.audiences.entry(bucket).or_default().subscribers;
                     let newcomer = subscribers.len();
                     subscribers.push(*subscriber);
-                    self.feed(bucket, newcomer);
+                    self.feed(bucket, newcomer, at);
                 }
                 Ok(Work::Published(bucket, number, at)) => {
                     self.lag = at.elapsed();
                     self.audiences.entry(bucket).or_default().end = number.next().0;
-                    self.feed(bucket, 0);
+                    self.feed(bucket, 0, at);
                     self.move_on(bucket);
                 }
                 Err(RecvTimeoutError::Timeout) => {}
@@ -128,36 +137,55 @@ impl Worker {
     }
 
     fn review(&mut self) {
-        // Ending the streams of a replica that has fallen behind sends its phones to another.
         let source = &self.shelf.source;
-        let mut streams = 0;
-        let mut stalled = Vec::new();
+        let (mut streams, mut owed_pages, mut stalled) = (0, 0, Vec::new());
         for (bucket, audience) in &mut self.audiences {
+            // Ending the streams of a replica that has fallen behind sends its phones to another.
             if !source.is_current(*bucket) {
                 audience.subscribers.clear();
+                audience.owed_pages = 0;
             }
             streams += audience.subscribers.len();
+            owed_pages += audience.owed_pages;
             stalled.extend(std::mem::take(&mut audience.stalled).then_some(*bucket));
         }
-        let each = egress::stream_bytes_per_s(&source.directories().at_time(now_ms()).settings);
-        self.uplink.observe(streams as f64 * each, self.lag);
-        stalled.into_iter().for_each(|bucket| self.feed(bucket, 0));
+        let directories = source.directories();
+        let settings = &directories.at_time(now_ms()).settings;
+        let each_per_s = egress::stream_bytes_per_s(settings);
+        self.uplink.observe(Streams {
+            bytes_per_s: streams as f64 * each_per_s,
+            lag: self.lag,
+            owed_bytes: owed_pages as f64 * each_per_s * f64::from(settings.round_ms) / 1e3,
+        });
+        if self.lag < USUAL_LAG {
+            let now = Instant::now();
+            stalled
+                .into_iter()
+                .for_each(|bucket| self.feed(bucket, 0, now));
+        }
     }
 
-    /// Feeds the bucket's subscribers from this index on.
-    fn feed(&mut self, bucket: Bucket, index: usize) {
+    /// Gives a turn, which was due at `due`, to the bucket's subscribers from this index on.
+    fn feed(&mut self, bucket: Bucket, index: usize, due: Instant) {
         let (Some(audience), Some(recent)) =
             (self.audiences.get_mut(&bucket), self.shelf.recent(bucket))
         else {
             return;
         };
-        // A copy, so that publishing never waits for these writes.
-        let recent = recent.borrow().clone();
+        let turn = Turn {
+            // A copy, so that publishing never waits for these writes.
+            recent: recent.borrow().clone(),
+            end: audience.end,
+            late_at: due + USUAL_LAG,
+        };
+        if index == 0 {
+            audience.owed_pages = 0;
+        }
         let is_gone = |subscriber: &mut Subscriber| {
-            match subscriber.feed(&recent, audience.end, &self.uplink, &self.counters) {
+            match subscriber.feed(&turn, &self.uplink, &self.counters) {
+                Ok(()) => audience.owed_pages += turn.end.saturating_sub(subscriber.next),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => audience.stalled = true,
                 Err(_) => return true,
-                Ok(()) => {}
             }
             false
         };
@@ -178,27 +206,24 @@ impl Worker {
 }
 
 impl Subscriber {
-    /// Writes until the phone has every page before `end`. At most one page waits outside the kernel.
-    fn feed(
-        &mut self,
-        recent: &Recent,
-        end: u64,
-        uplink: &Uplink,
-        counters: &Counters,
-    ) -> io::Result<()> {
-        if recent.end().saturating_sub(self.next) > MAX_LAG_PAGES {
+    /// At most one page waits outside the kernel.
+    fn feed(&mut self, turn: &Turn, uplink: &Uplink, counters: &Counters) -> io::Result<()> {
+        // A phone that is behind by more than is in memory comes back with its cursor.
+        if self.next < turn.end && turn.recent.get(self.next).is_none() {
             counters.count_shed();
             return Err(io::ErrorKind::TimedOut.into());
         }
+        let first = self.next;
         loop {
             while self.tls.wants_write() {
                 self.tls.write_tls(&mut self.socket)?;
             }
-            if self.next >= end {
+            if self.next >= turn.end || (self.next > first && Instant::now() > turn.late_at) {
                 return Ok(());
             }
-            let page = recent.get(self.next).ok_or(io::ErrorKind::NotFound)?;
-            let page = &page[if self.chained { CONTEXT_BYTES } else { 0 }..];
+            let page = turn.recent.get(self.next).ok_or(io::ErrorKind::NotFound)?;
+            let is_chained = self.next >= self.chained_from;
+            let page = &page[if is_chained { CONTEXT_BYTES } else { 0 }..];
             uplink.stream(page.len());
             self.tls.writer().write_all(page)?;
             counters.count_served(page.len());

@@ -39,6 +39,8 @@ const TURN_AWAY_LIMIT: Duration = Duration::from_secs(2);
 const STREAM_HEAD: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-type: application/octet-stream\r\n\
     cache-control: no-store\r\nx-accel-buffering: no\r\nconnection: close\r\n\r\n";
 const BACKLOG_STEP_BYTES: usize = 32 << 10;
+/// A stream this near the newest page is fed from memory, with time to spare before its pages leave it.
+const JOIN_PAGES: u64 = 32;
 /// What a relay sends to open and close a connection, and the head of a response.
 const HANDSHAKE_BYTES: usize = 900;
 const RESPONSE_HEAD_BYTES: usize = 120;
@@ -138,7 +140,7 @@ async fn serve(
     subscribe(stream, &shared, bucket, from, chained, place).await
 }
 
-/// Sends the backlog at the phone's own speed, then hands the socket to the fan-out thread.
+/// Sends the backlog that is on disk at the phone's own speed, then hands the socket to the fan-out thread.
 async fn subscribe(
     mut stream: TlsStream<TcpStream>,
     shared: &Shared,
@@ -148,13 +150,16 @@ async fn subscribe(
     place: OwnedSemaphorePermit,
 ) -> io::Result<()> {
     stream.write_all(STREAM_HEAD).await?;
-    loop {
+    let end = loop {
         stream.flush().await?;
         let Ok(held) = shared.shelf.source.pages(bucket) else {
             return Ok(());
         };
-        if next >= held.end {
-            break;
+        let is_near = held.end.saturating_sub(next) <= JOIN_PAGES
+            && shared.shelf.cached(bucket, next).is_some()
+            && shared.shelf.source.is_current(bucket);
+        if next >= held.end || is_near {
+            break held.end;
         }
         let run = shared
             .shelf
@@ -167,14 +172,15 @@ async fn subscribe(
         stream.write_all(&pages).await?;
         shared.counters.count_served(pages.len());
         next += count;
-    }
+    };
     let (socket, mut tls) = stream.into_inner();
     tls.set_buffer_limit(None);
     let subscriber = Subscriber {
         socket: socket.into_std()?,
         tls,
         next,
-        chained,
+        // A backlog goes whole, so that a phone can show a page that does not follow its last.
+        chained_from: if chained { end } else { u64::MAX },
         _place: place,
     };
     shared.fanout.join(bucket, subscriber);

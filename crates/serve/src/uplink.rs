@@ -17,19 +17,19 @@ const FOR_PHONES: f64 = 0.985;
 const BURST: Duration = Duration::from_millis(20);
 /// Shorter waits are put off until they add up.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
-/// Pulls may take this much of the link from streams, since phones that change replica catch up by them.
+/// Pulls may take this much of the link from streams, so that no kind of reader starves.
 const PULLS_AT_LEAST: f64 = 0.5;
-/// An answer of one packet, such as a head, waits for no backlog.
+/// An answer of one packet, such as a head, neither waits nor is refused.
 const SMALL_BYTES: usize = 1400;
-/// A phone allows a replica 3 s.
-const LONGEST_PULL_WAIT: Duration = Duration::from_secs(2);
+/// A phone allows a replica 3 s, and may need two answers in that time.
+const LONGEST_PULL_WAIT: Duration = Duration::from_secs(1);
 /// A shard's pages come together and take a fifth of a round to send, so some lag is usual.
-const USUAL_LAG: Duration = Duration::from_millis(700);
+pub(crate) const USUAL_LAG: Duration = Duration::from_millis(700);
 /// Lag beyond that is worked off over this time. Openers act about 4 s later, so less would oscillate.
 const DRAIN_S: f64 = 10.0;
 /// Phones that are catching up or turned away hold no stream to count. So while pulls wait for this
 /// long the share falls, and afterwards it rises more slowly, since those turned away will be back.
-const CROWDED_WAIT: Duration = Duration::from_secs(1);
+const CROWDED_WAIT: Duration = Duration::from_millis(500);
 const CROWDED_FALL_PER_S: f64 = 0.1;
 const CROWDED_RISE_PER_S: f64 = 0.02;
 /// The part of the surplus streams that is moved on each second, and the most of all streams.
@@ -40,6 +40,17 @@ const MOVE_AT_MOST_PER_S: f64 = 0.04;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Share {
     pub percent: u8,
+}
+
+/// What the streams ask of the link.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Streams {
+    /// At the full pace.
+    pub bytes_per_s: f64,
+    /// How long the last page waited for its turn.
+    pub lag: Duration,
+    /// Older pages that phones are ready for.
+    pub owed_bytes: f64,
 }
 
 /// The pulls that are waiting already fill the time that a phone would wait.
@@ -56,8 +67,8 @@ struct Schedule {
     pulls_done_at: Instant,
     /// What the streams need at the full pace, as a part of the link.
     load: f64,
-    /// How long the page that is going out has waited.
-    lag: Duration,
+    /// How long the link would need to bring all streams up to date.
+    behind_s: f64,
     /// The most of the pace that leaves pulls the room that they need.
     ceiling: f64,
     observed_at: Instant,
@@ -109,9 +120,8 @@ impl Uplink {
         Ok(())
     }
 
-    /// Notes what the streams need at the full pace, and how late they are.
-    pub fn observe(&self, bytes_per_s: f64, lag: Duration) {
-        self.with(|schedule| schedule.observe(bytes_per_s, lag, Instant::now()));
+    pub fn observe(&self, streams: Streams) {
+        self.with(|schedule| schedule.observe(streams, Instant::now()));
     }
 
     pub fn share(&self) -> Share {
@@ -135,7 +145,7 @@ impl Schedule {
             idle_at: now,
             pulls_done_at: now,
             load: 0.0,
-            lag: Duration::ZERO,
+            behind_s: 0.0,
             ceiling: 1.0,
             observed_at: now,
         }
@@ -154,6 +164,9 @@ impl Schedule {
 
     /// Returns how long to wait.
     fn admit_pull(&mut self, bytes: usize, now: Instant) -> Result<Duration, NoRoom> {
+        if bytes <= SMALL_BYTES {
+            return Ok(Duration::ZERO);
+        }
         let turn = self.pulls_done_at.max(now - BURST);
         let wait = turn.saturating_duration_since(now);
         if wait > LONGEST_PULL_WAIT {
@@ -161,15 +174,13 @@ impl Schedule {
         }
         let part = PULLS_AT_LEAST.max(1.0 - self.load);
         self.pulls_done_at = turn + self.time_for(bytes).div_f64(part);
-        Ok(if bytes <= SMALL_BYTES {
-            Duration::ZERO
-        } else {
-            wait
-        })
+        Ok(wait)
     }
 
-    fn observe(&mut self, bytes_per_s: f64, lag: Duration, now: Instant) {
-        (self.load, self.lag) = (bytes_per_s / self.bytes_per_s, lag);
+    fn observe(&mut self, streams: Streams, now: Instant) {
+        self.load = streams.bytes_per_s / self.bytes_per_s;
+        self.behind_s = streams.lag.saturating_sub(USUAL_LAG).as_secs_f64()
+            + streams.owed_bytes / self.bytes_per_s;
         let change_per_s = match self.pulls_done_at > now + CROWDED_WAIT {
             true => -CROWDED_FALL_PER_S,
             false => CROWDED_RISE_PER_S,
@@ -180,7 +191,7 @@ impl Schedule {
     }
 
     fn share(&self) -> Share {
-        let room = 1.0 - self.lag.saturating_sub(USUAL_LAG).as_secs_f64() / DRAIN_S;
+        let room = 1.0 - self.behind_s / DRAIN_S;
         let share = if self.load > room.max(0.0) {
             room / self.load
         } else {
@@ -220,7 +231,7 @@ mod tests {
     #[test]
     fn pulls_get_half_of_a_full_link_and_are_then_refused() {
         let now = Instant::now();
-        for (load, pages) in [(0.0, 42_900..43_100), (1.2, 21_450..21_550)] {
+        for (load, pages) in [(0.0, 21_450..21_550), (1.2, 10_700..10_800)] {
             let mut schedule = Schedule::new(GIGABIT, now);
             schedule.load = load;
             let waits = std::iter::from_fn(|| schedule.admit_pull(PAGE_BYTES, now).ok());
@@ -233,7 +244,12 @@ mod tests {
     fn the_share_falls_with_too_many_streams_and_with_lag() {
         let share = |load, lag_ms| {
             let mut schedule = Schedule::new(GIGABIT, Instant::now());
-            (schedule.load, schedule.lag) = (load, Duration::from_millis(lag_ms));
+            let streams = Streams {
+                bytes_per_s: load * schedule.bytes_per_s,
+                lag: Duration::from_millis(lag_ms),
+                owed_bytes: 0.0,
+            };
+            schedule.observe(streams, Instant::now());
             (schedule.share().percent, schedule.moves_per_s() > 0.0)
         };
         assert_eq!(share(0.0, 60_000), (100, false));
@@ -249,7 +265,7 @@ mod tests {
         let mut share_at = |second, crowded| {
             let now = start + Duration::from_secs(second);
             while crowded && schedule.admit_pull(1 << 18, now).is_ok() {}
-            schedule.observe(0.0, Duration::ZERO, now);
+            schedule.observe(Streams::default(), now);
             schedule.share().percent
         };
         assert_eq!(share_at(1, false), 100);
