@@ -5,13 +5,11 @@ use std::fmt;
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::WIDTHS;
-use crate::open;
+use crate::open::{self, PartOdds};
 use crate::pair::{Day, DayKey};
 use crate::pending::Pending;
 use crate::symmetric::Secret;
-use crate::tags::Tags;
-use crate::{Columns, LOOKBACK_PAGES, MemberKey, Pair, Verified};
+use crate::{Columns, LOOKBACK_PAGES, MemberKey, Pair, Starts, Verified};
 
 /// An honest packer finishes alerts in order and leaves few records waiting. Only the organizer
 /// can fill this, and that costs none but its own oldest notification.
@@ -24,6 +22,15 @@ pub struct Contact {
     pending: Vec<Pending>,
     #[serde(skip)]
     keys: Option<Keys>,
+}
+
+/// What a column's digest suggests that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// The member's tag is in this slot. A lone alert is in slot 0, and a match by chance in any.
+    Record { slot: usize },
+    /// Text for a record that waits.
+    Part(PartOdds),
 }
 
 /// Derived once for a day and a device.
@@ -91,7 +98,10 @@ impl Contact {
             let same = |held: &Pending| held.pseudonym == pending.pseudonym;
             match self.pending.iter().position(same) {
                 Some(index) if pending.is_finished() => self.pending[index] = pending,
-                Some(_) => {}
+                Some(index) => {
+                    let held = &mut self.pending[index];
+                    held.first_page = held.first_page.min(pending.first_page);
+                }
                 None => self.pending.push(pending),
             }
         }
@@ -102,27 +112,27 @@ impl Contact {
         verified
     }
 
-    /// Whether the column that starts with `digest` may hold a record for this member, or a part
-    /// that a pending record waits for. There are no false negatives.
-    ///
-    /// If so, gives the first slot that matched, or 0 for a part. A lone alert is in slot 0 and a
-    /// match by chance is in any, so slot 0 is the better bet.
+    /// Why each of a page's columns, by its index, may hold something for this member. A column that
+    /// is left out holds nothing.
     pub fn wants(
         &mut self,
         member: &MemberKey,
         device: &VerifyingKey,
-        page_time_ms: u64,
-        column_bytes: usize,
-        digest: &[u8],
-    ) -> Option<usize> {
-        if !WIDTHS.contains(&column_bytes) {
-            return None;
+        page: &Starts,
+    ) -> Vec<(usize, Want)> {
+        let keys = self.keys(member, device, page.time_ms);
+        let records = keys.map_or(Vec::new(), |keys| page.tags.matches(&keys.tag_key));
+        let record = |(index, slot)| (index, Want::Record { slot });
+        let mut wants: Vec<_> = records.into_iter().map(record).collect();
+        for held in self.pending.iter() {
+            let starts = page.iter().enumerate();
+            let starts = starts.take_while(|_| page.number >= held.first_page);
+            wants.extend(starts.filter_map(|(index, start)| {
+                let odds = open::part_odds(&held.key, start, page.column_bytes)?;
+                Some((index, Want::Part(odds)))
+            }));
         }
-        let tags = Tags::new(column_bytes, std::iter::once(digest));
-        let keys = self.keys(member, device, page_time_ms);
-        let marked = |held: &Pending| !open::pointers(&held.key, digest, column_bytes).is_empty();
-        let slot = keys.and_then(|keys| tags.matches(&keys.tag_key).first().map(|found| found.1));
-        self.pending.iter().any(marked).then_some(0).or(slot)
+        wants
     }
 
     fn open_records(
@@ -136,7 +146,7 @@ impl Contact {
         };
         let open = |(index, slot)| {
             let vouched = open::record(&keys.key, device, page.column(index), slot)?;
-            Some(Pending::new(vouched, keys.day))
+            Some(Pending::new(vouched, keys.day, page.number()))
         };
         page.tags
             .matches(&keys.tag_key)

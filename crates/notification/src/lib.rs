@@ -31,12 +31,13 @@ mod tests;
 mod text;
 
 pub use alert::{Alert, AlertId, Content, Kind};
-pub use contact::Contact;
+pub use contact::{Contact, Want};
 pub use error::Error;
 pub use invitation::{Invitation, InvitationSecret, Reply};
 pub use member::MemberKey;
+pub use open::PartOdds;
 pub use packer::{Draft, DraftId, Packer, Priority};
 pub use pair::{Pair, RATCHET_MS};
 pub use pending::{LOOKBACK_PAGES, Verified};
-pub use tags::Columns;
+pub use tags::{Columns, Starts};
 pub use text::MAX_TEXT_BYTES;

@@ -67,29 +67,67 @@ pub(crate) fn record(
     })
 }
 
-/// The pointers of the segments that `key` marks in a column, found from its digest alone.
-pub(crate) fn pointers(key: &GroupKey, digest: &[u8], column_bytes: usize) -> Vec<[u8; 2]> {
-    let end = slot_offset(slots(column_bytes));
-    let (Some(salt), Some(digest)) = (digest.first_chunk(), digest.get(..end)) else {
-        return Vec::new();
+/// How likely a column is to hold a part of a group's message, the likeliest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PartOdds {
+    /// A segment's header lies in the digest, and it has data.
+    Sure,
+    /// The header lies past the digest.
+    Unknown,
+    /// As `Unknown`, but records leave no room for more than a link, or the pointer is one that
+    /// only chance would write.
+    Remote,
+}
+
+/// A column's digest under a group key. Each of a large alert's columns is marked, and few have text.
+struct Marks {
+    plain: Vec<u8>,
+}
+
+impl Marks {
+    fn new(key: &GroupKey, digest: &[u8], column_bytes: usize) -> Option<Self> {
+        let mut plain = digest.get(..slot_offset(slots(column_bytes)))?.to_vec();
+        mask(key, digest.first_chunk()?, &mut plain);
+        Some(Self { plain })
+    }
+
+    /// The slot of each segment's marker, and its pointer.
+    fn pointers(&self) -> impl Iterator<Item = (usize, [u8; 2])> {
+        let (slots, _) = self.plain[SALT_BYTES..].as_chunks();
+        let pairs = slots.windows(SEGMENT_SLOTS).enumerate();
+        pairs.filter_map(|(slot, pair)| (pair[0] == [0; 2]).then_some((slot, pair[1])))
+    }
+}
+
+/// `None` only if the column that starts with `digest` has no data under `key`.
+pub(crate) fn part_odds(key: &GroupKey, digest: &[u8], column_bytes: usize) -> Option<PartOdds> {
+    let marks = Marks::new(key, digest, column_bytes)?;
+    let odds = |(marker, pointer)| {
+        let (first, offset) = unpack(&pointer);
+        let bodies = slot_offset(marker + SEGMENT_SLOTS);
+        let written = first <= marker && offset >= bodies;
+        // Only tags come before the first segment's marker.
+        let full = offset == bodies && marker + SEGMENT_SLOTS == slots(column_bytes);
+        match marks.plain.get(offset..).and_then(<[u8]>::first_chunk) {
+            _ if offset >= column_bytes => None,
+            Some(header) if unpack(header).1 & !LINKED == 0 => None,
+            _ if !written || (full && first == 0) => Some(PartOdds::Remote),
+            Some(_) => Some(PartOdds::Sure),
+            None => Some(PartOdds::Unknown),
+        }
     };
-    let mut plain = digest.to_vec();
-    mask(key, salt, &mut plain);
-    let (slots, _) = plain[SALT_BYTES..].as_chunks();
-    let marked = slots
-        .windows(SEGMENT_SLOTS)
-        .filter(|pair| pair[0] == [0; 2]);
-    marked.map(|pair| pair[1]).collect()
+    marks.pointers().filter_map(odds).min()
 }
 
 pub(crate) fn segments(key: &GroupKey, column: &[u8]) -> Vec<Segment> {
-    let pointers = pointers(key, column, column.len());
+    let marks = Marks::new(key, column, column.len());
+    let pointers: Vec<_> = marks.iter().flat_map(Marks::pointers).collect();
     let Some(salt) = column.first_chunk().filter(|_| !pointers.is_empty()) else {
         return Vec::new();
     };
     let mut plain = column.to_vec();
     mask(key, salt, &mut plain);
-    let read = |pointer| {
+    let read = |(_, pointer): &(usize, [u8; 2])| {
         let (first, offset) = unpack(pointer);
         let (header, mut rest) = plain.get(offset..)?.split_first_chunk()?;
         let (count, length) = unpack(header);

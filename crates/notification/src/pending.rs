@@ -49,10 +49,13 @@ pub(crate) struct Pending {
     wanted: Option<Link>,
     /// Parts that the chain has not reached.
     loose: Vec<(Link, Part)>,
+    /// No part that matters lies before this page. Zero is always safe, so it is not stored.
+    #[serde(skip)]
+    pub first_page: u64,
 }
 
 impl Pending {
-    pub fn new(vouched: Vouched, day: Day) -> Self {
+    pub fn new(vouched: Vouched, day: Day, page: u64) -> Self {
         let (key, pseudonym, part) = vouched.into_fields();
         Self {
             key,
@@ -61,6 +64,7 @@ impl Pending {
             message: part.data,
             wanted: part.next,
             loose: Vec::new(),
+            first_page: page.saturating_sub(LOOKBACK_PAGES),
         }
     }
 

@@ -27,10 +27,7 @@ impl Columns {
     /// `bytes` is whole columns back to back, and `time_ms` is the start of the page's round.
     /// Columns of a width that no packer writes hold nothing.
     pub fn new(number: u64, time_ms: u64, column_bytes: usize, bytes: Bytes) -> Self {
-        let (column_bytes, bytes) = match WIDTHS.contains(&column_bytes) {
-            true => (column_bytes, bytes),
-            false => (*WIDTHS.start(), Bytes::new()),
-        };
+        let (column_bytes, bytes) = usable(column_bytes, bytes);
         let tags = Arc::new(Tags::new(column_bytes, bytes.chunks_exact(column_bytes)));
         Self {
             number,
@@ -55,6 +52,47 @@ impl Columns {
 
     pub(crate) fn column(&self, index: usize) -> &[u8] {
         &self.bytes[index * self.column_bytes..][..self.column_bytes]
+    }
+}
+
+/// The digest of each of one page's columns, which is all that a light reader has of most.
+pub struct Starts {
+    pub(crate) number: u64,
+    pub(crate) time_ms: u64,
+    pub(crate) column_bytes: usize,
+    bytes: Bytes,
+    pub(crate) tags: Tags,
+}
+
+impl Starts {
+    /// As [`Columns::new`], but `bytes` has only the start of each column.
+    pub fn new(number: u64, time_ms: u64, column_bytes: usize, bytes: Bytes) -> Self {
+        let (column_bytes, bytes) = usable(column_bytes, bytes);
+        let starts = bytes.chunks_exact(slot_offset(slots(column_bytes)));
+        Self {
+            number,
+            time_ms,
+            column_bytes,
+            tags: Tags::new(column_bytes, starts),
+            bytes,
+        }
+    }
+
+    /// A tag holds only under its column's salt, so a copy of a column's tags has to repeat it.
+    pub fn salt(start: &[u8]) -> Option<&[u8; SALT_BYTES]> {
+        start.first_chunk()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.bytes
+            .chunks_exact(slot_offset(slots(self.column_bytes)))
+    }
+}
+
+fn usable(column_bytes: usize, bytes: Bytes) -> (usize, Bytes) {
+    match WIDTHS.contains(&column_bytes) {
+        true => (column_bytes, bytes),
+        false => (*WIDTHS.start(), Bytes::new()),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lantern_protocol::light::{Digest, Run};
+use lantern_protocol::light::{BareRun, Digest, Run};
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Hash, Header, PageNumber, SignedDirectory,
 };
@@ -15,9 +15,12 @@ use crate::reader::ColumnId;
 #[derive(Clone, Debug)]
 pub struct VerifiedPage(Arc<Checked<CertifiedPage>>);
 
-/// The digest of such a page.
+/// The digest of such a page, or of one that a replica says follows it.
 #[derive(Clone, Debug)]
-pub(crate) struct VerifiedDigest(Arc<Checked<Digest>>);
+pub(crate) struct ChainedDigest {
+    checked: Arc<Checked<Digest>>,
+    certified: bool,
+}
 
 #[derive(Debug)]
 struct Checked<T> {
@@ -91,9 +94,9 @@ impl VerifiedPage {
     }
 }
 
-impl VerifiedDigest {
+impl ChainedDigest {
     /// Checks a run of digests that must start at page `from`. It may be empty.
-    pub fn all(
+    pub fn certified(
         directories: &Directories,
         bucket: Bucket,
         from: PageNumber,
@@ -105,43 +108,55 @@ impl VerifiedDigest {
         let directory = directories
             .version(version)
             .ok_or(Trouble::NeedsDirectory(version))?;
-        let checked = |(page, head): (Digest, Hash)| {
-            let link = Link {
-                header: page.header,
-                head,
-            };
-            let in_force = directories.at(link.header.round).clone();
-            Self(Arc::new(Checked {
+        let digests = run.verify(directory, bucket, from)?;
+        Ok(Self::all(directories, digests, true))
+    }
+
+    /// The pages that a replica says follow this one.
+    pub fn extend(&self, directories: &Directories, run: BareRun) -> Result<Vec<Self>, Trouble> {
+        let Link { header, head } = *self.link();
+        let directory = directories
+            .version(header.directory)
+            .ok_or(Trouble::NeedsDirectory(header.directory))?;
+        let digests = run.chain(directory, header, head)?;
+        Ok(Self::all(directories, digests, false))
+    }
+
+    fn all(directories: &Directories, digests: Vec<(Digest, Hash)>, certified: bool) -> Vec<Self> {
+        let chained = |(page, head): (Digest, Hash)| {
+            let header = page.header;
+            let checked = Arc::new(Checked {
                 page,
-                link,
-                in_force,
-            }))
+                link: Link { header, head },
+                in_force: directories.at(header.round).clone(),
+            });
+            Self { checked, certified }
         };
-        Ok(run
-            .verify(directory, bucket, from)?
-            .into_iter()
-            .map(checked)
-            .collect())
+        digests.into_iter().map(chained).collect()
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.certified
     }
 
     pub fn digest(&self) -> &Digest {
-        &self.0.page
+        &self.checked.page
     }
 
     pub fn link(&self) -> &Link {
-        &self.0.link
+        &self.checked.link
     }
 
     pub fn number(&self) -> PageNumber {
-        self.0.link.header.number
+        self.checked.link.header.number
     }
 
     pub fn time_ms(&self) -> u64 {
-        self.0.time_ms()
+        self.checked.time_ms()
     }
 
     pub fn in_force(&self) -> &SignedDirectory {
-        &self.0.in_force
+        &self.checked.in_force
     }
 
     pub fn columns(&self) -> impl Iterator<Item = ColumnId> + use<> {

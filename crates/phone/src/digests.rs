@@ -1,125 +1,159 @@
 //! The keeper's side of light reads: which columns the member wants, and what the fetched ones hold.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
-use lantern_notification::{Columns, LOOKBACK_PAGES};
+use lantern_notification::{Columns, LOOKBACK_PAGES, PartOdds, Want};
 use lantern_protocol::PageNumber;
 use lantern_protocol::light::MAX_QUERY_COLUMNS;
 
-use crate::chain::VerifiedDigest;
+use crate::chain::ChainedDigest;
 use crate::member::Devices;
 use crate::reader::ColumnId;
 use crate::{Alert, Member};
-
-/// About two ticks: long enough to let a likelier column pass, and far short of the reader's reach.
-const YIELD_PAGES: u64 = 8;
 
 /// The digests that the reader can still fetch from, and [`LOOKBACK_PAGES`] before them, so that a
 /// text which is out of reach is noticed.
 #[derive(Default)]
 pub(crate) struct Digests {
-    /// Consecutive.
-    pages: VecDeque<VerifiedDigest>,
-    /// With the slot that matched.
-    wanted: BTreeMap<ColumnId, usize>,
+    /// Consecutive. Those that the last fetch did not cover are one replica's word.
+    pages: VecDeque<ChainedDigest>,
+    /// With its [`turn`].
+    wanted: BTreeMap<ColumnId, u64>,
     /// Fetched, or given up.
     done: BTreeSet<ColumnId>,
+    /// The reader is about to read these in the open.
+    repeats: BTreeSet<ColumnId>,
     /// One column each. A record that is opened later may find its text here.
     fetched: Vec<Columns>,
+    /// The first page with a wanted column that has gone out of reach, until it is reported.
+    missed: Option<PageNumber>,
     devices: Devices,
 }
 
 impl Digests {
-    /// Adds the next digests. Returns the first page, if any, in which a wanted column is now
-    /// before `oldest` and so out of reach.
+    /// Adds the next digests, in place of any that they contradict.
     pub fn add(
         &mut self,
         member: &mut Member,
-        digests: Vec<VerifiedDigest>,
-        oldest: PageNumber,
-    ) -> Option<PageNumber> {
-        let mut missed = None;
+        digests: Vec<ChainedDigest>,
+        repeats: Vec<ColumnId>,
+    ) {
         for page in digests {
+            let number = page.number();
             if self
-                .pages
-                .back()
-                .is_some_and(|last| last.number().next() != page.number())
+                .page(number)
+                .is_some_and(|held| held.link() == page.link())
             {
-                missed = self.wanted.keys().next().map(|column| column.page);
-                *self = Self::default();
+                continue;
             }
-            self.devices.set(page.in_force());
-            self.wanted.extend(member.wanted(&self.devices, &page));
+            self.keep(PageNumber(0)..number);
+            if (self.pages.back()).is_some_and(|last| last.number().next() != number) {
+                self.give_up_before(number);
+                self.keep(number..number);
+            }
             self.pages.push_back(page);
+            self.want(member, self.pages.len() - 1);
         }
-        while let Some(&column) = self
-            .wanted
-            .keys()
-            .next()
-            .filter(|column| column.page < oldest)
-        {
-            self.wanted.remove(&column);
-            self.done.insert(column);
-            missed = missed.or(Some(column.page));
-        }
-        let kept = PageNumber(oldest.0.saturating_sub(LOOKBACK_PAGES));
-        self.pages.retain(|page| page.number() >= kept);
-        self.done.retain(|column| column.page >= kept);
-        self.fetched.retain(|column| column.number() >= kept.0);
-        missed
+        self.repeats = repeats.into_iter().collect();
     }
 
-    /// Scans a fetched column, unless it was only cover.
-    pub fn scan(&mut self, member: &mut Member, id: ColumnId, column: Vec<u8>) -> Vec<Alert> {
-        let page = self.pages.iter().find(|page| page.number() == id.page);
-        let Some(page) = page.filter(|_| self.wanted.contains_key(&id)) else {
-            return Vec::new();
-        };
-        self.devices.set(page.in_force());
-        let column = Columns::new(id.page.0, page.time_ms(), column.len(), column.into());
-        let alerts = member.scan_columns(&self.devices, &column, &self.fetched);
-        self.fetched.push(column);
-        self.done.insert(id);
-        // An opened record points to more columns, and a finished one no longer does.
-        self.wanted.clear();
-        for page in &self.pages {
-            self.devices.set(page.in_force());
-            let wanted = member.wanted(&self.devices, page);
-            self.wanted
-                .extend(wanted.into_iter().filter(|(id, _)| !self.done.contains(id)));
+    /// Scans the columns of a fetch over pages from `oldest` on. Nothing earlier can be fetched now.
+    pub fn scan(
+        &mut self,
+        member: &mut Member,
+        columns: Vec<(ColumnId, Vec<u8>)>,
+        oldest: PageNumber,
+    ) -> Vec<Alert> {
+        let (mut alerts, mut any_wanted) = (Vec::new(), false);
+        for (id, column) in columns {
+            let is_wanted = self.wanted.contains_key(&id);
+            let Some(page) = self.page(id.page).cloned() else {
+                continue;
+            };
+            // Cover is dropped. A repeat may turn out to hold a text.
+            if is_wanted || self.repeats.contains(&id) {
+                self.devices.set(page.in_force());
+                let column = Columns::new(id.page.0, page.time_ms(), column.len(), column.into());
+                alerts.extend(member.scan_columns(&self.devices, &column, &self.fetched));
+                self.fetched.push(column);
+                self.done.insert(id);
+            }
+            any_wanted |= is_wanted;
         }
+        // An opened record points to more columns, and a finished one no longer does.
+        if any_wanted {
+            self.wanted.clear();
+            (0..self.pages.len()).for_each(|index| self.want(member, index));
+        }
+        self.give_up_before(oldest);
+        self.keep(PageNumber(oldest.0.saturating_sub(LOOKBACK_PAGES))..PageNumber(u64::MAX));
         alerts
     }
 
-    /// The oldest come first, since they leave the reader's reach first. Those that are more likely
-    /// to have matched by chance wait a little longer.
+    pub fn take_missed(&mut self) -> Option<PageNumber> {
+        self.missed.take()
+    }
+
     pub fn wanted(&self) -> Vec<ColumnId> {
-        let mut wanted: Vec<_> = self.wanted.iter().collect();
-        wanted.sort_by_key(|(column, slot)| {
-            column
-                .page
-                .0
-                .saturating_add(YIELD_PAGES * u64::from(**slot > 0))
-        });
-        wanted
-            .into_iter()
-            .map(|(column, _)| *column)
-            .take(MAX_QUERY_COLUMNS)
-            .collect()
+        let private = |(id, _): &(&ColumnId, _)| !self.repeats.contains(id);
+        let mut wanted: Vec<_> = self.wanted.iter().filter(private).collect();
+        wanted.sort_by_key(|(_, turn)| **turn);
+        let first = wanted.into_iter().take(2 * MAX_QUERY_COLUMNS);
+        first.map(|(column, _)| *column).collect()
     }
 
     /// Nothing before this page matters any more. How far back it is depends on nothing real, so a
     /// later run can start from it in the open.
-    pub fn oldest(&self) -> Option<&VerifiedDigest> {
+    pub fn oldest(&self) -> Option<&ChainedDigest> {
         self.pages.front()
     }
 
-    /// The newest page up to which nothing is wanted.
-    pub fn complete_to(&self) -> Option<&VerifiedDigest> {
-        let wanted = self.wanted.keys().next().map(|column| column.page);
-        self.pages
-            .iter()
-            .rev()
-            .find(|page| wanted.is_none_or(|wanted| page.number() < wanted))
+    /// The newest page before `end` up to which nothing is wanted.
+    pub fn complete_to(&self, end: PageNumber) -> Option<&ChainedDigest> {
+        let end = (self.wanted.keys().next()).map_or(end, |column| column.page.min(end));
+        self.pages.iter().rev().find(|page| page.number() < end)
     }
+
+    fn page(&self, number: PageNumber) -> Option<&ChainedDigest> {
+        let index = number.0.checked_sub(self.pages.front()?.number().0)?;
+        self.pages.get(usize::try_from(index).ok()?)
+    }
+
+    fn want(&mut self, member: &mut Member, index: usize) {
+        let page = &self.pages[index];
+        self.devices.set(page.in_force());
+        for (id, want) in member.wanted(&self.devices, page) {
+            if !self.done.contains(&id) {
+                let held = self.wanted.entry(id).or_insert(u64::MAX);
+                *held = turn(id.page, want).min(*held);
+            }
+        }
+    }
+
+    fn give_up_before(&mut self, oldest: PageNumber) {
+        let late = |id: &ColumnId, _: &mut u64| id.page < oldest;
+        for (id, _) in self.wanted.extract_if(.., late) {
+            self.done.insert(id);
+            self.missed = self.missed.or(Some(id.page));
+        }
+    }
+
+    fn keep(&mut self, pages: Range<PageNumber>) {
+        self.pages.retain(|page| pages.contains(&page.number()));
+        self.wanted.retain(|id, _| pages.contains(&id.page));
+        self.done.retain(|id| pages.contains(&id.page));
+        (self.fetched).retain(|column| pages.contains(&PageNumber(column.number())));
+    }
+}
+
+/// The oldest columns come first, since they leave the reader's reach first. One that is less likely
+/// to hold anything lets those of so many later pages pass.
+fn turn(page: PageNumber, want: Want) -> u64 {
+    page.0.saturating_add(match want {
+        Want::Record { slot: 0 } | Want::Part(PartOdds::Sure) => 0,
+        Want::Record { .. } => 8,
+        Want::Part(PartOdds::Unknown) => LOOKBACK_PAGES,
+        Want::Part(PartOdds::Remote) => 4 * LOOKBACK_PAGES,
+    })
 }

@@ -5,13 +5,14 @@ use std::sync::OnceLock;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Contact, Invitation, Kind, LOOKBACK_PAGES, MemberKey, Pair, Reply, Verified,
+    AlertId, Columns, Contact, Invitation, Kind, LOOKBACK_PAGES, MemberKey, Pair, Reply, Starts,
+    Verified, Want,
 };
 use lantern_protocol::{Bucket, Directory, OrganizerId, PageNumber, SignedDirectory};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::VerifiedDigest;
+use crate::chain::ChainedDigest;
 use crate::reader::ColumnId;
 use crate::{Error, VerifiedPage};
 
@@ -158,28 +159,31 @@ impl Member {
         alerts
     }
 
-    /// The columns of a page that may hold something for this member, with the slot that matched.
+    /// The columns of a page that may hold something for this member, once for each reason.
     pub(crate) fn wanted(
         &mut self,
         devices: &Devices,
-        page: &VerifiedDigest,
-    ) -> Vec<(ColumnId, usize)> {
-        let (time_ms, column_bytes) =
-            (page.time_ms(), page.in_force().settings.column_bytes.into());
+        page: &ChainedDigest,
+    ) -> Vec<(ColumnId, Want)> {
+        let (number, column_bytes) = (page.number(), page.in_force().settings.column_bytes.into());
+        let starts = page.digest().starts().clone();
+        let starts = Starts::new(number.0, page.time_ms(), column_bytes, starts);
         let mut wanted = Vec::new();
         for joined in self.organizers.iter_mut().filter(|joined| !joined.blocked) {
-            let Some((_, device)) = devices.get(joined.id) else {
-                continue;
-            };
-            wanted.extend(page.columns().filter_map(|column| {
-                let start = page.digest().start(column.index);
-                let slot = joined
-                    .contact
-                    .wants(&self.key, device, time_ms, column_bytes, start);
-                slot.map(|slot| (column, slot))
-            }));
+            if let Some((_, device)) = devices.get(joined.id) {
+                wanted.extend(joined.contact.wants(&self.key, device, &starts));
+            }
         }
-        wanted
+        let named = |(index, want)| {
+            (
+                ColumnId {
+                    page: number,
+                    index,
+                },
+                want,
+            )
+        };
+        wanted.into_iter().map(named).collect()
     }
 
     /// Erases the secrets that open pages from before the day of `time_ms`.

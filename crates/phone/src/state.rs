@@ -6,7 +6,7 @@ use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::{Bucket, Directories, PageNumber, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{Cursor, VerifiedDigest};
+use crate::chain::{ChainedDigest, Cursor};
 use crate::digests::Digests;
 use crate::reader::{Lane, Report, Start, Wanted};
 use crate::{Alert, Error, Member, Reads, Source, Trouble, VerifiedPage, Window};
@@ -177,18 +177,24 @@ impl State {
             Report::Digests {
                 lane,
                 digests,
-                oldest,
+                repeats,
             } => {
-                self.add_digests(lane, digests, oldest, events);
-                self.settle(lane, now_ms);
+                let held = &mut self.run.digests[lane as usize];
+                held.add(&mut self.record.member, digests, repeats);
+                self.run.wanted.lock()[lane as usize] = held.wanted();
             }
-            Report::Columns { lane, columns } => {
-                for (id, column) in columns {
-                    let digests = &mut self.run.digests[lane as usize];
-                    let alerts = digests.scan(&mut self.record.member, id, column);
-                    self.show(alerts, events);
+            Report::Columns {
+                lane,
+                columns,
+                pages,
+            } => {
+                let held = &mut self.run.digests[lane as usize];
+                let alerts = held.scan(&mut self.record.member, columns, pages.start);
+                self.run.wanted.lock()[lane as usize] = held.wanted();
+                self.show(alerts, events);
+                if lane == Lane::InOrder {
+                    self.settle(pages.end, now_ms, events);
                 }
-                self.settle(lane, now_ms);
             }
             Report::Level => self.run.level = true,
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
@@ -227,29 +233,17 @@ impl State {
         events.push(Event::Page(page));
     }
 
-    fn add_digests(
-        &mut self,
-        lane: Lane,
-        digests: Vec<VerifiedDigest>,
-        oldest: PageNumber,
-        events: &mut Vec<Event>,
-    ) {
-        let missed = self.run.digests[lane as usize].add(&mut self.record.member, digests, oldest);
-        if let Some(page) = missed.filter(|_| lane == Lane::InOrder) {
+    /// Moves the cursor up to what light reads still hold, after a fetch over pages before `end`.
+    fn settle(&mut self, end: PageNumber, now_ms: u64, events: &mut Vec<Event>) {
+        let digests = &mut self.run.digests[Lane::InOrder as usize];
+        if let Some(page) = digests.take_missed() {
             events.extend(self.record.overflow.is_none().then_some(Event::Overflow));
             self.record.overflow = Some(self.record.overflow.unwrap_or(page).min(page));
         }
-    }
-
-    /// Tells the reader what to fetch, and moves the cursor up to what light reads still hold.
-    fn settle(&mut self, lane: Lane, now_ms: u64) {
-        let digests = &self.run.digests[lane as usize];
-        let wanted = digests.wanted();
-        self.run.wanted.lock()[lane as usize] = wanted;
-        let Some(oldest) = digests.oldest().filter(|_| lane == Lane::InOrder).cloned() else {
+        let Some(oldest) = digests.oldest().cloned() else {
             return;
         };
-        let as_of_ms = digests.complete_to().map(VerifiedDigest::time_ms);
+        let as_of_ms = digests.complete_to(end).map(ChainedDigest::time_ms);
         if as_of_ms > self.record.as_of_ms {
             (self.record.as_of_ms, self.record.moved_ms) = (as_of_ms, now_ms);
         }

@@ -1,28 +1,22 @@
-//! A relay's CPU for one light reader's tick: a run of digests and two queries, over real TLS.
+//! A relay's CPU for one light reader's tick: new digests and two sums, over real TLS.
 //!
 //! In a federation the two queries go to different relays, so this is the mean for one. Fewer
 //! connections tick faster, to make up the rate of a relay's full share of phones.
 //! `cargo bench -p lantern-serve --bench light_readers`
 
-use std::net::TcpListener;
-use std::ops::Range;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+#[path = "../tests/archive/mod.rs"]
+mod archive;
 
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use archive::Archive;
 use clap::Parser;
-use lantern_link::Credentials;
 use lantern_phone::Client;
-use lantern_protocol::founding::{self, Local};
-use lantern_protocol::light::Query;
-use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, Directories, Hash, Header, Page, PageNumber, RelayId,
-    Round, Settings, Signature,
-};
-use lantern_serve::{Limits, Server, Source, Unavailable};
-use rand::{Rng, RngExt};
+use lantern_protocol::Bucket;
+use lantern_protocol::light::{Ask, Branch, Check, Fetch, Follow, Reply, Seed};
+use rand::RngExt;
 
 /// One relay's share of Lantern Mutual.
 const BUCKETS: u16 = 27;
@@ -32,15 +26,15 @@ const TICKS: u32 = 8;
 
 #[derive(Parser)]
 struct Args {
-    #[arg(long, default_value_t = 14)]
+    #[arg(long, default_value_t = 13)]
     pace: usize,
     /// Pages that a query covers.
-    #[arg(long, default_value_t = 126)]
+    #[arg(long, default_value_t = 71)]
     reach: u64,
     /// Fetched in each tick.
     #[arg(long, default_value_t = 1)]
-    columns: usize,
-    #[arg(long, default_value_t = 9.0)]
+    columns: u8,
+    #[arg(long, default_value_t = 4.7)]
     tick_s: f64,
     #[arg(long, default_value_t = 2000)]
     connections: usize,
@@ -49,33 +43,19 @@ struct Args {
     bench: bool,
 }
 
-struct Archive {
-    directories: Arc<Directories>,
-    /// By bucket and number. Their signatures are zeros, since only phones check them.
-    pages: Vec<Vec<CertifiedPage>>,
-    last_heads: Vec<Hash>,
-}
+/// A connection, and the seed that it used last.
+type Reader = (Client, Option<Seed>);
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let listener = TcpListener::bind("127.0.0.1:0")?;
-    let addresses = vec![(String::new(), listener.local_addr()?.to_string()); 6];
-    let local = founding::local(
-        Settings::sized_for(6, 1),
-        &addresses,
-        &[1],
-        &mut rand::rng(),
-    )?;
-    let archive = Arc::new(Archive::new(&local, &args)?);
-    let credentials = Credentials::new(&local.relays[0]);
-    let _server = Server::start(listener, &credentials, archive.clone(), Limits::default())?;
-    let connect = |_| Client::new(&local.directory.relays[0], Duration::from_secs(30));
-    let mut clients: Vec<Client> = (0..args.connections).map(connect).collect();
+    let (archive, _server) = Archive::serve(BUCKETS, args.reach, args.pace)?;
+    let connect = |_| (archive.client(), None);
+    let mut clients: Vec<Reader> = (0..args.connections).map(connect).collect();
     let gap = Duration::from_secs_f64(args.tick_s / PHONES);
     for pass in 0..4 {
         let (before_s, began) = (server_cpu_s()?, Instant::now());
         let (archive, args, connections) = (&archive, &args, args.connections as u32);
-        let play = |index: u32, client: &mut Client| {
+        let play = |index: u32, client: &mut Reader| {
             (0..TICKS).try_for_each(|turn| {
                 let due = began + gap * (turn * connections + index);
                 thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -104,31 +84,44 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn tick(client: &mut Client, bucket: u16, archive: &Archive, args: &Args) -> Result<()> {
+fn tick(
+    (client, last_seed): &mut Reader,
+    bucket: u16,
+    archive: &Archive,
+    args: &Args,
+) -> Result<()> {
     let rng = &mut rand::rng();
+    let heads = &archive.heads[usize::from(bucket)];
     let from = args.reach - (args.tick_s / 2.0).ceil() as u64;
-    client.get(&format!("/v1/buckets/{bucket}/digests?from={from}"))?;
+    let seed = last_seed.map_or_else(|| Seed(rng.random()), Seed::next);
+    let branch = Branch::of(&heads[from as usize - 1]);
+    let follow = Follow {
+        from,
+        pages: 32,
+        back: from.try_into()?,
+        fetches: args.columns,
+        check: (last_seed.replace(seed).is_none()).then_some(Check { seed, branch }),
+    };
+    let Reply::Digests(_, one) = client.ask(Bucket(bucket), &Ask::Follow(follow))? else {
+        bail!("no digests");
+    };
     let all = args.reach as usize * args.pace;
     let chosen: Vec<usize> = (0..args.columns)
         .map(|_| rng.random_range(0..all))
         .collect();
-    let path = format!("/v1/buckets/{bucket}/columns");
-    let [one, other] = Query::pair(
-        0..args.reach,
-        &archive.last_heads[usize::from(bucket)],
-        all,
-        &chosen,
-        rng,
-    )
-    .map(|query| client.post(&path, &query.encode()));
-    let block: Vec<u8> = one?.iter().zip(other?).map(|(a, b)| a ^ b).collect();
-    let page = &archive.pages[usize::from(bucket)][chosen[0] / args.pace].page;
-    let column = page
-        .columns()
-        .nth(chosen[0] % args.pace)
-        .context("no such column")?;
-    let start_bytes = usize::from(archive.directories.latest().settings.digest_bytes);
-    ensure!(block.starts_with(&column[start_bytes..]), "a wrong answer");
+    let fetch = Fetch {
+        first: 0,
+        pages: args.reach.try_into()?,
+        fetches: args.columns,
+        branch: Branch::of(&heads[heads.len() - 1]),
+        subsets: seed.subsets_but_for(all, &chosen),
+    };
+    let Reply::Sums(other) = client.ask(Bucket(bucket), &Ask::Fetch(fetch))? else {
+        bail!("no sums");
+    };
+    let block: Vec<u8> = one.iter().zip(other).map(|(a, b)| a ^ b).collect();
+    let rest = archive.rest_of_column(Bucket(bucket), chosen[0]);
+    ensure!(block.starts_with(rest), "a wrong answer");
     Ok(())
 }
 
@@ -145,68 +138,4 @@ fn server_cpu_s() -> Result<f64> {
         }
     }
     Ok(total_ns / 1e9)
-}
-
-impl Archive {
-    fn new(local: &Local, args: &Args) -> Result<Self> {
-        let column_bytes = local.directory.settings.column_bytes;
-        let page = |bucket, number| {
-            let mut body = vec![0; args.pace * usize::from(column_bytes)];
-            rand::rng().fill_bytes(&mut body);
-            let (bucket, round, number) = (Bucket(bucket), Round(number), PageNumber(number));
-            let header = Header {
-                bucket,
-                number,
-                round,
-                directory: 1,
-                previous: Hash::default(),
-            };
-            CertifiedPage {
-                page: Page {
-                    header,
-                    column_bytes,
-                    body: body.into(),
-                },
-                certificate: Certificate(vec![(RelayId(0), Signature([0; 64])); 3]),
-            }
-        };
-        let bucket = |bucket| (0..args.reach).map(|number| page(bucket, number)).collect();
-        let pages: Vec<Vec<_>> = (0..BUCKETS).map(bucket).collect();
-        let head = |last: &CertifiedPage| last.page.head(&local.directory);
-        Ok(Self {
-            directories: Arc::new(Directories::new(local.directory.clone())?),
-            last_heads: pages
-                .iter()
-                .flat_map(|pages| pages.last())
-                .map(head)
-                .collect(),
-            pages,
-        })
-    }
-}
-
-impl Source for Archive {
-    fn directories(&self) -> Arc<Directories> {
-        self.directories.clone()
-    }
-
-    fn accept_directory(&self, _: Bytes) -> Result<(), String> {
-        Err("this federation never changes".into())
-    }
-
-    fn status(&self) -> serde_json::Value {
-        serde_json::Value::Null
-    }
-
-    fn pages(&self, _: Bucket) -> Result<Range<u64>, Unavailable> {
-        Ok(0..self.pages[0].len() as u64)
-    }
-
-    fn is_current(&self, _: Bucket) -> bool {
-        true
-    }
-
-    fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {
-        Ok(self.pages[usize::from(bucket.0)][number.0 as usize].encode())
-    }
 }

@@ -20,14 +20,14 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::Shared;
 use crate::fanout::Subscriber;
 use crate::routes::{self, Answer};
 use crate::uplink::NoRoom;
+use crate::{Shared, light};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Between the requests of one connection.
-const IDLE_LIMIT: Duration = Duration::from_secs(60);
+pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// The kernel ends a connection that accepts no bytes for this long.
 const STALL_LIMIT_MS: u32 = 30_000;
 /// Bounds the kernel's memory for a slow phone, and still carries over 1 MB/s at 80 ms.
@@ -102,9 +102,9 @@ async fn serve(
     place: OwnedSemaphorePermit,
 ) -> io::Result<()> {
     let stream = timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await??;
-    let (wants_stream, mut stream_wanted) = mpsc::channel(1);
+    let (wants_socket, mut socket_wanted) = mpsc::channel(1);
     let service = service_fn(|request| {
-        let (shared, wants_stream) = (&shared, &wants_stream);
+        let (shared, wants_socket) = (&shared, &wants_socket);
         async move {
             match routes::answer(shared, request).await {
                 Answer::Response(response) => {
@@ -119,25 +119,29 @@ async fn serve(
                         },
                     )
                 }
-                Answer::Stream {
-                    bucket,
-                    from,
-                    chained,
-                } => {
+                takeover => {
                     // hyper gives up the socket below, before it has written a response.
-                    let _ = wants_stream.send((bucket, from, chained)).await;
+                    let _ = wants_socket.send(takeover).await;
                     std::future::pending().await
                 }
             }
         }
     });
     let mut connection = http().serve_connection(TokioIo::new(stream), service);
-    let (bucket, from, chained) = tokio::select! {
+    let takeover = tokio::select! {
         ended = &mut connection => return ended.map_err(io::Error::other),
-        Some(wanted) = stream_wanted.recv() => wanted,
+        Some(takeover) = socket_wanted.recv() => takeover,
     };
     let stream = connection.into_parts().io.into_inner();
-    subscribe(stream, &shared, bucket, from, chained, place).await
+    match takeover {
+        Answer::Stream {
+            bucket,
+            from,
+            chained,
+        } => subscribe(stream, &shared, bucket, from, chained, place).await,
+        Answer::Light(bucket) => light::converse(stream, &shared, bucket).await,
+        Answer::Response(_) => Ok(()),
+    }
 }
 
 /// Sends the backlog that is on disk at the phone's own speed, then hands the socket to the fan-out thread.

@@ -34,6 +34,8 @@ pub(crate) enum Answer {
         from: u64,
         chained: bool,
     },
+    /// The connection goes on with a light reader's frames.
+    Light(Bucket),
 }
 
 /// Why a request gets no pages.
@@ -68,6 +70,11 @@ async fn route(shared: &Shared, request: Request<Incoming>) -> Result<Answer, Re
         (&Method::GET, ["v1", "buckets", bucket, "stream"]) => {
             let chained = parameter("chained")? == Some(1);
             return stream(shared, number(bucket)?, parameter("from")?, chained);
+        }
+        (&Method::GET, ["v1", "buckets", bucket, "light"]) => {
+            let bucket = number(bucket)?;
+            source.pages(bucket)?;
+            return Ok(Answer::Light(bucket));
         }
         (&Method::GET, ["v1", "buckets", bucket, "pages", page]) => {
             one_page(shared, number(bucket)?, number(page)?).await?
@@ -277,23 +284,35 @@ impl From<Unavailable> for Refusal {
 }
 
 impl Refusal {
+    /// With the seconds after which to try again, if that may help.
+    pub fn status(&self) -> (StatusCode, Option<u8>) {
+        match self {
+            Self::BadRequest(_) => (StatusCode::BAD_REQUEST, None),
+            Self::NotFound(_) => (StatusCode::NOT_FOUND, None),
+            Self::Pruned { .. } => (StatusCode::GONE, None),
+            Self::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, Some(1)),
+            Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, Some(5)),
+        }
+    }
+
     fn response(self) -> Response {
         let error = |cause: &str| json!({ "error": cause });
-        let busy = StatusCode::SERVICE_UNAVAILABLE;
-        let (status, body, retry_s) = match self {
-            Self::BadRequest(cause) => (StatusCode::BAD_REQUEST, error(&cause), None),
-            Self::NotFound(cause) => (StatusCode::NOT_FOUND, error(cause), None),
+        let body = match &self {
+            Self::BadRequest(cause) => error(cause),
+            Self::NotFound(cause) => error(cause),
             Self::Pruned { first } => {
-                let body = json!({ "error": "that page has been pruned", "first": first });
-                (StatusCode::GONE, body, None)
+                json!({ "error": "that page has been pruned", "first": first })
             }
-            Self::CatchingUp => (busy, error("this replica is catching up"), Some(1)),
-            Self::Overloaded => (busy, error("this relay is full"), Some(5)),
+            Self::CatchingUp => error("this replica is catching up"),
+            Self::Overloaded => error("this relay is full"),
         };
+        let (status, retry_s) = self.status();
         let mut response = json(&body);
         *response.status_mut() = status;
         if let Some(seconds) = retry_s {
-            response.headers_mut().insert(RETRY_AFTER, seconds.into());
+            response
+                .headers_mut()
+                .insert(RETRY_AFTER, u16::from(seconds).into());
         }
         response
     }

@@ -111,17 +111,11 @@ fn record_cannot_be_redirected() {
         );
     }
     let Member { key, contact, .. } = &mut world.members[1];
-    assert!(
-        contact
-            .wants(
-                key,
-                &world.device.verifying_key(),
-                NOW_MS,
-                world.width,
-                &column
-            )
-            .is_some()
+    let (device, starts) = (
+        world.device.verifying_key(),
+        starts(world.width, [&column[..]]),
     );
+    assert!(!contact.wants(key, &device, &starts).is_empty());
     assert!(shown_by(&world, 1, &column).is_empty());
 }
 
@@ -291,10 +285,7 @@ fn mutated_columns_and_messages_never_panic() {
     for width in [0, 1, 127, 128, 1024, 1025, usize::MAX] {
         let page = Columns::new(u64::MAX, u64::MAX, width, columns.repeat(3).into());
         assert!(contact.scan(key, &device, &page, &[]).is_empty());
-        assert!(
-            contact
-                .wants(key, &device, NOW_MS, width, &columns[..7])
-                .is_none()
-        );
+        let starts = Starts::new(0, NOW_MS, width, columns[..7].to_vec().into());
+        assert_eq!(contact.wants(key, &device, &starts), []);
     }
 }

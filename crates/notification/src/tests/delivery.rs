@@ -186,26 +186,39 @@ fn later_recipients_share_the_text_and_the_estimate_is_exact() {
     }
 }
 
-#[test]
-fn digests_lead_a_light_reader_to_its_columns() {
-    let mut world = World::new(6, 30, default_width());
-    let sent = content(1, &world.noise(900));
-    world.push(&sent, Priority::Bulk, 0..30);
+/// Fetches the likeliest column each time, and returns how many that took each member at most.
+fn fetches_of_light_readers(seed: u64, members: usize, text_bytes: usize) -> usize {
+    let mut world = World::new(seed, members, default_width());
+    let sent = content(1, &world.noise(text_bytes));
+    world.push(&sent, Priority::Bulk, 0..members);
     let drafts = world.draft_all();
     let (device, width) = (world.device.verifying_key(), world.width);
-    for Member { key, contact, .. } in &mut world.members {
-        let mut unread: Vec<_> = drafts.iter().map(|draft| draft.column.clone()).collect();
-        let mut found = Vec::new();
-        while let Some(index) = unread.iter().position(|column| {
-            let digest = &column[..lantern_protocol::sizing::digest_bytes(width)];
-            contact.wants(key, &device, NOW_MS, width, digest).is_some()
-        }) {
-            let fetched = Columns::new(0, NOW_MS, width, unread.remove(index).into());
-            found.extend(contact.scan(key, &device, &fetched, &[]));
+    let read = |Member { key, contact, .. }: &mut Member| {
+        let mut unread: Vec<_> = drafts.iter().rev().map(|draft| &draft.column[..]).collect();
+        let (mut found, mut fetched) = (Vec::new(), Vec::new());
+        while found.is_empty() {
+            let wants = contact.wants(key, &device, &starts(width, unread.iter().copied()));
+            let odds = |(_, want): &(usize, Want)| match want {
+                Want::Record { .. } => PartOdds::Remote,
+                Want::Part(odds) => *odds,
+            };
+            let column = unread.remove(wants.into_iter().min_by_key(odds).unwrap().0);
+            let column = Columns::new(0, NOW_MS, width, column.to_vec().into());
+            found = contact.scan(key, &device, &column, &fetched);
+            fetched.push(column);
         }
         assert_eq!(Vec::from_iter(found.iter().map(Verified::content)), [&sent]);
-        assert!(!unread.is_empty());
-    }
+        fetched.len()
+    };
+    world.members.iter_mut().map(read).max().unwrap()
+}
+
+#[test]
+fn digests_lead_a_light_reader_past_other_members_records_to_the_text() {
+    assert_eq!(fetches_of_light_readers(6, 75, 200), 2);
+    assert_eq!(fetches_of_light_readers(6, 35, 900), 4);
+    // A text of one byte fits beside ten records, where the digest cannot show it.
+    assert_eq!(fetches_of_light_readers(6, 30, 1), 3);
 }
 
 #[test]

@@ -116,9 +116,6 @@ fn new_device_keeps_its_members_and_shuts_out_the_thief() {
     // The thief has the chain and the old binding, but cannot even spot the new column.
     let (page, key) = (world.pages.last().unwrap(), &world.members[0].key);
     let old = stolen_device.verifying_key();
-    assert!(
-        Contact::new(stolen_pair)
-            .wants(key, &old, NOW_MS, world.width, page.column(0))
-            .is_none()
-    );
+    let starts = starts(world.width, page.iter());
+    assert_eq!(Contact::new(stolen_pair).wants(key, &old, &starts), []);
 }

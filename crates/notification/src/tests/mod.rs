@@ -22,6 +22,13 @@ fn default_width() -> usize {
     Settings::sized_for(48, 600_000).column_bytes.into()
 }
 
+/// What a light reader has of these columns.
+fn starts<'a>(width: usize, columns: impl IntoIterator<Item = &'a [u8]>) -> Starts {
+    let start = |column: &'a [u8]| &column[..lantern_protocol::sizing::digest_bytes(width)];
+    let bytes = columns.into_iter().flat_map(start).copied().collect();
+    Starts::new(0, NOW_MS, width, bytes)
+}
+
 fn content(id: u64, text: &str) -> Content {
     Content {
         id: AlertId(id),

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use lantern_protocol::light::{Ask, Reply};
 use lantern_protocol::{Bucket, CertifiedPage, PageNumber, RelayEntry, SignedDirectory};
 
 use super::http::Connection;
 use super::socket::Endpoint;
-use crate::reader::{Deadline, read_body, read_page};
+use crate::reader::{Deadline, read_body, read_page, read_reply};
 use crate::{Control, Head, Trouble};
 
 const MAX_EXPLANATION_BYTES: usize = 1024;
@@ -70,15 +71,28 @@ impl Client {
         self.request(path, Some(body))
     }
 
-    fn request(&mut self, path: &str, body: Option<&[u8]>) -> Result<Bytes, ClientError> {
+    /// One exchange of a light reader's frames. The connection then serves that bucket's frames only.
+    pub fn ask(&mut self, bucket: Bucket, ask: &Ask) -> Result<Reply, Trouble> {
+        let mut connection = self.connect()?;
+        connection.exchange(bucket, ask)?;
+        let reply = read_reply(&mut connection)?;
+        self.connection = Some(connection);
+        Ok(reply)
+    }
+
+    fn connect(&mut self) -> Result<Connection, Trouble> {
         let deadline = Deadline::fixed(self.control.now_ms() + self.timeout.as_millis() as u64);
         let mut connection = match self.connection.take().filter(Connection::is_reusable) {
             Some(connection) => connection,
-            None => {
-                Connection::open(&self.endpoint, &self.control, deadline).map_err(Trouble::from)?
-            }
+            None => Connection::open(&self.endpoint, &self.control, deadline)?,
         };
         connection.set_deadline(deadline);
+        Ok(connection)
+    }
+
+    fn request(&mut self, path: &str, body: Option<&[u8]>) -> Result<Bytes, ClientError> {
+        self.connection.take_if(|open| open.is_upgraded());
+        let mut connection = self.connect()?;
         connection.send(path, body).map_err(Trouble::from)?;
         if let Err(trouble) = connection.receive() {
             return Err(match read_body(&mut connection, MAX_EXPLANATION_BYTES) {

@@ -6,6 +6,9 @@
 use std::io::{self, BufRead, BufReader, Read};
 use std::time::Duration;
 
+use lantern_protocol::Bucket;
+use lantern_protocol::light::{Ask, Frame, Reply, UPGRADE};
+
 use super::socket::{Endpoint, Socket};
 use crate::reader::Deadline;
 use crate::{Control, Trouble};
@@ -20,6 +23,8 @@ pub(crate) struct Connection {
     host: String,
     body: Body,
     closing: bool,
+    /// It carries a light reader's frames, and HTTP no longer.
+    upgraded: bool,
 }
 
 /// How the rest of the current response is delimited.
@@ -39,12 +44,17 @@ impl Connection {
             host: endpoint.host.clone(),
             body: Body::Bytes(0),
             closing: false,
+            upgraded: false,
         })
     }
 
     /// Whether the last response was read to its end and the server will take another request.
     pub fn is_reusable(&self) -> bool {
         !self.closing && self.body == Body::Bytes(0)
+    }
+
+    pub fn is_upgraded(&self) -> bool {
+        self.upgraded
     }
 
     pub fn set_deadline(&mut self, deadline: Deadline) {
@@ -61,6 +71,35 @@ impl Connection {
         self.socket
             .get_mut()
             .send(&[headers.as_bytes(), body.unwrap_or_default()].concat())
+    }
+
+    /// Sends a frame, upgrading the connection first if need be. Reading from `self` then yields
+    /// the reply.
+    pub fn exchange(&mut self, bucket: Bucket, ask: &Ask) -> Result<(), Trouble> {
+        if !self.upgraded {
+            let request = format!(
+                "GET /v1/buckets/{bucket}/light HTTP/1.1\r\nHost: {}\r\n\
+                 Connection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n",
+                self.host
+            );
+            self.socket.get_mut().send(request.as_bytes())?;
+            match self.receive() {
+                Err(Trouble::Status(101)) => self.upgraded = true,
+                other => return other.and(Err(Trouble::Malformed)),
+            }
+        }
+        self.closing = true;
+        self.socket.get_mut().send(&ask.frame())?;
+        let mut prefix = Vec::new();
+        while self.closing {
+            let mut byte = [0];
+            self.socket.read_exact(&mut byte)?;
+            prefix.extend(byte);
+            if let Some(bytes) = Reply::length(&prefix).or(Err(Trouble::Malformed))? {
+                (self.body, self.closing) = (Body::Bytes(bytes as u64), false);
+            }
+        }
+        Ok(())
     }
 
     /// Reads a response's headers. Reading from `self` then yields its body.

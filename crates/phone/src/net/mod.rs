@@ -9,7 +9,8 @@ mod tests;
 
 use std::io::{self, Read};
 
-use lantern_protocol::Directories;
+use lantern_protocol::light::Ask;
+use lantern_protocol::{Bucket, Directories};
 
 use crate::reader::{Deadline, Transport, relay_entry};
 use crate::{Error, Source, Trouble};
@@ -36,6 +37,20 @@ impl Network {
             deadline: Deadline::default(),
             connections: Vec::new(),
         })
+    }
+
+    /// The open connection to `source`, or a new one.
+    fn take(&mut self, directories: &Directories, source: Source) -> io::Result<Connection> {
+        self.connections
+            .retain(|(_, connection)| connection.is_reusable());
+        let mut connection = match self.connections.iter().position(|(to, _)| *to == source) {
+            Some(index) => self.connections.remove(index).1,
+            None => self.connect(directories, source)?,
+        };
+        self.connections
+            .drain(..self.connections.len().saturating_sub(1));
+        connection.set_deadline(self.deadline);
+        Ok(connection)
     }
 
     fn connect(&self, directories: &Directories, source: Source) -> io::Result<Connection> {
@@ -78,19 +93,25 @@ impl Transport for Network {
         directories: &Directories,
         source: Source,
         path: &str,
-        body: Option<&[u8]>,
     ) -> Result<(), Trouble> {
         self.connections
-            .retain(|(_, connection)| connection.is_reusable());
-        let mut connection = match self.connections.iter().position(|(to, _)| *to == source) {
-            Some(index) => self.connections.remove(index).1,
-            None => self.connect(directories, source)?,
-        };
-        self.connections
-            .drain(..self.connections.len().saturating_sub(1));
-        connection.set_deadline(self.deadline);
-        connection.send(path, body)?;
+            .retain(|(to, connection)| *to != source || !connection.is_upgraded());
+        let mut connection = self.take(directories, source)?;
+        connection.send(path, None)?;
         connection.receive()?;
+        self.connections.push((source, connection));
+        Ok(())
+    }
+
+    fn exchange(
+        &mut self,
+        directories: &Directories,
+        source: Source,
+        bucket: Bucket,
+        ask: &Ask,
+    ) -> Result<(), Trouble> {
+        let mut connection = self.take(directories, source)?;
+        connection.exchange(bucket, ask)?;
         self.connections.push((source, connection));
         Ok(())
     }

@@ -13,6 +13,7 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use lantern_protocol::light::Ask;
 use lantern_protocol::{
     Bucket, Changes, Directories, Header, PageNumber, RelayEntry, RelayId, Shard, SignedDirectory,
 };
@@ -20,12 +21,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use serde::Deserialize;
 
-use crate::chain::{Cursor, VerifiedDigest};
+use crate::chain::{ChainedDigest, Cursor};
 use crate::{Trouble, VerifiedPage};
 use congestion::Congestion;
 pub(crate) use congestion::Deadline;
 pub use light::Light;
-pub(crate) use light::{ColumnId, Lane, Wanted};
+pub(crate) use light::{ColumnId, Lane, Wanted, read_reply};
 use patience::{Patience, VISIT_MS};
 use rotation::Rotation;
 pub use rotation::Source;
@@ -65,13 +66,20 @@ pub(crate) trait Transport: io::Read {
     fn set_deadline(&mut self, deadline: Deadline);
     /// When bytes last came, even those of a handshake or of part of a TLS record.
     fn heard_ms(&self) -> u64;
-    /// A GET, or a POST if there is a body.
+    /// A GET.
     fn request(
         &mut self,
         directories: &Directories,
         source: Source,
         path: &str,
-        body: Option<&[u8]>,
+    ) -> Result<(), Trouble>;
+    /// Sends a light reader's frame. The response is the reply, without its length.
+    fn exchange(
+        &mut self,
+        directories: &Directories,
+        source: Source,
+        bucket: Bucket,
+        ask: &Ask,
     ) -> Result<(), Trouble>;
     fn hang_up(&mut self);
 }
@@ -88,16 +96,17 @@ pub(crate) enum Report {
     Pruned(Range<u64>),
     /// A certified page that does not extend the cursor.
     Contradiction(VerifiedPage),
-    /// The next digests. Columns can now be fetched from page `oldest` on.
+    /// The next digests, on one replica's word, and their columns that will be read in the open.
     Digests {
         lane: Lane,
-        digests: Vec<VerifiedDigest>,
-        oldest: PageNumber,
+        digests: Vec<ChainedDigest>,
+        repeats: Vec<ColumnId>,
     },
-    /// Verified columns, wanted or not.
+    /// Verified columns, wanted or not, from a fetch over `pages`. A second replica holds those too.
     Columns {
         lane: Lane,
         columns: Vec<(ColumnId, Vec<u8>)>,
+        pages: Range<PageNumber>,
     },
     /// For the first time in this run, the cursor has reached a source's newest page, and it is recent.
     Level,
@@ -285,15 +294,14 @@ impl<'a, T: Transport> Reader<'a, T> {
         let version = self.directories.latest().version + 1;
         self.allow_one_exchange();
         let path = format!("/v1/directory/{version}{query}");
-        self.transport
-            .request(&self.directories, source, &path, None)?;
+        self.transport.request(&self.directories, source, &path)?;
         read_body(&mut self.transport, SignedDirectory::MAX_BYTES)
     }
 
     fn get(&mut self, path_in_bucket: &str) -> Result<(), Trouble> {
         let path = format!("/v1/buckets/{}/{path_in_bucket}", self.bucket);
         self.transport
-            .request(&self.directories, self.source, &path, None)
+            .request(&self.directories, self.source, &path)
     }
 
     fn head(&mut self) -> Result<Head, Trouble> {

@@ -1,11 +1,13 @@
 //! Light reads: what they deliver, and what each replica sees of them.
 
+use lantern_protocol::light::{Ask, Fetch};
 use lantern_protocol::{PageNumber, RelayId};
 use rand::RngExt;
 
 use super::Trial;
-use super::schedules::Schedule;
-use super::world::{BEGINS_MS, ORGANIZER, World};
+use super::network::Spell;
+use super::schedules::{FAULTS, Schedule};
+use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
 use crate::{Event, Light, Reads};
 
 fn light_trial(world: &World, seed: u64) -> Trial {
@@ -28,20 +30,130 @@ fn burst(texts: &[usize], pages: usize) -> (World, Trial) {
     (world, trial)
 }
 
-#[test]
-fn an_ordinary_alert_is_shown_within_ten_seconds_of_being_saved() {
-    let mut world = World::new(1, |_| {});
+/// From each alert's save until it was shown, shortest first. All must have been.
+fn waits_ms(world: &World, trial: &Trial) -> Vec<u64> {
+    assert_eq!(trial.shown().len(), world.sent.len());
+    let wait_ms = |(at_ms, id)| at_ms - world.pages[world.sent[&id].page.unwrap()].saved_ms;
+    let mut waits_ms: Vec<u64> = trial.shown().into_iter().map(wait_ms).collect();
+    waits_ms.sort_unstable();
+    waits_ms
+}
+
+fn longest_wait_ms(world: &World, trial: &Trial) -> u64 {
+    waits_ms(world, trial).pop().unwrap()
+}
+
+/// Forty alerts, each for the member and so many others, with pauses between.
+fn ordinary_alerts(others: usize) -> World {
+    let mut world = World::new(1, |settings| settings.pace = 13);
     for _ in 0..40 {
-        world.send(280);
+        world.send_after(others, 280);
         let pages = world.rng.random_range(10..20);
         world.publish(pages);
     }
+    world
+}
+
+#[test]
+fn an_ordinary_alert_is_shown_within_ten_seconds_of_being_saved() {
+    let world = ordinary_alerts(0);
     let mut trial = light_trial(&world, 0);
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-    assert_eq!(trial.shown().len(), 40);
-    for (at_ms, id) in trial.shown() {
-        assert!(at_ms - world.pages[world.sent[&id].page.unwrap()].saved_ms <= 10_000);
+    assert!(longest_wait_ms(&world, &trial) <= 10_000);
+}
+
+/// A tag that matches by chance can cost a third tick. One of these forty meets one.
+#[test]
+fn an_alert_to_many_takes_two_ticks_however_many_columns_it_fills() {
+    let world = ordinary_alerts(64);
+    let mut trial = light_trial(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    let waits_ms = waits_ms(&world, &trial);
+    assert!(waits_ms[38] <= 10_000 && waits_ms[39] <= 14_700);
+}
+
+#[test]
+fn a_lone_alert_is_shown_within_ten_seconds_however_a_replica_fails() {
+    let world = ordinary_alerts(0);
+    let replicas = world.local.directory.replicas(SHARD);
+    for (seed, fault) in (0..).zip(FAULTS) {
+        let mut trial = light_trial(&world, seed);
+        for sent in world.sent.values() {
+            let page = sent.page.unwrap();
+            let saved_ms = world.pages[page].saved_ms;
+            trial.spells.push(Spell {
+                relay: replicas[page % replicas.len()],
+                during: saved_ms - 1..saved_ms + 12_000,
+                fault,
+            });
+        }
+        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+        let wait_ms = longest_wait_ms(&world, &trial);
+        assert!(wait_ms <= 10_000, "{fault:?}: {wait_ms} ms");
     }
+}
+
+/// An opener puts false copies of the member's column before it in its page, and fills the next
+/// hundred pages with more. Two more alerts come meanwhile.
+fn repeated_column() -> World {
+    let mut world = World::new(1, |settings| settings.pace = 13);
+    let settings = &world.local.directory.settings;
+    let (width, start) = (settings.column_bytes.into(), settings.digest_bytes.into());
+    let mut tags = Vec::new();
+    world.publish(20);
+    for page in 0..100 {
+        if page % 40 == 0 {
+            world.send(280);
+        }
+        world.publish_altered(|body| {
+            let (others, real) = body.split_at_mut(body.len() - width);
+            if tags.is_empty() {
+                tags = real[..start].to_vec();
+            }
+            (others.chunks_mut(width)).for_each(|other| other[..start].copy_from_slice(&tags));
+        });
+    }
+    world.publish(150);
+    world
+}
+
+#[test]
+fn copies_of_a_column_neither_hide_it_nor_use_up_its_recipients_fetches() {
+    let world = repeated_column();
+    let mut trial = light_trial(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    assert!(longest_wait_ms(&world, &trial) <= 10_000);
+    assert!(!trial.state.status(world.now_ms()).overflowed);
+}
+
+#[test]
+fn copies_of_a_column_make_its_recipient_ask_what_every_phone_does() {
+    let world = repeated_column();
+    let [recipient, other] = [false, true].map(|blocked| {
+        let mut trial = light_trial(&world, 0);
+        (trial.state.record.member.set_blocked(ORGANIZER, blocked)).unwrap();
+        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+        trial
+    });
+    assert!(changed_queries(&recipient, &other) > 0);
+}
+
+#[test]
+fn pages_that_two_replicas_made_up_are_dropped_at_the_next_certificate() {
+    let [mut world, mut made_up] = [(); 2].map(|()| World::new(1, |_| {}));
+    made_up.publish(200);
+    world.publish(20);
+    let hidden = world.send(280);
+    world.publish(180);
+    let mut trial = light_trial(&world, 0);
+    trial.link.made_up = made_up
+        .pages
+        .into_iter()
+        .map(|page| page.prepared)
+        .collect();
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    assert_eq!(trial.shown_ids(), [hidden]);
+    assert!((20_000..110_000).contains(&longest_wait_ms(&world, &trial)));
 }
 
 #[test]
@@ -94,43 +206,53 @@ fn after_a_long_absence_the_newest_alert_comes_first() {
     }
 }
 
+/// Checks that two phones' requests differ only in subsets that went to another replica than their
+/// seed, and returns how many of those differ.
+fn changed_queries(one: &Trial, other: &Trial) -> usize {
+    assert_eq!(one.requests.len(), other.requests.len());
+    let (mut seeded_at, mut changed) = (RelayId(0), 0);
+    for (one, other) in one.requests.iter().zip(&other.requests) {
+        assert_eq!(
+            (one.at_ms, one.relay, &one.path),
+            (other.at_ms, other.relay, &other.path)
+        );
+        match (&one.ask, &other.ask) {
+            (Some(Ask::Fetch(fetch)), Some(Ask::Fetch(other))) if one.relay != seeded_at => {
+                let subsets = fetch.subsets.clone();
+                assert_eq!(subsets.len(), other.subsets.len());
+                assert_eq!(
+                    *fetch,
+                    Fetch {
+                        subsets,
+                        ..other.clone()
+                    }
+                );
+                changed += usize::from(fetch != other);
+            }
+            _ => {
+                assert_eq!(one.ask, other.ask);
+                seeded_at = one.relay;
+            }
+        }
+    }
+    changed
+}
+
 /// The same schedule, with the same randomness, for a member who gets alerts and one who does not.
 #[test]
 fn replicas_see_the_same_requests_whether_or_not_anything_is_for_the_phone() {
     let world = World::busy(0, 200, 0.1);
-    let (mut changed_queries, mut wrong_answers) = (0, 0);
+    let (mut changed, mut wrong_answers) = (0, 0);
     for seed in 0..30 {
         let [busy, idle] = [false, true].map(|blocked| {
             let mut schedule = Schedule::draw(&world, seed);
             schedule.trial.reads = Reads::Light(Light::default());
-            schedule
-                .trial
-                .state
-                .record
-                .member
-                .set_blocked(ORGANIZER, blocked)
-                .unwrap();
+            let member = &mut schedule.trial.state.record.member;
+            member.set_blocked(ORGANIZER, blocked).unwrap();
             schedule.play(&world);
             schedule.trial
         });
-        assert_eq!(busy.requests.len(), idle.requests.len(), "seed {seed}");
-        let mut seeded_at = RelayId(0);
-        for (busy, idle) in busy.requests.iter().zip(&idle.requests) {
-            assert_eq!(
-                (busy.at_ms, busy.relay, &busy.path),
-                (idle.at_ms, idle.relay, &idle.path)
-            );
-            assert_eq!(busy.body.len(), idle.body.len());
-            // The listed subsets are the seed's stream with a bit flipped, and go to another replica.
-            if busy.body.get(11) == Some(&1) {
-                assert_eq!(busy.body[..28], idle.body[..28]);
-                assert_ne!(busy.relay, seeded_at);
-                changed_queries += usize::from(busy.body != idle.body);
-            } else {
-                assert_eq!(busy.body, idle.body);
-                seeded_at = busy.relay;
-            }
-        }
+        changed += changed_queries(&busy, &idle);
         let wrong = |(_, event): &&(_, Event)| {
             matches!(
                 event,
@@ -142,7 +264,7 @@ fn replicas_see_the_same_requests_whether_or_not_anything_is_for_the_phone() {
         };
         wrong_answers += busy.events.iter().filter(wrong).count();
     }
-    assert!(changed_queries > 0 && wrong_answers > 0);
+    assert!(changed > 0 && wrong_answers > 0);
 }
 
 /// `cargo test --release -p lantern-phone late_by_chance -- --ignored --nocapture`
@@ -150,20 +272,16 @@ fn replicas_see_the_same_requests_whether_or_not_anything_is_for_the_phone() {
 #[ignore = "a measurement"]
 fn share_of_alerts_that_are_late_by_chance() {
     const ALERTS: usize = 10_000;
-    let mut world = World::new(1, |settings| settings.pace = 14);
-    for _ in 0..ALERTS {
-        world.send(280);
-        world.publish(10);
+    for others in [0, 14] {
+        let mut world = World::new(1, |settings| settings.pace = 13);
+        for _ in 0..ALERTS {
+            world.send_after(others, 280);
+            world.publish(10);
+        }
+        let mut trial = light_trial(&world, 0);
+        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+        let waits_ms = waits_ms(&world, &trial);
+        let late = ALERTS - waits_ms.partition_point(|wait_ms| *wait_ms <= 10_000);
+        println!("{late} of {ALERTS} alerts that {others} others got took over 10 s");
     }
-    let mut trial = light_trial(&world, 0);
-    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-    assert_eq!(trial.shown().len(), ALERTS);
-    let wait_ms =
-        |(at_ms, id): &(u64, _)| at_ms - world.pages[world.sent[id].page.unwrap()].saved_ms;
-    let late = trial
-        .shown()
-        .iter()
-        .filter(|shown| wait_ms(shown) > 10_000)
-        .count();
-    println!("{late} of {ALERTS} alerts took over 10 s");
 }

@@ -1,15 +1,15 @@
 //! Replicas that serve a [`World`] on a simulated clock, each as well or as badly as it is told.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use lantern_protocol::light::{Prepared, Query, Run};
+use lantern_protocol::light::{Ask, Prepared, Query, Reply, Seed};
 use lantern_protocol::page::CONTEXT_BYTES;
-use lantern_protocol::{Changes, Directories, RelayId};
+use lantern_protocol::{Bucket, Changes, Directories, RelayId};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -71,7 +71,10 @@ pub struct Link {
     /// `None` for no limit.
     pub bytes_per_s: Option<u64>,
     pub carried_bytes: u64,
+    /// Until they are found out, replicas answer from these pages unless asked for a certificate.
+    pub made_up: Vec<Arc<Prepared>>,
     open_to: Vec<RelayId>,
+    seeds: HashMap<RelayId, Seed>,
     heard_ms: u64,
 }
 
@@ -81,7 +84,7 @@ pub struct Request {
     pub at_ms: u64,
     pub relay: RelayId,
     pub path: String,
-    pub body: Vec<u8>,
+    pub ask: Option<Ask>,
 }
 
 pub enum Piece {
@@ -202,7 +205,7 @@ impl Replicas<'_> {
         }
     }
 
-    fn answer(&mut self, relay: RelayId, path: &str, body: &[u8]) -> Result<(), Trouble> {
+    fn answer(&mut self, relay: RelayId, path: &str) -> Result<(), Trouble> {
         let (now_ms, held) = (self.clock.get(), self.held(relay));
         let words: Vec<&str> = path.split(['/', '?', '&', '=']).skip(2).collect();
         let number = |word: &str| word.parse::<u64>().unwrap();
@@ -248,24 +251,68 @@ impl Replicas<'_> {
                 let count = number(count).min(self.rng.random_range(1..50));
                 self.push_pages(relay, kept(from)?..held.end.min(number(from) + count), 0);
             }
-            ["buckets", _, "digests", "from", from] => {
-                let pages = self.prepared(kept(from)?.min(held.end)..held.end);
-                self.push(relay, now_ms, Run::encode(&pages).0);
-            }
-            ["buckets", _, "columns"] => {
-                let query = Query::decode(Bytes::copy_from_slice(body)).unwrap();
-                if query.pages().start < held.start || query.pages().end > held.end {
-                    return Err(Trouble::Busy(Duration::from_secs(1)));
-                }
-                self.push(
-                    relay,
-                    now_ms,
-                    query.answer(&self.prepared(query.pages())).unwrap().into(),
-                );
-            }
             _ => return Err(Trouble::Status(404)),
         }
         Ok(())
+    }
+
+    fn reply(&mut self, relay: RelayId, ask: &Ask) -> Result<Reply, Trouble> {
+        let held = self.held(relay);
+        let checks = matches!(ask, Ask::Follow(follow) if follow.check.is_some());
+        let lies = !self.link.made_up.is_empty() && !checks;
+        let prepared = |pages: Range<u64>| match pages {
+            _ if pages.start < held.start => Err(Trouble::Status(410)),
+            _ if pages.end > held.end => Err(Trouble::Busy(Duration::from_secs(1))),
+            _ if lies => Ok(self.link.made_up[pages.start as usize..pages.end as usize].to_vec()),
+            _ => Ok(self.prepared(pages)),
+        };
+        let sums = |query: Query| Ok::<_, Trouble>(query.answer(&prepared(query.pages())?));
+        let reply = match ask {
+            Ask::Follow(follow) => {
+                let pages = prepared(follow.span(held.end).unwrap())?;
+                let mut seed = self.link.seeds.get(&relay).copied();
+                let reply = match follow.answer(&pages, &mut seed) {
+                    Some((digests, query)) => {
+                        let sums = query.map(sums).transpose()?.flatten();
+                        Some(Reply::Digests(digests, sums.unwrap_or_default()))
+                    }
+                    None => None,
+                };
+                self.link.seeds.extend(seed.map(|seed| (relay, seed)));
+                reply
+            }
+            Ask::Fetch(fetch) => sums(fetch.clone().query().unwrap())?.map(Reply::Sums),
+        };
+        if checks && reply.is_none() {
+            self.link.made_up.clear();
+        }
+        reply.ok_or(Trouble::Status(400))
+    }
+
+    /// Notes a request, and takes it to the replica.
+    fn reach(&mut self, source: Source, path: &str, ask: Option<&Ask>) -> Result<RelayId, Trouble> {
+        let Source::Relay(relay) = source else {
+            panic!("the simulation has no cache");
+        };
+        self.requests.push(Request {
+            at_ms: self.clock.get(),
+            relay,
+            path: path.into(),
+            ask: ask.cloned(),
+        });
+        self.body.clear();
+        self.wait_until(self.clock.get() + ROUND_TRIP_MS)?;
+        match self.fault(relay, self.clock.get()) {
+            Some(Fault::Dead) => Err(io::Error::from(io::ErrorKind::ConnectionRefused))?,
+            Some(Fault::Paused) => self.wait_until(u64::MAX)?,
+            Some(Fault::Busy) => Err(Trouble::Busy(Duration::from_secs(1)))?,
+            _ if self.link.open_to.contains(&relay) => {}
+            _ => {
+                self.link.open_to.push(relay);
+                self.carry(HANDSHAKE_BYTES)?;
+            }
+        }
+        Ok(relay)
     }
 
     fn prepared(&self, pages: Range<u64>) -> Vec<Arc<Prepared>> {
@@ -304,42 +351,28 @@ impl Transport for Replicas<'_> {
             .saturating_add_signed(self.phone_ahead_ms)
     }
 
-    fn request(
+    fn request(&mut self, _: &Directories, source: Source, path: &str) -> Result<(), Trouble> {
+        let relay = self.reach(source, path, None)?;
+        self.carry(RESPONSE_HEAD_BYTES)?;
+        self.answer(relay, path)
+    }
+
+    fn exchange(
         &mut self,
         _: &Directories,
         source: Source,
-        path: &str,
-        body: Option<&[u8]>,
+        _: Bucket,
+        ask: &Ask,
     ) -> Result<(), Trouble> {
-        let Source::Relay(relay) = source else {
-            panic!("the simulation has no cache");
-        };
-        let (at_ms, body) = (self.clock.get(), body.unwrap_or_default());
-        self.requests.push(Request {
-            at_ms,
-            relay,
-            path: path.into(),
-            body: body.into(),
-        });
-        self.body.clear();
-        self.wait_until(self.clock.get() + ROUND_TRIP_MS)?;
-        match self.fault(relay, self.clock.get()) {
-            Some(Fault::Dead) => Err(io::Error::from(io::ErrorKind::ConnectionRefused).into()),
-            Some(Fault::Paused) => Ok(self.wait_until(u64::MAX)?),
-            Some(Fault::Busy) => Err(Trouble::Busy(Duration::from_secs(1))),
-            _ => {
-                if !self.link.open_to.contains(&relay) {
-                    self.link.open_to.push(relay);
-                    self.carry(HANDSHAKE_BYTES)?;
-                }
-                self.carry(RESPONSE_HEAD_BYTES)?;
-                self.answer(relay, path, body)
-            }
-        }
+        let relay = self.reach(source, "", Some(ask))?;
+        let reply = postcard::to_stdvec(&self.reply(relay, ask)?).unwrap();
+        self.push(relay, self.clock.get(), reply.into());
+        Ok(())
     }
 
     fn hang_up(&mut self) {
         self.link.open_to.clear();
+        self.link.seeds.clear();
         self.body.clear();
     }
 }

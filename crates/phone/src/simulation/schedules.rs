@@ -15,7 +15,7 @@ use crate::{Event, Light, Reads};
 const ROUNDS: usize = 200;
 const SEEDS_PER_WORLD: u64 = 20;
 const PROMISED_MS: u64 = 10_000;
-const FAULTS: [Fault; 12] = [
+pub const FAULTS: [Fault; 12] = [
     Fault::Dead,
     Fault::Paused,
     Fault::Busy,

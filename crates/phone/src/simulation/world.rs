@@ -110,6 +110,11 @@ impl World {
     }
 
     pub fn send(&mut self, text_bytes: usize) -> AlertId {
+        self.send_after(0, text_bytes)
+    }
+
+    /// An alert for so many others in the bucket, and for the member last.
+    pub fn send_after(&mut self, others: usize, text_bytes: usize) -> AlertId {
         let letters = (0..text_bytes).map(|_| self.rng.random_range('!'..='~'));
         let text = letters.collect();
         let content = Content {
@@ -120,12 +125,22 @@ impl World {
             corrects: None,
             text,
         };
-        self.send_content(content)
+        self.push(others, content)
     }
 
     pub fn send_content(&mut self, content: Content) -> AlertId {
+        self.push(0, content)
+    }
+
+    fn push(&mut self, others: usize, content: Content) -> AlertId {
         let (id, text) = (content.id, content.text.clone());
         let alert = notification::Alert::new(content).unwrap();
+        let device = SigningKey::from_bytes(self.local.organizers[0].seed()).verifying_key();
+        for _ in 0..others {
+            let key = MemberKey::generate(&mut self.rng).public();
+            let pair = Pair::from_shared_secret(&self.rng.random(), key, &device, BEGINS_MS);
+            self.packer.push(&alert, Priority::Bulk, [(1, &pair)]);
+        }
         self.packer.push(&alert, Priority::Bulk, [(0, &self.pair)]);
         self.sent.insert(id, Sent { text, page: None });
         id
@@ -148,23 +163,28 @@ impl World {
     }
 
     pub fn publish(&mut self, pages: usize) {
-        for _ in 0..pages {
-            let directory = self.directories.at(self.round).clone();
-            let page = Page {
-                header: Header {
-                    bucket: BUCKET,
-                    number: PageNumber(self.pages.len() as u64),
-                    round: self.round,
-                    directory: directory.version,
-                    previous: self.pages.last().map(|page| page.head).unwrap_or_default(),
-                },
-                column_bytes: directory.settings.column_bytes,
-                body: self.columns(&directory.settings),
-            };
-            let saved_ms = directory.offer_time_ms(SHARD, self.round) + COMMIT_MS;
-            self.pages.push(self.certify(page, saved_ms));
-            self.round = self.round.next();
-        }
+        (0..pages).for_each(|_| self.publish_altered(|_| {}));
+    }
+
+    /// One page, whose opener changes its columns.
+    pub fn publish_altered(&mut self, alter: impl FnOnce(&mut [u8])) {
+        let directory = self.directories.at(self.round).clone();
+        let mut body = self.columns(&directory.settings).to_vec();
+        alter(&mut body);
+        let page = Page {
+            header: Header {
+                bucket: BUCKET,
+                number: PageNumber(self.pages.len() as u64),
+                round: self.round,
+                directory: directory.version,
+                previous: self.pages.last().map(|page| page.head).unwrap_or_default(),
+            },
+            column_bytes: directory.settings.column_bytes,
+            body: body.into(),
+        };
+        let saved_ms = directory.offer_time_ms(SHARD, self.round) + COMMIT_MS;
+        self.pages.push(self.certify(page, saved_ms));
+        self.round = self.round.next();
     }
 
     pub fn certify(&self, page: Page, saved_ms: u64) -> Published {
@@ -202,7 +222,8 @@ impl World {
                 break;
             };
             column.copy_from_slice(&draft.column);
-            for (id, _) in self.packer.saved(draft.id, number as u64, time_ms) {
+            let saved = self.packer.saved(draft.id, number as u64, time_ms);
+            for (id, _) in saved.into_iter().filter(|(_, token)| *token == 0) {
                 self.sent.get_mut(&id).unwrap().page = Some(number);
             }
         }

@@ -1,16 +1,23 @@
 //! Light reads: digests of every page, and single columns by private information retrieval.
 //!
-//! A reader checks a run of [`Digest`]s against one certificate. It then sends two replicas a
-//! [`Query`] each over the same pages. Each query alone is random; the XOR of the two answers is the
-//! chosen column's *block*, which [`Digest::open`] checks. docs/pages.md has the formats.
+//! A reader takes new [`Digest`]s from one replica, with the XOR of a random subset of recent columns.
+//! It asks another for the same subset with one column changed. Each subset alone is random; the XOR of
+//! the two sums is that column's *block*, which [`Digest::open`] checks. docs/pages.md has the formats.
 
 mod digest;
 mod query;
+mod run;
+mod session;
+mod xor;
 
-use crate::merkle::Tree;
-use crate::{Certificate, CertifiedPage, Directory, Hash};
-pub use digest::{Digest, MAX_RUN_BYTES, MAX_RUN_PAGES, Run};
-pub use query::{MAX_QUERY_BYTES, MAX_QUERY_COLUMNS, MAX_QUERY_PAGES, Query};
+use crate::merkle::{self, Tree};
+use crate::{Certificate, CertifiedPage, Directory, Hash, Settings};
+pub use digest::Digest;
+pub use query::{
+    Branch, MAX_QUERY_BYTES, MAX_QUERY_COLUMNS, MAX_QUERY_PAGES, Query, Seed, open_subsets,
+};
+pub use run::{BareRun, MAX_RUN_BYTES, MAX_RUN_PAGES, Run};
+pub use session::{Ask, BadFrame, Check, Digests, Fetch, Follow, Frame, Reply, UPGRADE};
 
 const LINE_BYTES: usize = 64;
 type Line = [u8; LINE_BYTES];
@@ -20,9 +27,15 @@ pub struct Prepared {
     digest: Digest,
     head: Hash,
     certificate: Certificate,
-
+    block_bytes: usize,
     /// For each column: what its digest leaves out, its Merkle path, and zeros to fill a line.
     lines: Vec<Line>,
+}
+
+/// What a column's digest leaves out, and its path in a page of so many columns.
+pub fn block_bytes(settings: &Settings, columns: u16) -> usize {
+    let rest = usize::from(settings.column_bytes - settings.digest_bytes);
+    rest + merkle::depth(columns.into()) * merkle::NODE_BYTES
 }
 
 impl Prepared {
@@ -39,6 +52,7 @@ impl Prepared {
         }
         Self {
             head: digest.head(directory),
+            block_bytes: digest.block_bytes(),
             digest,
             certificate,
             lines: blocks.as_chunks().0.into(),
@@ -47,6 +61,6 @@ impl Prepared {
 
     fn blocks(&self) -> impl Iterator<Item = &[Line]> {
         self.lines
-            .chunks(self.digest.block_bytes().div_ceil(LINE_BYTES).max(1))
+            .chunks_exact(self.block_bytes.div_ceil(LINE_BYTES).max(1))
     }
 }

@@ -3,68 +3,107 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut, Bytes};
-use rand::{CryptoRng, RngExt};
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
 
-use super::{LINE_BYTES, Line, Prepared};
-use crate::{Hash, Settings, merkle};
+use super::xor::{self, Sum};
+use super::{LINE_BYTES, Prepared};
+use crate::Hash;
 
 pub const MAX_QUERY_PAGES: u64 = 256;
 pub const MAX_QUERY_COLUMNS: usize = 16;
 pub const MAX_QUERY_BYTES: usize = 256 << 10;
-const HEADER_BYTES: usize = 28;
 const SEEDED: u8 = 0;
 const LISTED: u8 = 1;
 
-type Seed = [u8; 16];
+/// Stands for random subsets. No replica may see both a seed and the subsets that are made from
+/// it, and none may be used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seed(pub [u8; 16]);
+
+/// The start of a page's head. A replica that holds another branch must not answer: its error would
+/// spare the columns from before the fork, and so depend on the choice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch([u8; 16]);
 
 /// For each column to fetch, a subset of all the columns in `pages`.
 #[derive(Clone, Debug)]
 pub struct Query {
     pages: Range<u64>,
-    /// The start of the last page's head. A replica that holds another branch must not answer: its
-    /// error would spare the columns from before the fork, and so depend on the choice.
-    branch: [u8; 16],
+    /// That of the last page.
+    branch: Branch,
     fetches: usize,
     subsets: Subsets,
 }
 
 #[derive(Clone, Debug)]
-enum Subsets {
+pub(super) enum Subsets {
     Seeded(Seed),
     Listed(Bytes),
 }
 
-impl Query {
-    /// The bytes in a pair of queries and their answers, over pages of `pace` columns.
-    pub fn wire_bytes(settings: &Settings, pace: u16, pages: usize, fetches: usize) -> usize {
-        let rest = usize::from(settings.column_bytes - settings.digest_bytes);
-        let block = rest + merkle::depth(pace.into()) * merkle::NODE_BYTES;
-        let subset = (pages * usize::from(pace)).div_ceil(8);
-        2 * HEADER_BYTES + size_of::<Seed>() + fetches * (subset + 2 * block)
+impl Seed {
+    pub fn next(self) -> Self {
+        Self(start(&Hash::of(&[b"lantern next seed\0", &self.0])))
     }
 
-    /// Two queries whose answers differ by the `chosen` ones of the `columns` in `pages`, counted
-    /// from the first page's first column. No replica may see both, and neither may be used twice.
+    /// Subsets whose sums differ from the seed's by the `chosen` ones of so many `columns`.
     ///
     /// # Panics
     /// If a choice is out of range.
-    pub fn pair(
-        pages: Range<u64>,
-        last_head: &Hash,
-        columns: usize,
-        chosen: &[usize],
-        rng: &mut impl CryptoRng,
-    ) -> [Self; 2] {
-        let (seed, subset_bytes) = (rng.random(), columns.div_ceil(8));
-        let mut bits = expand(&seed, chosen.len() * subset_bytes);
-        for (subset, column) in bits.chunks_mut(subset_bytes).zip(chosen) {
-            subset[column / 8] ^= 1 << (column % 8);
-        }
-        [Subsets::Seeded(seed), Subsets::Listed(bits.into())].map(|subsets| Self {
-            pages: pages.clone(),
-            branch: branch(last_head),
-            fetches: chosen.len(),
+    pub fn subsets_but_for(self, columns: usize, chosen: &[usize]) -> Bytes {
+        flip(self.expand(chosen.len() * columns.div_ceil(8)), chosen)
+    }
+
+    fn expand(self, length: usize) -> Vec<u8> {
+        let block = |count: u32| Hash::of(&[b"lantern query\0", &self.0, &count.to_be_bytes()]).0;
+        let blocks: Vec<_> = (0..length.div_ceil(32) as u32).map(block).collect();
+        let mut bytes = blocks.into_flattened();
+        bytes.truncate(length);
+        bytes
+    }
+}
+
+/// Subsets whose sums are the `chosen` ones of so many `columns`, for the replica to see.
+///
+/// # Panics
+/// If a choice is out of range.
+pub fn open_subsets(columns: usize, chosen: &[usize]) -> Bytes {
+    flip(vec![0; chosen.len() * columns.div_ceil(8)], chosen)
+}
+
+fn flip(mut bits: Vec<u8>, chosen: &[usize]) -> Bytes {
+    let subset_bytes = bits.len() / chosen.len().max(1);
+    for (fetch, column) in chosen.iter().enumerate() {
+        bits[fetch * subset_bytes..][..subset_bytes][column / 8] ^= 1 << (column % 8);
+    }
+    bits.into()
+}
+
+impl Branch {
+    pub fn of(head: &Hash) -> Self {
+        Self(start(head))
+    }
+}
+
+fn start(hash: &Hash) -> [u8; 16] {
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
+}
+
+impl Query {
+    pub(super) fn new(
+        first: u64,
+        pages: u16,
+        fetches: u8,
+        branch: Branch,
+        subsets: Subsets,
+    ) -> Option<Self> {
+        let fits = (1..=MAX_QUERY_PAGES).contains(&pages.into())
+            && (1..=MAX_QUERY_COLUMNS).contains(&fetches.into());
+        fits.then_some(Self {
+            pages: first..first.checked_add(pages.into())?,
+            branch,
+            fetches: fetches.into(),
             subsets,
         })
     }
@@ -73,90 +112,85 @@ impl Query {
         self.pages.clone()
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        let (form, subsets) = match &self.subsets {
-            Subsets::Seeded(seed) => (SEEDED, &seed[..]),
-            Subsets::Listed(bits) => (LISTED, &bits[..]),
-        };
-        let mut out = Vec::new();
-        out.put_u64(self.pages.start);
-        out.put_u16((self.pages.end - self.pages.start) as u16);
-        out.put_u8(self.fetches as u8);
-        out.put_u8(form);
-        out.put_slice(&self.branch);
-        out.put_slice(subsets);
-        out
-    }
-
-    /// `None` if it is malformed or past a limit.
+    /// From the body of a `POST`. `None` if it is malformed or past a limit.
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
-        let (from, pages) = (
-            bytes.try_get_u64().ok()?,
-            u64::from(bytes.try_get_u16().ok()?),
-        );
-        let fetches = usize::from(bytes.try_get_u8().ok()?);
-        let (form, mut branch) = (bytes.try_get_u8().ok()?, [0; 16]);
-        bytes.try_copy_to_slice(&mut branch).ok()?;
+        let (first, pages) = (bytes.try_get_u64().ok()?, bytes.try_get_u16().ok()?);
+        let (fetches, form) = (bytes.try_get_u8().ok()?, bytes.try_get_u8().ok()?);
+        let mut branch = Branch::default();
+        bytes.try_copy_to_slice(&mut branch.0).ok()?;
         let subsets = match form {
-            SEEDED => Subsets::Seeded(bytes[..].try_into().ok()?),
+            SEEDED => Subsets::Seeded(Seed(bytes[..].try_into().ok()?)),
             LISTED => Subsets::Listed(bytes),
             _ => return None,
         };
-        let fits =
-            (1..=MAX_QUERY_PAGES).contains(&pages) && (1..=MAX_QUERY_COLUMNS).contains(&fetches);
-        fits.then_some(Self {
-            pages: from..from.checked_add(pages)?,
-            branch,
-            fetches,
-            subsets,
-        })
+        Self::new(first, pages, fetches, branch, subsets)
     }
 
-    /// The XOR of each subset's blocks, padded with zeros to the longest block in `pages`. `None` if
-    /// the query is not for these pages.
-    pub fn answer(&self, pages: &[Arc<Prepared>]) -> Option<Vec<u8>> {
-        let columns: usize = pages.iter().map(|page| page.digest.columns()).sum();
-        let subset_bytes = columns.div_ceil(8);
+    /// The XOR of each subset's blocks, padded with zeros to the longest block in the query's pages.
+    /// `None` if those are not among the consecutive `pages`, or the subsets do not fit them.
+    pub fn answer(&self, pages: &[Arc<Prepared>]) -> Option<Bytes> {
+        Self::answer_all(&[self], pages).pop()?
+    }
+
+    /// Each query's [answer](Self::answer), for much less than they would take one by one.
+    pub fn answer_all(queries: &[&Self], pages: &[Arc<Prepared>]) -> Vec<Option<Bytes>> {
+        let placed: Vec<_> = queries.iter().map(|query| query.place(pages)).collect();
+        let mut sums: Vec<_> = placed.iter().flatten().flat_map(Placed::sums).collect();
+        let blocks: Vec<_> = pages.iter().flat_map(|page| page.blocks()).collect();
+        xor::add_all(&blocks, &mut sums);
+        let mut sums = sums.iter();
+        let mut answer = |placed: &Placed| {
+            let mut answer = Vec::with_capacity(placed.fetches * placed.block_bytes);
+            for sum in sums.by_ref().take(placed.fetches) {
+                answer.extend_from_slice(&sum.lines.as_flattened()[..placed.block_bytes]);
+            }
+            answer.into()
+        };
+        placed
+            .iter()
+            .map(|each| each.as_ref().map(&mut answer))
+            .collect()
+    }
+
+    fn place(&self, pages: &[Arc<Prepared>]) -> Option<Placed> {
+        let first = pages.first()?.digest.header.number.0;
+        let index = |number: u64| usize::try_from(number.checked_sub(first)?).ok();
+        let (before, rest) = pages.split_at_checked(index(self.pages.start)?)?;
+        let own = rest.get(..index(self.pages.end)? - before.len())?;
+        let count = |pages: &[Arc<Prepared>]| pages.iter().map(|page| page.digest.columns()).sum();
+        let columns: usize = count(own);
+        let length = self.fetches * columns.div_ceil(8);
         let bits = match &self.subsets {
-            Subsets::Seeded(seed) => expand(seed, self.fetches * subset_bytes).into(),
+            Subsets::Seeded(seed) => seed.expand(length).into(),
             Subsets::Listed(bits) => bits.clone(),
         };
-        let block_bytes = pages.iter().map(|page| page.digest.block_bytes()).max()?;
-        let fits = bits.len() == self.fetches * subset_bytes && block_bytes > 0;
-        if !fits || self.branch != branch(&pages.last()?.head) {
-            return None;
-        }
-        let mut answer = Vec::new();
-        for subset in bits.chunks(subset_bytes) {
-            answer.extend(&sum(pages, subset, block_bytes).as_flattened()[..block_bytes]);
-        }
-        Some(answer)
+        let fits = length > 0 && bits.len() == length;
+        (fits && self.branch == Branch::of(&own.last()?.head)).then_some(Placed {
+            first: count(before),
+            columns,
+            fetches: self.fetches,
+            block_bytes: own.iter().map(|page| page.block_bytes).max()?,
+            bits,
+        })
     }
 }
 
-/// Nearly all of a relay's work for light readers. The blocks are listed first, without a branch on
-/// each random bit, so that the processor can fetch ahead.
-fn sum(pages: &[Arc<Prepared>], subset: &[u8], block_bytes: usize) -> Vec<Line> {
-    let mut chosen: Vec<&[Line]> = vec![&[]; 8 * subset.len() + 1];
-    let mut count = 0;
-    for (column, block) in pages.iter().flat_map(|page| page.blocks()).enumerate() {
-        chosen[count] = block;
-        count += usize::from(subset[column / 8] >> (column % 8) & 1);
-    }
-    let mut sum = vec![[0; LINE_BYTES]; block_bytes.div_ceil(LINE_BYTES)];
-    for block in &chosen[..count] {
-        for (sum, line) in sum.iter_mut().zip(*block) {
-            *sum = std::array::from_fn(|at| sum[at] ^ line[at]);
-        }
-    }
-    sum
+/// A query among the columns of some pages that include its own.
+struct Placed {
+    first: usize,
+    columns: usize,
+    fetches: usize,
+    block_bytes: usize,
+    bits: Bytes,
 }
 
-fn branch(head: &Hash) -> [u8; 16] {
-    *head.0.first_chunk().expect("a hash has 32 bytes")
-}
-
-fn expand(seed: &Seed, length: usize) -> Vec<u8> {
-    let block = |counter: u32| Hash::of(&[b"lantern query\0", seed, &counter.to_be_bytes()]).0;
-    (0..).flat_map(block).take(length).collect()
+impl Placed {
+    fn sums(&self) -> impl Iterator<Item = Sum<'_>> {
+        self.bits.chunks(self.columns.div_ceil(8)).map(|bits| Sum {
+            first: self.first,
+            blocks: self.columns,
+            bits,
+            lines: vec![[0; LINE_BYTES]; self.block_bytes.div_ceil(LINE_BYTES)],
+        })
+    }
 }

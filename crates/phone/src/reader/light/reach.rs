@@ -1,0 +1,123 @@
+//! The pages that a query covers, and how far they can be trusted.
+
+use std::collections::HashSet;
+
+use lantern_notification::Starts;
+use lantern_protocol::PageNumber;
+use lantern_protocol::light::{Branch, Fetch};
+
+use super::ColumnId;
+use super::rate::BARE_PAGES;
+use crate::chain::ChainedDigest;
+
+/// One lane's latest digests. Each is certified, or two replicas have vouched for it.
+#[derive(Default)]
+pub(super) struct Reach {
+    /// Consecutive.
+    pub digests: Vec<ChainedDigest>,
+    /// How many of them, from the end, have no certificate yet.
+    bare_pages: usize,
+    /// Pages since this visit's last certificate, counting a tick without any as one.
+    since_check: Option<u64>,
+    /// When the last digests came, on the phone's clock.
+    pub read_ms: Option<u64>,
+}
+
+/// The columns of consecutive pages, numbered as a query has them.
+pub(super) struct Span<'a> {
+    pages: &'a [ChainedDigest],
+    pub columns: Vec<ColumnId>,
+}
+
+impl Reach {
+    /// A new source must show that it is on the phone's branch.
+    pub fn begin_visit(&mut self) {
+        self.since_check = None;
+    }
+
+    pub fn needs_check(&self, pages: u64) -> bool {
+        let bare_pages = |since: u64| since.max(self.bare_pages as u64);
+        (self.since_check).is_none_or(|since| bare_pages(since) + pages > BARE_PAGES)
+    }
+
+    /// `digests` are those held and then `new` more.
+    pub fn advance(&mut self, digests: Vec<ChainedDigest>, new: usize, back_pages: usize) {
+        match digests.last().is_some_and(ChainedDigest::is_certified) {
+            true => (self.bare_pages, self.since_check) = (0, Some(0)),
+            false => {
+                self.bare_pages += new;
+                self.since_check = self.since_check.map(|since| since + new.max(1) as u64);
+            }
+        }
+        self.digests = digests;
+        self.digests
+            .drain(..self.digests.len().saturating_sub(back_pages));
+    }
+
+    /// Two replicas that lie together can vouch for pages that were never certified.
+    pub fn drop_bare_pages(&mut self) {
+        let bare_pages = std::mem::take(&mut self.bare_pages);
+        self.digests.truncate(self.digests.len() - bare_pages);
+    }
+}
+
+impl<'a> Span<'a> {
+    /// `None` if there is no column.
+    pub fn new(pages: &'a [ChainedDigest]) -> Option<Self> {
+        let columns: Vec<_> = pages.iter().flat_map(ChainedDigest::columns).collect();
+        (!columns.is_empty()).then_some(Self { pages, columns })
+    }
+
+    pub fn first(&self) -> PageNumber {
+        self.pages[0].number()
+    }
+
+    pub fn last(&self) -> &'a ChainedDigest {
+        &self.pages[self.pages.len() - 1]
+    }
+
+    /// The columns, from page `from` on, whose salt an earlier one has. No honest column does.
+    pub fn repeats(&self, from: PageNumber) -> Vec<usize> {
+        let mut salts = HashSet::with_capacity(self.columns.len());
+        let repeats = self.columns.iter().enumerate().filter(|(_, id)| {
+            !salts.insert(Starts::salt(self.page(id).digest().start(id.index))) && id.page >= from
+        });
+        repeats.map(|(place, _)| place).collect()
+    }
+
+    pub fn fetch(&self, subsets: bytes::Bytes, fetches: usize) -> Fetch {
+        Fetch {
+            first: self.first().0,
+            pages: self.pages.len() as u16,
+            fetches: fetches as u8,
+            branch: Branch::of(&self.last().link().head),
+            subsets,
+        }
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        let blocks = self.pages.iter().map(|page| page.digest().block_bytes());
+        blocks.max().unwrap_or(0)
+    }
+
+    /// `None` unless `blocks` are exactly those of the `chosen` columns.
+    pub fn open(&self, chosen: &[usize], blocks: &[u8]) -> Option<Vec<(ColumnId, Vec<u8>)>> {
+        let block_bytes = self.block_bytes();
+        if blocks.len() != chosen.len() * block_bytes {
+            return None;
+        }
+        let open = |(place, block): (&usize, &[u8])| {
+            let id = self.columns[*place];
+            Some((id, self.page(&id).digest().open(id.index, block)?))
+        };
+        chosen
+            .iter()
+            .zip(blocks.chunks(block_bytes))
+            .map(open)
+            .collect()
+    }
+
+    fn page(&self, id: &ColumnId) -> &ChainedDigest {
+        &self.pages[(id.page.0 - self.first().0) as usize]
+    }
+}

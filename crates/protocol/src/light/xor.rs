@@ -1,0 +1,68 @@
+//! The XOR of many subsets of one bucket's blocks, in one pass over them.
+//!
+//! A subset takes half of the blocks, so summing each alone is as slow as the memory that they are in.
+
+use super::{LINE_BYTES, Line};
+
+/// Blocks that every subset goes through before the next are read. They fit the fastest cache, and
+/// their bits fit a word wherever in a byte they start.
+const STRIP: usize = 56;
+/// Blocks that are added for each time that a sum is loaded and stored.
+const WAYS: usize = 4;
+
+/// A subset of the blocks from `first` on, and the XOR of those that the pass has reached.
+pub(super) struct Sum<'a> {
+    pub first: usize,
+    pub blocks: usize,
+    /// One for each block, from the least significant.
+    pub bits: &'a [u8],
+    /// As long as the longest of its blocks.
+    pub lines: Vec<Line>,
+}
+
+pub(super) fn add_all(blocks: &[&[Line]], sums: &mut [Sum<'_>]) {
+    let alike = blocks.chunk_by(|one, other| one.len() == other.len());
+    let mut start = 0;
+    for strip in alike.flat_map(|alike| alike.chunks(STRIP)) {
+        sums.iter_mut().for_each(|sum| sum.add_strip(start, strip));
+        start += strip.len();
+    }
+}
+
+impl Sum<'_> {
+    /// `strip` is the blocks from `start` on.
+    fn add_strip(&mut self, start: usize, strip: &[&[Line]]) {
+        let from = start.max(self.first);
+        let end = (start + strip.len()).min(self.first + self.blocks);
+        if from >= end {
+            return;
+        }
+        let (strip, bit) = (&strip[from - start..], from - self.first);
+        let bytes = self.bits[bit / 8..].iter().take(8).rev();
+        let word = bytes.fold(0, |word, byte| word << 8 | u64::from(*byte));
+        let mut chosen = word >> (bit % 8) & ((1 << (end - from)) - 1);
+        let count = chosen.count_ones() as usize;
+        let mut next = || {
+            let block = strip[chosen.trailing_zeros() as usize];
+            chosen &= chosen - 1;
+            block
+        };
+        for _ in 0..count / WAYS {
+            add::<WAYS>(&mut self.lines, std::array::from_fn(|_| next()));
+        }
+        for _ in 0..count % WAYS {
+            add(&mut self.lines, [next()]);
+        }
+    }
+}
+
+/// The blocks are of one length.
+fn add<const N: usize>(sum: &mut [Line], blocks: [&[Line]; N]) {
+    let lines = blocks[0].len();
+    let blocks = blocks.map(|block| &block[..lines]);
+    for (index, sum) in sum[..lines].iter_mut().enumerate() {
+        *sum = blocks.iter().fold(*sum, |sum, block| {
+            std::array::from_fn::<_, LINE_BYTES, _>(|at| sum[at] ^ block[index][at])
+        });
+    }
+}

@@ -1,0 +1,103 @@
+//! One light reader's frames, on a connection that has left HTTP.
+
+use std::io;
+
+use bytes::Bytes;
+use lantern_protocol::Bucket;
+use lantern_protocol::light::{Ask, Follow, Frame, Reply, Seed, UPGRADE};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::server::TlsStream;
+
+use super::{held_up_to, malformed, sums};
+use crate::Shared;
+use crate::listen::IDLE_LIMIT;
+use crate::routes::{Refusal, reserve};
+
+type Stream = TlsStream<TcpStream>;
+
+/// Answers until the phone hangs up, falls silent or is refused.
+pub(crate) async fn converse(
+    mut stream: Stream,
+    shared: &Shared,
+    bucket: Bucket,
+) -> io::Result<()> {
+    let head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade";
+    send(
+        &mut stream,
+        format!("{head}\r\nupgrade: {UPGRADE}\r\n\r\n").as_bytes(),
+    )
+    .await?;
+    let mut seed = None;
+    let refusal = loop {
+        let length = timeout(IDLE_LIMIT, length(&mut stream)).await??;
+        if let Err(refusal) = exchange(&mut stream, shared, bucket, length, &mut seed).await {
+            break refusal;
+        }
+    };
+    let (status, retry_s) = refusal.status();
+    let (status, retry_s) = (status.as_u16(), retry_s.unwrap_or(0));
+    send(&mut stream, &Reply::Refused { status, retry_s }.frame()).await
+}
+
+async fn length(stream: &mut Stream) -> io::Result<usize> {
+    let mut prefix = Vec::new();
+    loop {
+        prefix.push(stream.read_u8().await?);
+        if let Some(length) = Ask::length(&prefix).map_err(io::Error::other)? {
+            return Ok(length);
+        }
+    }
+}
+
+async fn exchange(
+    stream: &mut Stream,
+    shared: &Shared,
+    bucket: Bucket,
+    length: usize,
+    seed: &mut Option<Seed>,
+) -> Result<(), Refusal> {
+    let _room = reserve(shared, length)?;
+    let mut body = vec![0; length];
+    let read = timeout(super::BODY_LIMIT, stream.read_exact(&mut body)).await;
+    read.ok().and_then(Result::ok).ok_or_else(malformed)?;
+    let reply = match Ask::decode(&body).map_err(|_| malformed())? {
+        Ask::Follow(follow) => digests_and_sums(shared, bucket, &follow, seed).await?,
+        Ask::Fetch(fetch) => {
+            let query = fetch.query().ok_or_else(malformed)?;
+            Reply::Sums(sums(shared, bucket, query).await?)
+        }
+    };
+    let frame = reply.frame();
+    let _room = reserve(shared, frame.len())?;
+    if shared.uplink.pull(frame.len()).await.is_err() {
+        shared.counters.count_shed();
+        return Err(Refusal::Overloaded);
+    }
+    shared.counters.count_served(frame.len());
+    send(stream, &frame).await.or(Err(Refusal::Overloaded))
+}
+
+async fn digests_and_sums(
+    shared: &Shared,
+    bucket: Bucket,
+    follow: &Follow,
+    seed: &mut Option<Seed>,
+) -> Result<Reply, Refusal> {
+    let before = follow.span(follow.from).ok_or_else(malformed)?;
+    let next = held_up_to(shared, bucket, &before).await?;
+    let span = follow.span(next).ok_or_else(malformed)?;
+    let pages = shared.light.kept.pages(bucket, span, next).await?;
+    let (digests, query) = follow.answer(&pages, seed).ok_or_else(malformed)?;
+    let sums = match query {
+        Some(query) => sums(shared, bucket, query).await?,
+        None => Bytes::new(),
+    };
+    Ok(Reply::Digests(digests, sums))
+}
+
+async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}

@@ -1,0 +1,110 @@
+//! A server over well-formed pages of random columns.
+
+use std::io;
+use std::net::TcpListener;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use lantern_link::Credentials;
+use lantern_phone::Client;
+use lantern_protocol::{
+    Bucket, Certificate, CertifiedPage, Directories, Hash, Header, Page, PageNumber, RelayId,
+    Round, Settings, Signature, founding,
+};
+use lantern_serve::{Limits, Server, Source, Unavailable};
+use rand::Rng;
+
+pub struct Archive {
+    directories: Arc<Directories>,
+    /// By bucket and number. Their signatures are zeros, since only phones check them.
+    pages: Vec<Vec<CertifiedPage>>,
+    pub heads: Vec<Vec<Hash>>,
+}
+
+impl Archive {
+    pub fn serve(buckets: u16, pages: u64, pace: usize) -> Result<(Arc<Self>, Server)> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let addresses = vec![(String::new(), listener.local_addr()?.to_string()); 6];
+        let settings = Settings::sized_for(6, 1);
+        let local = founding::local(settings, &addresses, &[1], &mut rand::rng())?;
+        let column_bytes = local.directory.settings.column_bytes;
+        let page = |bucket, number| random_page(Bucket(bucket), number, column_bytes, pace);
+        let bucket = |bucket| (0..pages).map(|number| page(bucket, number)).collect();
+        let pages: Vec<Vec<_>> = (0..buckets).map(bucket).collect();
+        let head = |page: &CertifiedPage| page.page.head(&local.directory);
+        let heads = |pages: &Vec<_>| pages.iter().map(head).collect();
+        let archive = Arc::new(Self {
+            directories: Arc::new(Directories::new(local.directory.clone())?),
+            heads: pages.iter().map(heads).collect(),
+            pages,
+        });
+        let credentials = Credentials::new(&local.relays[0]);
+        let server = Server::start(listener, &credentials, archive.clone(), Limits::default())?;
+        Ok((archive, server))
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(
+            &self.directories.latest().relays[0],
+            Duration::from_secs(30),
+        )
+    }
+
+    /// What the digest leaves out of the column with this place among all of the bucket's.
+    pub fn rest_of_column(&self, bucket: Bucket, place: usize) -> &[u8] {
+        let pages = &self.pages[usize::from(bucket.0)];
+        let pace = pages[0].page.columns().len();
+        let column = pages[place / pace].page.columns().nth(place % pace);
+        &column.unwrap()[self.directories.latest().settings.digest_bytes.into()..]
+    }
+}
+
+fn random_page(bucket: Bucket, number: u64, column_bytes: u16, pace: usize) -> CertifiedPage {
+    let mut body = vec![0; pace * usize::from(column_bytes)];
+    rand::rng().fill_bytes(&mut body);
+    let header = Header {
+        bucket,
+        number: PageNumber(number),
+        round: Round(number),
+        directory: 1,
+        previous: Hash::default(),
+    };
+    CertifiedPage {
+        page: Page {
+            header,
+            column_bytes,
+            body: body.into(),
+        },
+        certificate: Certificate(vec![(RelayId(0), Signature([0; 64])); 3]),
+    }
+}
+
+impl Source for Archive {
+    fn directories(&self) -> Arc<Directories> {
+        self.directories.clone()
+    }
+
+    fn accept_directory(&self, _: Bytes) -> Result<(), String> {
+        Err("this federation never changes".into())
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+
+    fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable> {
+        let pages = self.pages.get(usize::from(bucket.0));
+        Ok(0..pages.ok_or(Unavailable::NotHeld)?.len() as u64)
+    }
+
+    fn is_current(&self, _: Bucket) -> bool {
+        true
+    }
+
+    fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {
+        Ok(self.pages[usize::from(bucket.0)][number.0 as usize].encode())
+    }
+}
