@@ -1,6 +1,6 @@
 //! Gathering a majority's signatures on committed rounds, in page order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_protocol::{
@@ -14,6 +14,8 @@ use crate::store::encode;
 
 /// Signatures are kept for this many pages that we have not yet seen committed.
 const EARLY_PAGES: u64 = 8;
+/// Late signatures are still checked for this many pages that have gone to the archive.
+const LATE_PAGES: usize = 2;
 
 /// One round of one shard, as it is served.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +69,16 @@ impl Waiting {
         self.signed.len() >= self.directory.settings.majority()
     }
 
-    fn add(&mut self, signer: RelayId, signatures: &[Signature]) {
+    /// Surplus signatures are checked too, since a fork shows only in those of the other branch.
+    fn add(
+        &mut self,
+        signer: RelayId,
+        signatures: &[Signature],
+        dissenters: &mut BTreeSet<RelayId>,
+    ) {
+        if self.signed.contains_key(&signer) {
+            return;
+        }
         let Committed {
             hashes, receipt, ..
         } = &self.committed;
@@ -75,10 +86,14 @@ impl Waiting {
             Certificate::verify_one(&self.directory, receipt.shard, hash, &(signer, *signature))
                 .is_ok()
         };
-        let needed = !self.has_majority() && !self.signed.contains_key(&signer);
-        if needed && signatures.len() == hashes.len() && hashes.iter().zip(signatures).all(verifies)
-        {
-            self.signed.insert(signer, signatures.to_vec());
+        if signatures.len() == hashes.len() && hashes.iter().zip(signatures).all(verifies) {
+            dissenters.remove(&signer);
+            if !self.has_majority() {
+                self.signed.insert(signer, signatures.to_vec());
+            }
+        } else if dissenters.insert(signer) {
+            let (shard, page) = (receipt.shard, receipt.number.0);
+            tracing::error!(%shard, page, relay = %signer, "a peer signed another history");
         }
     }
 
@@ -118,6 +133,9 @@ pub(crate) struct Certifier {
     waiting: BTreeMap<u64, Waiting>,
     /// Unverified signatures that overtook the leader's word that their round is committed.
     early: BTreeMap<(u64, RelayId), Vec<Signature>>,
+    archived: BTreeMap<u64, Waiting>,
+    /// Peers whose latest signatures are not on our pages. Either they lie, or a leader has.
+    pub dissenters: BTreeSet<RelayId>,
 }
 
 impl Certifier {
@@ -134,7 +152,7 @@ impl Certifier {
         };
         for ((of, signer), signatures) in self.early.extract_if(.., |key, _| key.0 <= number) {
             if of == number {
-                waiting.add(signer, &signatures);
+                waiting.add(signer, &signatures, &mut self.dissenters);
             }
         }
         self.waiting.insert(number, waiting);
@@ -165,8 +183,8 @@ impl Certifier {
         signatures: Vec<Signature>,
         next_page: u64,
     ) {
-        if let Some(waiting) = self.waiting.get_mut(&number) {
-            waiting.add(signer, &signatures);
+        if let Some(waiting) = (self.waiting.get_mut(&number)).or(self.archived.get_mut(&number)) {
+            waiting.add(signer, &signatures, &mut self.dissenters);
         } else if (next_page..next_page + EARLY_PAGES).contains(&number) {
             self.early.insert((number, signer), signatures);
         }
@@ -216,7 +234,11 @@ impl Certifier {
     }
 
     pub fn forget_before(&mut self, number: u64) {
-        self.waiting.retain(|&waiting, _| waiting >= number);
+        self.archived
+            .extend(self.waiting.extract_if(..number, |_, _| true));
+        while self.archived.len() > LATE_PAGES {
+            self.archived.pop_first();
+        }
     }
 
     /// Rounds that have lacked signatures since before `since_ms`, oldest first.

@@ -71,4 +71,7 @@ pub struct Status {
     pub voters: Vec<RelayId>,
     /// On the leader, the voters that are recovered, in touch and level with it.
     pub caught_up: Vec<RelayId>,
+    /// Voters that sign other pages than this replica does. Without a lie there are none.
+    #[serde(default)]
+    pub dissenters: Vec<RelayId>,
 }

@@ -61,6 +61,12 @@ impl Status {
             Some(format!("shard {shard}: {}", held.problem()?))
         }));
 
+        for (shard, held) in &held {
+            problems.extend(held.replica.status().dissenters.iter().map(|relay| {
+                format!("shard {shard}: relay {relay} signs other pages, so a replica has lied; tell the administrator")
+            }));
+        }
+
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,
             replica: held.replica.status(),

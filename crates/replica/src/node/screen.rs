@@ -61,8 +61,12 @@ impl<S: Store> Node<S> {
     pub(super) fn is_plausible(&self, command: &Command) -> bool {
         match command {
             Command::Publish(proposal) => {
-                let in_force = self.setup.directories.at(proposal.round).version;
-                self.has_come(proposal.round) && (1..=in_force).contains(&proposal.directory)
+                let named = self.setup.directories.version(proposal.directory);
+                self.has_come(proposal.round)
+                    && named.is_some_and(|it| {
+                        it.activation <= proposal.round
+                            && proposal.fits(&it.settings, self.setup.shard)
+                    })
             }
             Command::Membership(Change::AddLearner(relay)) => self.was_ever_listed(*relay),
             Command::Membership(Change::BeginSwap { version, voters }) => {

@@ -42,6 +42,9 @@ impl<S: Store> Node<S> {
                 .copied()
                 .filter(caught_up)
                 .collect(),
+            dissenters: (self.certifier.dissenters.iter().copied())
+                .filter(|&id| membership.votes(id))
+                .collect(),
         }
     }
 

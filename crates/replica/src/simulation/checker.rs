@@ -22,6 +22,8 @@ pub enum Violation {
     MissingPage(RelayId, u64),
     /// A replica called itself current without a page that was served before it started.
     StaleStart,
+    /// A replica says that a peer signs other pages.
+    Dissent,
     BadPage(u64, &'static str),
     TwoLeaders {
         term: u64,
@@ -44,6 +46,7 @@ pub struct Checker {
     proposed: BTreeSet<(Round, Bytes)>,
     committed: BTreeSet<Round>,
     stale_start: bool,
+    pub dissent: bool,
     leaders: BTreeMap<u64, RelayId>,
     chain: BTreeMap<u64, Seen>,
     /// Encodings that have passed already, to spare their signatures a second check.
@@ -57,6 +60,7 @@ impl Checker {
 
     pub fn status(&mut self, status: &Status, pages_at_start: u64) {
         self.committed.extend(status.last_round);
+        self.dissent |= !status.dissenters.is_empty();
         self.stale_start |= status.current && status.next_page.0 < pages_at_start;
     }
 
@@ -155,6 +159,7 @@ impl Checker {
         match self.committed.difference(&published).next() {
             Some(&round) => Err(Violation::LostRound(round)),
             None if self.stale_start => Err(Violation::StaleStart),
+            None if self.dissent => Err(Violation::Dissent),
             None => Ok(()),
         }
     }

@@ -2,7 +2,7 @@
 //! with every page. docs/threat-model.md states what a liar can still do.
 
 use bytes::Bytes;
-use lantern_protocol::{Hash, RelayId, Round};
+use lantern_protocol::{Certificate, Hash, RelayId, Round, Shard};
 
 use super::checker::Violation;
 use super::faults::Damage;
@@ -75,24 +75,48 @@ impl Liar {
         })
     }
 
-    fn publish(&mut self, ahead_rounds: u64, directory: u32, columns: Bytes) -> Outcome {
+    fn proposal(&mut self, ahead_rounds: u64, directory: u32, columns: Bytes) -> Proposal {
         let round = Round(self.world.clock_of(0).wall_ms / ROUND_MS + ahead_rounds);
         self.world.checker.proposed(round, columns.clone());
-        self.commit(Command::Publish(Proposal {
+        Proposal {
             round,
             directory,
             columns: vec![columns],
-        }))
+        }
+    }
+
+    fn publish(&mut self, ahead_rounds: u64, directory: u32) -> Outcome {
+        let proposal = self.proposal(ahead_rounds, directory, Bytes::new());
+        self.commit(Command::Publish(proposal))
+    }
+
+    /// Tells `audience` of a next page that nobody else gets, and returns its own signatures on it.
+    fn branch(&mut self, audience: &[usize]) -> Result<Body, Violation> {
+        let directory = self.world.directories.latest().clone();
+        let columns = vec![audience[0] as u8; directory.settings.column_bytes.into()];
+        let proposal = self.proposal(1, 1, columns.into());
+        let mut chain = self.chain_of(audience[0]);
+        let number = chain.next_page;
+        let hashes = chain
+            .publish(&proposal, &directory, Shard(0))
+            .unwrap()
+            .hashes;
+        let sign = |hash| Certificate::sign(&self.world.local.relays[0], hash);
+        let signatures = hashes.iter().map(sign).collect();
+        self.audience = audience.to_vec();
+        self.commit(Command::Publish(proposal))?;
+        self.report.last.index -= 1;
+        Ok(Body::Signatures { number, signatures })
+    }
+
+    fn chain_of(&self, index: usize) -> Chain {
+        let node = self.world.machines[index].node.as_ref();
+        node.unwrap().chain().clone()
     }
 
     /// Sends the true state, altered and placed after everything in the followers' logs.
     fn send_snapshot(&mut self, alter: impl FnOnce(&mut Chain)) -> Outcome {
-        let mut chain = self.world.machines[1]
-            .node
-            .as_ref()
-            .unwrap()
-            .chain()
-            .clone();
+        let mut chain = self.chain_of(1);
         chain.applied.index += 1_000;
         alter(&mut chain);
         (0..20).try_for_each(|_| self.say(RaftMessage::Snapshot(chain.clone())))
@@ -113,21 +137,21 @@ impl Liar {
 #[test]
 fn tomorrows_round_is_refused_even_if_called_committed() -> Outcome {
     let mut liar = Liar::new();
-    liar.publish(DAY_ROUNDS, 1, Bytes::new())?;
+    liar.publish(DAY_ROUNDS, 1)?;
     liar.replace()
 }
 
 #[test]
 fn small_steps_do_not_walk_the_shard_into_the_future() -> Outcome {
     let mut liar = Liar::new();
-    (1..100).try_for_each(|step| liar.publish(6 * step, 1, Bytes::new()))?;
+    (1..100).try_for_each(|step| liar.publish(6 * step, 1))?;
     liar.replace()
 }
 
 #[test]
 fn a_round_under_an_unknown_directory_is_refused() -> Outcome {
     let mut liar = Liar::new();
-    liar.publish(1, 9, Bytes::new())?;
+    liar.publish(1, 9)?;
     liar.replace()
 }
 
@@ -135,7 +159,7 @@ fn a_round_under_an_unknown_directory_is_refused() -> Outcome {
 fn a_round_under_a_directory_that_is_not_yet_in_force_is_refused() -> Outcome {
     let mut liar = Liar::new();
     liar.denounce(20);
-    liar.publish(1, 2, Bytes::new())?;
+    liar.publish(1, 2)?;
     liar.world.settle()
 }
 
@@ -225,7 +249,7 @@ fn pages_that_hide_a_directory_are_not_certified_until_a_page_names_it() -> Outc
     liar.denounce(0);
     let (before, Position { index, .. }) = (liar.world.checker.pages(), liar.report.last);
     while liar.report.last.index < index + 200 {
-        liar.publish(1, 1, Bytes::new())?;
+        liar.publish(1, 1)?;
         liar.world.run_for(ROUND_MS - 20)?;
     }
     assert_eq!(liar.world.checker.pages(), before);
@@ -246,23 +270,39 @@ fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down
 
 /// Each follower is told that another page is committed, so no page gets three signatures.
 #[test]
-fn replicas_that_were_told_different_things_agree_again_once_wiped_in_turn() -> Outcome {
+fn replicas_that_were_told_different_things_say_so_and_agree_again_once_wiped_in_turn() -> Outcome {
     let mut liar = Liar::new();
-    let column_bytes = liar.world.directories.latest().settings.column_bytes;
-    for follower in 1..5 {
-        liar.audience = vec![follower];
-        liar.publish(1, 1, vec![follower as u8; column_bytes.into()].into())?;
-        liar.report.last.index -= 1;
-    }
+    (1..5).try_for_each(|follower| liar.branch(&[follower]).map(drop))?;
     liar.denounce(0);
     let world = &mut liar.world;
     world.proposing = true;
     assert!(matches!(world.publish(1, 30_000), Err(Violation::Stuck(_))));
+    assert!((1..5).all(|index| world.status(index).unwrap().dissenters.len() == 3));
     let leader = world.leader().unwrap();
     for follower in (1..5).filter(|&index| index != leader) {
         world.damage(follower, Damage::Wipe);
         world.start(follower);
         world.run_for(5_000)?;
     }
+    world.checker.dissent = false;
     world.settle()
+}
+
+/// Two majorities of five may share only the liar. The threat model states this limit.
+#[test]
+fn one_liar_can_get_two_histories_certified_and_every_honest_replica_says_so() -> Outcome {
+    let mut liar = Liar::new();
+    let signatures = liar.branch(&[1, 2])?;
+    liar.send(signatures)?;
+    let signatures = liar.branch(&[3, 4])?;
+    assert!(matches!(
+        liar.send(signatures).and(liar.world.run_for(100)),
+        Err(Violation::Fork(_))
+    ));
+    while liar.world.run_for(500).is_err() {}
+    for (index, others) in [(1, [3, 4]), (2, [3, 4]), (3, [1, 2]), (4, [1, 2])] {
+        let dissenters = liar.world.status(index).unwrap().dissenters;
+        assert_eq!(dissenters, others.map(RelayId));
+    }
+    Ok(())
 }

@@ -55,7 +55,7 @@ pub struct World {
     pub compact_every: u64,
     /// Where settling puts every clock, and so the time that certified rounds are held to.
     pub settled_error_ms: i64,
-    local: Local,
+    pub local: Local,
 }
 
 impl World {
