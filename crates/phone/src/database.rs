@@ -4,6 +4,7 @@
 //! the state in memory is still the stored one.
 
 use std::fs::{DirBuilder, File, TryLockError};
+use std::io::{self, Read};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,9 +21,11 @@ use crate::{Error, Event, VerifiedPage};
 
 const FILE: &str = "phone.db";
 const FORMAT: u32 = 1;
-/// A write-ahead log would keep ratcheted secrets until its next checkpoint.
+const JOURNAL_FILE: &str = "phone.db-journal";
+/// The journal holds the secrets as they were before each commit. One that persists is overwritten in
+/// place, where every other mode would leave copies in the file system's free blocks.
 const PRAGMAS: &str =
-    "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;";
+    "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;";
 /// The most that SQLite takes. Another handle on a slow disk must delay a phone, not end its run.
 const LOCK_WAIT: Duration = Duration::from_millis(i32::MAX as u64);
 const SCHEMA: &str = "
@@ -120,11 +123,24 @@ impl Database {
             let stale = std::mem::replace(state, load(&transaction)?);
             state.run = stale.run;
         }
+        let pairs: Vec<_> = state.record.member.pairs().cloned().collect();
         let value = change(state, events)?;
         store(&transaction, state, events)?;
         transaction.commit()?;
         self.in_step_at = commits;
+        if !state.record.member.pairs().eq(&pairs) {
+            self.blank_journal()?;
+        }
         Ok(value)
+    }
+
+    /// SQLite blanks only the header. While we hold the write lock, nobody needs the rest.
+    fn blank_journal(&mut self) -> Result<(), Error> {
+        let _lock = (self.connection).transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let mut journal = (File::options().write(true)).open(self.folder.join(JOURNAL_FILE))?;
+        let mut zeros = io::repeat(0).take(journal.metadata()?.len());
+        io::copy(&mut zeros, &mut journal)?;
+        Ok(journal.sync_data()?)
     }
 }
 
@@ -200,4 +216,45 @@ fn encode(value: &impl Serialize) -> Zeroizing<Vec<u8>> {
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     postcard::from_bytes(bytes).or(Err(Error::Damaged))
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_notification::{MemberKey, Pair, RATCHET_MS};
+    use lantern_protocol::{OrganizerId, Settings, founding};
+
+    use super::*;
+    use crate::Member;
+    use crate::state::Record;
+
+    #[test]
+    fn yesterdays_key_is_overwritten_in_both_files_and_no_block_is_given_back() {
+        let (folder, rng) = (tempfile::tempdir().unwrap(), &mut rand::rng());
+        let addresses = vec![Default::default(); 6];
+        let local = founding::local(Settings::sized_for(6, 1), &addresses, &[1], rng).unwrap();
+        let key = MemberKey::generate(rng);
+        let device = ed25519_dalek::SigningKey::from_bytes(&[1; 32]).verifying_key();
+        let pair = Pair::from_shared_secret(&[2; 32], key.public(), &device, 0);
+        let mut member = Member::new(key);
+        member.add_contact(OrganizerId(0), pair.clone());
+        let directories = Directories::new(local.directory).unwrap();
+        let mut state = State::new(directories, Record::new(member, None, 0));
+        let mut database = Database::create(folder.path(), &state).unwrap();
+
+        let mut copies_after = |time_ms| {
+            let ratchet = |state: &mut State, _: &mut _| {
+                state.record.member.forget_before(time_ms);
+                Ok(())
+            };
+            (database.update(&mut state, &mut Vec::new(), ratchet)).unwrap();
+            let old = encode(&pair);
+            [FILE, JOURNAL_FILE].map(|name| {
+                let file = std::fs::read(folder.path().join(name)).unwrap();
+                assert!(!file.is_empty());
+                file.windows(old.len()).filter(|it| *it == *old).count()
+            })
+        };
+        assert_eq!(copies_after(0), [1, 1]);
+        assert_eq!(copies_after(RATCHET_MS), [0, 0]);
+    }
 }

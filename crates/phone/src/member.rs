@@ -186,6 +186,10 @@ impl Member {
         wanted.into_iter().map(named).collect()
     }
 
+    pub(crate) fn pairs(&self) -> impl Iterator<Item = &Pair> {
+        self.organizers.iter().map(|joined| joined.contact.pair())
+    }
+
     /// Erases the secrets that open pages from before the day of `time_ms`.
     pub(crate) fn forget_before(&mut self, time_ms: u64) {
         for joined in &mut self.organizers {
