@@ -85,6 +85,7 @@ impl<S: Store> Node<S> {
         let may_prune_before = own.first_page.max(snapshot.next_page.saturating_sub(kept));
         let plausible = snapshot.is_well_formed(self.settings(), self.setup.shard)
             && snapshot.applied.index <= self.counter_limit()
+            && snapshot.applied.term >= own.applied.term
             && snapshot.next_page >= own.next_page
             && snapshot.first_page <= may_prune_before
             && snapshot.last_round.is_none_or(|round| self.has_come(round))

@@ -1,5 +1,7 @@
-//! Machine 0 lies as the leader, and is then replaced. Whatever it said, the shard must come back
-//! with every page. docs/threat-model.md states what a liar can still do.
+//! Machine 0 lies as the leader, and is then replaced. The shard must come back with every
+//! page. docs/threat-model.md states what a liar can still do.
+
+mod random;
 
 use bytes::Bytes;
 use lantern_protocol::{Certificate, Hash, RelayId, Round, Shard};
@@ -28,7 +30,11 @@ struct Liar {
 
 impl Liar {
     fn new() -> Self {
-        let mut world = running(1);
+        Self::seeded(1)
+    }
+
+    fn seeded(seed: u64) -> Self {
+        let mut world = running(seed);
         world.proposing = false;
         world.run_for(ROUND_MS).unwrap();
         let mut envelope = loop {
@@ -128,6 +134,19 @@ impl Liar {
         (0..6).for_each(|index| self.world.spread_directories(index));
     }
 
+    /// The repair in docs/replication.md.
+    fn wipe_followers_in_turn(mut self) -> Outcome {
+        let leader = self.world.leader().unwrap();
+        assert_eq!(self.world.hole(leader, self.world.checker.pages()), None);
+        for follower in (1..5).filter(|&index| index != leader) {
+            self.world.damage(follower, Damage::Wipe);
+            self.world.start(follower);
+            self.world.run_for(5_000)?;
+        }
+        self.world.checker.dissent = false;
+        self.world.settle()
+    }
+
     fn replace(mut self) -> Outcome {
         self.denounce(0);
         self.world.settle()
@@ -215,6 +234,19 @@ fn a_false_snapshot_neither_breaks_the_chain_nor_empties_the_archive() {
     assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
 }
 
+/// A log that ends in an earlier term loses elections to one that lacks its pages.
+#[test]
+fn a_snapshot_does_not_age_a_log() -> Outcome {
+    let mut liar = Liar::new();
+    liar.audience = vec![2, 3, 4];
+    liar.publish(1, 1)?;
+    liar.world.run_for(100)?;
+    let mut chain = liar.chain_of(2);
+    chain.applied.term = 1;
+    liar.say(RaftMessage::Snapshot(chain))?;
+    liar.replace()
+}
+
 #[test]
 fn terms_cannot_be_used_up() -> Outcome {
     let today = Liar::new().world.clock_of(0).wall_ms * 1_000;
@@ -278,14 +310,7 @@ fn replicas_that_were_told_different_things_say_so_and_agree_again_once_wiped_in
     world.proposing = true;
     assert!(matches!(world.publish(1, 30_000), Err(Violation::Stuck(_))));
     assert!((1..5).all(|index| world.status(index).unwrap().dissenters.len() == 3));
-    let leader = world.leader().unwrap();
-    for follower in (1..5).filter(|&index| index != leader) {
-        world.damage(follower, Damage::Wipe);
-        world.start(follower);
-        world.run_for(5_000)?;
-    }
-    world.checker.dissent = false;
-    world.settle()
+    liar.wipe_followers_in_turn()
 }
 
 /// Two majorities of five may share only the liar. The threat model states this limit.

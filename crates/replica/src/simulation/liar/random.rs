@@ -1,0 +1,150 @@
+//! A liar that tells all its followers the same random lies, each close to the truth or extreme.
+
+use lantern_protocol::{RelayId, Round};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rayon::prelude::*;
+
+use super::{DAY_ROUNDS, Liar};
+use crate::chain::Command;
+use crate::log::{MAX_COUNTER, Position};
+use crate::membership::{Change, Membership};
+use crate::message::{Body, RaftMessage};
+use crate::simulation::checker::Violation;
+use crate::simulation::scenarios::Outcome;
+use crate::simulation::seeds;
+
+const LIES: usize = 30;
+
+impl Liar {
+    fn near(&mut self, truth: u64) -> u64 {
+        let today = self.world.clock_of(0).wall_ms * 1_000;
+        let (less, more) = (truth.saturating_sub(1), truth.saturating_add(1));
+        let false_ones = [0, less, more, more % 1_000 + 50, today, MAX_COUNTER - 1];
+        match self.world.rng.random_bool(0.3) {
+            true => *false_ones.choose(&mut self.world.rng).unwrap(),
+            false => truth,
+        }
+    }
+
+    fn near_position(&mut self, truth: Position) -> Position {
+        Position {
+            term: self.near(truth.term),
+            index: self.near(truth.index),
+        }
+    }
+
+    fn some_membership(&mut self) -> Membership {
+        let sets: [&[u16]; 5] = [&[], &[0], &[5], &[0, 1, 2, 3, 4], &[5, 1, 2, 3, 4]];
+        let mut set = |choices: &[usize]| {
+            let set = sets[*choices.choose(&mut self.world.rng).unwrap()];
+            set.iter().copied().map(RelayId).collect()
+        };
+        Membership {
+            voters: set(&[1, 3, 4]),
+            outgoing: set(&[0, 0, 1, 3]),
+            learners: set(&[0, 2]),
+            version: self.world.rng.random_range(0..4),
+        }
+    }
+
+    fn some_change(&mut self) -> Change {
+        let relay = RelayId(self.world.rng.random_range(0..8));
+        let Membership {
+            version, voters, ..
+        } = self.some_membership();
+        match self.world.rng.random_range(0..4) {
+            0 => Change::AddLearner(relay),
+            1 => Change::DropLearner(relay),
+            2 => Change::BeginSwap { version, voters },
+            _ => Change::FinishSwap,
+        }
+    }
+
+    fn lie_in_a_snapshot(&mut self) -> Outcome {
+        let mut chain = self.chain_of(1);
+        chain.applied = self.near_position(self.report.last);
+        chain.first_page = self.near(chain.first_page);
+        chain.next_page = self.near(chain.next_page);
+        chain.last_round = chain.last_round.map(|round| Round(self.near(round.0)));
+        if self.world.rng.random() {
+            chain.membership = self.some_membership();
+        }
+        self.say(RaftMessage::Snapshot(chain))
+    }
+
+    fn lie_in_a_report(&mut self) -> Outcome {
+        let mut report = self.report.clone();
+        report.last = self.near_position(report.last);
+        report.commit = self.near_position(report.commit);
+        report.pages_archived = self.near(report.pages_archived);
+        report.membership = self.some_membership();
+        let wants_reply = true;
+        self.send(Body::Report {
+            report,
+            wants_reply,
+        })
+    }
+
+    fn lie(&mut self) -> Outcome {
+        self.report = self.world.machines[1].node.as_ref().unwrap().report();
+        self.report.term = self.near(self.report.term);
+        let last = self.near_position(self.report.last);
+        match self.world.rng.random_range(0..12) {
+            0..3 => {
+                let ahead = *[0, 1, 8, DAY_ROUNDS].choose(&mut self.world.rng).unwrap();
+                let version = self.world.rng.random_range(1..4);
+                self.publish(ahead, version)
+            }
+            3..6 => {
+                let change = self.some_change();
+                self.commit(Command::Membership(change))
+            }
+            6..8 => self.lie_in_a_snapshot(),
+            8 => self.lie_in_a_report(),
+            9 => self.say(RaftMessage::Heartbeat { commit: last.index }),
+            10 => self.say(RaftMessage::Canvass {
+                trial: false,
+                handover: true,
+                last,
+                commit: last,
+            }),
+            _ => {
+                let (relay, count) = (self.world.rng.random_range(0..7), self.near(1));
+                self.envelope.incarnations.forge(RelayId(relay), count);
+                self.say(RaftMessage::Alive)
+            }
+        }
+    }
+}
+
+/// Whether the shard needed a repair. One message can leave followers in different states, as when
+/// it comes during an election.
+fn run(seed: u64) -> Result<bool, Violation> {
+    let mut liar = Liar::seeded(seed);
+    let denounced_at = liar.world.rng.random_range(0..LIES);
+    for lie in 0..LIES {
+        if lie == denounced_at {
+            liar.denounce(seed % 3);
+        }
+        liar.lie()?;
+    }
+    match liar.world.settle() {
+        Err(Violation::Stuck(_)) => liar.wipe_followers_in_turn().map(|()| true),
+        outcome => outcome.map(|()| false),
+    }
+}
+
+#[test]
+fn shards_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
+    let outcomes: Vec<_> = seeds().into_par_iter().map(|it| (it, run(it))).collect();
+    let failures = Vec::from_iter(outcomes.iter().filter(|(_, outcome)| outcome.is_err()));
+    assert!(
+        failures.is_empty(),
+        "{} failed: {failures:?}",
+        failures.len()
+    );
+    let repaired = outcomes.iter().filter(|(_, it)| *it == Ok(true)).count();
+    println!("{repaired} of {} needed a repair", outcomes.len());
+    assert!(repaired <= outcomes.len().div_ceil(20));
+}
