@@ -21,6 +21,7 @@ mod shelf;
 mod status;
 mod store;
 mod threads;
+mod turn;
 mod wire;
 
 use lantern_protocol::clock::now_ms;

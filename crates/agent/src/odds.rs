@@ -3,11 +3,12 @@
 //! A missed parcel must be signed again, and early in a surge nineteen in twenty are missed. But
 //! the lowest slots win, and an agent knows its slots before it offers. So a bulk parcel that drew
 //! a hopeless one stays on the shelf, and cover takes its lane. See journal/agent-cpu.md.
+//!
+//! Slots are counted from the best that a parcel's turn allows: see [`crate::turn::Place::luck`].
 
 use std::collections::{BTreeMap, HashMap};
 
 use lantern_protocol::{Batch, Round};
-use lantern_round::Slot;
 
 /// Competition is judged from this many rounds before an offer's own.
 const RECENT_ROUNDS: u64 = 2;
@@ -35,7 +36,7 @@ struct Tally {
 /// The fate of one bulk parcel in a round that filled its pages.
 pub struct Outcome {
     pub batch: Batch,
-    pub slot: Slot,
+    pub luck: u16,
     pub won: bool,
 }
 
@@ -45,12 +46,12 @@ impl Odds {
             .retain(|known, _| known.0.abs_diff(round.0) <= RECENT_ROUNDS);
         let tally = self.rounds.entry(round).or_default();
         for outcome in outcomes.iter().filter(|outcome| !outcome.won) {
-            let slot = outcome.slot.number();
-            tally.lowest_missed = Some(tally.lowest_missed.map_or(slot, |low| low.min(slot)));
+            let luck = outcome.luck;
+            tally.lowest_missed = Some(tally.lowest_missed.map_or(luck, |low| low.min(luck)));
             self.missed.insert(outcome.batch, round);
         }
         for outcome in outcomes.iter().filter(|outcome| outcome.won) {
-            tally.highest_won = tally.highest_won.max(outcome.slot.number());
+            tally.highest_won = tally.highest_won.max(outcome.luck);
             self.missed.remove(&outcome.batch);
         }
     }
@@ -85,9 +86,9 @@ mod tests {
         }
     }
 
-    fn outcome(bucket: u16, slot: u16, won: bool) -> Outcome {
-        let (batch, slot) = (batch(bucket), Slot::new(slot));
-        Outcome { batch, slot, won }
+    fn outcome(bucket: u16, luck: u16, won: bool) -> Outcome {
+        let batch = batch(bucket);
+        Outcome { batch, luck, won }
     }
 
     #[test]

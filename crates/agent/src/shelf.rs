@@ -4,12 +4,14 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use lantern_notification::{DraftId, Priority};
-use lantern_protocol::{Batch, ColumnHash, Round, Settings, Shard};
+use lantern_notification::{DraftId, Priority, Queued};
+use lantern_protocol::{Batch, ColumnHash, Directory, Round, Settings, Shard};
 use lantern_round::Slot;
+use lantern_round::ticket::Shape;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::odds::Odds;
+use crate::turn::{Place, turn_ms};
 
 /// The desk holds a shelf only to move a few pointers, but it can lose its core while it does.
 const PATIENCE: Duration = Duration::from_millis(5);
@@ -21,8 +23,9 @@ pub struct Prepared {
     /// Which set of packers drafted it. Drafts mean nothing to any other.
     pub generation: u64,
     pub priority: Priority,
-    /// Its lane's, once it has left the shelf.
-    pub slot: Option<Slot>,
+    pub queued: Queued,
+    /// Set when it leaves the shelf.
+    pub place: Option<Place>,
     pub columns: Vec<u8>,
     /// For each bucket of the batch, the column's hash and what it carries, if it is not filler.
     pub contents: Vec<(ColumnHash, Option<DraftId>)>,
@@ -56,7 +59,14 @@ impl Shelves {
     }
 
     /// The parcels for an invite's `slots`, or none if the desk is in the way.
-    pub fn take(&self, shard: Shard, round: Round, slots: &[Vec<Slot>]) -> Vec<Prepared> {
+    pub fn take(
+        &self,
+        directory: &Directory,
+        shard: Shard,
+        round: Round,
+        slots: &[Vec<Slot>],
+    ) -> Vec<Prepared> {
+        let (shape, now_ms) = (Shape::of(directory), directory.offer_time_ms(shard, round));
         let Some(mut rack) = self.racks[usize::from(shard.0)].try_lock_for(PATIENCE) else {
             return Vec::new();
         };
@@ -64,25 +74,36 @@ impl Shelves {
         let limit = |shelf: &[Prepared]| odds.limit(shelf.first()?.batch, round);
         let shelves = shelves.iter_mut().zip(slots);
         shelves
-            .flat_map(|(shelf, slots)| deal(limit(shelf), slots, shelf))
+            .flat_map(|(shelf, slots)| deal(limit(shelf), slots, shape, now_ms, shelf))
             .collect()
     }
 }
 
-/// Takes a parcel for each of the first lanes, except a bulk one whose slot is over the limit.
-fn deal(limit: Option<u32>, slots: &[Slot], shelf: &mut Vec<Prepared>) -> Vec<Prepared> {
-    let is_hopeless = |slot: Slot| limit.is_some_and(|limit| u32::from(slot.number()) > limit);
-    let lanes = shelf.iter().zip(slots);
-    let mut values: Vec<(bool, Slot)> = lanes
-        .map(|(parcel, slot)| (parcel.priority != Priority::Express, *slot))
-        .filter(|(bulk, slot)| !(*bulk && is_hopeless(*slot)))
-        .collect();
+/// Takes a parcel for each of the first lanes, except a bulk one whose luck is over the limit.
+fn deal(
+    limit: Option<u32>,
+    slots: &[Slot],
+    shape: Shape,
+    now_ms: u64,
+    shelf: &mut Vec<Prepared>,
+) -> Vec<Prepared> {
+    let place = |(lane, (parcel, slot)): (usize, (&Prepared, &Slot))| {
+        if parcel.priority == Priority::Express {
+            return Some(Place::express(*slot));
+        }
+        let turn_ms = turn_ms(parcel.priority, parcel.queued, now_ms, lane, slots.len());
+        let place = Place::bulk(turn_ms, *slot, shape);
+        let has_chance = limit.is_none_or(|limit| u32::from(place.luck) <= limit);
+        has_chance.then_some(place)
+    };
+    let lanes = shelf.iter().zip(slots).enumerate();
+    let mut places: Vec<Place> = lanes.filter_map(place).collect();
     // Sorting keeps the set of values that the lanes have, and lets earlier parcels win first.
-    values.sort_unstable_by_key(|(bulk, slot)| (*bulk, slot.number()));
-    let parcels = shelf.drain(..values.len()).zip(values);
+    places.sort_unstable();
+    let parcels = shelf.drain(..places.len()).zip(places);
     parcels
-        .map(|(parcel, (_, slot))| Prepared {
-            slot: Some(slot),
+        .map(|(parcel, place)| Prepared {
+            place: Some(place),
             ..parcel
         })
         .collect()

@@ -76,6 +76,7 @@ pub struct Content {
 #[derive(Clone)]
 pub struct Alert {
     id: AlertId,
+    pub(crate) sent_ms: u64,
     pub(crate) message: Arc<[u8]>,
 }
 
@@ -99,6 +100,7 @@ impl Alert {
         message.extend(text);
         Ok(Self {
             id: content.id,
+            sent_ms: content.sent_ms,
             message: message.into(),
         })
     }

@@ -68,6 +68,8 @@ pub(crate) struct Group {
     pub queued: VecDeque<Recipient>,
     textless: Vec<Textless>,
     loads_out: usize,
+    /// Recipients who are queued, in a draft, or saved without their text.
+    pub unsaved: usize,
     pub cancelled: bool,
 }
 
@@ -81,6 +83,7 @@ impl Group {
             queued: VecDeque::new(),
             textless: Vec::new(),
             loads_out: 0,
+            unsaved: 0,
             cancelled: false,
         }
     }
@@ -241,6 +244,7 @@ impl Group {
                 _ => self.textless.push(records),
             }
         }
+        self.unsaved -= tokens.len();
         tokens
     }
 

@@ -36,7 +36,7 @@ pub use error::Error;
 pub use invitation::{Invitation, InvitationSecret, Reply};
 pub use member::MemberKey;
 pub use open::PartOdds;
-pub use packer::{Draft, DraftId, Packer, Priority};
+pub use packer::{Draft, DraftId, Packer, Priority, Queued};
 pub use pair::{Pair, RATCHET_MS};
 pub use pending::{LOOKBACK_PAGES, Verified};
 pub use tags::{Columns, Starts};

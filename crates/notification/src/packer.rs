@@ -34,7 +34,29 @@ pub struct Draft {
     pub id: DraftId,
     /// That of the most pressing alert in it.
     pub priority: Priority,
+    /// What the packer held at that priority, this column included.
+    pub queued: Queued,
     pub column: Vec<u8>,
+}
+
+/// Notifications that are not saved yet, and the send time of the oldest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Queued {
+    pub notifications: usize,
+    pub since_ms: u64,
+}
+
+impl std::iter::Sum for Queued {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        let none = Self {
+            notifications: 0,
+            since_ms: u64::MAX,
+        };
+        all.fold(none, |sum, each| Self {
+            notifications: sum.notifications + each.notifications,
+            since_ms: sum.since_ms.min(each.since_ms),
+        })
+    }
 }
 
 /// Groups are drafted by priority, and then in order of arrival.
@@ -87,6 +109,7 @@ impl Packer {
         let turn = *turn.or_insert((priority, self.serial));
         let group = self.groups.entry(turn);
         let group = group.or_insert_with(|| Group::new(alert.clone()));
+        let before = group.queued.len();
         group
             .queued
             .extend(recipients.into_iter().map(|(token, pair)| {
@@ -96,6 +119,7 @@ impl Packer {
                 let ratchet = pair.ratchet;
                 Recipient { token, ratchet }
             }));
+        group.unsaved += group.queued.len() - before;
         self.refile(turn);
     }
 
@@ -114,6 +138,7 @@ impl Packer {
         Some(Draft {
             id,
             priority,
+            queued: self.queued(priority),
             column,
         })
     }
@@ -183,6 +208,16 @@ impl Packer {
     pub fn queued_columns(&self, priority: Priority) -> usize {
         let columns = |turn| self.groups[turn].queued_columns(self.column_bytes);
         self.ready.range(..=(priority, u64::MAX)).map(columns).sum()
+    }
+
+    fn queued(&self, priority: Priority) -> Queued {
+        let groups = self.groups.range((priority, 0)..=(priority, u64::MAX));
+        let live = groups.map(|(_, group)| group).filter(|it| !it.cancelled);
+        let queued = |group: &Group| Queued {
+            notifications: group.unsaved,
+            since_ms: group.alert.sent_ms,
+        };
+        live.map(queued).sum()
     }
 
     /// Fills the next column from the first few alerts in line.

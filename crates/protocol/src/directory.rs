@@ -119,9 +119,6 @@ impl Edition {
 }
 
 impl Directory {
-    /// A ticket has three positions for each slot, and a position is 16 bits.
-    const MAX_SLOTS: usize = u16::MAX as usize / 3;
-
     pub fn relay(&self, id: RelayId) -> Option<&RelayEntry> {
         let index = self.relays.binary_search_by_key(&id, |relay| relay.id);
         index.ok().map(|index| &self.relays[index])
@@ -192,8 +189,12 @@ impl Directory {
         if !cards.all(|card| keys.insert(card.signing)) {
             return Err("one key is listed twice");
         }
-        if self.organizers.iter().any(|entry| entry.lanes == 0) || self.slots() > Self::MAX_SLOTS {
-            return Err("each organizer needs a lane, and there can be 21,845 lanes in all");
+        if self.organizers.iter().any(|entry| entry.lanes == 0) {
+            return Err("each organizer needs a lane");
+        }
+        // A ticket has a position for each class of each slot, and a position is 16 bits.
+        if self.slots() * self.settings.ticket_format.classes() > u16::MAX.into() {
+            return Err("there can be 10,922 lanes in all, or 21,845 with ticket format 1");
         }
         if self.shards.len() != usize::from(self.settings.shards) {
             return Err("every shard needs a list of replicas");

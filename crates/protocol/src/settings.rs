@@ -27,10 +27,49 @@ pub struct Settings {
     pub pace: u16,
     /// Notifications that one organizer may send in the express class in a minute.
     pub express_per_minute: u32,
+    #[serde(default)]
+    pub ticket_format: TicketFormat,
     /// Relays may drop pages older than this. `None` keeps them for ever.
     pub retention_rounds: Option<u64>,
     /// `None` is ε = 0.
     pub budget: Option<Budget>,
+}
+
+/// Every relay and agent must know a format before a directory names it. Phones never see a ticket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub enum TicketFormat {
+    /// One bulk class, so bulk parcels go in a random order.
+    #[default]
+    Whole = 1,
+    /// Four bulk classes, so the oldest and fullest go first.
+    Ring = 2,
+}
+
+impl TicketFormat {
+    /// Express is the first, cover is the last, and those between are bulk.
+    pub fn classes(self) -> usize {
+        match self {
+            Self::Whole => 3,
+            Self::Ring => 6,
+        }
+    }
+}
+
+impl TryFrom<u8> for TicketFormat {
+    type Error = &'static str;
+
+    fn try_from(number: u8) -> Result<Self, Self::Error> {
+        let mut known = [Self::Whole, Self::Ring].into_iter();
+        let format = known.find(|format| *format as u8 == number);
+        format.ok_or("this release knows ticket formats 1 and 2")
+    }
+}
+
+impl From<TicketFormat> for u8 {
+    fn from(format: TicketFormat) -> Self {
+        format as u8
+    }
 }
 
 impl Settings {

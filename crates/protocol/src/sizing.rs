@@ -2,7 +2,7 @@
 //!
 //! Neither ever depends on what is sent.
 
-use crate::Settings;
+use crate::{Settings, TicketFormat};
 
 /// The peak is a count of notifications in this window.
 const PEAK_WINDOW_MS: u32 = 120_000;
@@ -37,6 +37,7 @@ impl Settings {
             peak,
             pace: 1,
             express_per_minute: 60,
+            ticket_format: TicketFormat::Ring,
             retention_rounds: None,
             budget: None,
         };

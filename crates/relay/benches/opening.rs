@@ -4,8 +4,8 @@ use std::hint::black_box;
 
 use lantern_protocol::seal::OpeningKey;
 use lantern_protocol::{OrganizersKey, RelayId, Round, Settings, Shard, founding};
+use lantern_round::Duty;
 use lantern_round::parcel::Wrapper;
-use lantern_round::{Duty, ticket};
 use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -48,7 +48,7 @@ fn batch_of(slots: usize) {
     let wrapper = Wrapper::new(directory, &duty, batch);
     let mac_key = OrganizersKey::generate(rng).mac_key(opener);
     let columns = vec![0; usize::from(batch.width) * usize::from(directory.settings.column_bytes)];
-    let ticket = |_| rng.random_iter().take(ticket::bytes(slots)).collect();
+    let ticket = |_| rng.random_iter().take(wrapper.shape().bytes()).collect();
     let tickets: Vec<Vec<u8>> = (0..slots).map(ticket).collect();
 
     println!("{slots} parcels of {} bytes", wrapper.sealed_bytes());
@@ -59,5 +59,5 @@ fn batch_of(slots: usize) {
         sealed.iter().map(open).collect::<Vec<_>>()
     });
     let tickets: Vec<&[u8]> = tickets.iter().map(Vec::as_slice).collect();
-    measure("rank", slots, || ticket::ranks(&tickets));
+    measure("rank", slots, || wrapper.shape().ranks(&tickets));
 }

@@ -5,14 +5,15 @@ use lantern_protocol::seal::{self, OpeningKey, SealingKey};
 use lantern_protocol::{Batch, Directory, MacKey};
 use subtle::ConstantTimeEq;
 
-use crate::{Duty, ticket};
+use crate::Duty;
+use crate::ticket::Shape;
 
 const MAC_BYTES: usize = 16;
 const OVERHEAD_BYTES: usize = MAC_BYTES + seal::OVERHEAD_BYTES;
 
 /// The size of every sealed parcel of the batch.
 pub fn sealed_bytes(directory: &Directory, batch: Batch) -> usize {
-    ticket::bytes(directory.slots()) + columns_bytes(directory, batch) + OVERHEAD_BYTES
+    Shape::of(directory).bytes() + columns_bytes(directory, batch) + OVERHEAD_BYTES
 }
 
 fn columns_bytes(directory: &Directory, batch: Batch) -> usize {
@@ -32,16 +33,17 @@ pub struct Parcel {
 pub struct Wrapper {
     context: Vec<u8>,
     key: SealingKey,
-    ticket_bytes: usize,
+    shape: Shape,
     columns_bytes: usize,
 }
 
 impl Wrapper {
     pub fn new(directory: &Directory, duty: &Duty, batch: Batch) -> Self {
+        let (shape, first) = (Shape::of(directory), batch.first.0.to_be_bytes());
         Self {
-            context: [&duty.hash().0[..], &batch.first.0.to_be_bytes()].concat(),
+            context: [&duty.hash().0[..], &first, shape.marker()].concat(),
             key: duty.key,
-            ticket_bytes: ticket::bytes(directory.slots()),
+            shape,
             columns_bytes: columns_bytes(directory, batch),
         }
     }
@@ -51,9 +53,13 @@ impl Wrapper {
         &self.context
     }
 
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     /// The size of every sealed parcel of the batch.
     pub fn sealed_bytes(&self) -> usize {
-        self.ticket_bytes + self.columns_bytes + OVERHEAD_BYTES
+        self.shape.bytes() + self.columns_bytes + OVERHEAD_BYTES
     }
 
     /// `None` if the opener's key is unusable, whatever the contents.
@@ -61,7 +67,7 @@ impl Wrapper {
     /// # Panics
     /// If the ticket or the columns have the wrong size, which would show on the wire.
     pub fn seal(&self, mac_key: &MacKey, ticket: &[u8], columns: &[u8]) -> Option<Vec<u8>> {
-        assert_eq!(ticket.len(), self.ticket_bytes);
+        assert_eq!(ticket.len(), self.shape.bytes());
         assert_eq!(columns.len(), self.columns_bytes);
         let mac = mac_key.mac(&[&self.context, ticket, columns]);
         let plaintext = [ticket, columns, &mac[..MAC_BYTES]].concat();
@@ -74,7 +80,7 @@ impl Wrapper {
             return None;
         }
         let mut rest = Bytes::from(key.open(&self.context, sealed)?);
-        let ticket = rest.split_to(self.ticket_bytes);
+        let ticket = rest.split_to(self.shape.bytes());
         let columns = rest.split_to(self.columns_bytes);
         let mac = mac_key.mac(&[&self.context, &ticket, &columns]);
         bool::from(mac[..MAC_BYTES].ct_eq(&rest)).then_some(Parcel { ticket, columns })

@@ -85,6 +85,7 @@ impl Line {
             .map(|queue| queue.packer.draft(order.time_ms, rng));
         let drafts: Vec<_> = drafts.collect();
         let priority = drafts.iter().flatten().map(|draft| draft.priority).min()?;
+        let queued = drafts.iter().flatten().map(|draft| draft.queued).sum();
         let mut columns = vec![0; drafts.len() * order.column_bytes];
         let mut contents = Vec::new();
         for (column, draft) in columns.chunks_mut(order.column_bytes).zip(drafts) {
@@ -98,10 +99,21 @@ impl Line {
             batch: self.batch,
             generation: order.generation,
             priority,
-            slot: None,
+            queued,
+            place: None,
             columns,
             contents,
         })
+    }
+
+    /// Makes way for a missed bulk parcel. Otherwise those that were drafted behind it would go
+    /// first, and two half-empty columns would never become one.
+    pub fn unshelve(&mut self, shelves: &Shelves, priority: Priority) {
+        let behind =
+            |next: &mut Prepared| next.priority == priority && priority != Priority::Express;
+        let next =
+            Vec::from_iter(shelves.lock(self.shard).shelves[self.shelf].extract_if(.., behind));
+        next.into_iter().for_each(|parcel| self.take_back(parcel));
     }
 
     pub fn take_back(&mut self, parcel: Prepared) {

@@ -24,6 +24,10 @@ const MAX_FLIGHTS: usize = 8;
 /// that are always late still get to confirm one.
 const PATIENT_ROUNDS: u64 = 4;
 
+/// With up to this many lanes, a miss has the whole shelf drafted again. With more, some parcel is
+/// missed in nearly every round, and the columns are full anyway.
+const REPLANNED_LANES: usize = 4;
+
 /// An offer with real parcels whose fate is unknown.
 struct Flight {
     round: Round,
@@ -234,9 +238,16 @@ impl Stock {
             let won = columns.all(|(bucket, (hash, _))| published.contains(&(bucket, *hash)));
             if is_full && round == receipt.round && parcel.priority != Priority::Express {
                 let batch = parcel.batch;
-                outcomes.extend(parcel.slot.map(|slot| Outcome { batch, slot, won }));
+                outcomes.extend(parcel.place.map(|place| Outcome {
+                    batch,
+                    luck: place.luck,
+                    won,
+                }));
             }
             if !won {
+                if self.lanes <= REPLANNED_LANES {
+                    line.unshelve(&self.shelves, parcel.priority);
+                }
                 line.take_back(parcel);
                 continue;
             }

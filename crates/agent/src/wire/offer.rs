@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_notification::Priority;
 use lantern_protocol::Batch;
 use lantern_round::parcel::Wrapper;
 use lantern_round::{Offer, Slot, ToRelay};
@@ -17,9 +16,10 @@ use tokio::time::{Instant, sleep_until};
 
 use super::admission::Admitted;
 use super::link::Outlet;
-use super::tickets::{Class, Tickets};
+use super::tickets::Tickets;
 use super::{Notice, Shared};
 use crate::shelf::Prepared;
+use crate::turn::Place;
 
 /// The shelves are read at least this fraction of a round before the offer is due.
 const FREEZE_DIVISOR: u32 = 20;
@@ -38,7 +38,9 @@ pub async fn make(admitted: Admitted, arrival: Instant, gatherer: Outlet, shared
     if duty.round.0 > shared.leased_through.load(Ordering::Acquire) {
         return;
     }
-    let parcels = shared.shelves.take(duty.shard, duty.round, slots);
+    let parcels = shared
+        .shelves
+        .take(admitted.directory(), duty.shard, duty.round, slots);
     let offer = seal(&admitted, &parcels, &mut rand::rng());
     shared.tell_desk(Notice::Offered {
         shard: duty.shard,
@@ -82,21 +84,17 @@ fn seal_batch(
 ) -> Option<Bytes> {
     let (directory, duty) = (admitted.directory(), &admitted.invite().duty.duty);
     let wrapper = Wrapper::new(directory, duty, batch);
-    let tickets = Tickets::derive(admitted.key(), wrapper.context(), directory.slots());
+    let tickets = Tickets::derive(admitted.key(), wrapper.context(), wrapper.shape());
     let mac_key = admitted.key().mac_key(duty.opener);
     let mut cover =
         vec![0; usize::from(batch.width) * usize::from(directory.settings.column_bytes)];
     let mut sealed = Vec::with_capacity(slots.len());
     for &slot in slots {
         rng.fill_bytes(&mut cover);
-        let parcel = real.iter().find(|parcel| parcel.slot == Some(slot));
-        let class = match parcel.map(|parcel| parcel.priority) {
-            Some(Priority::Express) => Class::Express,
-            Some(Priority::Urgent | Priority::Bulk) => Class::Bulk,
-            None => Class::Cover,
-        };
-        let columns = parcel.map_or(&cover, |parcel| &parcel.columns);
-        let ticket = tickets.make(class, slot, &rng.random());
+        let mut placed = real.iter().filter_map(|it| Some((it.place?, &it.columns)));
+        let parcel = placed.find(|(place, _)| place.slot == slot.number());
+        let (place, columns) = parcel.unwrap_or((Place::cover(slot, wrapper.shape()), &cover));
+        let ticket = tickets.make(place.class, slot, &rng.random());
         sealed.push(wrapper.seal(&mac_key, &ticket, columns)?);
     }
     // Ciphertexts begin with a random key, so this order tells a gatherer nothing of the lanes.

@@ -8,19 +8,12 @@ use aes::Aes128;
 use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 use lantern_protocol::OrganizersKey;
 use lantern_round::Slot;
-use lantern_round::ticket::{self, CLASSES, Nonce, PositionKey};
+use lantern_round::ticket::{self, Nonce, PositionKey, Shape};
 use zeroize::Zeroizing;
-
-/// Lower classes are published first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
-    Express = 0,
-    Bulk = 1,
-    Cover = 2,
-}
 
 /// What all organizers derive for one batch under one duty.
 pub struct Tickets {
+    shape: Shape,
     /// The value at each position.
     values: Vec<u16>,
     keys: Vec<PositionKey>,
@@ -29,8 +22,8 @@ pub struct Tickets {
 impl Tickets {
     /// `context` must name the batch and the whole duty: two batches under one derivation would
     /// show how many parcels are real.
-    pub fn derive(key: &OrganizersKey, context: &[u8], slots: usize) -> Self {
-        let positions = CLASSES * slots;
+    pub fn derive(key: &OrganizersKey, context: &[u8], shape: Shape) -> Self {
+        let positions = shape.positions();
         let secret: Zeroizing<[u8; 32]> = key.derive(&[b"lantern tickets\0", context]);
         let (order_key, position_key) = secret.split_at(16);
         let draws = keystream(order_key, positions.div_ceil(2));
@@ -42,26 +35,27 @@ impl Tickets {
             values.swap(last, other as usize);
         }
         Self {
+            shape,
             values,
             keys: keystream(position_key, positions),
         }
     }
 
-    /// Takes the same steps for every class. The slot must be in range.
-    pub fn make(&self, class: Class, slot: Slot, nonce: &Nonce) -> Vec<u8> {
-        let slots = self.values.len() / CLASSES;
-        let own = (class as usize * slots) as u16 + slot.number();
+    /// Takes the same steps for every class. The class and the slot must be in range.
+    pub fn make(&self, class: usize, slot: Slot, nonce: &Nonce) -> Vec<u8> {
+        let own = (class * self.shape.slots) as u16 + slot.number();
         let mut position = 0;
-        let mut bytes = vec![0; ticket::bytes(slots)];
-        let (head, bits) = bytes.split_at_mut(ticket::HEAD_BYTES);
-        let masks = ticket::masks(nonce, &self.keys);
-        for (index, (value, mask)) in self.values.iter().zip(masks).enumerate() {
+        for (index, value) in self.values.iter().enumerate() {
             position |= index * usize::from(*value == own);
-            bits[index / 8] |= u8::from((*value > own) ^ mask) << (index % 8);
         }
-        let number = (position as u16).to_be_bytes();
-        head.copy_from_slice(&[&number[..], &self.keys[position], nonce].concat());
-        bytes
+        let judged = || self.shape.judged(position);
+        let keys: Vec<PositionKey> = judged().map(|other| self.keys[other]).collect();
+        let mut bits = vec![0; keys.len().div_ceil(8)];
+        for (bit, (other, mask)) in judged().zip(ticket::masks(nonce, &keys)).enumerate() {
+            bits[bit / 8] |= u8::from((self.values[other] > own) ^ mask) << (bit % 8);
+        }
+        let (number, key) = ((position as u16).to_be_bytes(), &self.keys[position]);
+        [&number[..], key, nonce, &bits, self.shape.marker()].concat()
     }
 }
 
@@ -81,8 +75,11 @@ mod tests {
     use rand::seq::SliceRandom;
     use rand::{RngExt, SeedableRng};
 
-    use super::Class::{Bulk, Cover, Express};
+    use lantern_protocol::TicketFormat::{self, Ring, Whole};
+
     use super::*;
+
+    type Class = usize;
 
     /// A batch as the opener gets it: slots dealt at random, parcels shuffled.
     fn batch(classes: &[Class], tickets: &Tickets, rng: &mut StdRng) -> Vec<(Class, u16, Vec<u8>)> {
@@ -102,22 +99,23 @@ mod tests {
         batch
     }
 
-    fn ranks(batch: &[(Class, u16, Vec<u8>)]) -> Vec<u32> {
-        ticket::ranks(&batch.iter().map(|entry| &entry.2[..]).collect::<Vec<_>>())
+    fn ranks(shape: Shape, batch: &[(Class, u16, Vec<u8>)]) -> Vec<u32> {
+        shape.ranks(&batch.iter().map(|entry| &entry.2[..]).collect::<Vec<_>>())
     }
 
-    fn fresh(slots: usize, rng: &mut StdRng) -> Tickets {
-        Tickets::derive(&OrganizersKey::generate(rng), b"context", slots)
+    fn fresh(shape: Shape, rng: &mut StdRng) -> Tickets {
+        Tickets::derive(&OrganizersKey::generate(rng), b"context", shape)
     }
 
     #[test]
     fn the_opener_ranks_by_class_and_then_slot() {
         let rng = &mut StdRng::seed_from_u64(1);
-        for slots in [1, 2, 7, 300] {
-            let pick = |_| [Express, Bulk, Cover][rng.random_range(0..3)];
+        let shapes = |slots| [Whole, Ring].map(|format| Shape { format, slots });
+        for shape @ Shape { format, slots } in [1, 2, 7, 300].into_iter().flat_map(shapes) {
+            let pick = |_| rng.random_range(0..format.classes());
             let classes: Vec<Class> = (0..slots).map(pick).collect();
-            let batch = batch(&classes, &fresh(slots, rng), rng);
-            for (entry, rank) in batch.iter().zip(ranks(&batch)) {
+            let batch = batch(&classes, &fresh(shape, rng), rng);
+            for (entry, rank) in batch.iter().zip(ranks(shape, &batch)) {
                 let ahead = batch
                     .iter()
                     .filter(|other| (other.0, other.1) < (entry.0, entry.1));
@@ -129,9 +127,13 @@ mod tests {
     #[test]
     fn another_context_gives_unrelated_tickets() {
         let key = OrganizersKey::generate(&mut StdRng::seed_from_u64(2));
+        let shape = Shape {
+            format: Ring,
+            slots: 50,
+        };
         let (one, two) = (
-            Tickets::derive(&key, b"1", 50),
-            Tickets::derive(&key, b"2", 50),
+            Tickets::derive(&key, b"1", shape),
+            Tickets::derive(&key, b"2", shape),
         );
         assert_ne!(one.values, two.values);
         assert!(one.keys.iter().all(|key| !two.keys.contains(key)));
@@ -142,15 +144,18 @@ mod tests {
     type View = Vec<(u16, u32)>;
 
     fn views(
+        format: TicketFormat,
         classes: &[Class],
         seed: u64,
-        tickets: fn(usize, &mut StdRng) -> Tickets,
+        tickets: fn(Shape, &mut StdRng) -> Tickets,
     ) -> Vec<View> {
+        let slots = classes.len();
+        let shape = Shape { format, slots };
         let rng = &mut StdRng::seed_from_u64(seed);
         let view = |_| {
-            let batch = batch(classes, &tickets(classes.len(), rng), rng);
+            let batch = batch(classes, &tickets(shape, rng), rng);
             let mut view = vec![(0, 0); batch.len()];
-            for ((_, _, bytes), rank) in batch.iter().zip(ranks(&batch)) {
+            for ((_, _, bytes), rank) in batch.iter().zip(ranks(shape, &batch)) {
                 let ones = bytes[ticket::HEAD_BYTES..]
                     .iter()
                     .map(|byte| byte.count_ones());
@@ -177,27 +182,38 @@ mod tests {
         (statistic - freedom) / (2.0 * freedom).sqrt()
     }
 
-    fn greatest_difference(tickets: fn(usize, &mut StdRng) -> Tickets) -> f64 {
-        let silence = views(&[Cover; 3], 3, tickets);
+    fn greatest_difference(
+        format: TicketFormat,
+        tickets: fn(Shape, &mut StdRng) -> Tickets,
+    ) -> f64 {
+        let (express, bulk, cover) = (0, 1, format.classes() - 1);
+        let silence = views(format, &[cover; 3], 3, tickets);
         let compare = |classes: [Class; 3]| {
-            let samples = [&silence[..], &views(&classes, 4, tickets)];
+            let samples = [&silence[..], &views(format, &classes, 4, tickets)];
             let positions = difference(samples, |view| [view[0].0, view[1].0, view[2].0]);
             positions.max(difference(samples, |view| {
                 [view[0].1, view[1].1, view[2].1]
             }))
         };
-        let loads = [[Express, Cover, Cover], [Express, Bulk, Cover], [Bulk; 3]];
+        let loads = [
+            [express, cover, cover],
+            [express, bulk, cover],
+            [bulk; 3],
+            [bulk, cover / 2, cover - 1],
+        ];
         loads.map(compare).into_iter().fold(0.0, f64::max)
     }
 
     #[test]
     fn a_batch_looks_the_same_whatever_is_real() {
-        assert!(greatest_difference(fresh) < 4.0);
+        assert!(greatest_difference(Whole, fresh) < 4.0);
+        assert!(greatest_difference(Ring, fresh) < 4.0);
     }
 
     #[test]
     fn the_comparison_catches_a_derivation_that_is_used_again() {
-        let reused = |slots, _: &mut StdRng| fresh(slots, &mut StdRng::seed_from_u64(5));
-        assert!(greatest_difference(reused) > 40.0);
+        let reused = |shape, _: &mut StdRng| fresh(shape, &mut StdRng::seed_from_u64(5));
+        assert!(greatest_difference(Whole, reused) > 40.0);
+        assert!(greatest_difference(Ring, reused) > 40.0);
     }
 }

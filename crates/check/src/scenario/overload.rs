@@ -175,7 +175,7 @@ async fn offer_garbage(federation: Local, relay: RelayEntry) -> Result<()> {
         };
         let duty = invite.duty.duty;
         let random = |length| rand::random_iter().take(length).collect::<Vec<u8>>();
-        let mut ticket = random(ticket::bytes(directory.slots()));
+        let mut ticket = random(ticket::Shape::of(directory).bytes());
         // Half of them name a position that exists.
         ticket[0] *= u8::from(duty.round.0.is_multiple_of(2));
         let columns = random(directory.settings.column_bytes.into());

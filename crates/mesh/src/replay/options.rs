@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lantern_phone::Light;
-use lantern_protocol::{Budget, Settings, sizing};
+use lantern_protocol::{Budget, Settings, TicketFormat, sizing};
 use serde::{Deserialize, Serialize};
 
 use crate::Plan;
@@ -33,6 +33,8 @@ pub struct Setup {
     /// The most buckets that one parcel covers.
     #[arg(long, help_heading = "Settings")]
     pub parcel_buckets: Option<u16>,
+    #[arg(long, help_heading = "Settings")]
+    pub ticket_format: Option<u8>,
     #[arg(long, help_heading = "Settings")]
     pub buckets: Option<u16>,
     /// [default: one for each relay]
@@ -146,6 +148,9 @@ impl Setup {
             budget: (epsilon_milli > 0).then(|| Budget::new(epsilon_milli)),
             ..usual
         };
+        if let Some(number) = self.ticket_format {
+            settings.ticket_format = TicketFormat::try_from(number).map_err(anyhow::Error::msg)?;
+        }
         settings.pace = self.pace.unwrap_or_else(|| sizing::pace(&settings));
         Ok(settings)
     }

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use lantern_protocol::seal::OpeningKey;
 use lantern_protocol::{Directory, Identity, MacKey};
 use lantern_round::parcel::{Parcel, Wrapper};
-use lantern_round::{Duty, Refusal, ticket};
+use lantern_round::ticket::Shape;
+use lantern_round::{Duty, Refusal};
 use rand::CryptoRng;
 use rand::seq::SliceRandom;
 
@@ -60,7 +61,7 @@ impl Opening {
 
     /// For each bucket of the batch, exactly `pace` columns, back to back.
     pub fn run(self, rng: &mut impl CryptoRng) -> Vec<Bytes> {
-        let mut chosen = first_by_rank(self.unseal(), self.pace, rng);
+        let mut chosen = first_by_rank(self.unseal(), self.wrapper.shape(), self.pace, rng);
         chosen.resize_with(self.pace, || {
             let mut filler = vec![0; self.buckets * self.column_bytes];
             rng.fill_bytes(&mut filler);
@@ -91,10 +92,15 @@ impl Opening {
 ///
 /// A gatherer can make all tickets of a class tie. The sort is given distinct keys in a random order
 /// even then, so its running time does not show how many classes there were.
-fn first_by_rank(parcels: Vec<Parcel>, count: usize, rng: &mut impl CryptoRng) -> Vec<Bytes> {
+fn first_by_rank(
+    parcels: Vec<Parcel>,
+    shape: Shape,
+    count: usize,
+    rng: &mut impl CryptoRng,
+) -> Vec<Bytes> {
     let tickets: Vec<&[u8]> = parcels.iter().map(|parcel| &*parcel.ticket).collect();
     let key = |rank: u32| u64::from(rank) << 32 | u64::from(rng.next_u32());
-    let keys = ticket::ranks(&tickets).into_iter().map(key);
+    let keys = shape.ranks(&tickets).into_iter().map(key);
     let mut ranked: Vec<(u64, Parcel)> = keys.zip(parcels).collect();
     ranked.shuffle(rng);
     ranked.sort_unstable_by_key(|(key, _)| *key);

@@ -9,7 +9,7 @@ use lantern_protocol::seal::OpeningKey;
 use lantern_protocol::{MacKey, RelayId};
 use lantern_relay::duty::{Gatherer, ToGatherer};
 use lantern_round::parcel::Wrapper;
-use lantern_round::{Duty, InviteError, Refusal, SignedDuty, Slot, ticket};
+use lantern_round::{Duty, InviteError, Refusal, SignedDuty, Slot};
 
 use crate::fixture::Class::{Bulk, Cover, Express};
 use crate::fixture::*;
@@ -232,7 +232,7 @@ fn a_gatherer_cannot_insert_parcels_that_it_would_recognise() {
         let wrapper = Wrapper::new(directory, &duty, batch);
         Bytes::from(
             wrapper
-                .seal(&own_mac_key, &plain_ticket(0, 4), &columns)
+                .seal(&own_mac_key, &plain_ticket(0, federation.shape()), &columns)
                 .unwrap(),
         )
     });
@@ -330,7 +330,8 @@ fn ties_do_not_follow_the_gatherers_order() {
         let mut play = Play::new(&federation, seed);
         let duty = play.announce();
         let tied = |batch| {
-            let seal = |label| federation.seal(&duty, batch, &plain_ticket(5, 4), label);
+            let seal =
+                |label| federation.seal(&duty, batch, &plain_ticket(5, federation.shape()), label);
             (0..4).flat_map(seal).collect()
         };
         let pages = play.open(play.gatherer_id, vec![tied(0), tied(1)]).unwrap();
@@ -342,14 +343,15 @@ fn ties_do_not_follow_the_gatherers_order() {
 #[test]
 fn a_garbage_ticket_takes_at_most_its_own_place_and_one_more() {
     let federation = Federation::new(&[1; 8]);
+    let shape = federation.shape();
     for seed in 0..30 {
         let mut play = Play::new(&federation, seed);
         let duty = play.announce();
-        let mut garbage = random_bytes(ticket::bytes(8), &mut play.rng);
+        let mut garbage = random_bytes(shape.bytes(), &mut play.rng);
         garbage[0] *= u8::from(seed % 2 == 0);
         let batch = |batch| {
             let honest =
-                |n: usize| federation.seal(&duty, batch, &plain_ticket(3 * n, 8), n as u64);
+                |n: usize| federation.seal(&duty, batch, &plain_ticket(3 * n, shape), n as u64);
             let bad = federation.seal(&duty, batch, &garbage, 99);
             (0..7).flat_map(honest).chain(bad).collect()
         };

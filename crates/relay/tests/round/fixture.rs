@@ -58,6 +58,10 @@ impl Federation {
         }
     }
 
+    pub fn shape(&self) -> ticket::Shape {
+        ticket::Shape::of(&self.keys.directory)
+    }
+
     pub fn agent(&self, organizer: usize) -> PublicKey {
         self.keys.directory.organizers[organizer].card.signing
     }
@@ -77,10 +81,11 @@ impl Federation {
     }
 
     pub fn seal_batch(&self, invite: &Invite, batch: usize, lanes: &[Lane]) -> Bytes {
-        let slots = self.keys.directory.slots();
+        let shape = self.shape();
         let seal = |(lane, slot): (&Lane, &Slot)| {
-            let value = lane.class as usize * slots + usize::from(slot.number());
-            self.seal(&invite.duty, batch, &plain_ticket(value, slots), lane.label)
+            let class = [0, 1, shape.format.classes() - 1][lane.class as usize];
+            let value = class * shape.slots + usize::from(slot.number());
+            self.seal(&invite.duty, batch, &plain_ticket(value, shape), lane.label)
         };
         lanes
             .iter()
@@ -100,19 +105,21 @@ impl Federation {
 }
 
 /// A ticket that ranks like an agent's and hides nothing: a value is its own position.
-pub fn plain_ticket(value: usize, slots: usize) -> Vec<u8> {
-    let positions = ticket::CLASSES * slots;
-    let keys: Vec<[u8; 16]> = (0..positions as u128).map(u128::to_be_bytes).collect();
+pub fn plain_ticket(value: usize, shape: ticket::Shape) -> Vec<u8> {
+    let key = |position: usize| (position as u128).to_be_bytes();
+    let keys: Vec<[u8; 16]> = shape.judged(value).map(key).collect();
     let nonce = (!(value as u128)).to_be_bytes();
-    let mut bits = vec![0; positions.div_ceil(8)];
-    for (position, mask) in ticket::masks(&nonce, &keys).enumerate() {
-        bits[position / 8] |= u8::from((position > value) ^ mask) << (position % 8);
+    let mut bits = vec![0; keys.len().div_ceil(8)];
+    let judged = shape.judged(value).zip(ticket::masks(&nonce, &keys));
+    for (bit, (position, mask)) in judged.enumerate() {
+        bits[bit / 8] |= u8::from((position > value) ^ mask) << (bit % 8);
     }
     [
         &(value as u16).to_be_bytes()[..],
-        &keys[value],
+        &key(value),
         &nonce,
         &bits,
+        shape.marker(),
     ]
     .concat()
 }

@@ -203,7 +203,11 @@ impl Bench {
         let mut pages = vec![Vec::new(); 4];
         for shard in settings.all_shards() {
             let slots = Vec::from_iter((0..LANES).map(|lane| Slot::new(self.first_slot + lane)));
-            let parcels = self.desk().shelves.take(shard, round, &vec![slots; 2]);
+            let directory = self.local.directory.clone();
+            let parcels = self
+                .desk()
+                .shelves
+                .take(&directory, shard, round, &vec![slots; 2]);
             for parcel in &parcels {
                 let published = publish(parcel);
                 let columns = parcel.columns.chunks(settings.column_bytes.into());

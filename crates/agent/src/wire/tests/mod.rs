@@ -90,7 +90,12 @@ impl Relays {
         let admitted = self.hand(&mut self.agent(), self.invite(duty)).unwrap();
         let shelves = Shelves::new(&self.local.directory.settings);
         shelves.lock(SHARD).shelves = vec![Vec::new(), parcels.to_vec()];
-        let parcels = shelves.take(SHARD, duty.round, &admitted.invite().slots);
+        let parcels = shelves.take(
+            admitted.directory(),
+            SHARD,
+            duty.round,
+            &admitted.invite().slots,
+        );
         offer::seal(&admitted, &parcels, &mut rand::rng())
     }
 
@@ -100,7 +105,11 @@ impl Relays {
             batch: directory.batches(SHARD)[1],
             generation: 0,
             priority,
-            slot: None,
+            queued: lantern_notification::Queued {
+                notifications: 1,
+                since_ms: self.now_ms(),
+            },
+            place: None,
             columns: vec![fill; 2 * usize::from(directory.settings.column_bytes)],
             contents: Vec::new(),
         }
@@ -115,7 +124,11 @@ impl Relays {
         let opened = sealed.map(|sealed| wrapper.open(&self.opening, &mac_key, sealed));
         let opened: Vec<_> = opened.collect::<Option<_>>()?;
         let tickets: Vec<&[u8]> = opened.iter().map(|parcel| &parcel.ticket[..]).collect();
-        let ranked: BTreeMap<_, _> = ticket::ranks(&tickets).into_iter().zip(&opened).collect();
+        let ranked: BTreeMap<_, _> = ticket::Shape::of(directory)
+            .ranks(&tickets)
+            .into_iter()
+            .zip(&opened)
+            .collect();
         Some(
             ranked
                 .values()
