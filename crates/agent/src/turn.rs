@@ -11,9 +11,6 @@ use lantern_round::ticket::Shape;
 
 /// Every parcel has reached the front after this long, so that none starves.
 const LONGEST_MS: u64 = 180_000;
-/// How much later one recipient goes than a great many. Her column is mostly empty, and the wait
-/// lets it fill. The handicap falls with the square root of the count.
-const LONE_HANDICAP_MS: u64 = 36_000;
 /// An urgent alert counts as this much older.
 const URGENT_HEAD_START_MS: u64 = 90_000;
 /// One in this many of an organizer's lanes always goes last. One with a lane for every column of
@@ -64,10 +61,17 @@ pub fn turn_ms(priority: Priority, queued: Queued, now_ms: u64, lane: usize, lan
     if lane >= lanes - lanes / YIELDING_LANES {
         return LONGEST_MS;
     }
-    let handicap_ms = LONE_HANDICAP_MS as f64 / (queued.notifications.max(1) as f64).sqrt();
+    // A column for few is mostly empty, and the wait lets it fill. The steps are coarse because a
+    // gatherer and an opener together can measure a turn.
+    let credit_ms = match queued.notifications {
+        ..=1 => 0,
+        2..=3 => 14_000,
+        4..=15 => 24_000,
+        16.. => 32_000,
+    };
     let head_start_ms = u64::from(priority == Priority::Urgent) * URGENT_HEAD_START_MS;
     let waited_ms = now_ms.saturating_sub(queued.since_ms);
-    (LONGEST_MS - LONE_HANDICAP_MS + handicap_ms as u64).saturating_sub(waited_ms + head_start_ms)
+    LONGEST_MS.saturating_sub(waited_ms + credit_ms + head_start_ms)
 }
 
 #[cfg(test)]

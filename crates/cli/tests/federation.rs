@@ -208,6 +208,18 @@ fn organizers_come_and_go_and_a_stolen_laptop_is_shut_out() {
 }
 
 #[test]
+fn the_ticket_format_changes_both_ways_on_a_running_mesh() {
+    let world = World::founded();
+    for format in ["1", "2"] {
+        world.change(&format!("set --ticket-format {format}"));
+        let latest = world.store().load().unwrap().latest().clone();
+        assert_eq!(u8::from(latest.settings.ticket_format).to_string(), format);
+        world.deliver("ana", format);
+    }
+    world.refused("fed set --ticket-format 3", "formats 1 and 2");
+}
+
+#[test]
 fn relays_are_replaced_and_restarted_and_the_pace_changes_with_no_page_lost() {
     let mut world = World::founded();
     world.deliver("ana", "first");

@@ -17,7 +17,7 @@ const CANDIDATES: usize = 8;
 /// Splitting a message costs a segment and a link, 22 bytes, so smaller gaps are left empty.
 const MIN_SPLIT_BYTES: usize = 48;
 
-/// The order within one organizer's queue. Only `Express` also changes a ticket's class.
+/// The order within one organizer's queue. It also bears on a ticket's class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
     Express,

@@ -1,7 +1,8 @@
 //! How many bytes a phone reads before a workload is delivered, with no network and no clock.
 //!
 //! Real packers contend for each page as they do in a round: every organizer offers its lanes, and
-//! a random `pace` of the parcels is published. Real readers then check every notification.
+//! a random `pace` of the parcels is published, as under ticket format 1. Real readers then check
+//! every notification.
 //!
 //! ```text
 //! lantern workload citywide --out zipf

@@ -41,6 +41,34 @@ fn after_a_miss_only_express_parcels_take_hopeless_slots() {
 }
 
 #[test]
+fn after_a_miss_what_was_drafted_behind_it_shares_its_columns() {
+    let mut bench = Bench::new(1, 1);
+    // The allowance of routine express alerts is used up first.
+    for _ in 0..15 {
+        bench.send(to("0", "express")).unwrap();
+    }
+    bench.drain();
+    for _ in 0..LANES {
+        bench.send(to("0", "a")).unwrap();
+        bench.work();
+    }
+    let missed = bench.offer(|_| false);
+    bench.send(to("0", "b")).unwrap();
+    bench.work();
+    let receipts = bench.publish(missed);
+    bench.receive(receipts);
+    let mut offered = 0;
+    bench.round(|_| {
+        offered += 1;
+        true
+    });
+    assert_eq!(
+        (offered, &bench.texts("0")[15..]),
+        (1, &["a", "a", "a", "b"][..])
+    );
+}
+
+#[test]
 fn a_failed_round_holds_nothing_back() {
     let mut bench = Bench::new(600, 1);
     bench.send(to_all("hall")).unwrap();

@@ -31,6 +31,21 @@ fn real_parcels_rank_first_in_an_offer_of_the_same_size() {
 }
 
 #[test]
+fn a_parcel_that_has_waited_gets_an_earlier_class() {
+    let relays = Relays::new();
+    let (directory, invite) = (&relays.local.directory, relays.invite(relays.duty(ROUND)));
+    let class = |waited_ms: u64| {
+        let mut parcel = relays.parcel(Priority::Bulk, 1);
+        parcel.queued.since_ms = directory.offer_time_ms(SHARD, ROUND) - waited_ms;
+        let shelves = Shelves::new(&directory.settings);
+        shelves.lock(SHARD).shelves = vec![Vec::new(), vec![parcel]];
+        let taken = shelves.take(directory, SHARD, ROUND, &invite.slots);
+        taken[0].place.unwrap().class
+    };
+    assert_eq!([0, 60_000, 120_000, 180_000].map(class), [4, 3, 2, 1]);
+}
+
+#[test]
 fn parcels_are_of_no_use_in_another_round_or_to_another_opener() {
     let relays = Relays::new();
     let duty = relays.duty(ROUND);
