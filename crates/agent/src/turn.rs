@@ -47,7 +47,7 @@ impl Place {
         let spare_values = ((shape.format.classes() - 3) * shape.slots) as u64;
         let behind = spare_values * turn_ms.min(LONGEST_MS) / LONGEST_MS;
         let (best, number) = (shape.slots + behind as usize, usize::from(slot.number()));
-        let class = (best - number).div_ceil(shape.slots);
+        let class = best.saturating_sub(number).div_ceil(shape.slots).max(1);
         Self {
             class,
             slot: slot.number(),
