@@ -51,10 +51,6 @@ pub(super) struct Clock {
 }
 
 impl Milestone {
-    pub fn announce(self) {
-        println!("{self:?}");
-    }
-
     pub fn parse(line: &str) -> Option<Self> {
         let all = [Self::Ready, Self::Progress, Self::Drained, Self::Read];
         (all.into_iter()).find(|milestone| format!("{milestone:?}") == line)
@@ -62,6 +58,13 @@ impl Milestone {
 }
 
 impl Times {
+    /// Tells the conductor, if there is one.
+    pub(super) fn announce(self, milestone: Milestone) {
+        if self.start.is_none() {
+            println!("{milestone:?}");
+        }
+    }
+
     /// Waits for `ready`, within reason, and then for the start.
     pub(super) fn await_start(
         self,
@@ -74,7 +77,7 @@ impl Times {
         if !wait_until(deadline_ms, ready) {
             tracing::warn!("going on although not everyone is connected");
         }
-        Milestone::Ready.announce();
+        self.announce(Milestone::Ready);
         let clock = Clock::new(start_unix_ms.map_or_else(read_cue, Ok)?);
         if let Some(duration) = self.duration {
             clock.stop_at(clock.start_unix_ms + u64::from(duration) * 1000);

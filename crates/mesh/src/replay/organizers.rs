@@ -70,7 +70,7 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
         runtime.spawn(send_in_time(stage, queue, agent, clock.clone(), ledger));
     }
     let mut reported = 0;
-    let load = clock.run_to_stop(|| ledger.report(&mut reported));
+    let load = clock.run_to_stop(|| ledger.report(times, &mut reported));
 
     let mut sent = Sent {
         load,
@@ -219,13 +219,13 @@ async fn note_saves(
 }
 
 impl Ledger {
-    fn report(&self, reported: &mut u64) {
+    fn report(&self, times: Times, reported: &mut u64) {
         let answered = self.unanswered_sends.load(Relaxed) == 0;
         let (accepted, saved) = (self.accepted.load(Relaxed), self.saved.load(Relaxed));
         if answered && saved >= accepted {
-            Milestone::Drained.announce();
+            times.announce(Milestone::Drained);
         } else if std::mem::replace(reported, accepted + saved) != accepted + saved {
-            Milestone::Progress.announce();
+            times.announce(Milestone::Progress);
         }
     }
 

@@ -51,7 +51,7 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     let lengths: Vec<_> = phones.watchers.iter().map(length).collect();
     tracing::info!("reading every replica's log");
     received.pages = logs::pull(stage.directory(), &lengths);
-    Milestone::Read.announce();
+    times.announce(Milestone::Read);
 
     tracing::info!("verifying the members who were not live; the relays may stop now");
     let alarms = |phone: &Handset| phone.alarms.lock().clone();
