@@ -21,7 +21,7 @@ struct Run {
 }
 
 /// Organizer -5 sends "hello" at 100 ms to members 1 and 2, and to 9, who is not on her roster.
-fn honest_run() -> Run {
+fn stage() -> Stage {
     let mut settings = Settings::sized_for(4, 10);
     (settings.buckets, settings.shards) = (1, 1);
     let addresses = vec![(String::new(), String::new()); 4];
@@ -35,6 +35,27 @@ fn honest_run() -> Run {
         urgent: false,
         text: "hello".into(),
     };
+    Stage {
+        workload: Workload {
+            rosters: [(-5, vec![1, 2, 3])].into(),
+            sends: vec![send],
+            ..Workload::default()
+        },
+        directories: Directories::new(federation.directory).unwrap(),
+        casting: Casting {
+            phones: 1,
+            seed: 1,
+            reads: Reads::Whole,
+            light_tick_ms: None,
+            light_columns: None,
+            bystanders: 1,
+        },
+        population: Population::new(1, 0),
+        organizers: federation.organizers,
+    }
+}
+
+fn honest_run() -> Run {
     let answer = Answer {
         send: 0,
         alert: Ok(ALERT),
@@ -62,24 +83,7 @@ fn honest_run() -> Run {
         sha256: [page as u8; 32],
     };
     Run {
-        stage: Stage {
-            workload: Workload {
-                rosters: [(-5, vec![1, 2, 3])].into(),
-                sends: vec![send],
-                ..Workload::default()
-            },
-            directories: Directories::new(federation.directory).unwrap(),
-            casting: Casting {
-                phones: 1,
-                seed: 1,
-                reads: Reads::Whole,
-                light_tick_ms: None,
-                light_columns: None,
-                bystanders: 1,
-            },
-            population: Population::new(1, 0),
-            organizers: federation.organizers,
-        },
+        stage: stage(),
         sent: Sent {
             answers: vec![answer],
             ..Sent::default()
