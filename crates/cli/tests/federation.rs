@@ -286,3 +286,27 @@ fn mistakes_are_refused_with_their_cause() {
     world.refused("fed set", "name a setting");
     world.refused("fed publish", "no relay took");
 }
+
+#[test]
+fn the_default_settings_fit_the_rosters() {
+    let mut world = World::new();
+    (0..2).for_each(|relay| world.init_relay(relay));
+    for (roster, options, buckets, peak) in [
+        (400, "", 1, 400),
+        (40_000, "", 40, 40_000),
+        (2_000_000, "", 256, 600_000),
+        (500, "--peak 600000", 256, 600_000),
+    ] {
+        world.ok(&format!(
+            "org --dir o{roster} init --name A --roster {roster}"
+        ));
+        let fed = |line: &str| world.ok(&format!("fed --dir f{roster} {line}"));
+        fed("init");
+        let requests = format!("r0/request.json r1/request.json o{roster}/request.json");
+        fed(&format!("found --name M {requests} {options}"));
+        let directory: Value = serde_json::from_str(&fed("show --json")).unwrap();
+        assert_eq!(directory["settings"]["buckets"], buckets);
+        assert_eq!(directory["settings"]["peak"], peak);
+        assert!(!fed("show").contains("one of about"));
+    }
+}

@@ -7,10 +7,12 @@ use lantern_round::parcel;
 
 const DAY_S: f64 = 86_400.0;
 
-pub fn print(directory: &Directory, members: u64) {
+/// The directory does not say how many members there are, so what depends on that may be left out.
+pub fn print(directory: &Directory, members: Option<u64>) {
     let settings = &directory.settings;
+    let whose = members.map_or(String::new(), |count| format!(" for {count} members"));
     println!(
-        "\nCosts for {members} members, at a pace of {} columns of {} bytes every {} ms:",
+        "\nCosts{whose}, at a pace of {} columns of {} bytes every {} ms:",
         settings.pace, settings.column_bytes, settings.round_ms
     );
     print_reading(directory, members);
@@ -19,7 +21,7 @@ pub fn print(directory: &Directory, members: u64) {
 }
 
 /// The costs that follow the pace. Under a budget, a quiet day's include what the noise buys.
-fn print_reading(directory: &Directory, members: u64) {
+fn print_reading(directory: &Directory, members: Option<u64>) {
     let settings = &directory.settings;
     let silent_paces = Terms::of(directory).map(Terms::silent_paces);
     let row = |what: &str, unit: &str, at_pace: &dyn Fn(u16) -> f64| {
@@ -41,7 +43,6 @@ fn print_reading(directory: &Directory, members: u64) {
     let per_s = |bytes: usize| bytes as f64 * 1000.0 / f64::from(settings.round_ms);
     let light = |pace: u16| Light::default().wire_bytes_per_s(settings, pace.max(1));
     let relays = directory.relays.len() as f64;
-    let phones = members as f64 / relays;
     let buckets_held = f64::from(settings.buckets) * f64::from(settings.replicas) / relays;
 
     row("A phone that reads its whole bucket", "MB a day", &|pace| {
@@ -50,12 +51,14 @@ fn print_reading(directory: &Directory, members: u64) {
     row("A phone with light reads, at most", "MB a day", &|pace| {
         light(pace) * DAY_S / 1e6
     });
-    row("A relay's uplink, with packet headers", "Mbit/s", &|pace| {
-        per_s(sent(pace)) * phones * 8.0 / 1e6
-    });
-    row("A relay's traffic, likewise", "GB a day", &|pace| {
-        per_s(sent(pace)) * phones * DAY_S / 1e9
-    });
+    if let Some(phones) = members.map(|count| count as f64 / relays) {
+        row("A relay's uplink, with packet headers", "Mbit/s", &|pace| {
+            per_s(sent(pace)) * phones * 8.0 / 1e6
+        });
+        row("A relay's traffic, likewise", "GB a day", &|pace| {
+            per_s(sent(pace)) * phones * DAY_S / 1e9
+        });
+    }
     row("A relay's disk", "GB a day", &|pace| {
         per_s(stored(pace)) * buckets_held * DAY_S / 1e9
     });
@@ -79,12 +82,17 @@ fn print_upload(directory: &Directory) {
     );
 }
 
-fn print_hidden(directory: &Directory, members: u64) {
+fn print_hidden(directory: &Directory, members: Option<u64>) {
     let settings = &directory.settings;
-    let crowd = members / u64::from(settings.buckets);
-    println!(
-        "\nA relay learns who takes part, and that a phone is one of about {crowd} in its bucket."
-    );
+    let buckets = u64::from(settings.buckets);
+    let place = match members {
+        Some(count) => format!(
+            "that a phone is one of about {} in its bucket",
+            count.div_ceil(buckets)
+        ),
+        None => format!("each phone's bucket, out of {buckets}"),
+    };
+    println!("\nA relay learns who takes part, and {place}.");
     match settings.budget {
         None => println!("At ε = 0, silence and a citywide alert look the same to it."),
         Some(budget) => println!(

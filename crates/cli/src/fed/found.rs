@@ -12,7 +12,13 @@ use super::cost;
 use super::folder::{Folder, read_request};
 use super::tuning::Tuning;
 
-const DEFAULT_PEAK: u32 = 600_000;
+/// The default peak reaches every member, up to what 256 buckets carry on gigabit relays.
+const MAX_DEFAULT_PEAK: u64 = 600_000;
+/// A relay sees each phone's bucket, so by default a member shares hers with this many.
+const CROWD: u64 = 1000;
+/// That leaves room to grow this many times over before a bucket is as full as in a city of 2,000,000.
+const GROWTH: u64 = 8;
+const MAX_DEFAULT_BUCKETS: u64 = 256;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,9 +28,10 @@ pub struct Args {
     /// Files from `lantern relay init` and `lantern org init`. Ids follow this order.
     #[arg(required = true)]
     requests: Vec<PathBuf>,
-    /// Fewer buckets hide each member in a larger crowd, and cost each phone more. Permanent.
-    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u16).range(1..))]
-    buckets: u16,
+    /// Fewer buckets hide each member in a larger crowd, and cost each phone more. Permanent, so
+    /// allow for growth [default: one for each 1000 members, up to 256].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    buckets: Option<u16>,
     /// The length of a round. Permanent.
     #[arg(long, value_parser = clap::value_parser!(u32).range(200..=60_000))]
     round_ms: Option<u32>,
@@ -42,19 +49,12 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
         relays.len() >= 2 && !organizers.is_empty(),
         "a federation needs at least two relays (six for five replicas) and one organizer"
     );
-    let peak = args.tuning.peak.unwrap_or(DEFAULT_PEAK);
-    let mut settings = Settings::sized_for(relays.len().try_into()?, peak);
-    settings.buckets = args.buckets;
-    settings.shards = settings.shards.min(args.buckets);
-    settings.round_ms = args.round_ms.unwrap_or(settings.round_ms);
-    settings.pace = sizing::pace(&settings);
-    args.tuning.apply(&mut settings)?;
-
     let members = organizers.iter().map(|request| match request.role {
         Role::Organizer { roster, .. } => u64::from(roster),
         Role::Relay { .. } => 0,
     });
     let members = members.sum();
+    let settings = args.settings(relays.len().try_into()?, members)?;
     let lanes = |roster| sizing::lanes_among(&settings, roster, members);
     let relays = (0..)
         .zip(relays)
@@ -69,9 +69,31 @@ pub fn run(folder: &Folder, args: Args) -> Result<()> {
         organizers.collect::<Result<_>>()?,
     ))?;
     list(&directory);
-    cost::print(&directory, members);
+    cost::print(&directory, Some(members));
+    if args.buckets.is_none() && u64::from(settings.buckets) < MAX_DEFAULT_BUCKETS {
+        println!(
+            "The number of buckets is permanent, and {} will do for up to {} members. For more, \
+             delete the directories folder now and found again with --buckets.",
+            settings.buckets,
+            u64::from(settings.buckets) * CROWD * GROWTH
+        );
+    }
     println!("\nNext: give a copy of the directories folder to every relay and organizer.");
     Ok(())
+}
+
+impl Args {
+    fn settings(&self, relays: u16, members: u64) -> Result<Settings> {
+        let peak = (self.tuning.peak).unwrap_or(members.min(MAX_DEFAULT_PEAK) as u32);
+        let crowds = (members.max(peak.into()) / CROWD).clamp(1, MAX_DEFAULT_BUCKETS);
+        let mut settings = Settings::sized_for(relays, peak);
+        settings.buckets = self.buckets.unwrap_or(crowds as u16);
+        settings.shards = settings.shards.min(settings.buckets);
+        settings.round_ms = self.round_ms.unwrap_or(settings.round_ms);
+        settings.pace = sizing::pace(&settings);
+        self.tuning.apply(&mut settings)?;
+        Ok(settings)
+    }
 }
 
 pub fn relay(id: RelayId, request: Request) -> Result<RelayEntry> {

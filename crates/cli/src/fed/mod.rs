@@ -47,9 +47,9 @@ enum Command {
     },
     /// List the relays and organizers, and what the settings cost and hide.
     Show {
-        /// Members of the federation, for a relay's share of them.
-        #[arg(long, default_value_t = 2_000_000)]
-        members: u64,
+        /// How many members there are, which gives a relay's uplink and the crowd in a bucket.
+        #[arg(long)]
+        members: Option<u64>,
         /// Print the newest directory as JSON instead.
         #[arg(long)]
         json: bool,

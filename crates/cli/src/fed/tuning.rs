@@ -7,7 +7,7 @@ const DAY_MS: u64 = 86_400_000;
 
 #[derive(clap::Args, Default, PartialEq)]
 pub struct Tuning {
-    /// Notifications in two minutes to size the pace for [at founding: 600000].
+    /// Notifications in two minutes to size the pace for [at founding: the members, up to 600000].
     #[arg(long)]
     pub peak: Option<u32>,
     /// Columns in a page, in place of what the peak gives.
