@@ -3,17 +3,24 @@
 use std::sync::{Arc, LazyLock};
 
 use lantern_protocol::founding::{self, Local};
-use lantern_protocol::{Directories, Settings, Shard};
+use lantern_protocol::{Budget, Directories, Settings, Shard};
 use lantern_replica::{Config, Error, Replica};
 use rand::SeedableRng;
 use tempfile::TempDir;
 
 /// Six relays, which never run, and two organizers.
-pub static FEDERATION: LazyLock<Local> = LazyLock::new(|| {
-    let addresses = vec![("relay.invalid:1".into(), "relay.invalid:2".into()); 6];
+pub static FEDERATION: LazyLock<Local> =
+    LazyLock::new(|| federation(&["relay.invalid:1"; 6], None));
+
+/// A relay for each of these mesh addresses, and two organizers. The keys are always the same.
+pub fn federation(addresses: &[&str], budget: Option<Budget>) -> Local {
+    let mut settings = Settings::sized_for(addresses.len() as u16, 2_000);
+    settings.budget = budget;
+    let pair = |mesh: &&str| (mesh.to_string(), "relay.invalid:2".into());
+    let addresses: Vec<_> = addresses.iter().map(pair).collect();
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    founding::local(Settings::sized_for(6, 2_000), &addresses, &[1, 2], &mut rng).unwrap()
-});
+    founding::local(settings, &addresses, &[1, 2], &mut rng).unwrap()
+}
 
 /// A folder that holds the empty log of shard 0.
 pub fn founded() -> TempDir {

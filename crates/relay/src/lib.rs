@@ -22,5 +22,5 @@ mod shards;
 
 pub use error::Error;
 pub use home::Home;
-pub use mesh::{TooManyParcels, check_parcels_fit};
+pub use mesh::{Call, Reply, TooManyParcels, check_parcels_fit};
 pub use process::{Options, run};
