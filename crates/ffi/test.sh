@@ -5,8 +5,9 @@ cd "$(dirname "$0")/../.."
 built="${CARGO_TARGET_DIR:-$PWD/target}/debug"
 bindings="$built/bindings"
 
-# With the whole workspace, dependencies have the features that they had for its tests.
-cargo build --locked --workspace --features lantern-ffi/bindgen --lib --bins --example bindgen
+# With the whole workspace, dependencies have the features that `.ci/run` tested them with.
+cargo build --locked --workspace --exclude lantern-fuzz --features lantern-ffi/bindgen \
+    --lib --bins --example bindgen
 "$built/examples/bindgen" generate --language python --no-format --out-dir "$bindings" \
     "$built/liblantern_ffi.so"
 cp "$built/liblantern_ffi.so" "$bindings"
