@@ -95,6 +95,7 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
             println!("Restored. Start the agent with `lantern org run`.");
         }
         Command::Passphrase => {
+            ensure!(Client::open(dir).is_err(), "stop the agent first");
             Agent::change_lock(dir, &lock()?, &new_lock(NEW_PASSPHRASE)?)?;
             println!("Changed. Earlier backups still open with the old passphrase.");
         }

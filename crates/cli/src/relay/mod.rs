@@ -97,11 +97,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             mesh_address,
             public_address,
         } => {
-            let (key, request) = home.init(Role::Relay {
+            let made = home.init(Role::Relay {
                 cooperative,
                 mesh_address,
                 public_address,
-            })?;
+            });
+            let (key, request) = made.context("cannot set up the folder that --dir names")?;
             println!("This relay's key is {key}");
             println!(
                 "Send {} to the administrator, and confirm the key by voice.",
