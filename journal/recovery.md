@@ -67,6 +67,12 @@ The evidence has to be somewhere that a rollback does not reach. We use two kind
 
 A *reboot* with two peers down still waits for one of them. There is no override for an operator.
 
+A second review asked whether that wait is forced, since the first promise speaks of a reachable majority. It is. The
+history above takes one bad disk and one partition, both within the promises, and the three running replicas hold the
+same bytes in it as after an innocent power cut. Going on forks the chain in one history and waiting is late in the
+other; `without_the_gate_a_lost_disk_forks_the_chain` shows the fork, for a rollback too. Only a counter that survives
+a power cut and no rollback, such as a TPM's, could tell them apart, and a rented virtual machine cannot be assumed to have one.
+
 ## Bugs found
 
 By the simulation, unless marked. None forked the chain or lost a committed round with five replicas. Most stopped a
@@ -89,6 +95,7 @@ shard for good, and most needed a replacement under way.
 | A restarted replica called itself current while two pages behind (found by `lantern check`) | It must hold all that the leader has committed |
 | That fix could be satisfied by old news: 1 schedule in 800 | A majority must echo a fresh challenge |
 | And by a leader that had itself restarted and forgotten its last commit: 1 in 10,000 | The word must come from a replica that still leads |
+| A newcomer called its archive complete while rounds of the old directory waited for their certificates, or were unsynced. Both old relays left, and after a wiped disk and a power cut **pages were lost**: seed 1765, three replicas, once other changes had shifted the schedules | Such a round makes the archive incomplete, and storing it forces a sync |
 
 One change was to the schedules. At first the wrong clock could hop between machines, so within seconds a majority had
 been a day ahead. That is outside what we promise, and a schedule now keeps to a fixed minority (two of five at once,
@@ -100,5 +107,5 @@ After the last of these fixes, seeds 0 to 9,999 all passed, certifying 380,810 p
 
 ## What the simulation does not cover
 
-Its disk is a model; the real files have their own tests, which tear and flip every byte of the log. Its peers never
-lie. It has one bucket and small pages, and no limit on bandwidth.
+Its disk is a model; the real files have their own tests, which tear and flip every byte of the log. Its one liar is
+described in journal/lying-leader.md. It has one bucket and small pages, and no limit on bandwidth.

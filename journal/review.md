@@ -1,6 +1,7 @@
 # A model's review of the cryptography and the round
 
-A language model that wrote none of the code read it against docs/threat-model.md. No cryptographer has.
+A language model that wrote none of the code read it against docs/threat-model.md. No cryptographer has. This is the
+first review, with its outcomes at the time; journal/second-review.md takes up findings 5 to 9.
 
 ## Method
 

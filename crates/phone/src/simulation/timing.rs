@@ -1,6 +1,6 @@
 //! A whole phone, with its threads and database, against a server on loopback that times it.
 //!
-//! `cargo test --release -p lantern-phone timing -- --ignored --nocapture` measures what a hit shifts.
+//! `cargo test -p lantern-phone timing -- --ignored --nocapture` measures what a hit shifts.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
