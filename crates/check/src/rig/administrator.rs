@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use lantern_agent::{Agent, Lock};
-use lantern_protocol::{DirectoryStore, OrganizerId};
+use lantern_protocol::{DirectoryStore, OrganizerId, TicketFormat};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -27,6 +27,8 @@ pub enum Change {
     Pace,
     /// Switches the budget on or off.
     Budget,
+    /// Switches between the first format of tickets and the second.
+    Tickets,
     /// Leaves the agent running.
     Revoke(usize),
     /// Moves the store of an agent that is down to a new device.
@@ -47,6 +49,10 @@ impl Rig {
             }
             Change::Budget if latest.settings.budget.is_some() => "set --epsilon 0".into(),
             Change::Budget => "set --epsilon 32".into(),
+            Change::Tickets => {
+                let first = latest.settings.ticket_format == TicketFormat::default();
+                format!("set --ticket-format {}", if first { 2 } else { 1 })
+            }
             Change::Revoke(id) if latest.organizer(OrganizerId(id as u32)).is_none() => {
                 return Ok(());
             }

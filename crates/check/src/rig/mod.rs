@@ -9,6 +9,7 @@ mod observer;
 mod office;
 mod screens;
 mod seizure;
+mod shape;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -20,8 +21,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use lantern_mesh::{Mesh, Plan, ReservedPort};
-use lantern_protocol::{Budget, Directories, Directory, Settings, sizing};
+use lantern_mesh::{Mesh, ReservedPort};
+use lantern_protocol::{Directories, Directory};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
@@ -33,6 +34,7 @@ pub use observer::Observer;
 use observer::Replica;
 pub use office::{Desk, MARKER, Office, POLL};
 pub use screens::Screens;
+pub use shape::Shape;
 
 use crate::Options;
 use crate::record::{Node, Record};
@@ -44,20 +46,6 @@ const INSTALLED: &str = "lantern";
 pub const DAY_S: u64 = 86_400;
 /// How long a mesh has to come up, or to come back after a fault.
 pub const PATIENCE: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy)]
-pub struct Shape {
-    pub relays: u16,
-    pub round_ms: u32,
-    /// Notifications in two minutes.
-    pub peak: u32,
-    pub organizers: usize,
-    /// Members whom every organizer has. The first organizer has `extra_members` too.
-    pub members: usize,
-    pub extra_members: usize,
-    /// The first members have a phone process each.
-    pub phones: usize,
-}
 
 pub struct Rig {
     pub folder: PathBuf,
@@ -87,32 +75,13 @@ pub struct Rig {
     http: reqwest::blocking::Client,
 }
 
-impl Shape {
-    fn plan(&self, epsilon: f64) -> Plan {
-        let mut settings = Settings::sized_for(self.relays, self.peak);
-        settings.buckets = self.relays;
-        settings.round_ms = self.round_ms;
-        settings.pace = sizing::pace(&settings);
-        settings.budget = (epsilon > 0.0).then(|| Budget::new((epsilon * 1000.0) as u32));
-        let mut lanes = vec![settings.pace.div_ceil(2).max(2); self.organizers];
-        // The last organizer has no agent: the checker may play her itself.
-        lanes.push(1);
-        Plan {
-            settings,
-            relays: self.relays.into(),
-            lanes,
-            partitions: false,
-        }
-    }
-}
-
 impl Rig {
     /// Makes every key and folder under `folder`, and starts nothing.
     pub fn found(options: &Options, folder: &Path, shape: Shape) -> Result<Self> {
         fs::create_dir_all(folder)?;
         let first = options.upgrade_from.as_ref().unwrap_or(&options.lantern);
         symlink(first, folder.join(INSTALLED))?;
-        let mesh = Mesh::found(folder.join(INSTALLED), folder, shape.plan(options.epsilon))?;
+        let mesh = Mesh::found(folder.join(INSTALLED), folder, shape.plan(options))?;
         let tap = Tap::start()?;
         let relays = (0..shape.relays.into()).map(Node::Relay);
         let clients = (0..shape.organizers)

@@ -112,7 +112,20 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
         );
     }
 
-    let desk = Desk::new(&rig, 0);
+    forge_receipts(&rig, &all, &mut note)?;
+    note(
+        "the same invite after a restart",
+        refuses_after_restart(&mut rig, &all)?,
+    );
+    Ok(Record {
+        tricks,
+        ..rig.stop()?
+    })
+}
+
+/// The agent must take neither kind of false receipt for saved, and then a true one.
+fn forge_receipts(rig: &Rig, all: &Impostors, mut note: impl FnMut(&str, bool)) -> Result<()> {
+    let desk = Desk::new(rig, 0);
     let alert = desk
         .send("key", Some(&[0]), MARKER)?
         .context("the agent refused an alert")?;
@@ -140,15 +153,6 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
         (publish(3, <[u8]>::to_vec)? == 1)
             .then_some(())
             .context("never saved")
-    })?;
-
-    note(
-        "the same invite after a restart",
-        refuses_after_restart(&mut rig, &all)?,
-    );
-    Ok(Record {
-        tricks,
-        ..rig.stop()?
     })
 }
 

@@ -131,6 +131,7 @@ pub const FAULTS: &[Fault] = &[
     fault("restart-with-two-down", restart_with_two_down),
     fault("new-pace", |aim| unheard(aim, Change::Pace)),
     fault("new-budget", |aim| unheard(aim, Change::Budget)),
+    fault("new-tickets", new_tickets),
     fault("stolen-laptop", stolen_laptop),
     destroying("replace-relay", replace_relay),
     destroying("corrupt-record", corrupt_record),
@@ -285,6 +286,13 @@ fn unheard(aim: &mut Aim, change: Change) -> Script {
     let absent = [&aim.first(1), &aim.agents[1..2], &aim.phones[2..3]].concat();
     let mut script = down(0, absent, HOLD_MS);
     script.push((aim.in_commit(), Administer(change)));
+    script
+}
+
+/// The format may change only after an upgrade, so every relay and agent restarts first.
+fn new_tickets(aim: &mut Aim) -> Script {
+    let mut script = down(0, [&aim.relays[..], &aim.agents].concat(), 500);
+    script.push((6_000, Administer(Change::Tickets)));
     script
 }
 
