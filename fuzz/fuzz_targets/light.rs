@@ -1,28 +1,31 @@
-//! A light reader's query as a relay answers it, and a run of digests as the reader verifies it.
+//! A light reader's queries and frames as a relay answers them, and replies as the reader checks them.
 #![no_main]
 
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use lantern_fuzz::FEDERATION;
-use lantern_protocol::light::{Prepared, Query, Run};
+use lantern_protocol::light::{Ask, BareRun, Frame, Prepared, Query, Reply, Run, Seed};
 use lantern_protocol::{Bucket, Certificate, CertifiedPage, Hash, Header, Page, PageNumber, Round};
+
+fn header(number: u64) -> Header {
+    Header {
+        bucket: Bucket(0),
+        number: PageNumber(number),
+        round: Round(number),
+        directory: 1,
+        previous: Hash::default(),
+    }
+}
 
 /// Pages of one to three columns.
 static PAGES: LazyLock<Vec<Arc<Prepared>>> = LazyLock::new(|| {
     let column_bytes = FEDERATION.directory.settings.column_bytes;
     let prepare = |number: u64| {
-        let header = Header {
-            bucket: Bucket(0),
-            number: PageNumber(number),
-            round: Round(number),
-            directory: 1,
-            previous: Hash::default(),
-        };
         let body = vec![7; (number as usize + 1) * usize::from(column_bytes)].into();
         let certified = CertifiedPage {
             page: Page {
-                header,
+                header: header(number),
                 column_bytes,
                 body,
             },
@@ -38,6 +41,16 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Some(query) = Query::decode(bytes.clone()) {
         query.answer(&PAGES);
     }
+    let _ = (Ask::length(data), Reply::decode(data));
+    let query = match Ask::decode(data) {
+        Ok(Ask::Fetch(fetch)) => fetch.query(),
+        Ok(Ask::Follow(follow)) => (follow.span(3))
+            .and_then(|span| PAGES.get(span.start as usize..span.end as usize))
+            .and_then(|pages| follow.answer(pages, &mut Some(Seed([0; 16])))?.1),
+        Err(_) => None,
+    };
+    query.and_then(|query| query.answer(&PAGES));
+    let _ = BareRun(bytes.clone()).chain(&FEDERATION.directory, header(0), Hash::default());
     assert!(
         Run(bytes)
             .verify(&FEDERATION.directory, Bucket(0), PageNumber(0))

@@ -312,9 +312,15 @@ fn a_mutated_frame_is_refused_or_gets_a_bounded_answer() {
         assert_eq!(Ask::decode(&frame[1..]), Ok(ask));
         for _ in 0..2000 {
             let reply = match Ask::decode(&chain.mutate(&frame[1..])) {
-                Ok(Ask::Follow(follow)) => chain
-                    .follow(&follow, &mut None)
-                    .map(|(digests, sums)| Reply::Digests(digests, sums)),
+                Ok(Ask::Follow(follow)) => {
+                    chain
+                        .follow(&follow, &mut None)
+                        .map(|(digests, sums)| Reply::Digests {
+                            digests,
+                            sums,
+                            current: true,
+                        })
+                }
                 Ok(Ask::Fetch(fetch)) => chain.sums(fetch).map(Reply::Sums),
                 Err(_) => None,
             };

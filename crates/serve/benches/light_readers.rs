@@ -102,7 +102,7 @@ fn tick(
         fetches: args.columns,
         check: (last_seed.replace(seed).is_none()).then_some(Check { seed, branch }),
     };
-    let Reply::Digests(_, one) = client.ask(Bucket(bucket), &Ask::Follow(follow))? else {
+    let Reply::Digests { sums: one, .. } = client.ask(Bucket(bucket), &Ask::Follow(follow))? else {
         bail!("no digests");
     };
     let all = args.reach as usize * args.pace;

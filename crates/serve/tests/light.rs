@@ -47,8 +47,16 @@ fn each_connection_keeps_its_own_seed_from_tick_to_tick() {
     let (mut follow, mut seed) = (follow(&archive), SEED);
     for column in (0..COLUMNS).step_by(9) {
         let one = match source.ask(BUCKET, &Ask::Follow(follow.clone())).unwrap() {
-            Reply::Digests(Digests::Certified(_), sums) if column == 0 => sums,
-            Reply::Digests(Digests::Bare(_), sums) if column > 0 => sums,
+            Reply::Digests {
+                digests: Digests::Certified(_),
+                sums,
+                ..
+            } if column == 0 => sums,
+            Reply::Digests {
+                digests: Digests::Bare(_),
+                sums,
+                ..
+            } if column > 0 => sums,
             reply => panic!("{reply:?}"),
         };
         let ask = Ask::Fetch(fetch(&archive, seed, column));
@@ -96,7 +104,11 @@ fn plain_http_gives_the_same_digests_and_columns() {
     let (archive, _server) = Archive::serve(1, PAGES, PACE).unwrap();
     let mut client = archive.client();
     let reply = client.ask(BUCKET, &Ask::Follow(follow(&archive)));
-    let Ok(Reply::Digests(Digests::Certified(run), _)) = reply else {
+    let Ok(Reply::Digests {
+        digests: Digests::Certified(run),
+        ..
+    }) = reply
+    else {
         panic!("expected a run");
     };
     assert_eq!(client.get("/v1/buckets/0/digests?from=8").unwrap(), run.0);

@@ -274,7 +274,11 @@ impl Replicas<'_> {
                 let reply = match follow.answer(&pages, &mut seed) {
                     Some((digests, query)) => {
                         let sums = query.map(sums).transpose()?.flatten();
-                        Some(Reply::Digests(digests, sums.unwrap_or_default()))
+                        Some(Reply::Digests {
+                            digests,
+                            sums: sums.unwrap_or_default(),
+                            current: true,
+                        })
                     }
                     None => None,
                 };

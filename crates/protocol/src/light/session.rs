@@ -56,7 +56,12 @@ pub struct Fetch {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Digests(Digests, Bytes),
+    Digests {
+        digests: Digests,
+        sums: Bytes,
+        /// Whether the replica is in touch with its shard.
+        current: bool,
+    },
     Sums(Bytes),
     /// With the status and the `Retry-After`, or zero, that HTTP would have had.
     Refused {

@@ -94,7 +94,12 @@ async fn digests_and_sums(
         Some(query) => sums(shared, bucket, query).await?,
         None => Bytes::new(),
     };
-    Ok(Reply::Digests(digests, sums))
+    let current = shared.shelf.source.is_current(bucket);
+    Ok(Reply::Digests {
+        digests,
+        sums,
+        current,
+    })
 }
 
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {

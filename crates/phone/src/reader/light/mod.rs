@@ -81,7 +81,7 @@ impl<T: Transport> Reader<'_, T> {
     pub(super) fn read_light(&mut self, light: Light) -> Result<(), Trouble> {
         let head = self.find_start(light)?;
         self.light.reach.iter_mut().for_each(Reach::begin_visit);
-        let mut more = false;
+        let (mut more, mut hurried) = (false, false);
         loop {
             let far_behind = head.next.saturating_sub(self.next()) > PREVIEW_BEYOND_PAGES;
             let previewing = far_behind && self.transport.now_ms() >= self.light.next_tick_ms;
@@ -92,7 +92,7 @@ impl<T: Transport> Reader<'_, T> {
             };
             let plan = self.plan(lane, light, head, more);
             let digests = self.follow(&plan)?;
-            let pages = digests.new as u64;
+            let (pages, current) = (digests.new as u64, digests.current);
             if let Err(Blame(sources)) = self.finish_tick(&plan, digests) {
                 sources
                     .into_iter()
@@ -103,10 +103,14 @@ impl<T: Transport> Reader<'_, T> {
             if more {
                 continue;
             }
-            if self.is_overdue() || (!previewing && self.next() < head.next) {
+            if !current || self.is_overdue() || (!previewing && self.next() < head.next) {
                 return Err(Trouble::Stale);
             }
             self.report_if_level();
+            // The last source may have cost most of a tick, with an alert's text still to fetch.
+            if !previewing && !std::mem::replace(&mut hurried, true) {
+                continue;
+            }
             while self.light.next_tick_ms <= self.transport.now_ms() {
                 self.light.next_tick_ms += light.tick_ms();
             }

@@ -25,6 +25,7 @@ pub(super) struct Followed {
     pages: Vec<ChainedDigest>,
     /// How many of the pages, from the end, it sent.
     pub new: usize,
+    pub current: bool,
     seed: Seed,
     sums: Bytes,
 }
@@ -59,18 +60,20 @@ impl<T: Transport> Reader<'_, T> {
             check: next_seed.is_none().then_some(Check { seed, branch }),
         };
         let reply = self.ask(self.source, &Ask::Follow(follow))?;
-        let (new, sums) = match (reply, pages.last().filter(|_| next_seed.is_some())) {
-            (Reply::Digests(Digests::Certified(run), sums), _) => {
-                let (directories, from) = (&self.directories, plan.from.next);
-                (
-                    ChainedDigest::certified(directories, self.bucket, from, run)?,
-                    sums,
-                )
+        let Reply::Digests {
+            digests,
+            sums,
+            current,
+        } = reply
+        else {
+            return Err(Trouble::Malformed);
+        };
+        let new = match (digests, pages.last().filter(|_| next_seed.is_some())) {
+            (Digests::Certified(run), _) => {
+                ChainedDigest::certified(&self.directories, self.bucket, plan.from.next, run)?
             }
-            (Reply::Digests(Digests::Bare(run), sums), Some(last)) => {
-                (last.extend(&self.directories, run)?, sums)
-            }
-            _ => return Err(Trouble::Malformed),
+            (Digests::Bare(run), Some(last)) => last.extend(&self.directories, run)?,
+            (Digests::Bare(_), None) => return Err(Trouble::Malformed),
         };
         if new.len() as u64 > plan.pages {
             return Err(Trouble::WrongPage);
@@ -85,6 +88,7 @@ impl<T: Transport> Reader<'_, T> {
         Ok(Followed {
             pages,
             new: new.len(),
+            current,
             seed,
             sums,
         })
