@@ -147,13 +147,15 @@ impl Digests {
     }
 }
 
-/// The oldest columns come first, since they leave the reader's reach first. One that is less likely
-/// to hold anything lets those of so many later pages pass.
+/// The oldest columns come first, since they leave the reader's reach first. But each lets some of so
+/// many later pages pass: a lone alert, which one fetch finishes, and whatever is likelier to hold anything.
 fn turn(page: PageNumber, want: Want) -> u64 {
+    const TEXT_PAGES: u64 = LOOKBACK_PAGES + 8;
     page.0.saturating_add(match want {
-        Want::Record { slot: 0 } | Want::Part(PartOdds::Sure) => 0,
-        Want::Record { .. } => 8,
-        Want::Part(PartOdds::Unknown) => LOOKBACK_PAGES,
-        Want::Part(PartOdds::Remote) => 4 * LOOKBACK_PAGES,
+        Want::Record { slot: 0 } => 0,
+        Want::Part(PartOdds::Sure) => TEXT_PAGES,
+        Want::Record { .. } => TEXT_PAGES + 8,
+        Want::Part(PartOdds::Unknown) => TEXT_PAGES + LOOKBACK_PAGES,
+        Want::Part(PartOdds::Remote) => TEXT_PAGES + 4 * LOOKBACK_PAGES,
     })
 }

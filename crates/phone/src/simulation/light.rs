@@ -167,6 +167,20 @@ fn the_longest_text_drains_at_the_fixed_rate() {
 }
 
 #[test]
+fn a_lone_alert_passes_a_long_text_that_is_draining() {
+    let mut world = World::new(1, |_| {});
+    world.publish(20);
+    let long = world.send(4096);
+    world.publish(10);
+    let lone = world.send(280);
+    world.publish(60);
+    let mut trial = light_trial(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    assert_eq!(trial.shown_ids(), [lone, long]);
+    assert!(waits_ms(&world, &trial)[0] <= 5000);
+}
+
+#[test]
 fn a_burst_past_the_reach_holds_the_cursor_until_a_whole_read_gets_the_rest() {
     let (world, mut trial) = burst(&[280; 80], 300);
     let status = trial.state.status(world.now_ms());
