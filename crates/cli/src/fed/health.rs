@@ -27,6 +27,8 @@ struct ReplicaReport {
     leader: Option<RelayId>,
     next_page: u64,
     voters: Vec<RelayId>,
+    #[serde(default)]
+    dissenters: Vec<RelayId>,
 }
 
 #[derive(Serialize)]
@@ -45,6 +47,20 @@ struct ShardHealth {
     missing: Vec<RelayId>,
     /// How many more replicas can fail before the shard stops. Negative if it has.
     margin: i32,
+}
+
+impl Report {
+    fn problem(&self, newest: u32) -> Option<String> {
+        if let Some(replica) = self.shards.iter().find(|it| !it.dissenters.is_empty()) {
+            return Some(format!(
+                "in shard {}, relay {} signs other pages than this one, so a replica has lied; \
+                 see \"Repair after a lie\" in docs/replication.md",
+                replica.shard, replica.dissenters[0]
+            ));
+        }
+        (self.directory < newest)
+            .then(|| format!("it lacks directory version {newest}; run `lantern fed publish`"))
+    }
 }
 
 /// A relay's words may hold anything.
@@ -91,8 +107,7 @@ pub fn status(directories: &Directories, json: bool) -> Result<ExitCode> {
         release: (report.as_ref().ok()).map(|report| report.release.escape_debug().to_string()),
         problem: match report {
             Err(error) => Some(quoted(error)),
-            Ok(report) => (report.directory < newest)
-                .then(|| format!("it lacks directory version {newest}; run `lantern fed publish`")),
+            Ok(report) => report.problem(newest),
         },
     });
     let relays: Vec<_> = relays.collect();
@@ -183,4 +198,24 @@ pub fn print_waves(directory: &Directory) {
 fn ids(relays: impl IntoIterator<Item = RelayId>) -> String {
     let ids: Vec<String> = relays.into_iter().map(|id| id.to_string()).collect();
     ids.join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_replica_that_names_a_dissenter_is_a_problem() {
+        let problem = |dissenters: &[u16]| {
+            let replica = json!({
+                "shard": 4, "current": true, "next_page": 9, "voters": [], "dissenters": dissenters
+            });
+            let report = json!({"release": "", "directory": 1, "shards": [replica]});
+            serde_json::from_value::<Report>(report).unwrap().problem(1)
+        };
+        assert_eq!(problem(&[]), None);
+        assert!(problem(&[7]).unwrap().starts_with("in shard 4, relay 7 "));
+    }
 }
