@@ -55,6 +55,17 @@ among 32 buckets, which flatters a trickle. And 300 organizers' express allowanc
 the buckets, which should hurt lone alerts among personal texts: their p99 was 11.7 s in one run on a
 crowded machine, and the two causes were not told apart.
 
+## Knowing when the phones are done
+
+A part of the phones does not know what was saved. A whole reader is done when it passes the last round, but a light reader
+passes no pages, so it waited until it had shown all that the workload sent it, or for 16 fetches with nothing new. One refused
+or pending notification therefore cost 159 s in silence, and a run on separate machines was stopped by hand and lost.
+
+Sweeping the bucket's pages would give the exact number owed, but a part watches only its own share of the buckets. A shorter
+patience would call a slow phone's alert missing. The phone already says whether it is current, which vouches for everything
+older than 14 s and a tick, so the part now takes its word, and the judge still checks it. With one refused send and a 9 s tick,
+a replay took 48 s in place of 181 s (one run each). A signal now ends the wait and keeps the record, with an alarm.
+
 ## Leaving nothing running
 
 `PR_SET_PDEATHSIG` needs `unsafe`, is Linux only, and fires when the spawning *thread* ends. A shell that
