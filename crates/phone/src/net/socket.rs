@@ -152,17 +152,17 @@ impl Read for Tcp {
 
 impl Write for Tcp {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[io::IoSlice::new(buffer)])
-    }
-
-    fn write_vectored(&mut self, buffers: &[io::IoSlice<'_>]) -> io::Result<usize> {
         self.stream
             .set_write_timeout(Some(time_left(&self.control, self.deadline)?))?;
-        let bytes = (&*self.stream)
-            .write_vectored(buffers)
-            .map_err(name_timeout)?;
+        let bytes = (&*self.stream).write(buffer).map_err(name_timeout)?;
         self.control.count_sent(bytes);
         Ok(bytes)
+    }
+
+    /// One packet, without `writev`: on a closed socket that raises SIGPIPE, which an app may not ignore.
+    fn write_vectored(&mut self, buffers: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        let parts: Vec<&[u8]> = buffers.iter().map(|buffer| &**buffer).collect();
+        self.write(&parts.concat())
     }
 
     fn flush(&mut self) -> io::Result<()> {
