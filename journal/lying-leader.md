@@ -92,6 +92,13 @@ election without their certified page, and we wiped the three. Snapshots may no 
 starts by checking that the leader has every page. After that, seeds 0 to 4,999 lose nothing and 1 needs the repair.
 That measures this generator: a liar who means to can always force the repair, or a fork.
 
+## What it cost the honest
+
+With every change in, seeds 0 to 4,999 of both sets of crash schedules pass, certifying 374,105 pages, and 600 runs with
+garbled messages give no panic. `lantern check faults` held every promise on 8 relays (seed 219987625), and again on a
+mesh that began on 0.1.0 and was upgraded by its restarts (seed 2538907302). Those two runs came before the rule on a snapshot's term.
+The liar exists only in the simulation: no lying process was run.
+
 ## Not closed
 
 A leader may append any number of empty entries. A cap would be the next attack, since an honest leader must add one to

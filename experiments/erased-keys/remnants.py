@@ -14,7 +14,7 @@ MODES = ["TRUNCATE", "DELETE", "PERSIST", "WAL"]
 COMMITS_A_DAY = 300
 
 
-def live_two_days(folder, mode, old_key):
+def live_two_days(folder: Path, mode: str, old_key: bytes) -> int:
     """Commits as a phone does: the record, some pages, and a trim. The first day has a backlog."""
     rng = random.Random(1)
     db = sqlite3.connect(folder / "phone.db")
