@@ -1,8 +1,10 @@
 //! A running agent, as its callers hold it.
 
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use lantern_notification::AlertId;
 use lantern_protocol::Directories;
@@ -24,8 +26,10 @@ use crate::{
 /// Long lists reach the desk in slices of about twenty milliseconds' work. A lone alert may wait
 /// for one, and on a starved machine that takes thirty times as long.
 const ROW_SLICE: usize = 2_000;
-const DRAFT_SLICE: usize = 250;
 const CURVE_SLICE: usize = 200;
+/// A draft costs far less in a long transaction, so these slices grow as far as their time allows.
+const DRAFT_SLICE: RangeInclusive<usize> = 250..=4_000;
+const DRAFT_SLICE_TIME: Duration = Duration::from_millis(200);
 /// A call with no more drafts than this passes the long lists.
 const PROMPT_DRAFTS: usize = 10;
 
@@ -139,10 +143,13 @@ impl Agent {
             _ => &self.trays.long,
         };
         let mut outcomes = Vec::with_capacity(drafts.len());
-        for slice in slices(Submission::all(drafts), DRAFT_SLICE) {
-            let count = slice.len();
+        let (mut rest, mut size) = (Submission::all(drafts), *DRAFT_SLICE.start());
+        while let Some(slice) = take(&mut rest, size) {
+            let (count, started) = (slice.len(), Instant::now());
             let answers = self.hand_in(tray, slice).await;
             outcomes.extend(answers.unwrap_or_else(|error| vec![Err(error); count]));
+            size = (size as f64 * DRAFT_SLICE_TIME.div_duration_f64(started.elapsed())) as usize;
+            size = size.clamp(*DRAFT_SLICE.start(), *DRAFT_SLICE.end());
         }
         outcomes
     }
@@ -333,9 +340,11 @@ async fn ask<T: Send + 'static>(
     answer.await.or(Err(Error::Stopped))?
 }
 
-fn slices<T>(items: impl IntoIterator<Item = T>, size: usize) -> impl Iterator<Item = Vec<T>> {
+fn slices<T>(items: Vec<T>, size: usize) -> impl Iterator<Item = Vec<T>> {
     let mut items = items.into_iter();
-    std::iter::from_fn(move || {
-        Some(items.by_ref().take(size).collect::<Vec<_>>()).filter(|slice| !slice.is_empty())
-    })
+    std::iter::from_fn(move || take(&mut items, size))
+}
+
+fn take<T>(items: &mut impl Iterator<Item = T>, size: usize) -> Option<Vec<T>> {
+    Some(Vec::from_iter(items.take(size))).filter(|slice| !slice.is_empty())
 }
