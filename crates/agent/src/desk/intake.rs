@@ -1,12 +1,12 @@
 //! Checking drafts, and accepting or refusing them.
 
-use lantern_notification::{AlertId, Content, MAX_TEXT_BYTES};
+use lantern_notification::{AlertId, MAX_TEXT_BYTES};
 use roaring::RoaringBitmap;
 
-use super::outbox::{self, Stored};
+use super::outbox::Stored;
 use super::{Desk, Submission};
 use crate::people::check_label;
-use crate::{Accepted, Audience, Draft, Error, Preview, Refusal, State, now_ms};
+use crate::{Accepted, Audience, Draft, Error, Refusal, State, now_ms};
 
 /// How many of a list of people an alert's status names.
 const NAMED_PEOPLE: usize = 3;
@@ -14,11 +14,11 @@ const NAMED_PEOPLE: usize = 3;
 const LATEST_MS: u64 = 221_845_392_000_000;
 
 /// A draft that breaks no rule.
-struct Checked {
-    alert: Stored,
-    not_enrolled: u64,
-    sample: String,
-    longest: String,
+pub(super) struct Checked {
+    pub alert: Stored,
+    pub not_enrolled: u64,
+    pub sample: String,
+    pub longest: String,
 }
 
 impl Desk {
@@ -113,34 +113,16 @@ impl Desk {
         Ok((id, fingerprint.as_chunks().0[0]))
     }
 
-    fn check(
+    pub(super) fn check(
         &self,
         submission: Submission,
         id: AlertId,
         fingerprint: [u8; 16],
     ) -> Result<Checked, Error> {
         let (draft, mut merges) = (submission.draft, submission.merges);
-        let invalid = |reason: &str| Err(Error::Invalid(reason.into()));
         let now_ms = now_ms();
         let send_ms = draft.send_ms.map_or(now_ms, |send_ms| send_ms.max(now_ms));
-        if draft.text.trim().is_empty() {
-            return invalid("the text is empty");
-        }
-        if draft.text.len() > MAX_TEXT_BYTES {
-            let bytes = draft.text.len();
-            return invalid(&format!(
-                "the text has {bytes} bytes, and the limit is {MAX_TEXT_BYTES}"
-            ));
-        }
-        if draft
-            .expires_ms
-            .is_some_and(|expires_ms| expires_ms <= send_ms)
-        {
-            return invalid("the alert would expire before it is sent");
-        }
-        if draft.expires_ms.unwrap_or(send_ms) > LATEST_MS {
-            return invalid("a time is too far ahead; times are in Unix milliseconds");
-        }
+        check_limits(&draft, send_ms)?;
         draft
             .corrects
             .map(|earlier| self.alert_number(earlier))
@@ -148,7 +130,9 @@ impl Desk {
         let audience = self.audience(&draft.to)?;
         let recipients = &audience & self.roster.enrolled();
         if recipients.is_empty() {
-            return invalid("the alert is for nobody who has enrolled");
+            return Err(Error::Invalid(
+                "the alert is for nobody who has enrolled".into(),
+            ));
         }
         let (sample, longest) = if draft.merge {
             self.try_merges(&draft.text, &recipients, &mut merges)?;
@@ -207,47 +191,29 @@ impl Desk {
             }
         }
     }
+}
 
-    pub fn preview(&self, draft: impl Into<Submission>) -> Result<Preview, Error> {
-        let checked = self.check(draft.into(), AlertId(0), [0; 16])?;
-        let (alert, settings) = (&checked.alert, self.settings());
-        let mut counts = vec![0; settings.buckets.into()];
-        for (_, bucket) in alert
-            .recipients
-            .iter()
-            .filter_map(|number| self.roster.member(number))
-        {
-            counts[usize::from(bucket.0)] += 1;
-        }
-        let fullest = counts.into_iter().max().unwrap_or(0);
-        let text_bytes = checked.longest.len();
-        let (encoded, column_bytes) = (
-            outbox::encode(Content {
-                text: checked.longest,
-                ..alert.content()
-            })?,
-            settings.column_bytes.into(),
-        );
-        let columns = match alert.merge {
-            true => fullest * encoded.estimated_columns(1, column_bytes),
-            false => encoded.estimated_columns(fullest, column_bytes),
-        };
-        let entry = self.directories.latest().organizer_with_key(&self.key);
-        let per_round = entry.map_or(1, |entry| entry.lanes).min(settings.pace);
-        // Under a budget, the pace rises only once the claim has been counted.
-        let delay = settings
-            .budget
-            .map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
-        let rounds = delay + columns.div_ceil(per_round.into()) as u64;
-        Ok(Preview {
-            recipients: alert.recipients.len(),
-            not_enrolled: checked.not_enrolled,
-            sample: checked.sample,
-            text_bytes,
-            estimated_ms: rounds * u64::from(settings.round_ms),
-            queued: self.outbox.queued,
-        })
+fn check_limits(draft: &Draft, send_ms: u64) -> Result<(), Error> {
+    let invalid = |reason: &str| Err(Error::Invalid(reason.into()));
+    if draft.text.trim().is_empty() {
+        return invalid("the text is empty");
     }
+    if draft.text.len() > MAX_TEXT_BYTES {
+        let bytes = draft.text.len();
+        return invalid(&format!(
+            "the text has {bytes} bytes, and the limit is {MAX_TEXT_BYTES}"
+        ));
+    }
+    if draft
+        .expires_ms
+        .is_some_and(|expires_ms| expires_ms <= send_ms)
+    {
+        return invalid("the alert would expire before it is sent");
+    }
+    if draft.expires_ms.unwrap_or(send_ms) > LATEST_MS {
+        return invalid("a time is too far ahead; times are in Unix milliseconds");
+    }
+    Ok(())
 }
 
 fn accepted(alert: &Stored, repeat: bool) -> Accepted {

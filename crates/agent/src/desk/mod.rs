@@ -8,12 +8,13 @@ mod express;
 mod feed;
 mod intake;
 mod line;
-mod merges;
 mod outbox;
+mod preview;
 mod progress;
 mod roster;
 mod schedule;
 mod stock;
+mod submission;
 #[cfg(test)]
 mod tests;
 
@@ -34,12 +35,12 @@ use crate::{
     setup,
 };
 use feed::Source;
-pub use merges::Submission;
 use outbox::{Outbox, Stored};
 pub use roster::Record;
 use roster::Roster;
 pub use schedule::{Job, Trays, trays};
 use stock::Stock;
+pub use submission::Submission;
 
 /// How long the desk signs before it looks for new jobs.
 const SIGNING_SLICE: Duration = Duration::from_millis(30);

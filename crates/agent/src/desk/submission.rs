@@ -1,4 +1,5 @@
-//! Trying an alert's merge fields on every recipient, while it can still be refused.
+//! A draft on its way to intake, whose merge fields are tried on every recipient while it can still
+//! be refused.
 //!
 //! That takes seconds for a long roster, so most of it is done ahead, a slice in each step.
 
