@@ -21,14 +21,19 @@ const REAL_WORK_NICENESS: i32 = 5;
 static SIGNERS: LazyLock<usize> =
     LazyLock::new(|| (available_parallelism().map_or(1, usize::from) - 1).max(1));
 
-/// The right to keep some threads busy with bulk signing. A desk waits for it without blocking, and
-/// there are no more of these than signers, so an express alert never queues behind other agents.
+/// Pieces of work that may queue for each signer. With fewer, the signers of a starved machine stand
+/// idle while desks wake to feed them.
+const QUEUED_PIECES: usize = 8;
+
+/// The right to queue bulk work for some signers. A desk blocks while its work is queued, but not
+/// while it waits for a turn, so other agents hold up its express alerts by a few pieces at most.
 pub struct Turn(SemaphorePermit<'static>);
 
 impl Turn {
     /// An agent's work grows with its lanes, so it gets a thread for each, as far as they go.
     pub async fn wait(lanes: usize) -> Self {
-        static FREE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*SIGNERS));
+        static FREE: LazyLock<Semaphore> =
+            LazyLock::new(|| Semaphore::new(QUEUED_PIECES * *SIGNERS));
         let threads = FREE.acquire_many(lanes.clamp(1, *SIGNERS) as u32);
         Self(threads.await.expect("the semaphore is never closed"))
     }

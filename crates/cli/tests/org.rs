@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
@@ -339,12 +341,13 @@ fn the_interface_wants_its_token_and_says_why_it_refuses() {
 
     let endpoint = std::fs::read(world.path("first/endpoint.json")).unwrap();
     let Endpoint { url, token } = serde_json::from_slice(&endpoint).unwrap();
-    let first_line = |head: String| {
-        use std::io::{BufRead, BufReader, Write};
-        let mut socket = std::net::TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let open = |head: String| {
+        let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
         write!(socket, "{head}\r\nhost: agent\r\n\r\n").unwrap();
-        BufReader::new(socket).lines().next().unwrap().unwrap()
+        BufReader::new(socket).lines()
     };
+    let first_line = |head: String| open(head).next().unwrap().unwrap();
     let request = |token: &str| format!("GET /v1/status HTTP/1.1\r\nauthorization: Bearer {token}");
     assert!(first_line(request(&token)).contains("200"));
     assert!(first_line(request(&token[1..])).contains("401"));
@@ -355,5 +358,18 @@ fn the_interface_wants_its_token_and_says_why_it_refuses() {
         MAX_BODY_BYTES + 1
     );
     assert!(first_line(oversized).contains("413"));
+
+    // Four uploads that stall fill the room for bodies, and a lone alert still gets in.
+    let post = |path: &str, bytes: usize| {
+        let head = format!("POST /v1/{path} HTTP/1.1\r\nauthorization: Bearer {token}\r\n");
+        head + &format!(
+            "content-type: application/json\r\nexpect: 100-continue\r\ncontent-length: {bytes}"
+        )
+    };
+    let mut uploads = [(); 4].map(|()| open(post("alerts/batch", MAX_BODY_BYTES)));
+    for upload in &mut uploads {
+        assert!(upload.next().unwrap().unwrap().contains("100 Continue"));
+    }
+    assert!(first_line(post("alerts", 5000)).contains("100 Continue"));
     [agent, phone].into_iter().for_each(kill);
 }

@@ -28,6 +28,9 @@ const PATIENT_ROUNDS: u64 = 4;
 /// missed in nearly every round, and the columns are full anyway.
 const REPLANNED_LANES: usize = 4;
 
+/// About how many parcels one signer is given at a time: a few milliseconds' work.
+const PIECE_PARCELS: usize = 8;
+
 /// An offer with real parcels whose fate is unknown.
 struct Flight {
     round: Round,
@@ -286,10 +289,12 @@ impl Stock {
             )
         });
         let news = |index: &usize| self.lines[*index].news;
-        if chosen.first().and_then(news) == Some(Priority::Express) {
+        let express = chosen.first().and_then(news) == Some(Priority::Express);
+        if express {
             chosen.retain(|index| news(index) == Some(Priority::Express));
         }
-        chosen.truncate(2 * threads);
+        let piece_lines = (PIECE_PARCELS / self.lanes.max(1)).max(2);
+        chosen.truncate(piece_lines * threads);
         let mut lines = Vec::new();
         for (index, line) in self.lines.iter_mut().enumerate() {
             if !chosen.contains(&index) {
@@ -311,9 +316,10 @@ impl Stock {
             };
             line.restock(source, &self.shelves, news, &order)
         };
-        match lines.len().min(threads) {
-            0 | 1 => lines.into_iter().try_for_each(fill),
-            _ => threads::signers().install(|| lines.into_par_iter().try_for_each(fill)),
+        // An express alert is signed here, so that it never queues behind another agent's surge.
+        match express || lines.is_empty() {
+            true => lines.into_iter().try_for_each(fill),
+            false => threads::signers().install(|| lines.into_par_iter().try_for_each(fill)),
         }
     }
 

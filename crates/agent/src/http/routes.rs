@@ -19,6 +19,8 @@ use crate::{Agent, AlertId, AlertsQuery, Draft, Error, PeopleQuery, Person, Refu
 pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// Requests wait, unread, while others hold this many bytes.
 const BODY_BYTES_IN_FLIGHT: usize = 4 * MAX_BODY_BYTES;
+/// Room for any alert to a few people. These never wait, or an upload would hold one up.
+const SMALL_BODY_BYTES: u64 = 32 << 10;
 
 /// The body of every answer that is not a success.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,7 +142,7 @@ async fn backup(agent: State<Agent>) -> Result<impl IntoResponse, Error> {
 async fn admit(State(budget): State<Arc<Semaphore>>, request: Request, next: Next) -> Response {
     let limit = MAX_BODY_BYTES as u64;
     match request.body().size_hint().upper().unwrap_or(limit) {
-        0 => next.run(request).await,
+        ..=SMALL_BODY_BYTES => next.run(request).await,
         bytes if bytes <= limit => {
             let _held = budget.acquire_many(bytes as u32).await;
             next.run(request).await
