@@ -3,9 +3,6 @@
 use lantern_notification::{AlertId, Kind};
 use serde::{Deserialize, Serialize};
 
-/// The most recipients that an express alert has.
-pub const MAX_EXPRESS_RECIPIENTS: u64 = 10;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Audience {

@@ -27,16 +27,15 @@ mod wire;
 use lantern_protocol::clock::now_ms;
 
 pub use alerts::{
-    Accepted, AlertStatus, AlertsPage, AlertsQuery, Audience, Draft, Event, MAX_EXPRESS_RECIPIENTS,
-    Preview, State,
+    Accepted, AlertStatus, AlertsPage, AlertsQuery, Audience, Draft, Event, Preview, State,
 };
 pub use budget::Spending;
 pub use error::{Error, Refusal};
 pub use handle::{Agent, Options};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
 pub use people::{
-    Enrolment, Group, Invited, Listed, MAX_LABEL_BYTES, MAX_PAGE_ENTRIES, MAX_PEOPLE,
-    MAX_PERSON_BYTES, PeoplePage, PeopleQuery, Person, ReplyOutcome, Standing, Upserted,
+    Enrolment, Group, Invited, Listed, MAX_PEOPLE, PeoplePage, PeopleQuery, Person, ReplyOutcome,
+    Standing, Upserted,
 };
 pub use setup::Restored;
 pub use status::{Organizer, Outage, Status, Traffic};

@@ -10,11 +10,11 @@ use crate::Error;
 /// The most people on one roster, removed ones included.
 pub const MAX_PEOPLE: usize = 4_000_000;
 /// The longest id, group name or field name, in bytes.
-pub const MAX_LABEL_BYTES: usize = 128;
+const MAX_LABEL_BYTES: usize = 128;
 /// The most bytes in one person's id, name, fields and groups together.
-pub const MAX_PERSON_BYTES: usize = 4096;
+const MAX_PERSON_BYTES: usize = 4096;
 /// The most entries in one page of people or alerts.
-pub const MAX_PAGE_ENTRIES: usize = 10_000;
+const MAX_PAGE_ENTRIES: usize = 10_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

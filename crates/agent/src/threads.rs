@@ -1,10 +1,9 @@
-//! The agent's threads.
+//! The threads that every agent in a process shares.
 //!
 //! Whatever relays can time runs on [`wire`], and does the same work whether or not anything is
-//! real. Whatever depends on real alerts runs at a lower priority: on each agent's own desk thread,
-//! and on the [`signers`] that all agents in a process share by [`Turn`]s.
+//! real. Whatever depends on real alerts runs at a lower priority: on [`desk`], and on the
+//! [`signers`], which go by [`Turn`]s.
 
-use std::io;
 use std::sync::LazyLock;
 use std::thread::available_parallelism;
 
@@ -24,6 +23,8 @@ static SIGNERS: LazyLock<usize> =
 /// Pieces of work that may queue for each signer. With fewer, the signers of a starved machine stand
 /// idle while desks wake to feed them.
 const QUEUED_PIECES: usize = 8;
+/// Beyond those that may be blocked on the signers. Hundreds would crowd out the wire.
+const SPARE_DESK_THREADS: usize = 16;
 
 /// The right to queue bulk work for some signers. A desk blocks while its work is queued, but not
 /// while it waits for a turn, so other agents hold up its express alerts by a few pieces at most.
@@ -55,6 +56,20 @@ pub fn wire() -> &'static Runtime {
     &RUNTIME
 }
 
+pub fn desk() -> &'static Runtime {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_multi_thread()
+            .thread_name("agent-desk")
+            .worker_threads(2)
+            .max_blocking_threads(QUEUED_PIECES * *SIGNERS + SPARE_DESK_THREADS)
+            .on_thread_start(lower_priority)
+            .enable_all()
+            .build()
+            .expect("threads can be started")
+    });
+    &RUNTIME
+}
+
 pub fn signers() -> &'static ThreadPool {
     static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
         ThreadPoolBuilder::new()
@@ -67,15 +82,9 @@ pub fn signers() -> &'static ThreadPool {
     &POOL
 }
 
-/// Runs `work` on a new thread.
-pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let thread = std::thread::Builder::new().name(name.into());
-    thread.spawn(work).map(drop)
-}
-
 /// Puts the calling thread below the main one, whatever niceness the process was started with.
 /// On Linux, each thread has its own.
-pub fn lower_priority() {
+fn lower_priority() {
     let lowered = getpriority_process(Some(getpid()))
         .and_then(|main| setpriority_process(None, main + REAL_WORK_NICENESS));
     if let Err(error) = lowered {

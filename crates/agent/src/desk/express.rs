@@ -8,8 +8,9 @@ use std::collections::HashMap;
 use lantern_notification::Kind;
 
 use super::outbox::Stored;
-use crate::{Draft, MAX_EXPRESS_RECIPIENTS};
+use crate::Draft;
 
+const MAX_EXPRESS_RECIPIENTS: u64 = 10;
 const MINUTE_MS: u64 = 60_000;
 /// Someone who writes each alert herself takes at least this long, and a program does not.
 const WRITING_MS: u64 = 10_000;

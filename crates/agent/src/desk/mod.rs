@@ -1,7 +1,7 @@
 //! Everything that depends on what is real: the roster, the outbox and the signing.
 //!
-//! One low-priority thread owns it all and works in short steps, so nothing here needs a lock and
-//! nothing here can hold up an offer.
+//! One task owns it all and works in short steps on low-priority threads, so nothing here needs a
+//! lock and nothing here can hold up an offer.
 
 mod enrolment;
 mod express;
@@ -111,7 +111,7 @@ impl Desk {
         })
     }
 
-    /// Most notices are about cover, and end here.
+    /// Most notices are about cover, and end here without a change of thread.
     pub fn hear(&mut self, notice: Notice) {
         match notice {
             Notice::Offered {

@@ -1,13 +1,13 @@
-//! The order in which the desk's thread does things.
+//! The order in which the desk does things.
 //!
 //! Every pass takes all receipts and all prompt jobs, and signs what is express. Only then does it
 //! do one piece of long work: a slice of a list, or a turn of bulk signing. So however long the
-//! backlog, and however little CPU the thread gets, a lone alert waits for one such piece at most.
+//! backlog, and however little CPU the desk gets, a lone alert waits for one such piece at most.
 
 use std::pin::pin;
 
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::{Desk, Submission};
@@ -49,9 +49,9 @@ pub fn trays() -> (Trays<mpsc::Sender<Job>>, Trays<mpsc::Receiver<Job>>) {
 }
 
 impl Desk {
-    /// Runs until the wire has stopped. It blocks, so it needs a thread to itself.
+    /// Runs until the wire has stopped.
     pub async fn run(
-        mut self,
+        mut self: Box<Self>,
         mut trays: Trays<mpsc::Receiver<Job>>,
         mut notices: mpsc::UnboundedReceiver<Notice>,
         mut wire: JoinHandle<()>,
@@ -78,17 +78,30 @@ impl Desk {
             }
             let waiting = std::iter::from_fn(|| trays.prompt.try_recv().ok());
             prompt.extend(waiting.take(STEP_JOBS - 1));
-            if !prompt.is_empty() || self.has_work() {
-                self.step(prompt);
+            let has_turn = turn.is_some();
+            if has_turn || long.is_some() || !prompt.is_empty() || self.has_work() || !running {
+                let pass = spawn_blocking(move || {
+                    self.pass(prompt, long, turn);
+                    if !running {
+                        self.flush();
+                    }
+                    self
+                });
+                self = pass.await.expect("the desk does not panic");
             }
-            if let Some(job) = long {
-                self.step(vec![job]);
-            }
-            let signed = turn.map(|turn| self.sign_bulk(turn.threads()));
-            if signed.is_some() || !self.wants_turn() {
+            if has_turn || !self.wants_turn() {
                 next_turn.set(Turn::wait(self.stock.lanes()));
             }
         }
-        self.flush();
+    }
+
+    fn pass(&mut self, prompt: Vec<Job>, long: Option<Job>, turn: Option<Turn>) {
+        self.step(prompt);
+        if let Some(job) = long {
+            self.step(vec![job]);
+        }
+        if let Some(turn) = turn {
+            self.sign_bulk(turn.threads());
+        }
     }
 }

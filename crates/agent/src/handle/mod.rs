@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use lantern_protocol::Directories;
 use parking_lot::Mutex;
-use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::desk::{self, Desk, Job, Trays};
@@ -49,29 +48,19 @@ impl Default for Options {
 impl Agent {
     pub async fn start(dir: &Path, lock: &Lock, options: Options) -> Result<Self, Error> {
         let (dir, lock) = (dir.to_owned(), lock.clone());
-        let (sender, started) = oneshot::channel();
-        threads::spawn("agent-desk", move || {
-            let runtime = Builder::new_current_thread().enable_time().build();
-            let runtime = runtime.expect("a runtime with no I/O can be made");
-            match runtime.block_on(Self::open(&dir, &lock, options)) {
-                Ok((agent, desk)) => {
-                    drop(sender.send(Ok(agent)));
-                    runtime.block_on(desk);
-                }
-                Err(error) => drop(sender.send(Err(error))),
-            }
-        })?;
-        started.await.or(Err(Error::Stopped))?
+        let open = threads::wire().spawn_blocking(move || Self::open(&dir, &lock, options));
+        let (agent, requeued) = open.await.or(Err(Error::Stopped))??;
+        if let Err(error) = requeued.await.unwrap_or(Err(Error::Stopped)) {
+            agent.stop().await;
+            return Err(error);
+        }
+        Ok(agent)
     }
 
-    /// Returns the agent and its desk's work. The passphrase and the roster take the same time
-    /// whatever is being sent, and offers wait for them, so they come before the priority falls.
-    /// The outbox is read once the wire runs, or its length would show in when that starts.
-    async fn open(
-        dir: &Path,
-        lock: &Lock,
-        options: Options,
-    ) -> Result<(Self, impl Future<Output = ()> + use<>), Error> {
+    /// The passphrase and the roster take the same time whatever is being sent, and offers wait for
+    /// them, so this runs at the wire's priority. The outbox is left to the desk's first job, or its
+    /// length would show in when the wire starts.
+    fn open(dir: &Path, lock: &Lock, options: Options) -> Result<(Self, Answer<()>), Error> {
         let store = Store::open(dir, lock)?;
         let (identity, directories) = (setup::identity(&store)?, setup::directories(&store)?);
         let shelves = Arc::new(Shelves::new(&directories.latest().settings));
@@ -83,7 +72,7 @@ impl Agent {
             shelves.clone(),
             notice_sender,
         )?;
-        let mut desk = Desk::open(store, &identity, directories, shelves, options)?;
+        let desk = Box::new(Desk::open(store, &identity, directories, shelves, options)?);
         let (tray_senders, trays) = desk::trays();
         let (stop_sender, stop) = oneshot::channel();
         let (running_sender, running) = watch::channel(());
@@ -93,19 +82,14 @@ impl Agent {
             stop: Arc::new(Mutex::new(Some(stop_sender))),
             running,
         };
+        let (requeue, requeued) = job(Desk::requeue);
+        let _queued = agent.trays.prompt.try_send(requeue);
         let wire = threads::wire().spawn(wire.run(stop));
-        threads::lower_priority();
-        if let Err(error) = desk.requeue() {
-            // The store's lock also guards the lease, which the wire writes as it stops.
-            drop(agent);
-            let _stopped = wire.await;
-            return Err(error);
-        }
-        let work = async move {
+        threads::desk().spawn(async move {
             desk.run(trays, notices, wire).await;
             drop(running_sender);
-        };
-        Ok((agent, work))
+        });
+        Ok((agent, requeued))
     }
 
     /// Stops the agent for all clones, and returns once its folder can be opened again.
@@ -137,11 +121,7 @@ impl Agent {
         let wrapped = self
             .call(|desk| desk.flushed_store()?.wrapped_key())
             .await?;
-        let (sender, opens) = oneshot::channel();
-        threads::spawn("agent-login", move || {
-            threads::lower_priority();
-            let _gone = sender.send(lock.opens(&wrapped));
-        })?;
+        let opens = threads::desk().spawn_blocking(move || lock.opens(&wrapped));
         opens.await.or(Err(Error::Stopped))
     }
 
@@ -153,12 +133,21 @@ impl Agent {
     }
 }
 
+type Answer<T> = oneshot::Receiver<Result<T, Error>>;
+
+fn job<T: Send + 'static>(
+    work: impl FnOnce(&mut Desk) -> Result<T, Error> + Send + 'static,
+) -> (Job, Answer<T>) {
+    let (sender, answer) = oneshot::channel();
+    let call = move |desk: &mut Desk| drop(sender.send(work(desk)));
+    (Job::Call(Box::new(call)), answer)
+}
+
 async fn ask<T: Send + 'static>(
     tray: &mpsc::Sender<Job>,
     work: impl FnOnce(&mut Desk) -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
-    let (sender, answer) = oneshot::channel();
-    let job = Job::Call(Box::new(move |desk| drop(sender.send(work(desk)))));
+    let (job, answer) = job(work);
     let _stopped = tray.send(job).await;
     answer.await.or(Err(Error::Stopped))?
 }

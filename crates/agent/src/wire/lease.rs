@@ -12,7 +12,7 @@ use lantern_protocol::{Hash, Round, Settings, files};
 const FILE_NAME: &str = "offers.lease";
 const FORMAT: &[u8; 8] = b"lease 1\n";
 /// How far ahead the lease reaches, and so the longest that a crashed agent waits to offer again.
-pub const TERM_MS: u64 = 10_000;
+const TERM_MS: u64 = 10_000;
 /// Renewal starts when this much is left, so a disk may stall this long without costing a round.
 const RENEW_WITHIN_MS: u64 = 6_000;
 
