@@ -1,18 +1,41 @@
-//! A directory file. The JSON is also signed as it is, to reach the rules behind the signature.
+//! A directory file, and the changes from which a phone rebuilds one. The JSON is also signed as it
+//! is, to reach the rules behind the signature.
 #![no_main]
+
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use lantern_fuzz::FEDERATION;
-use lantern_protocol::{Directory, Round, SignedDirectory};
+use lantern_protocol::{Changes, Directory, Round, SignedDirectory};
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let _ = SignedDirectory::parse(Bytes::copy_from_slice(data));
-    // Random bytes are seldom JSON, so each triple also edits one byte of a valid directory.
-    let mut json = serde_json::to_vec(&*FEDERATION.directory).unwrap();
+/// What revokes an organizer.
+static CHANGES: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut next = FEDERATION.directory.successor(Round(9));
+    next.organizers.pop();
+    let next = next
+        .issue(&FEDERATION.federation, &mut rand::rng())
+        .unwrap();
+    Changes::between(&FEDERATION.directory, &next)
+        .unwrap()
+        .encode()
+});
+
+/// Random bytes are seldom JSON, so each triple of the input edits one byte of valid JSON.
+fn edit(mut json: Vec<u8>, data: &[u8]) -> Vec<u8> {
     for &[high, low, byte] in data.as_chunks().0.iter().take(8) {
         let position = usize::from(u16::from_be_bytes([high, low])) % json.len();
         json[position] = byte;
     }
+    json
+}
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    let _ = SignedDirectory::parse(Bytes::copy_from_slice(data));
+    let rebuild = |changes: &[u8]| Changes::apply(changes, &FEDERATION.directory);
+    if let Ok(rebuilt) = rebuild(&edit(CHANGES.clone(), data)) {
+        assert_eq!(rebuilt.bytes(), rebuild(&CHANGES).unwrap().bytes());
+    }
+    let json = edit(serde_json::to_vec(&*FEDERATION.directory).unwrap(), data);
     let edited = serde_json::from_slice::<Directory>(&json).ok();
     if let Some(directory) = edited.and_then(|edited| edited.sign(&FEDERATION.federation).ok()) {
         for shard in directory.settings.all_shards() {
