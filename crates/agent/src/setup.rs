@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use lantern_protocol::{Directories, DirectoryError, Identity, SignedDirectory};
+use lantern_protocol::{Directories, Identity, SignedDirectory};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -125,15 +125,10 @@ pub(crate) fn save_directories(store: &Store, directories: &Directories) -> Resu
 }
 
 pub(crate) fn directories(store: &Store) -> Result<Directories, Error> {
-    let files = store.all::<DirectoryFile>()?.into_iter();
-    let mut versions = files.map(|file| SignedDirectory::parse(file.0));
-    let first = versions.next().ok_or(Error::NoDirectory)?;
-    let load = || -> Result<Directories, DirectoryError> {
-        let mut directories = Directories::new(first?)?;
-        for version in versions {
-            directories.add(version?)?;
-        }
-        Ok(directories)
-    };
-    load().or(Err(Error::Damaged))
+    let files = store.all::<DirectoryFile>()?;
+    if files.is_empty() {
+        return Err(Error::NoDirectory);
+    }
+    let versions = files.into_iter().map(|file| SignedDirectory::parse(file.0));
+    Directories::from_versions(versions).or(Err(Error::Damaged))
 }

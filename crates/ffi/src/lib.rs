@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use lantern_notification::MemberKey;
 use lantern_phone::{self as phone, Member, Options};
-use lantern_protocol::{Directories, DirectoryError, OrganizerId, SignedDirectory};
+use lantern_protocol::{Directories, OrganizerId, SignedDirectory};
 use types::{Event, InboxEntry, Reads, Status};
 
 uniffi::setup_scaffolding!();
@@ -139,12 +139,8 @@ impl From<phone::Error> for PhoneError {
 }
 
 fn parse(files: Vec<Vec<u8>>) -> Result<Directories, phone::Error> {
-    let mut versions = files
+    let versions = files
         .into_iter()
         .map(|file| SignedDirectory::parse_for_phone(file.into()));
-    let mut directories = Directories::new(versions.next().ok_or(DirectoryError::Missing(1))??)?;
-    for version in versions {
-        directories.add(version?)?;
-    }
-    Ok(directories)
+    Ok(Directories::from_versions(versions)?)
 }

@@ -172,13 +172,10 @@ fn store(connection: &Connection, state: &State, events: &[Event]) -> Result<(),
 }
 
 fn load(connection: &Connection) -> Result<State, Error> {
-    let mut versions = rows(connection, "directories")?
+    let versions = rows(connection, "directories")?
         .into_iter()
         .map(|file| SignedDirectory::parse_for_phone(file.into()));
-    let mut directories = Directories::new(versions.next().ok_or(Error::Damaged)??)?;
-    for version in versions {
-        directories.add(version?)?;
-    }
+    let directories = Directories::from_versions(versions).or(Err(Error::Damaged))?;
     let record = Zeroizing::new(rows(connection, "record")?.concat());
     let mut state = State::new(directories, decode(&record)?);
     for row in rows(connection, "inbox")? {

@@ -21,6 +21,18 @@ impl Directories {
         }
     }
 
+    /// Versions from 1 on, as they are parsed.
+    pub fn from_versions(
+        versions: impl IntoIterator<Item = Result<SignedDirectory, DirectoryError>>,
+    ) -> Result<Self, DirectoryError> {
+        let mut versions = versions.into_iter();
+        let mut directories = Self::new(versions.next().ok_or(DirectoryError::Missing(1))??)?;
+        for version in versions {
+            directories.add(version?)?;
+        }
+        Ok(directories)
+    }
+
     /// Adds the next version. `false` if it was already here.
     pub fn add(&mut self, next: SignedDirectory) -> Result<bool, DirectoryError> {
         let latest = self.latest();
@@ -92,14 +104,9 @@ impl DirectoryStore {
     }
 
     pub fn load(&self) -> Result<Directories, DirectoryError> {
-        let mut directories = Directories::new(SignedDirectory::read(&self.path(1))?)?;
-        for path in (2..)
-            .map(|version| self.path(version))
-            .take_while(|path| path.exists())
-        {
-            directories.add(SignedDirectory::read(&path)?)?;
-        }
-        Ok(directories)
+        let later = (2..).take_while(|version| self.path(*version).exists());
+        let read = |version| SignedDirectory::read(&self.path(version));
+        Directories::from_versions([1].into_iter().chain(later).map(read))
     }
 
     /// Writes one version durably. Add it to [`Directories`] first, which checks it.
