@@ -1,5 +1,9 @@
 //! The `lantern` command: one subcommand for each kind of user.
 
+// The standard macros panic when the reader has gone, as in `lantern fed show | head`.
+#[macro_use(eprintln, print, println)]
+extern crate anstream;
+
 mod check;
 mod demo;
 mod fed;
@@ -48,6 +52,8 @@ fn main() -> ExitCode {
         .with_env_filter(EnvFilter::try_from_env("LANTERN_LOG").unwrap_or_else(|_| "info".into()))
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
+        // Reporting a failed write would panic, and a relay must go on when its disk is full.
+        .log_internal_errors(false)
         .init();
     raise_open_file_limit();
     let outcome = match command {

@@ -280,6 +280,13 @@ fn mistakes_are_refused_with_their_cause() {
     let signed = fs::metadata(world.path("federation/directories/1.directory")).unwrap();
     assert_eq!(signed.mode() & 0o777, 0o644);
     world.refused(&found, "already signed");
+    let (_, unread_pipe) = std::io::pipe().unwrap();
+    printed(
+        command(&world.root, "fed show")
+            .stdout(unread_pipe)
+            .output()
+            .unwrap(),
+    );
     world.refused("fed revoke 9", "no such id");
     world.refused("fed add-organizer r0/request.json", "from a relay");
     world.refused("fed replace-relay 0 r1/request.json", "new keys");

@@ -141,6 +141,15 @@ fn the_systemd_unit_runs_a_command_that_exists() {
 }
 
 #[test]
+fn a_relay_runs_although_its_log_cannot_be_written() {
+    let (mut mesh, _root) = founded(Plan::small(1));
+    let full = std::fs::File::create("/dev/full").unwrap();
+    mesh.start_with(0, |relay| _ = relay.stderr(full)).unwrap();
+    mesh.start_all().unwrap();
+    mesh.wait_for_pages(DEADLINE).unwrap();
+}
+
+#[test]
 fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
     let (mut mesh, root) = founded(Plan::small(1));
     let (dir, backup) = (mesh.relay_dir(0), root.path().join("backup"));
