@@ -81,11 +81,17 @@ impl Node {
         server.map_or(Share::FULL, |server| server.stats().share)
     }
 
-    /// The columns in a round's pages: the pace, unless a replica's uplink cannot carry it.
+    /// The columns in a round's pages: the pace, unless two replicas' uplinks cannot carry it. One
+    /// that is short can move its phones to the others, and so no one relay slows a shard.
     pub fn columns(&self, directories: &Directories, shard: Shard, round: Round) -> u16 {
         let directory = directories.at(round);
-        let share = self.peers.least_share(directory.replicas(shard));
-        let carried = (share.min(self.share())).columns(directory.settings.pace, round.0);
+        let mut shares = self.peers.shares(directory.replicas(shard));
+        shares.push(self.share());
+        shares.sort();
+        let carried = shares
+            .get(1)
+            .unwrap_or(&shares[0])
+            .columns(directory.settings.pace, round.0);
         self.pacing.pace(directories, round).min(carried)
     }
 

@@ -62,11 +62,11 @@ impl Peers {
         linked.values().map(|peer| peer.clock_offset_ms).collect()
     }
 
-    /// The least that any of these relays can carry, of those that are linked.
-    pub fn least_share(&self, relays: &[RelayId]) -> Share {
+    /// What each of these relays can carry, for those that are linked.
+    pub fn shares(&self, relays: &[RelayId]) -> Vec<Share> {
         let linked = self.linked.lock();
         let shares = relays.iter().filter_map(|id| Some(linked.get(id)?.share));
-        shares.min().unwrap_or_default()
+        shares.collect()
     }
 
     pub(super) fn called_by(&self, relay: RelayId) {
