@@ -11,6 +11,8 @@
 # TELL             Set it to 0 to keep the uplink's speed from the relays.
 # SECONDS_TO_RUN   How long the clients run.
 # KILL             Relays to kill 20 s in, such as "3 17". They restart DOWN_S (30) later.
+# CHANGE           A change that `lantern fed` makes 20 s in, such as "revoke 299".
+# FED              Another `lantern` to sign it with.
 #
 # Offers and replication cross the delays. Phones are on a second network, which has the shaping and
 # no delay, because the program that delays packets cannot carry their traffic.
@@ -101,6 +103,12 @@ for site in 0 1 2 3; do client "org$site" organizers "$site" 4; done
 parts=$(((phones + 3999) / 4000))
 for part in $(seq 0 $((parts - 1))); do client phones phones "$part" "$parts"; done
 
+if [[ -n ${CHANGE:-} ]]; then
+    # shellcheck disable=SC2086 # It is several words.
+    "${FED:-$lantern}" fed --dir "$scratch/stage" $CHANGE --in $((start + 20 - $(date +%s)))
+    sleep 10
+    inside org0 "$lantern" fed --dir "$scratch/stage" publish
+fi
 if [[ -n ${KILL:-} ]]; then
     sleep $((start + 20 - $(date +%s)))
     for relay in $KILL; do ip netns pids "$prefix-r$relay" | xargs kill -KILL; done

@@ -16,9 +16,10 @@ pub(crate) fn relay(root: &Path, relay: usize) -> PathBuf {
     root.join(format!("relay-{relay}"))
 }
 
-/// Writes the directory, and for each relay a folder with its key and the directory.
+/// Writes the directory and its key as `lantern fed` keeps them, and for each relay a folder with its key and the directory.
 pub(crate) fn write(root: &Path, federation: &Local) -> Result<(), MeshError> {
     DirectoryStore::new(directories(root)).save(&federation.directory)?;
+    (federation.federation.save(&root.join("federation.key"))).map_err(file_error(root))?;
     for (index, identity) in federation.relays.iter().enumerate() {
         let dir = relay(root, index);
         (identity.save(&dir.join("identity.key"))).map_err(file_error(&dir))?;
