@@ -19,7 +19,7 @@ so its backlog never moved.
 | Stay while any bytes come | No. One replica that trickles would hold the phone for ever. |
 | Stay once two sources in a row were slow | Chosen. At most two misbehave, so a slow third means the network. It costs two switches, once. |
 | Preview only while the backlog comes at twice the rate of pages | Chosen. Otherwise the phone streams in order. |
-| A relay that paces its own egress, fairly between phones | Not built. It needs to be told its uplink. It would address the tail below. |
+| A relay that paces its own egress, fairly between phones | Built later, for the tail below: [uplink-pacing.md](uplink-pacing.md). |
 
 The first version failed at seed 595 of the simulation. To a phone whose clock is a day fast every page
 is late, so it stayed patient, and a trickling replica then held a page for 14.9 s. Catching up with a
@@ -57,5 +57,5 @@ noticed that headers would put that over a gigabit, and at first kept it, since 
 changed our minds: the number that counts is the wait at a given uplink, and there 14 is twice as slow as 13. The default is
 13, which costs 5 s on an unlimited link.
 
-That leaves no room for failures. With five of 48 relays down the others carry 108% on average, which is the 190 s row. A
-federation that wants its surge unharmed then needs a quarter more uplink, or a pace of 10.
+That leaves no room for failures. With five of 48 relays down the others carry 108% on average, which is the 190 s row.
+[uplink-pacing.md](uplink-pacing.md) takes it from there.

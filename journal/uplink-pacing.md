@@ -1,0 +1,78 @@
+# Relays that are short of uplink
+
+## The problem
+
+The default pace fills 96% of a gigabit, so any dead relay overfills its neighbours. With one of 8 relays dead
+(110% on average), release 0.1.0 had a citywide p99 of 265 s and a lone p99 of 190 s, and seven alerts were still
+unread when the run gave up. One relay's queue dropped 825,000 packets and passed 556,000. The shortfall was a tenth,
+and the cost was fourfold.
+
+This is TCP with more flows than the path holds packets: a window cannot shrink below one, so a few flows send while the
+rest sit in time-outs ([Morris, *TCP behavior with many flows*](https://sciweavers.org/publications/tcp-behavior-many-flows), abstract).
+
+We first took it for a matter of fairness alone. But at ε = 0 the load never ends. A perfectly fair link at 110% still
+makes every phone lag by another 6 s each minute, and breaks the 10 s in under two. Either the pace gives way or the promise does.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A lower default pace, such as 10 | Costs 30% in every surge, and five dead relays load the hottest survivor by 47%, so it is still too high |
+| Turn away the phones that do not fit | Keeps 10 s for the rest, but a tenth get nothing, and the p99 is infinite |
+| Lower the pace by a fifth for each dead replica | Needs no setting, but slows federations that have room, and misses the imbalance after a restart |
+| Learn the link's speed from retransmissions | Not built. Phones on bad networks, or a stranger, would set the pace. A volunteer knows her link |
+| Spread a dead relay's phones over more neighbours | Rejected, below |
+| **Be told the speed; send in turn; move surplus phones on; publish only what fits** | Chosen |
+
+The last moves the queue from after the save to before it. There, lone alerts pass it and nothing is promised about time.
+Page sizes then follow the load from phones, which depends on nothing real.
+
+### Placement
+
+Replicas are evenly spaced round the list, so a relay shares its five shards with only 8 others. Offsets with distinct
+differences would make that 20. Calculated over 20,000 random sets of five dead relays, before any phone moves on:
+
+| Offsets | Neighbours | Hottest relay, one dead | Five dead, median | Some shard loses its majority |
+| --- | --- | --- | --- | --- |
+| 0, 9, 19, 28, 38: the product | 8 | 122% of the mean | 147% | 14% |
+| 0, 8, 19, 28, 42 | 16 | 112% | 130% | 24% |
+| 0, 7, 17, 29, 40 | 20 | 107% | 127% | 25% |
+
+We had taken the wider spread for a free gain. It nearly doubles the chance that a shard stops, since more sets of three
+relays then hold one. Load can be moved afterwards and a majority cannot, so placement stayed.
+
+## The first version collapsed
+
+It counted streams, and sent a returning phone's backlog through the queue for pulls, which refused after 2 s. On the shaped
+slice that gave 78.8 s. But the test with 500 ms rounds and links at 130% passed once, with 2.9 s from saved to shown, and then failed with 58 s.
+
+1. Phones that had left their streams were not counted. The load looked light and the pace went back to full. So the share now
+   also falls while pulls queue. That was right, and did not cure it: four runs still took 40 to 55 s, at half the pace.
+2. A log of every switch showed the rest. A refused phone tries the next replica at once, and each try costs a handshake. About
+   190 a second took an estimated third of the links, and answers that were admitted came after the phone had given up.
+
+So nothing that keeps a phone on its stream is refused now. A one-packet answer goes at once. A stream within 32 pages joins the
+fan-out, gets one page at every turn, and gets more only while nobody is made late. Pulls wait 1 s at most. Four runs then took 3.8 to 5.8 s.
+
+## Whose word lowers the pace
+
+Each replica reports its share in its answer to a ping. Measured on 48 relays in network namespaces, with 48 buckets at the
+full load of each, 12,000 phones at 24 kbit/s, and five relays dead from 20 s to 95 s. Three alternating runs each.
+
+| The opener follows | p99 | Lone p99 | Longest from saved to shown |
+| --- | --- | --- | --- |
+| The lowest share (experiments/least-share) | never drained\*, 80.2, 80.5 s | 35.0\*, 3.4, 3.4 s | 18.9\*, 3.0, 6.2 s |
+| The second lowest | 91.6\*, 79.5, 79.5 s | 11.9\*, 4.4, 4.0 s | 18.4\*, 7.2, 6.1 s |
+
+\* The machine's host withheld 1,705 and 645 CPU-seconds in these two runs, against at most 204 in the others. The first lost 44% of its rounds.
+
+The second lowest costs lone alerts up to a second, because the hottest relay lags until it has moved its surplus on. We chose it
+since with the lowest, one lying relay, one mistyped speed or a flood at one relay halves five shards.
+
+The floor for that run is about 76 s: the healthy 68 s, with 108% of the links needed after the first 20 s, 1.5% kept for the mesh, and the lost rounds.
+
+## Left undone
+
+A relay that is not told its speed behaves as before. The packaged unit assumes a gigabit; the bare command assumes nothing, because a
+cap would slow those who have more. Phones that stream from a cache or read lightly lower the pace only through the queue for pulls. In these runs replication had a
+network of its own, so the 1.5% for it is calculated.
