@@ -9,43 +9,19 @@ use lantern_protocol::{Bucket, CertifiedPage};
 
 use super::observer::{Position, Replica};
 use super::seizure::Census;
-use super::{Rig, wait_for};
-use crate::record::{Node, Sha256, Shown};
+use super::{PATIENCE, Rig, wait_for};
+use crate::page::Page;
+use crate::record::{self, Node, Sha256, Shown};
 
 /// Past the first promise's limit, so that a late phone is told from one that lost something.
 const LAST_PAGES: Duration = Duration::from_secs(90);
+/// How long a replica has at the end to be current, and then to give its log.
+const LAST_PULL: Duration = Duration::from_secs(3);
 
 impl Rig {
     /// Completes a record whose sends are all there. What cannot be read is left for the judges to miss.
     pub fn read_everything(&mut self) -> Result<()> {
-        let mut longest: Vec<Vec<Vec<u8>>> = vec![Vec::new(); self.record.replicas.len()];
-        let mut census = Census::default();
-        for relay in 0..self.directory().relays.len() {
-            let replica = Replica::new(&self.history, relay)?;
-            for &bucket in &replica.buckets {
-                let mut position = Position::default();
-                let pulled = wait_for(Duration::from_secs(3), || {
-                    replica.pull(
-                        bucket,
-                        &mut position,
-                        replica.head(bucket)?,
-                        |seen, page| {
-                            if seen.number == longest[bucket].len() as u64 {
-                                longest[bucket].push(page.wire.into());
-                                let seizure = &mut self.record.seizure;
-                                page.columns
-                                    .iter()
-                                    .for_each(|column| census.count(seizure, column));
-                            }
-                            self.record.logs.push(seen);
-                        },
-                    )
-                });
-                if let Err(error) = pulled {
-                    self.note(&format!("bucket {bucket} of relay {relay}: {error:#}"))?;
-                }
-            }
-        }
+        let longest = self.pull_logs()?;
         let phones = self.nodes(Node::Phone).len();
         for member in 0..phones {
             // One that stays behind is left for the judges to find.
@@ -57,6 +33,54 @@ impl Rig {
             self.scan(bucket, pages, phones, &sends);
         }
         Ok(())
+    }
+
+    /// Returns each bucket's longest log. All the heads are taken first, since the mesh goes on.
+    fn pull_logs(&mut self) -> Result<Vec<Vec<Vec<u8>>>> {
+        let replicas = (0..self.history.seats()).map(|relay| Replica::new(&self.history, relay));
+        let replicas: Vec<Replica> = replicas.collect::<Result<_>>()?;
+        let mut ends = Vec::new();
+        for replica in &replicas {
+            for &bucket in &replica.buckets {
+                ends.push((
+                    replica,
+                    bucket,
+                    wait_for(LAST_PULL, || replica.head(bucket)),
+                ));
+            }
+        }
+        let mut longest: Vec<Vec<Vec<u8>>> = vec![Vec::new(); self.record.replicas.len()];
+        let mut census = Census::default();
+        // A relay on a thin uplink asks a greedy reader to come back.
+        let patience = if self.record.shaped {
+            PATIENCE
+        } else {
+            LAST_PULL
+        };
+        for (replica, bucket, end) in ends {
+            let mut position = Position::default();
+            let mut take = |seen: record::Page, page: &Page| {
+                if seen.number == longest[bucket].len() as u64 {
+                    longest[bucket].push(page.wire.into());
+                    for column in &page.columns {
+                        census.count(&mut self.record.seizure, column);
+                    }
+                }
+                self.record.logs.push(seen);
+            };
+            let pull = |end| {
+                wait_for(patience, || {
+                    replica.pull(bucket, &mut position, end, &mut take)
+                })
+            };
+            if let Err(error) = end.and_then(pull) {
+                self.note(&format!(
+                    "bucket {bucket} of relay {}: {error:#}",
+                    replica.relay
+                ))?;
+            }
+        }
+        Ok(longest)
     }
 
     /// By the phone's own word, which the judges then hold it to.

@@ -18,6 +18,9 @@ use crate::{Options, now_ms, sleep_until_ms};
 const ROUND_MS: u64 = 500;
 const TRIAL_MS: u64 = 4 * ROUND_MS;
 const MEMBERS: usize = 300;
+/// Told any uplink, the twins get this one, and a crowd of phones on each relay that overfills it.
+const THIN_UPLINK_MBIT: f64 = 0.1;
+const CROWD: usize = 4;
 /// Every so many trials both meshes suffer the same fault for one trial.
 const FAULT_EVERY: usize = 20;
 
@@ -166,7 +169,13 @@ impl Twin {
             organizers: 3,
             members: MEMBERS,
             extra_members: roster,
-            phones: 4,
+            phones: options
+                .uplink_mbit
+                .map_or(4, |_| CROWD * usize::from(options.relays)),
+        };
+        let options = &Options {
+            uplink_mbit: options.uplink_mbit.and(Some(THIN_UPLINK_MBIT)),
+            ..options.clone()
         };
         let mut rig = Rig::found(options, folder, shape)?;
         // A light reader's usual tick is longer than a trial.
