@@ -102,7 +102,6 @@ impl Rig {
             }
             admin_ports.push(ReservedPort::new()?);
         }
-        (mesh.federation().federation).save(&folder.join("federation.key"))?;
         let history = History::new(Directories::new(directory.clone())?);
         let record = Record {
             replicas: history.published(1).context("no directory")?.replicas,
