@@ -1,5 +1,6 @@
 //! A member's reader for one organizer.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use ed25519_dalek::VerifyingKey;
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::open::{self, PartOdds};
 use crate::pair::{Day, DayKey};
 use crate::pending::Pending;
-use crate::symmetric::Secret;
+use crate::symmetric::{Salt, Secret};
 use crate::{Columns, LOOKBACK_PAGES, MemberKey, Pair, Starts, Verified};
 
 /// An honest packer finishes alerts in order and leaves few records waiting. Only the organizer
@@ -22,6 +23,9 @@ pub struct Contact {
     pending: Vec<Pending>,
     #[serde(skip)]
     keys: Option<Keys>,
+    /// The day and the first page in which a column with this salt had a record that opened.
+    #[serde(skip)]
+    opened: BTreeMap<Salt, (Day, u64)>,
 }
 
 /// What a column's digest suggests that it holds.
@@ -47,6 +51,7 @@ impl Contact {
             pair,
             pending: Vec::new(),
             keys: None,
+            opened: BTreeMap::new(),
         }
     }
 
@@ -66,6 +71,8 @@ impl Contact {
         self.pending
             .retain(|pending| pending.day.patience() >= Day::at(time_ms));
         self.keys.take_if(|keys| keys.day < self.pair.ratchet.day);
+        self.opened
+            .retain(|_, (day, _)| *day >= self.pair.ratchet.day);
     }
 
     /// Returns the notifications that `page` completes.
@@ -113,7 +120,7 @@ impl Contact {
     }
 
     /// Why each of a page's columns, by its index, may hold something for this member. A column that
-    /// is left out holds nothing.
+    /// is left out holds nothing, or is a replay of one that was opened.
     pub fn wants(
         &mut self,
         member: &MemberKey,
@@ -121,7 +128,12 @@ impl Contact {
         page: &Starts,
     ) -> Vec<(usize, Want)> {
         let keys = self.keys(member, device, page.time_ms);
-        let records = keys.map_or(Vec::new(), |keys| page.tags.matches(&keys.tag_key));
+        let mut records = keys.map_or(Vec::new(), |keys| page.tags.matches(&keys.tag_key));
+        records.retain(|(index, _)| {
+            let salt = page.iter().nth(*index).and_then(Starts::salt);
+            let opened = salt.and_then(|salt| self.opened.get(salt));
+            opened.is_none_or(|(_, first)| page.number <= *first)
+        });
         let record = |(index, slot)| (index, Want::Record { slot });
         let mut wants: Vec<_> = records.into_iter().map(record).collect();
         for held in self.pending.iter() {
@@ -145,14 +157,18 @@ impl Contact {
             return Vec::new();
         };
         let open = |(index, slot)| {
-            let vouched = open::record(&keys.key, device, page.column(index), slot)?;
-            Some(Pending::new(vouched, keys.day, page.number()))
+            let column = page.column(index);
+            let vouched = open::record(&keys.key, device, column, slot)?;
+            Some((*Starts::salt(column)?, keys.day, vouched))
         };
-        page.tags
-            .matches(&keys.tag_key)
-            .into_iter()
-            .filter_map(open)
-            .collect()
+        let matches = page.tags.matches(&keys.tag_key);
+        let opened: Vec<_> = matches.into_iter().filter_map(open).collect();
+        let note = |(salt, day, vouched)| {
+            let (_, first) = self.opened.entry(salt).or_insert((day, u64::MAX));
+            *first = page.number().min(*first);
+            Pending::new(vouched, day, page.number())
+        };
+        opened.into_iter().map(note).collect()
     }
 
     /// Nothing, if that day's key is forgotten or the device key is unsafe.

@@ -139,6 +139,45 @@ fn copies_of_a_column_make_its_recipient_ask_what_every_phone_does() {
 }
 
 #[test]
+fn an_opener_that_replays_the_days_columns_at_once_costs_their_recipient_no_fetch() {
+    let mut world = World::new(1, |settings| settings.pace = 13);
+    let width = usize::from(world.local.directory.settings.column_bytes);
+    let mut hers = Vec::new();
+    // Tags hold for a day, so this starts at midnight.
+    world.publish(150);
+    for _ in 0..39 {
+        world.send(280);
+        world.publish_altered(|body| hers.extend_from_slice(&body[body.len() - width..]));
+        world.publish(4);
+    }
+    world.publish(80);
+    for replayed in hers.chunks(13 * width) {
+        world.publish_altered(|body| body.copy_from_slice(replayed));
+    }
+    world.send(280);
+    world.publish(150);
+    let mut trial = light_trial(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    assert!(longest_wait_ms(&world, &trial) <= 10_000);
+    assert!(!trial.state.status(world.now_ms()).overflowed);
+}
+
+#[test]
+fn while_a_shard_makes_no_pages_a_phone_changes_replica_only_every_few_seconds() {
+    let mut world = World::new(1, |_| {});
+    world.publish(20);
+    world.round.0 += 30;
+    world.send(280);
+    world.publish(20);
+    let mut trial = light_trial(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    let switches = |(_, event): &&(_, Event)| matches!(event, Event::Switched { .. });
+    let switches = trial.events.iter().filter(switches).count();
+    assert!((10..35).contains(&switches), "{switches} in a minute");
+    assert!(longest_wait_ms(&world, &trial) <= 5000);
+}
+
+#[test]
 fn pages_that_two_replicas_made_up_are_dropped_at_the_next_certificate() {
     let [mut world, mut made_up] = [(); 2].map(|()| World::new(1, |_| {}));
     made_up.publish(200);

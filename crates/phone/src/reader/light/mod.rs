@@ -34,6 +34,9 @@ pub(crate) use tick::read_reply;
 const PREVIEW_BEYOND_PAGES: u64 = 12 * MAX_RUN_PAGES;
 /// What a replica gets for an answer. A tick and two silent replicas fit in the promised 10 s.
 const ANSWER_MS: u64 = 2000;
+/// If more sources than this in a row have no recent page, the shard has none. The phone then changes
+/// no faster than it would for silent ones, since each change costs two handshakes.
+const SUSPECTS: usize = 2;
 /// Room in a run for pages that came sooner than expected.
 const SPARE_PAGES: u64 = 3;
 
@@ -104,6 +107,9 @@ impl<T: Transport> Reader<'_, T> {
                 continue;
             }
             if !current || self.is_overdue() || (!previewing && self.next() < head.next) {
+                if self.patience.failures() >= SUSPECTS {
+                    (self.transport).sleep_until(self.transport.now_ms() + ANSWER_MS);
+                }
                 return Err(Trouble::Stale);
             }
             self.report_if_level();
