@@ -37,7 +37,15 @@ pub fn read(folder: &str) -> Load {
         let bytes = 15 + text::compress(send["text"].as_str().unwrap()).1.len();
         for (bucket, records) in counts.into_iter().enumerate().filter(|each| each.1 > 0) {
             let cut = false;
-            jobs[bucket].push((organizer, Job { sent, bytes, records, cut }));
+            jobs[bucket].push((
+                organizer,
+                Job {
+                    sent,
+                    bytes,
+                    records,
+                    cut,
+                },
+            ));
         }
     }
     Load {

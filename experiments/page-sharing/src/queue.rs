@@ -31,7 +31,9 @@ pub fn draft(queue: &mut Queue, width: usize) -> Column {
             continue;
         };
         if job.bytes + 66 <= free && slots >= 3 {
-            let records = ((free - job.bytes - 32) / 34).min(slots - 2).min(job.records);
+            let records = ((free - job.bytes - 32) / 34)
+                .min(slots - 2)
+                .min(job.records);
             (room, slots) = (free - job.bytes - 32 - 34 * records, slots - 2 - records);
             (job.bytes, job.cut, job.records) = (0, true, job.records - records);
             done.push((job.sent, records));

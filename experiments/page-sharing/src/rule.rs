@@ -19,16 +19,14 @@ pub struct Lane<'a> {
 
 #[derive(Clone, Copy, Default)]
 pub struct Memory {
-    /// The round and value of the latest miss in the bulk class, unless a win followed it.
-    missed: Option<(u32, f64)>,
-    misses: u32,
+    /// The round of the latest miss in a bulk class.
+    missed: Option<u32>,
 }
 
 impl Memory {
     pub fn note(&mut self, round: u32, value: f64, won: bool) {
         if !won && value < COVER {
-            self.missed = Some((round, value));
-            self.misses += 1;
+            self.missed = Some(round);
         }
     }
 }
@@ -42,70 +40,78 @@ impl Rule {
         Self(name, words.map(|word| word.parse().unwrap()).collect())
     }
 
-    pub fn value(&self, lane: &Lane) -> Option<f64> {
+    pub fn value(&self, lane: &Lane) -> f64 {
         let (slot, p) = (lane.slot, &self.1);
         let left = lane.queue.iter().map(|job| job.records).sum::<usize>() as f64;
-        let head = || Queue::from_iter(lane.queue.iter().take(12).copied());
-        let next = |width| queue::draft(&mut head(), width);
-        let density = || {
-            let (mut queue, mut done, mut best) = (head(), 0, 0f64);
-            for columns in 1..=12 {
-                if !queue.is_empty() {
-                    done += queue::draft(&mut queue, lane.width).notifications();
-                    best = best.max(done as f64 / f64::from(columns));
-                }
-            }
-            best
-        };
         let age = f64::from(lane.round - lane.queue[0].sent);
         let class = |measure: f64| p.iter().filter(|edge| measure <= **edge).count() as f64;
-        Some(match &*self.0 {
+        let missed_within = |rounds: f64| {
+            let since = |missed| f64::from(lane.round - missed);
+            lane.memory.missed.is_some_and(|it| since(it) <= rounds)
+        };
+        let window = |start: f64, held| {
+            if held && slot < start {
+                COVER + slot
+            } else {
+                slot
+            }
+        };
+        match &*self.0 {
             "random" => slot,
-            "densest" => slot / 100.0 - density(),
+            // These would need a ticket with a very large domain.
+            "densest" => slot / 100.0 - density(lane),
             "longest" => slot - left,
             "oldest" => slot - age,
-            "density-classes" => slot + class(density()),
-            "left-classes" => slot + class(left),
-            "fullest" => slot / 1000.0 + next(lane.width).empty_bytes as f64 / lane.width as f64,
-            "fit" => {
-                let fit = |width| {
-                    let mut queue = head();
-                    let empty = queue::draft(&mut queue, width).empty_bytes;
-                    if queue.is_empty() { empty } else { p[0] as usize - width / 100 }
-                };
-                let best = lane.mix.iter().map(|each| fit(each.0)).min().unwrap();
-                slot + f64::from(u8::from(fit(lane.width) > best))
-            }
-            "window" | "window-density" => {
-                let measure = if self.0 == "window" { left } else { density() };
-                let held = lane.memory.missed.is_some_and(|miss| f64::from(lane.round - miss.0) <= p[2]);
-                let start = p[0] / measure.powf(p[1]);
-                if held && slot < start { COVER + slot } else { slot }
-            }
             "deadline" => slot / 100.0 - age + p[0] / left,
-            "deadline-density" => slot / 100.0 - age + p[0] / density(),
+            "fullest" => slot / 1000.0 + empty_bytes(lane, lane.width).0 as f64 / lane.width as f64,
+            // A class for each edge, and one more.
+            "count-classes" => slot + class(left),
             "age-classes" => slot + class(age),
-            "mixed-classes" => {
-                let older = p[1..].iter().filter(|edge| age > **edge).count() as f64;
-                slot - older + f64::from(u8::from(left <= p[0]))
+            // No new class: after a miss, low slots are given up.
+            "count-window" => window(p[0] / left, missed_within(p[1])),
+            "age-window" => window(p[0] * (1.0 - age / p[1]) + p[2] / left, missed_within(p[3])),
+            // Bulk classes, rounds to reach the front, and a lone recipient's handicap in classes.
+            "sliding" if lane.share <= 0.25 => slot + p[0] - 1.0,
+            "sliding" | "sliding-all-lanes" | "sliding-shares" => {
+                let share = if self.0 == "sliding-shares" {
+                    lane.share
+                } else {
+                    1.0
+                };
+                let start = (p[0] - 1.0 - p[2]) * (1.0 - age * share / p[1]) + p[2] / left.sqrt();
+                slot + (start.max(0.0) - slot).ceil()
             }
-            "w2" => {
-                let held = lane.memory.missed.is_some_and(|miss| f64::from(lane.round - miss.0) <= p[3]);
-                let start = (p[0] * (1.0 - age / p[1]) + p[2] / left).min(p[4]);
-                if held && slot < start { COVER + slot } else { slot }
-            }
-            // Bulk classes, rounds before ageing tells, rounds to reach the front, and the handicap.
-            "sliding" | "sliding-density" | "sliding-flat" | "sliding-shares" => {
-                let measure = if self.0 == "sliding-density" { density() } else { left };
-                let share = if self.0 == "sliding-shares" { lane.share } else { 1.0 };
-                if self.0 == "sliding" && lane.share <= 0.25 {
-                    return Some(slot + p[0] - 1.0);
-                }
-                let aged = (1.0 + age * share / p[1]).ln() / (1.0 + p[2] / p[1]).ln();
-                let start = ((p[0] - 1.0 - p[3]) * (1.0 - aged) + p[3] / measure.powf(p[4])).max(0.0);
-                slot + (start - slot).ceil()
+            // The width that fits best goes first, and the number is what lone recipients yield.
+            "fit" => {
+                let waste = |width| match empty_bytes(lane, width) {
+                    (bytes, true) => bytes,
+                    (_, false) => 60 - width / 100,
+                };
+                let best = lane.mix.iter().map(|each| waste(each.0)).min().unwrap();
+                slot + f64::from(u8::from(waste(lane.width) > best)) + p[0] / left
             }
             other => panic!("no rule is called {other}"),
-        })
+        }
     }
+}
+
+fn head(lane: &Lane) -> Queue {
+    lane.queue.iter().take(12).copied().collect()
+}
+
+/// What the next column would leave empty, and whether it is the last.
+fn empty_bytes(lane: &Lane, width: usize) -> (usize, bool) {
+    let mut queue = head(lane);
+    let column = queue::draft(&mut queue, width);
+    (column.empty_bytes, queue.is_empty())
+}
+
+/// The most notifications for each column that the next few columns give.
+fn density(lane: &Lane) -> f64 {
+    let (mut queue, mut done, mut best) = (head(lane), 0, 0f64);
+    for columns in 1..=12 {
+        done += queue::draft(&mut queue, lane.width).notifications();
+        best = best.max(done as f64 / f64::from(columns));
+    }
+    best
 }

@@ -41,18 +41,31 @@ fn main() {
     let settings = Settings::sized_for(48, 600_000);
     let lanes = |roster: &u32| usize::from(sizing::lanes(&settings, *roster));
     let lanes: Vec<usize> = rosters.iter().map(lanes).collect();
-    let format = if flag("whole") { TicketFormat::Whole } else { TicketFormat::Ring };
-    let shape = Shape { format, slots: lanes.iter().sum() };
+    let format = if flag("whole") {
+        TicketFormat::Whole
+    } else {
+        TicketFormat::Ring
+    };
+    let shape = Shape {
+        format,
+        slots: lanes.iter().sum(),
+    };
     let parse = |line| serde_json::from_str(line).unwrap();
     let sends: Vec<serde_json::Value> = file("sends.jsonl").lines().map(parse).collect();
     let at_ms = |send: usize| sends[send]["at_ms"].as_u64().unwrap();
     let device = Arc::new(SigningKey::from_bytes(&[1; 32]));
     let pair = Pair::from_shared_secret(&[2; 32], [9; 32], &device.verifying_key(), 0);
-    let line = |_| Line { packer: Packer::new(device.clone(), 402), shelf: Vec::new() };
+    let line = |_| Line {
+        packer: Packer::new(device.clone(), 402),
+        shelf: Vec::new(),
+    };
     let bucket = |_| (0..300).map(line).collect();
     let mut buckets: Vec<Vec<Line>> = (0..BUCKETS).map(bucket).collect();
     let mut odds: Vec<odds::Odds> = (0..300).map(|_| Default::default()).collect();
-    let (rng, mut slots) = (&mut StdRng::seed_from_u64(1), Vec::from_iter(0..shape.slots as u16));
+    let (rng, mut slots) = (
+        &mut StdRng::seed_from_u64(1),
+        Vec::from_iter(0..shape.slots as u16),
+    );
     let (mut next, mut waits, mut drafts, mut columns) = (0, Vec::new(), 0, 0);
     let mut stock = |line: &mut Line, lanes: usize| {
         while line.shelf.len() < lanes
@@ -69,15 +82,31 @@ fn main() {
             let organizer = send["organizer"].as_u64().unwrap() as usize;
             let text = send["text"].as_str().unwrap().into();
             let (id, kind, sent_ms) = (AlertId(next as u64), Kind::Vote, at_ms(next));
-            let content = Content { id, kind, sent_ms, expires_ms: None, corrects: None, text };
+            let content = Content {
+                id,
+                kind,
+                sent_ms,
+                expires_ms: None,
+                corrects: None,
+                text,
+            };
             let alert = Alert::new(content).unwrap();
-            let priority = if send["urgent"] == true { Priority::Urgent } else { Priority::Bulk };
+            let priority = if send["urgent"] == true {
+                Priority::Urgent
+            } else {
+                Priority::Bulk
+            };
             for (bucket, lines) in (0..).zip(&mut buckets) {
-                let members = send["to"].as_array().unwrap().iter().filter_map(|it| it.as_u64());
+                let members = send["to"]
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .filter_map(|it| it.as_u64());
                 let members: Vec<_> = members.filter(|member| member % 32 == bucket).collect();
                 if !members.is_empty() {
                     let line = &mut lines[organizer];
-                    line.packer.push(&alert, priority, members.iter().map(|it| (*it, &pair)));
+                    line.packer
+                        .push(&alert, priority, members.iter().map(|it| (*it, &pair)));
                     if !flag("no-shelf") {
                         stock(line, lanes[organizer]);
                     }
@@ -90,13 +119,18 @@ fn main() {
         }
         let mut outcomes: Vec<Vec<odds::Outcome>> = (0..300).map(|_| Vec::new()).collect();
         for (bucket, lines) in (0..).zip(&mut buckets) {
-            let batch = Batch { first: Bucket(bucket), width: 1 };
+            let batch = Batch {
+                first: Bucket(bucket),
+                width: 1,
+            };
             slots.shuffle(rng);
             let (mut dealt, mut offers) = (&slots[..], Vec::new());
             for (organizer, line) in lines.iter_mut().enumerate() {
                 let own = dealt.split_off(..lanes[organizer]).unwrap();
                 stock(line, own.len());
-                let limit = odds[organizer].limit(batch, Round(round)).filter(|_| !flag("no-odds"));
+                let limit = odds[organizer]
+                    .limit(batch, Round(round))
+                    .filter(|_| !flag("no-odds"));
                 let place = |(lane, (draft, slot)): (usize, (&Draft, &u16))| {
                     let turn = turn::turn_ms(draft.priority, draft.queued, now_ms, lane, own.len());
                     Place::bulk(turn, Slot::new(*slot), shape)
@@ -114,7 +148,11 @@ fn main() {
             offers.sort_by_key(|offer| offer.0);
             for (rank, (place, organizer, draft)) in offers.into_iter().enumerate() {
                 let (line, won) = (&mut lines[organizer], rank < 13);
-                outcomes[organizer].push(odds::Outcome { batch, luck: place.luck, won });
+                outcomes[organizer].push(odds::Outcome {
+                    batch,
+                    luck: place.luck,
+                    won,
+                });
                 if won {
                     columns += 1;
                     for (alert, member) in line.packer.saved(draft.id, round, 0) {
@@ -125,7 +163,9 @@ fn main() {
                 } else {
                     line.packer.missed(draft.id);
                     if flag("replan") || flag("replan-few") && lanes[organizer] <= 4 {
-                        line.shelf.drain(..).for_each(|draft| line.packer.missed(draft.id));
+                        line.shelf
+                            .drain(..)
+                            .for_each(|draft| line.packer.missed(draft.id));
                     }
                 }
             }
