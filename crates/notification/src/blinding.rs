@@ -60,12 +60,8 @@ mod tests {
 
     #[test]
     fn reproduces_the_cfrg_vectors() {
-        let path = "/../../../shared/vectors/cfrg-ed25519-blinding.json";
-        let path = format!("{}{path}", env!("CARGO_MANIFEST_DIR"));
-        let Ok(file) = std::fs::read(&path) else {
-            return eprintln!("skipped: the draft's vectors are not at {path}");
-        };
-        let file: serde_json::Value = serde_json::from_slice(&file).unwrap();
+        let file = include_str!("../cfrg-ed25519-blinding.json");
+        let file: serde_json::Value = serde_json::from_str(file).unwrap();
         let vectors = file["vectors"].as_array().unwrap();
         assert_eq!(vectors.len(), 4);
         for vector in vectors {
