@@ -34,7 +34,7 @@ pub struct Draft {
     pub id: DraftId,
     /// That of the most pressing alert in it.
     pub priority: Priority,
-    /// What the packer held at that priority, this column included.
+    /// What is left of the alerts in it, this column included.
     pub queued: Queued,
     pub column: Vec<u8>,
 }
@@ -134,11 +134,12 @@ impl Packer {
         let column = seal::column(&self.device, &segments, self.column_bytes, rng);
         self.serial += 1;
         let id = DraftId(self.serial);
+        let queued = self.queued(&loads);
         self.drafts.insert(id, (day, loads));
         Some(Draft {
             id,
             priority,
-            queued: self.queued(priority),
+            queued,
             column,
         })
     }
@@ -210,14 +211,15 @@ impl Packer {
         self.ready.range(..=(priority, u64::MAX)).map(columns).sum()
     }
 
-    fn queued(&self, priority: Priority) -> Queued {
-        let groups = self.groups.range((priority, 0)..=(priority, u64::MAX));
-        let live = groups.map(|(_, group)| group).filter(|it| !it.cancelled);
-        let queued = |group: &Group| Queued {
-            notifications: group.unsaved,
-            since_ms: group.alert.sent_ms,
+    fn queued(&self, loads: &[(Turn, Load)]) -> Queued {
+        let queued = |loads: &[(Turn, Load)]| {
+            let group = &self.groups[&loads[0].0];
+            Queued {
+                notifications: group.unsaved,
+                since_ms: group.alert.sent_ms,
+            }
         };
-        live.map(queued).sum()
+        loads.chunk_by(|a, b| a.0 == b.0).map(queued).sum()
     }
 
     /// Fills the next column from the first few alerts in line.

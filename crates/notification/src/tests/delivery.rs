@@ -252,7 +252,7 @@ fn backlog_of_personal_texts_leaves_little_of_a_column_empty() {
 }
 
 #[test]
-fn a_draft_says_what_is_unsaved_at_its_priority() {
+fn a_draft_says_what_is_left_of_the_alerts_in_it() {
     let mut world = World::new(1, 30, default_width());
     let later = Content {
         sent_ms: NOW_MS + 5,
@@ -262,16 +262,16 @@ fn a_draft_says_what_is_unsaved_at_its_priority() {
         notifications,
         since_ms,
     };
-    world.push(&content(1, "first"), Priority::Bulk, 0..25);
-    world.push(&later, Priority::Bulk, 25..29);
-    world.push(&content(3, "urgent"), Priority::Urgent, 29..30);
-    let urgent = world.draft().unwrap();
-    assert_eq!(urgent.queued, queued(1, NOW_MS));
-    let bulk = world.draft().unwrap();
-    assert_eq!(bulk.queued, queued(29, NOW_MS));
-    let saved = world.save(urgent).len() + world.save(bulk).len();
-    assert_eq!(world.draft().unwrap().queued, queued(30 - saved, NOW_MS));
-    world.packer.cancel(AlertId(1));
-    world.push(&later, Priority::Bulk, 0..1);
-    assert_eq!(world.draft().unwrap().queued, queued(5, NOW_MS + 5));
+    world.push(&content(1, "first"), Priority::Bulk, 0..12);
+    world.push(&later, Priority::Bulk, 12..30);
+    let first = world.draft().unwrap();
+    assert_eq!(first.queued, queued(12, NOW_MS));
+    let saved = world.save(first).len();
+    let shared = world.draft().unwrap();
+    assert_eq!(shared.queued, queued(30 - saved, NOW_MS));
+    let saved = saved + world.save(shared).len();
+    assert_eq!(
+        world.draft().unwrap().queued,
+        queued(30 - saved, NOW_MS + 5)
+    );
 }

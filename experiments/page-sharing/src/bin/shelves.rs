@@ -67,6 +67,7 @@ fn main() {
         Vec::from_iter(0..shape.slots as u16),
     );
     let (mut next, mut waits, mut drafts, mut columns) = (0, Vec::new(), 0, 0);
+    let mut small = Vec::new();
     let mut stock = |line: &mut Line, lanes: usize| {
         while line.shelf.len() < lanes
             && let Some(draft) = line.packer.draft(0, &mut rand::rng())
@@ -158,6 +159,9 @@ fn main() {
                     for (alert, member) in line.packer.saved(draft.id, round, 0) {
                         // Shards are spread over the round.
                         let shown_ms = (now_ms + member / 32 % 100 * 20) as f64 - 1000.0;
+                        if organizer >= 150 {
+                            small.push((now_ms - at_ms(alert.0 as usize)) as f64 / 1000.0);
+                        }
                         waits.push((shown_ms - at_ms(alert.0 as usize) as f64) / 1000.0);
                     }
                 } else {
@@ -178,5 +182,6 @@ fn main() {
     let at = |share: f64| waits[((waits.len() - 1) as f64 * share) as usize];
     let (args, columns, drafts) = (args.join(" "), columns / BUCKETS, drafts / BUCKETS);
     let waits = format!("p50 {:.1} p99 {:.1} last {:.0}", at(0.5), at(0.99), at(1.0));
-    println!("{args:32} {waits} | a bucket: {columns} columns, {drafts} drafts");
+    let small = small.iter().sum::<f64>() / small.len() as f64;
+    println!("{args:32} {waits} small {small:.0} | a bucket: {columns} columns, {drafts} drafts");
 }
