@@ -107,17 +107,16 @@ async fn serve(
         let (shared, wants_socket) = (&shared, &wants_socket);
         async move {
             match routes::answer(shared, request).await {
-                Answer::Response(response) => {
-                    let bytes = response.body().size_hint().lower() as usize;
-                    Ok::<_, Infallible>(
-                        match shared.uplink.pull(RESPONSE_HEAD_BYTES + bytes).await {
-                            Ok(()) => response,
-                            Err(NoRoom) => {
-                                shared.counters.count_shed();
-                                routes::overloaded()
-                            }
-                        },
-                    )
+                Answer::Response(response) => match shared.uplink.pull(bytes_of(&response)).await {
+                    Ok(()) => Ok::<_, Infallible>(response),
+                    Err(NoRoom) => {
+                        shared.counters.count_shed();
+                        Ok(routes::overloaded())
+                    }
+                },
+                Answer::Status(response) => {
+                    shared.uplink.charge(bytes_of(&response));
+                    Ok(response)
                 }
                 takeover => {
                     // hyper gives up the socket below, before it has written a response.
@@ -140,8 +139,12 @@ async fn serve(
             chained,
         } => subscribe(stream, &shared, bucket, from, chained, place).await,
         Answer::Light(bucket) => light::converse(stream, &shared, bucket).await,
-        Answer::Response(_) => Ok(()),
+        Answer::Response(_) | Answer::Status(_) => Ok(()),
     }
+}
+
+fn bytes_of(response: &routes::Response) -> usize {
+    RESPONSE_HEAD_BYTES + response.body().size_hint().lower() as usize
 }
 
 /// Sends the backlog that is on disk at the phone's own speed, then hands the socket to the fan-out thread.

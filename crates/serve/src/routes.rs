@@ -29,6 +29,8 @@ pub(crate) type Response = hyper::Response<Full<Bytes>>;
 
 pub(crate) enum Answer {
     Response(Response),
+    /// Never waits for the uplink: the administrator needs it to publish a directory, or to see a fault.
+    Status(Response),
     Stream {
         bucket: Bucket,
         from: u64,
@@ -104,7 +106,7 @@ async fn route(shared: &Shared, request: Request<Incoming>) -> Result<Answer, Re
             binary(body.ok_or(Refusal::NotFound("no such version"))?, IMMUTABLE)
         }
         (&Method::POST, ["v1", "directory"]) => accept_directory(shared, body).await?,
-        (&Method::GET, ["v1", "status"]) => json(&source.status()),
+        (&Method::GET, ["v1", "status"]) => return Ok(Answer::Status(json(&source.status()))),
         _ => return Err(Refusal::NotFound("no such route")),
     };
     Ok(Answer::Response(response))

@@ -206,3 +206,16 @@ fn a_phone_past_the_limit_is_told_when_to_come_back() {
     fixture.publish();
     expect_page(&mut admitted, 0);
 }
+
+#[test]
+fn a_relay_that_refuses_pulls_still_gives_its_status() {
+    let limits = Limits {
+        uplink_bits_per_s: Some(10_000),
+        ..Limits::default()
+    };
+    let fixture = Fixture::start(BYTES, limits);
+    (0..40).for_each(|_| fixture.publish());
+    let answers = ["/v1/buckets/3/pages", "/v1/status", "/v1/buckets/3/pages"];
+    let codes = answers.map(|path| get(&fixture, path).0[9..12].to_owned());
+    assert_eq!(codes, ["200", "200", "503"]);
+}
