@@ -113,7 +113,9 @@ impl Worker {
     fn run(mut self, work: &mpsc::Receiver<Work>) {
         let mut review_at = Instant::now() + REVIEW;
         loop {
-            match work.recv_timeout(review_at.saturating_duration_since(Instant::now())) {
+            let next = work.recv_timeout(review_at.saturating_duration_since(Instant::now()));
+            let is_idle = next.is_err();
+            match next {
                 Ok(Work::Join(bucket, subscriber, at)) => {
                     let subscribers = &mut self.audiences.entry(bucket).or_default().subscribers;
                     let newcomer = subscribers.len();
@@ -130,15 +132,17 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if Instant::now() >= review_at {
-                self.review();
+                self.review(is_idle);
                 review_at = Instant::now() + REVIEW;
             }
         }
     }
 
-    fn review(&mut self) {
+    /// A bucket whose turn always comes late has only idle time in which to catch up.
+    fn review(&mut self, is_idle: bool) {
         let source = &self.shelf.source;
-        let (mut streams, mut owed_pages, mut stalled) = (0, 0, Vec::new());
+        let has_time = is_idle || self.lag < USUAL_LAG;
+        let (mut streams, mut owed_pages, mut unfinished) = (0, 0, Vec::new());
         for (bucket, audience) in &mut self.audiences {
             // Ending the streams of a replica that has fallen behind sends its phones to another.
             if !source.is_current(*bucket) {
@@ -147,7 +151,11 @@ impl Worker {
             }
             streams += audience.subscribers.len();
             owed_pages += audience.owed_pages;
-            stalled.extend(std::mem::take(&mut audience.stalled).then_some(*bucket));
+            if has_time && std::mem::take(&mut audience.stalled)
+                || is_idle && audience.owed_pages > 0
+            {
+                unfinished.push(*bucket);
+            }
         }
         let directories = source.directories();
         let settings = &directories.at_time(now_ms()).settings;
@@ -157,11 +165,9 @@ impl Worker {
             lag: self.lag,
             owed_bytes: owed_pages as f64 * each_per_s * f64::from(settings.round_ms) / 1e3,
         });
-        if self.lag < USUAL_LAG {
-            let now = Instant::now();
-            stalled
-                .into_iter()
-                .for_each(|bucket| self.feed(bucket, 0, now));
+        let now = Instant::now();
+        for bucket in unfinished {
+            self.feed(bucket, 0, now);
         }
     }
 

@@ -219,3 +219,15 @@ fn a_relay_that_refuses_pulls_still_gives_its_status() {
     let codes = answers.map(|path| get(&fixture, path).0[9..12].to_owned());
     assert_eq!(codes, ["200", "200", "503"]);
 }
+
+#[test]
+fn a_stream_that_is_behind_catches_up_on_an_idle_link_without_a_new_page() {
+    let limits = Limits {
+        uplink_bits_per_s: Some(200_000),
+        ..Limits::default()
+    };
+    let fixture = Fixture::start(BYTES, limits);
+    (0..8).for_each(|_| fixture.publish());
+    let mut client = stream(&fixture, "?from=0");
+    (0..8).for_each(|number| expect_page(&mut client, number));
+}
