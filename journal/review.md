@@ -26,7 +26,7 @@ with two replicas down, so we kept three and made clients stop relying on certif
 | 6 | Medium | Phones learn of a revocation from page headers, which one replica can hold back | Stated |
 | 7 | Low | A hit costs a phone a proof check and a row. That can shift the hang-up after a single run, and the pace at which it drains a backlog that a replica streams at it. A relay can also time an agent's handshakes | Stated, not measured |
 | 8 | Low | Erased keys may survive in freed disk blocks. A stolen laptop's unanswered invitations still work. A gatherer with a member's key had no row | Stated |
-| 9 | Medium | An opener can repeat one column's tags until its recipient's light reads overflow. She loses alerts until she switches to whole reads, and switching shows that she was the recipient. Skipping repeated tags would let a false copy hide the true one | Not fixed. Stated |
+| 9 | Medium | An opener can repeat one column's tags until its recipient's light reads overflow. She loses alerts until she switches to whole reads, and switching shows that she was the recipient. Skipping repeated tags would let a false copy hide the true one | Fixed after 0.1.0: [light-reads.md](light-reads.md#an-opener-that-repeats-a-column) |
 
 Checking committed rounds against the follower's clock would not have fixed the first. The last committed round also
 counts as a clock, so that a slow replica keeps working, and a liar can walk that forward by 4 s with each commit.

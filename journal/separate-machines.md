@@ -22,9 +22,8 @@ of the city with two relays cut off and one losing power, lost one of its two ph
 showed all 2,013 of their notifications, with a p99 of 192 s from the send. Half were shown more than 10 s after being saved, and the
 slowest after 223 s. The same load and similar faults on one machine then ran to the end: all 75,100 shown once, p99 193 s.
 
-That tail is far worse than the 109 s that 500 phones gave without faults in [light-reads.md](light-reads.md). The likely cause, not
-confirmed, is that every column of a large alert is marked with the same group key, so a phone that is waiting for the text fetches
-other members' record columns one at a time. A separate mark for columns that carry text would test that.
+We guessed that every column of a large alert is marked with the same group key, so that a phone which waits for the text fetches
+other members' records one at a time. That was right, and the faults had no part in it: [light-reads.md](light-reads.md#why-it-was-late).
 
 ## Lone alerts on a starved machine
 
