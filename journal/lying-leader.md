@@ -97,6 +97,7 @@ That measures this generator: a liar who means to can always force the repair, o
 With every change in, seeds 0 to 4,999 of both sets of crash schedules pass, certifying 374,105 pages, and 600 runs with
 garbled messages give no panic. `lantern check faults` held every promise on 8 relays (seed 219987625), and again on a
 mesh that began on 0.1.0 and was upgraded by its restarts (seed 2538907302). Those two runs came before the rule on a snapshot's term.
+A third, with that rule, held every promise too (seed 2908720364).
 The liar exists only in the simulation: no lying process was run.
 
 ## Not closed

@@ -71,6 +71,19 @@ since with the lowest, one lying relay, one mistyped speed or a flood at one rel
 
 The floor for that run is about 76 s: the healthy 68 s, with 108% of the links needed after the first 20 s, 1.5% kept for the mesh, and the lost rounds.
 
+## What a second reading found
+
+Each has a test in `crates/serve/tests/http.rs` that failed first.
+
+- **A status queued with the pulls.** A healthy relay's was 1,084 bytes, and past 1,280 it no longer counted as one packet. So a relay with a few
+  problems and a crowd answered 503, and `fed publish` asks for the status before it posts a revocation. It now never waits.
+- **A stream caught up only in the first 700 ms of a turn.** That suits five shards and 2 s rounds. With longer rounds or fewer shards, the last
+  buckets' turns always come later, so their phones would stay behind on a link with room. They are now fed whenever the fan-out is idle too.
+
+Scaling the 700 ms with the round was the other cure for the second, but it would move the share as well. With 500 ms rounds and links at 130%, the longest
+from saved to shown was 7.3, 4.1 and 6.5 s before and 6.9, 6.0 and 7.3 s after, in three simultaneous pairs on a machine with a load of over 90. That shows no
+difference. The 48-relay runs above came before both changes.
+
 ## Left undone
 
 A relay that is not told its speed behaves as before. The packaged unit assumes a gigabit; the bare command assumes nothing, because a
