@@ -52,7 +52,7 @@ SQLite's back, where a wrong order corrupts the store.
 | Change | Verdict |
 | --- | --- |
 | Ticket format 2 | Sound against one relay: values stay distinct under a secret permutation, and the ring shows a subset of format 1. Its author expected a rough leak of age and count to a gatherer with a second party. But the gatherer picks the slot, so over some rounds it can pin a turn to 0.2 s, and from that the count. Counts are now rounded to four steps |
-| Light reads with fewer certificates | Sound against one replica: a false digest fails at the partner for every choice, and each visit has a fresh seed. A copy counts as a repeat only while its original is in reach, so replaying 30 of a member's older columns in rotation still outruns her fetches |
+| Light reads with fewer certificates | Sound against one replica: a false digest fails at the partner for every choice, and each visit has a fresh seed. A copy counts as a repeat only while its original is in reach, so replaying 30 of a member's older columns in rotation outran her fetches. A phone now skips a salt that it has opened that day, until it restarts |
 | A directory's changes | Sound: what is rebuilt needs its own signature, under another purpose |
 | A pace that follows the uplink | Nothing real enters it. Taking the lowest replica's share let one relay, or a flood on one, halve five shards. It now takes the second lowest |
 
