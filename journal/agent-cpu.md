@@ -73,7 +73,7 @@ more than the core can do, so offers come too late to count. A longer backoff wo
 
 ## Merge fields
 
-Trying an alert's fields on 600,000 people was one step of the desk. It now goes 4,000 people to a step, and the step
+Trying an alert's fields on 600,000 people was one step of the desk. It now goes a few thousand people to a step, and the step
 that accepts the alert tries only those who have not passed, such as someone who enrolled meanwhile. In
 `surge --load merged`, the longest that another request waited fell from 1.7 s to 0.12 s. Handing in took 1.7 s before
 and 1.9 s after.

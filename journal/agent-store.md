@@ -22,13 +22,27 @@ SQLCipher build links the system's OpenSSL, which nothing else here needs, and C
 library too.
 
 The price is that SQL sees nothing. There is no index on a name, so search is a scan, and the file shows row counts and
-lengths. Ids, pairs and groups are indexed in memory instead: 139 MiB of process for 600,000 people, loaded in 1.4 s.
+lengths. Ids, buckets and groups are indexed in memory instead, which takes about 2 s for 600,000 people.
 Rows are sealed under their own place, so they cannot be swapped, but someone who can write the file can delete one or
 put back an older one.
 
 A pair secret that has been ratcheted must leave the file. `secure_delete` and a truncating checkpoint are relied on for
 that, and a test searches the folder for every 16-byte piece of 1,200 replaced rows. The ratchet keeps yesterday as well
 as today. A new pair starts a day early, so erasing up to today would rewrite every row on the day it is enrolled.
+
+Free blocks are another matter. The truncated log leaves old rows on the raw disk
+([second-review.md](second-review.md)), and we did not give the agent the phone's cure. Each backup frees a whole copy of
+the store, and each clean stop frees the log, so blanking the log after the ratchet would not be enough. It would also
+mean writing to a live log behind SQLite, where a crash half way replays old commits over new ones. And the remnants need
+the passphrase, which already gives every text and its recipients. They add the details of people who were removed.
+
+## Pairs stay in the store
+
+Pairs were first kept in memory, on the guess that a read for each recipient would slow a surge. But a row takes 3 to 5 µs,
+far less than its signature, and every bucket goes through the roster in the same order. Now only a person's bucket is
+kept. With 600,000 people the process starts at 75 MiB instead of 140, most of that Argon2's, and one alert to all
+peaks at 99 MiB and takes 21 CPU-seconds (`surge --load shared`, one run). A cold spinning disk was not tried. The table
+below is from before this change.
 
 ## The outbox: a row for each alert, not for each notification
 

@@ -27,6 +27,8 @@ roster's spellings first. Thinking about that kind turned up another: a group ce
 applied only to the first. The variants that still differ do so rightly (an extra column, a note that a
 totals row was skipped), and the rejected ones name their row or cause.
 
+After the memory changes below, a five-row list in 59 and 48 such forms showed no misread.
+
 30,000 seeds of the mutation test, three damaged files each, gave no panic.
 
 ## A panic in the parser
@@ -41,18 +43,25 @@ speed was not measured.
 ## Measured
 
 600,000 rows of six columns from `examples/long_list.rs` (CSV 66 MB, xlsx 25 MB), into the demo's agent. One
-run each, in a development build on a 32-core EPYC at a load of 70 to 300, so these are upper bounds.
+run each, in release builds on a busy 32-core EPYC. Each import took 6 to 18 CPU-seconds.
 
-| Run | Wall | Agent's CPU | Agent's peak memory |
-| --- | --- | --- | --- |
-| Preview of the CSV, empty roster | 8.7 s | 8.3 s | 257 MiB |
-| Import of the CSV, all new | 29 s | 23 s | 415 MiB |
-| The CSV again, unchanged | 26 s | 22 s | 432 MiB |
-| The xlsx, unchanged | 32 s | 27 s | 486 MiB |
-| A 1 MB workbook that unpacks to 1 GB: refused | 0.3 s | 0.02 s | 27 MiB |
+| The agent's peak memory, MiB | CSV, all new | The CSV again | Then the xlsx | xlsx, all new |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 349 | 420 | 472 | not run |
+| [Pairs left in the store](agent-store.md#pairs-stay-in-the-store), and the file held once and dropped early | 233 | 254 | 354 | 288 |
+| Also the list's ids in one string, instead of two allocations each | **176** | **225** | **354** | **289** |
 
-The agent recorded no outage meanwhile. The unchanged runs compared everyone twice, once to rehearse and
-once to write, so the second pass is now skipped when the first finds nothing.
+A workbook still misses the aim of 256 MiB. Its 3,000,000 shared strings are each a `String` inside calamine, an estimated
+170 MiB, and it has no way to hand over an index instead. These were weighed on paper:
+
+| Option | Why not |
+| --- | --- |
+| Read the shared strings ourselves | A second parser for rich text, phonetic runs and escapes, where a slip is a silent misread |
+| Compress the table while the workbook is open | About 50 MiB on this list and less on a real one, which still misses for a second import |
+| Spool the table to disk | The roster would need sealing there too, for the same gain |
+
+A 1 MB workbook that unpacks to 1 GB is refused in 0.3 s and 27 MiB. An unchanged list used to be compared twice, once to
+rehearse and once to write, so the second pass is skipped when the first finds nothing.
 
 ## Known weak
 

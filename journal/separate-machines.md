@@ -28,6 +28,4 @@ other members' records one at a time. That was right, and the faults had no part
 ## Lone alerts on a starved machine
 
 In two of three runs of the whole city on one machine whose host took back up to a fifth of its CPU, lone alerts had a p99 of 14 and 26 s,
-against 2.3 s in the third. The surge's p99 did not move. Three hundred agents there share one low-priority pool of signers. Holding back
-hopeless parcels ([agent-cpu.md](agent-cpu.md)) came after those runs and lowers that load, but `lantern check` can still starve a lone alert
-past 10 s. Raising the priority shows a surge in the timing of offers, so we left it.
+against 2.3 s in the third. The surge's p99 did not move. [express.md](express.md) has the causes and what was done.
