@@ -48,8 +48,8 @@ enum Work {
 #[derive(Default)]
 struct Audience {
     subscribers: Vec<Subscriber>,
-    /// Pages before this one have had their turn.
-    end: u64,
+    /// Pages before this one have had their turn. `None` until one is published.
+    end: Option<u64>,
     /// Some subscriber's socket was full.
     stalled: bool,
     /// Pages that the others still lacked after their last turn.
@@ -124,7 +124,7 @@ impl Worker {
                 }
                 Ok(Work::Published(bucket, number, at)) => {
                     self.lag = at.elapsed();
-                    self.audiences.entry(bucket).or_default().end = number.next().0;
+                    self.audiences.entry(bucket).or_default().end = Some(number.next().0);
                     self.feed(bucket, 0, at);
                     self.move_on(bucket);
                 }
@@ -178,10 +178,11 @@ impl Worker {
         else {
             return;
         };
+        // A copy, so that publishing never waits for these writes.
+        let recent = recent.borrow().clone();
         let turn = Turn {
-            // A copy, so that publishing never waits for these writes.
-            recent: recent.borrow().clone(),
-            end: audience.end,
+            end: audience.end.unwrap_or(recent.end()),
+            recent,
             late_at: due + USUAL_LAG,
         };
         if index == 0 {

@@ -162,10 +162,9 @@ async fn subscribe(
         let Ok(held) = shared.shelf.source.pages(bucket) else {
             return Ok(());
         };
-        let is_near = held.end.saturating_sub(next) <= JOIN_PAGES
-            && shared.shelf.cached(bucket, next).is_some()
-            && shared.shelf.source.is_current(bucket);
-        if next >= held.end || is_near {
+        let is_near =
+            held.end.saturating_sub(next) <= JOIN_PAGES && shared.shelf.source.is_current(bucket);
+        if next >= held.end || is_near && shared.shelf.recall(bucket, next..held.end).await {
             break held.end;
         }
         let run = shared

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -37,6 +38,17 @@ impl Recent {
     /// The number of the page that will come next.
     pub fn end(&self) -> u64 {
         self.first + self.pages.len() as u64
+    }
+
+    /// Takes the page before the oldest, if there is room.
+    fn prepend(&mut self, number: u64, page: Bytes) -> bool {
+        let fits =
+            self.pages.is_empty() || number + 1 == self.first && self.pages.len() < RECENT_PAGES;
+        if fits {
+            self.first = number;
+            self.pages.push_front(page);
+        }
+        fits
     }
 }
 
@@ -95,6 +107,21 @@ impl Shelf {
     /// A page that is in memory.
     pub fn cached(&self, bucket: Bucket, number: u64) -> Option<Bytes> {
         self.recent(bucket)?.borrow().get(number).cloned()
+    }
+
+    /// Whether the bucket's newest pages are in memory, once those from before the relay's start
+    /// have been read back.
+    pub async fn recall(self: &Arc<Self>, bucket: Bucket, newest: Range<u64>) -> bool {
+        let (shelf, first) = (self.clone(), newest.start);
+        let read_back = move || {
+            for number in newest.rev() {
+                let page = shelf.page(bucket, number).ok()?;
+                (shelf.recent(bucket)?).send_if_modified(|recent| recent.prepend(number, page));
+            }
+            shelf.cached(bucket, first)
+        };
+        self.cached(bucket, first).is_some()
+            || matches!(tokio::task::spawn_blocking(read_back).await, Ok(Some(_)))
     }
 
     /// One page, from memory or else from disk. May block.

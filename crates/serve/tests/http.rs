@@ -231,3 +231,21 @@ fn a_stream_that_is_behind_catches_up_on_an_idle_link_without_a_new_page() {
     let mut client = stream(&fixture, "?from=0");
     (0..8).for_each(|number| expect_page(&mut client, number));
 }
+
+#[test]
+fn after_a_restart_a_stream_that_is_nearly_level_is_not_refused_with_the_pulls() {
+    let limits = Limits {
+        uplink_bits_per_s: Some(1_000_000),
+        ..Limits::default()
+    };
+    let fixture = Fixture::start(BYTES, limits);
+    fixture.pages.next.store(100, SeqCst);
+    assert!(get(&fixture, "/v1/buckets/3/pages").0.contains(" 200 "));
+    let mut early = stream(&fixture, "?from=98");
+    (98..100).for_each(|number| expect_page(&mut early, number));
+    fixture.publish();
+    let mut late = stream(&fixture, "?from=95");
+    (95..=100).for_each(|number| expect_page(&mut late, number));
+    expect_page(&mut early, 100);
+    assert_eq!(fixture.server.stats().shed, 0);
+}
