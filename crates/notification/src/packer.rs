@@ -232,7 +232,9 @@ impl Packer {
             let backlog = turn.0 != Priority::Express && index + 1 < line.len();
             let group = self.group(turn);
             loop {
-                let fills_gap = backlog && group.is_uncut() && room.bytes >= MIN_SPLIT_BYTES;
+                // With more recipients, some would need a third column, which light reads pay for.
+                let may_split = backlog && group.is_uncut() && group.queued.len() == 1;
+                let fills_gap = may_split && room.bytes >= MIN_SPLIT_BYTES;
                 match group.load(&mut room, loads.is_empty() || fills_gap, rng) {
                     Some(load) => loads.push((turn, load)),
                     None => break,

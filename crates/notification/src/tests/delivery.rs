@@ -275,3 +275,17 @@ fn a_draft_says_what_is_left_of_the_alerts_in_it() {
         queued(30 - saved, NOW_MS + 5)
     );
 }
+
+#[test]
+fn a_text_for_several_is_not_split_to_fill_a_gap() {
+    let mut world = World::new(1, 2, default_width());
+    for id in 0..6 {
+        let text = world.noise(150);
+        world.push(&content(id, &text), Priority::Bulk, 0..2);
+    }
+    let drafts = world.draft_all();
+    assert_eq!(drafts.len(), 6);
+    for draft in drafts.into_iter().rev() {
+        assert_eq!(world.save(draft).len(), 2);
+    }
+}
