@@ -64,7 +64,8 @@ counted from its own send. "Noise" is random UTF-8 that does not compress.
   Then it takes 40% off personal texts. We expected splitting texts across columns to matter as much;
   it adds 3%, because two compressed texts happen to nearly fill a column. It stays for lengths
   just over half a column, where a unit test shows 27 columns or fewer against 40. Express alerts and
-  the last alert in line are not split to fill a gap, so that a lone alert takes one column.
+  the last alert in line are not split to fill a gap, so that a lone alert takes one column. Nor is a
+  text for several in the bucket, some of whom would need three.
 - **One-bucket parcels** save a sixth, and a quarter or more for small sends. They cost 256 sealed
   parcels a lane and round where there were 48, and tell a colluding gatherer and opener the bucket
   rather than the shard.
@@ -108,7 +109,8 @@ into pages that it cannot fill. Zipf, with one lane for so many members, up to t
 | One lane each | 300 | 336 | 371 |
 
 The default is one for about 21,000, rounded up to a power of two: 346 in all. Real columns fill 31.3
-of the 32 rounds, so no order of service could gain much. The first rule gave every organizer of a
+of the 32 rounds, so we thought that no order of service could gain much. journal/order-of-service.md
+found 5% here, and far more in the median and for sends that are spread out. The first rule gave every organizer of a
 small federation one lane of an idle pace; the share is now of all rosters when they are less than the peak.
 
 ## Where the 188 KB go
@@ -122,7 +124,8 @@ small federation one lane of an idle pace; the share is now of all rosters when 
 | Page headers and the last round's rest | 12 | |
 
 The empty room is the only large item left, and no organizer can use another's. Cutting parcels to
-several lengths would need the opener to rank each length apart, with lanes for each: not tried.
+several lengths would need the opener to rank each length apart, with lanes for each. That is modelled
+in journal/order-of-service.md, and gains 6%.
 
 ## Other costs
 
