@@ -88,9 +88,9 @@ Measured once each on the same slice, on a shared and often overloaded machine. 
 - **`lantern check faults --reads light` still fails the 10 s**: 47 of 358 and 59 of 324, at load averages of 270 and 700 on 32 cores. Its phones get
   about three alerts a minute, and some have 1,500 bytes, which is five or six fetches. The record does not say which miss had which
   cause. In the first run lone alerts waited up to 34 s behind alerts to many, so a tag in the first slot now goes before texts.
-- **A split text.** An organizer with several alerts waiting cuts a text to fill a column's gap. With nine waiting, a 280-byte text that does not compress
-  then took three fetches in 36 of 150 trials. Splitting only personal texts would end that. In the packing model it costs the citywide alert
-  nothing, and took a trickle of small sends from 69 rounds to 72. It is not done.
+- **A split text** was one cause. An organizer with several alerts waiting cut a text to fill a column's gap. With nine waiting, a 280-byte text
+  that does not compress then took three fetches in 36 of 150 trials. Only a text for one member of the bucket is split now, which makes two.
+  In the packing model, under ticket format 1, that cost the citywide alert nothing and took a trickle of small sends from 69 rounds to 72.
 - **A stalled shard** made phones change replica 93 times a minute in simulation, and a real run's bytes rose to 3,000 a second. They now wait
   2 s from the third replica on.
 

@@ -16,6 +16,7 @@ use clap::Parser;
 use lantern_phone::Client;
 use lantern_protocol::Bucket;
 use lantern_protocol::light::{Ask, Branch, Check, Fetch, Follow, Reply, Seed};
+use lantern_serve::Limits;
 use rand::RngExt;
 
 /// One relay's share of Lantern Mutual.
@@ -48,7 +49,7 @@ type Reader = (Client, Option<Seed>);
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let (archive, _server) = Archive::serve(BUCKETS, args.reach, args.pace)?;
+    let (archive, _server) = Archive::serve(BUCKETS, args.reach, args.pace, Limits::default())?;
     let connect = |_| (archive.client(), None);
     let mut clients: Vec<Reader> = (0..args.connections).map(connect).collect();
     let gap = Duration::from_secs_f64(args.tick_s / PHONES);

@@ -6,6 +6,7 @@ use archive::Archive;
 use lantern_phone::Trouble;
 use lantern_protocol::Bucket;
 use lantern_protocol::light::{Ask, Branch, Check, Digests, Fetch, Follow, Reply, Seed};
+use lantern_serve::Limits;
 
 const BUCKET: Bucket = Bucket(0);
 const PAGES: u64 = 10;
@@ -42,7 +43,7 @@ fn xor(one: &[u8], other: &[u8]) -> Vec<u8> {
 
 #[test]
 fn each_connection_keeps_its_own_seed_from_tick_to_tick() {
-    let (archive, _server) = Archive::serve(1, PAGES, PACE).unwrap();
+    let (archive, _server) = Archive::serve(1, PAGES, PACE, Limits::default()).unwrap();
     let (mut source, mut partner) = (archive.client(), archive.client());
     let (mut follow, mut seed) = (follow(&archive), SEED);
     for column in (0..COLUMNS).step_by(9) {
@@ -70,7 +71,7 @@ fn each_connection_keeps_its_own_seed_from_tick_to_tick() {
 
 #[test]
 fn a_frame_past_a_limit_or_for_other_pages_is_refused() {
-    let (archive, _server) = Archive::serve(1, PAGES, PACE).unwrap();
+    let (archive, _server) = Archive::serve(1, PAGES, PACE, Limits::default()).unwrap();
     let status = |bucket, ask| match archive.client().ask(bucket, &ask) {
         Err(Trouble::Status(status)) => status,
         Err(Trouble::Busy(_)) => 503,
@@ -101,7 +102,7 @@ fn a_frame_past_a_limit_or_for_other_pages_is_refused() {
 
 #[test]
 fn plain_http_gives_the_same_digests_and_columns() {
-    let (archive, _server) = Archive::serve(1, PAGES, PACE).unwrap();
+    let (archive, _server) = Archive::serve(1, PAGES, PACE, Limits::default()).unwrap();
     let mut client = archive.client();
     let reply = client.ask(BUCKET, &Ask::Follow(follow(&archive)));
     let Ok(Reply::Digests {
@@ -119,4 +120,21 @@ fn plain_http_gives_the_same_digests_and_columns() {
         client.post("/v1/buckets/0/columns", &body).unwrap()
     });
     assert!(xor(&one, &other).starts_with(archive.rest_of_column(BUCKET, 77)));
+}
+
+#[test]
+fn on_a_link_that_is_full_of_pulls_a_tick_is_answered_but_not_a_flood_of_them() {
+    let limits = Limits {
+        uplink_bits_per_s: Some(10_000),
+        ..Limits::default()
+    };
+    let (archive, _server) = Archive::serve(1, PAGES, PACE, limits).unwrap();
+    archive
+        .client()
+        .get("/v1/buckets/0/pages?from=0&count=10")
+        .unwrap();
+    let (mut client, ask) = (archive.client(), Ask::Follow(follow(&archive)));
+    client.ask(BUCKET, &ask).unwrap();
+    let refused = (0..20).find_map(|_| client.ask(BUCKET, &ask).err());
+    assert!(matches!(refused, Some(Trouble::Busy(_))));
 }

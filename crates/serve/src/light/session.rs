@@ -1,6 +1,7 @@
 //! One light reader's frames, on a connection that has left HTTP.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lantern_protocol::Bucket;
@@ -14,6 +15,17 @@ use super::{held_up_to, malformed, sums};
 use crate::Shared;
 use crate::listen::IDLE_LIMIT;
 use crate::routes::{Refusal, reserve};
+
+/// A reply this small goes ahead of backlogs, once in this time. That is about what a stream gets.
+const TICK_BYTES: usize = 4 << 10;
+const TICK_GAP: Duration = Duration::from_secs(1);
+
+/// What a connection's frames leave behind.
+#[derive(Default)]
+struct Session {
+    seed: Option<Seed>,
+    last_tick: Option<Instant>,
+}
 
 type Stream = TlsStream<TcpStream>;
 
@@ -29,10 +41,10 @@ pub(crate) async fn converse(
         format!("{head}\r\nupgrade: {UPGRADE}\r\n\r\n").as_bytes(),
     )
     .await?;
-    let mut seed = None;
+    let mut session = Session::default();
     let refusal = loop {
         let length = timeout(IDLE_LIMIT, length(&mut stream)).await??;
-        if let Err(refusal) = exchange(&mut stream, shared, bucket, length, &mut seed).await {
+        if let Err(refusal) = exchange(&mut stream, shared, bucket, length, &mut session).await {
             break refusal;
         }
     };
@@ -56,14 +68,14 @@ async fn exchange(
     shared: &Shared,
     bucket: Bucket,
     length: usize,
-    seed: &mut Option<Seed>,
+    session: &mut Session,
 ) -> Result<(), Refusal> {
     let _room = reserve(shared, length)?;
     let mut body = vec![0; length];
     let read = timeout(super::BODY_LIMIT, stream.read_exact(&mut body)).await;
     read.ok().and_then(Result::ok).ok_or_else(malformed)?;
     let reply = match Ask::decode(&body).map_err(|_| malformed())? {
-        Ask::Follow(follow) => digests_and_sums(shared, bucket, &follow, seed).await?,
+        Ask::Follow(follow) => digests_and_sums(shared, bucket, &follow, &mut session.seed).await?,
         Ask::Fetch(fetch) => {
             let query = fetch.query().ok_or_else(malformed)?;
             Reply::Sums(sums(shared, bucket, query).await?)
@@ -71,7 +83,11 @@ async fn exchange(
     };
     let frame = reply.frame();
     let _room = reserve(shared, frame.len())?;
-    if shared.uplink.pull(frame.len()).await.is_err() {
+    let rested = (session.last_tick).is_none_or(|last| last.elapsed() >= TICK_GAP);
+    if rested && frame.len() <= TICK_BYTES {
+        session.last_tick = Some(Instant::now());
+        shared.uplink.charge(frame.len());
+    } else if shared.uplink.pull(frame.len()).await.is_err() {
         shared.counters.count_shed();
         return Err(Refusal::Overloaded);
     }

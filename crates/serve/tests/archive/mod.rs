@@ -25,7 +25,12 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub fn serve(buckets: u16, pages: u64, pace: usize) -> Result<(Arc<Self>, Server)> {
+    pub fn serve(
+        buckets: u16,
+        pages: u64,
+        pace: usize,
+        limits: Limits,
+    ) -> Result<(Arc<Self>, Server)> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let addresses = vec![(String::new(), listener.local_addr()?.to_string()); 6];
         let settings = Settings::sized_for(6, 1);
@@ -42,7 +47,7 @@ impl Archive {
             pages,
         });
         let credentials = Credentials::new(&local.relays[0]);
-        let server = Server::start(listener, &credentials, archive.clone(), Limits::default())?;
+        let server = Server::start(listener, &credentials, archive.clone(), limits)?;
         Ok((archive, server))
     }
 
