@@ -94,7 +94,7 @@ the modelled trickle from 82 s to 74.
 
 An eighth of the city, as in `benches/variants.sh`. One run each, on a 32-core machine that others kept at a load of 50 to 600, with every
 answer right. "Small" is the mean wait for the smaller half of the organizers. Seconds, release 0.1.0 → format 2. The rule that only a
-personal text is split to fill a gap came after these runs; in the model it moves the trickle's p99 by 0.2 s.
+personal text is split to fill a gap came after these runs. With it, the first row's p99 was 65.1 s and the trickle's 84.3 s.
 
 | Workload | p50 | p99 | Last | Small |
 | --- | --- | --- | --- | --- |
