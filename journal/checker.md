@@ -54,6 +54,40 @@ The first version did not check that the trials' alerts were published at all. T
 
 All had a roster of 600,000, and no feature leaned. The hour-long form has not been run, and a quiet machine would show smaller leaks.
 
+## Where the check had gone soft
+
+A second reading of every change to the checker found three that asked less of the product, none of which said so.
+
+| Change | What it let through | Now |
+| --- | --- | --- |
+| Light readers were taken out of all shared alerts, and got an eighth of the lone ones, in a commit about the Python reader | Every miss that a second column causes. The docs said that they were held to 10 s "all the same" | They are in some shared alerts again, and the docs give their load. The first load, several alerts a second, outruns any reader with a fixed rate, so it is not restored |
+| The observer took only heads that said "current", and pulled pages only after such a head | Whatever a cut-off or recovering replica served, which is when a wrong page is likeliest | It pulls from any replica that answers, and rereads one that was away |
+| The corrupt disk kept its runtime folder | Corruption that is found after a reboot | `corrupt-after-reboot` |
+
+The wait for a slow phone at the end grew from 30 to 90 s. That only moves a miss from "lost" to "late", and both fail.
+
+One rule had always been softer than the docs. Any killed replica was excused until three peers ran, though a relay with its runtime
+folder is promised to rejoin at once. `restart-with-two-down` holds it to that.
+
+## Changes to the directory as faults
+
+A new pace, a revocation and a replaced relay had been tested only on an idle mesh. They could have been one more scenario, or faults
+like the others. As faults they pair with every other fault for nothing, so that was chosen. The cost is that the record needs relays that
+stay the same: a successor takes the old relay's address and its **seat** in the record. A replaced relay that runs on is therefore left to the
+replica's simulation. We expected these to find bugs. They found none: 36 chosen pairs passed at the first try, at loads of 95 to 860.
+
+`--upgrade-from` cost a symbolic link. Processes start through it, and it is repointed once all are up, so every fault that restarts
+something also upgrades it.
+
+## Thin uplinks, where the checker got in its own way
+
+With relays told of 0.1 Mbit/s, half of all saved notifications were "never shown". They were on every replica's disk. The observer alone reads 0.09 Mbit/s of
+each relay, and the last pull gave up after 3 s of 503s. At 1 Mbit/s that pull took minutes while the mesh went on, so the replicas read first looked behind. The
+pull now takes all heads first, keeps the limit of 15 pages, and waits longer only for the pages of a relay that was told its uplink.
+
+The twins passed on thin uplinks twice, and showed nothing: four phones never lowered the pace. With four phones for each relay, pages moved
+between 2 and 4 columns.
+
 ## Fuzzing on a stable compiler
 
 `cargo fuzz` works on stable with `--sanitizer none`. Random bytes never get past a tag or a signature, so `columns` XORs its input over
