@@ -104,10 +104,12 @@ parts=$(((phones + 3999) / 4000))
 for part in $(seq 0 $((parts - 1))); do client phones phones "$part" "$parts"; done
 
 if [[ -n ${CHANGE:-} ]]; then
+    # In a copy, so that clients learn of it from the relays.
+    mkdir "$scratch/fed" && cp -r "$scratch"/stage/{federation.key,directories} "$scratch/fed"
     # shellcheck disable=SC2086 # It is several words.
-    "${FED:-$lantern}" fed --dir "$scratch/stage" $CHANGE --in $((start + 20 - $(date +%s)))
+    "${FED:-$lantern}" fed --dir "$scratch/fed" $CHANGE --in $((start + 20 - $(date +%s)))
     sleep 10
-    inside org0 "$lantern" fed --dir "$scratch/stage" publish
+    inside org0 "$lantern" fed --dir "$scratch/fed" publish
 fi
 if [[ -n ${KILL:-} ]]; then
     sleep $((start + 20 - $(date +%s)))

@@ -46,6 +46,11 @@ impl Handset {
         }
     }
 
+    /// With the versions that came while it ran. Waits for the run to end.
+    pub fn directories(&self) -> Directories {
+        self.phone.lock().directories().clone()
+    }
+
     pub fn is_online(&self) -> bool {
         self.runs.lock().last().is_some_and(|run| !run.is_stopped())
     }

@@ -220,7 +220,7 @@ impl<'a> Phones<'a> {
                 .iter()
                 .map(|(_, id, key)| self.member(*id, key.clone()))
                 .collect();
-            let shown = watcher.sweep(&stage.directories, &mut members, clock.start_unix_ms)?;
+            let shown = watcher.sweep(&mut members, clock.start_unix_ms)?;
             let showings = keys.iter().zip(shown).map(|(&(_, id, _), shown)| {
                 let shown = shown.into_iter().filter_map(|shown| when_online(id, shown));
                 (id, bucket, shown.collect())

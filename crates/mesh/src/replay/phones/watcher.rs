@@ -49,10 +49,10 @@ impl Watcher {
     /// is the page's arrival plus what that member's scan of it took, rounded up.
     pub fn sweep(
         &self,
-        directories: &Directories,
         members: &mut [Member],
         since_unix_ms: u64,
     ) -> Result<Vec<Vec<(u64, Alert)>>> {
+        let directories = self.handset.directories();
         let mut spool = BufReader::new(&self.spool);
         spool.rewind()?;
         let mut window = Window::default();
@@ -65,7 +65,7 @@ impl Watcher {
                 continue;
             }
             let page = CertifiedPage::decode(page.into())?;
-            window.push(VerifiedPage::new(directories, self.handset.bucket, page)?);
+            window.push(VerifiedPage::new(&directories, self.handset.bucket, page)?);
             for (member, shown) in members.iter_mut().zip(&mut shown) {
                 let started = Instant::now();
                 for alert in member.scan(&window) {
