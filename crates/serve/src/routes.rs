@@ -181,7 +181,8 @@ async fn pages(
 /// A certified page is right for ever, so it is served even while this replica is not current.
 async fn read(shared: &Shared, bucket: Bucket, from: u64, count: u64) -> Result<Bytes, Refusal> {
     let mut room = reserve(shared, RUN_BYTES)?;
-    match shared.shelf.run(bucket, from, count, RUN_BYTES).await {
+    let run_bytes = RUN_BYTES.min(shared.uplink.longest_run());
+    match shared.shelf.run(bucket, from, count, run_bytes).await {
         Ok((bytes, _)) => {
             let _room = room.split((bytes.len() >> 10).min(room.num_permits()));
             Ok(Bytes::from_owner(Reserved { bytes, _room }))

@@ -23,6 +23,8 @@ const PULLS_AT_LEAST: f64 = 0.5;
 const SMALL_BYTES: usize = 1400;
 /// A phone allows a replica 3 s, and may need two answers in that time.
 const LONGEST_PULL_WAIT: Duration = Duration::from_secs(1);
+/// Streams wait for the whole of each pull, so a run of pages takes at most this much of the link.
+const LONGEST_RUN_S: f64 = 0.25;
 /// A shard's pages come together and take a fifth of a round to send, so some lag is usual.
 pub(crate) const USUAL_LAG: Duration = Duration::from_millis(700);
 /// Lag beyond that is worked off over this time. Openers act about 4 s later, so less would oscillate.
@@ -120,6 +122,12 @@ impl Uplink {
         Ok(())
     }
 
+    /// The bytes at which one answer's run of pages must end.
+    pub fn longest_run(&self) -> usize {
+        let bytes = self.with(|schedule| (LONGEST_RUN_S * schedule.bytes_per_s) as usize);
+        bytes.unwrap_or(usize::MAX)
+    }
+
     pub fn observe(&self, streams: Streams) {
         self.with(|schedule| schedule.observe(streams, Instant::now()));
     }
@@ -172,7 +180,11 @@ impl Schedule {
         if wait > LONGEST_PULL_WAIT {
             return Err(NoRoom);
         }
-        let part = PULLS_AT_LEAST.max(1.0 - self.load);
+        // Small answers and handshakes are in nobody's part, so what looks spare may not be.
+        let part = match self.behind_s > 0.0 {
+            true => PULLS_AT_LEAST,
+            false => PULLS_AT_LEAST.max(1.0 - self.load),
+        };
         self.pulls_done_at = turn + self.time_for(bytes).div_f64(part);
         Ok(wait)
     }
@@ -229,11 +241,12 @@ mod tests {
     }
 
     #[test]
-    fn pulls_get_half_of_a_full_link_and_are_then_refused() {
+    fn pulls_get_half_of_a_full_or_late_link_and_are_then_refused() {
         let now = Instant::now();
-        for (load, pages) in [(0.0, 21_450..21_550), (1.2, 10_700..10_800)] {
+        let (all, half) = (21_450..21_550, 10_700..10_800);
+        for (load, behind_s, pages) in [(0.0, 0.0, &all), (1.2, 0.0, &half), (0.1, 0.1, &half)] {
             let mut schedule = Schedule::new(GIGABIT, now);
-            schedule.load = load;
+            (schedule.load, schedule.behind_s) = (load, behind_s);
             let waits = std::iter::from_fn(|| schedule.admit_pull(PAGE_BYTES, now).ok());
             let admitted = waits.count();
             assert!(pages.contains(&admitted), "{admitted} at a load of {load}");

@@ -240,12 +240,25 @@ fn after_a_restart_a_stream_that_is_nearly_level_is_not_refused_with_the_pulls()
     };
     let fixture = Fixture::start(BYTES, limits);
     fixture.pages.next.store(100, SeqCst);
-    assert!(get(&fixture, "/v1/buckets/3/pages").0.contains(" 200 "));
+    let crowd: Vec<_> = (0..8)
+        .map(|_| ask(&fixture, "/v1/buckets/3/pages"))
+        .collect();
     let mut early = stream(&fixture, "?from=98");
     (98..100).for_each(|number| expect_page(&mut early, number));
     fixture.publish();
     let mut late = stream(&fixture, "?from=95");
     (95..=100).for_each(|number| expect_page(&mut late, number));
     expect_page(&mut early, 100);
-    assert_eq!(fixture.server.stats().shed, 0);
+    drop(crowd);
+}
+
+#[test]
+fn on_a_thin_uplink_a_run_of_pages_holds_streams_up_only_briefly() {
+    let limits = Limits {
+        uplink_bits_per_s: Some(1_000_000),
+        ..Limits::default()
+    };
+    let fixture = Fixture::start(BYTES, limits);
+    (0..100).for_each(|_| fixture.publish());
+    assert_eq!(get(&fixture, "/v1/buckets/3/pages").1.len(), 6 * BYTES);
 }
