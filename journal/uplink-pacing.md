@@ -84,6 +84,20 @@ Scaling the 700 ms with the round was the other cure for the second, but it woul
 from saved to shown was 7.3, 4.1 and 6.5 s before and 6.9, 6.0 and 7.3 s after, in three simultaneous pairs on a machine with a load of over 90. That shows no
 difference. The 48-relay runs above came before both changes.
 
+## A greedy reader on a thin link
+
+`lantern check faults --uplink-mbit 1 --seed 3546170012` showed alerts up to 0.4 s past their 10 s, twice. After all relays were killed,
+the check reread every log from page 0, and most phones got nothing for 14 to 16 s.
+
+1. Our first guess was that a restarted relay, with no page in memory, sent even a phone one page behind through the queue for pulls, which refused it.
+   That was so, and those pages are now read back into memory. The run failed just as before.
+2. A stream waits for the whole of each pull, and 256 KiB is 2 s of that link. Pulls were also given all that streams did not need, while heads and
+   handshakes were in nobody's part. So by our reading streams got about one page for each pull. A run now ends at a quarter second of the link, and pulls
+   keep to their half while streams are behind. Neither changes anything on a link of over 9 Mbit/s that streams half fill.
+
+We then ran that mesh's last fault and six of the ten before it, with the same seed. Every promise held, and after the restart the longest from saved
+to shown was 0.23 s. The two changes of the second step were not measured apart.
+
 ## Left undone
 
 A relay that is not told its speed behaves as before. The packaged unit assumes a gigabit; the bare command assumes nothing, because a
