@@ -1,7 +1,7 @@
 //! Uplinks that are all as full as each other, so that no switch can help.
 
 use super::Trial;
-use super::network::{Fault, Spell};
+use super::faults::{Fault, Spell};
 use super::world::{BEGINS_MS, SHARD, World};
 use crate::Event;
 

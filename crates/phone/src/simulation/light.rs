@@ -5,7 +5,7 @@ use lantern_protocol::{PageNumber, RelayId};
 use rand::RngExt;
 
 use super::Trial;
-use super::network::Spell;
+use super::faults::Spell;
 use super::schedules::{FAULTS, Schedule};
 use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
 use crate::{Event, Light, Reads};

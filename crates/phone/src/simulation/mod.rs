@@ -3,6 +3,7 @@
 //! `LANTERN_SEEDS=A..B cargo test -p lantern-phone schedules` runs those fault schedules.
 
 mod congestion;
+mod faults;
 mod light;
 mod network;
 mod scenarios;
@@ -21,7 +22,8 @@ use crate::chain::Cursor;
 use crate::reader::Reader;
 use crate::state::{Record, State};
 use crate::{AlertId, Event, Reads};
-use network::{Link, Replicas, Request, Spell};
+use faults::Spell;
+use network::{Link, Replicas, Request};
 use world::{BEGINS_MS, World};
 
 /// One phone, and the conditions that it meets.

@@ -13,6 +13,7 @@ use lantern_protocol::{Bucket, Changes, Directories, RelayId};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use super::faults::{Fault, Spell};
 use super::world::World;
 use crate::reader::{Deadline, Transport};
 use crate::{Source, Trouble};
@@ -21,33 +22,6 @@ const ROUND_TRIP_MS: u64 = 60;
 const HANDSHAKE_BYTES: usize = 2000;
 const RESPONSE_HEAD_BYTES: usize = 150;
 const SEGMENT_BYTES: usize = 1448;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fault {
-    Dead,
-    Paused,
-    Busy,
-    /// Gets no page after the fault begins, and does not say so.
-    Stale,
-    /// Gets every page this much late.
-    Late {
-        ms: u64,
-    },
-    /// Falls further behind with every page, without ever going silent for long.
-    Trickles,
-    /// Resets the connection in the middle of an answer.
-    Cuts,
-    FlipsABit,
-    SkipsAPage,
-    ClaimsPruning,
-    ClaimsMorePages,
-}
-
-pub struct Spell {
-    pub relay: RelayId,
-    pub during: Range<u64>,
-    pub fault: Fault,
-}
 
 /// Times are true ones, except through [`Transport`].
 pub struct Replicas<'a> {
@@ -218,7 +192,11 @@ impl Replicas<'_> {
                 let (directories, version) = (&self.world.directories, number(version) as u32);
                 let next = directories.version(version).ok_or(Trouble::Status(404))?;
                 let changes = Changes::between(directories.version(version - 1).unwrap(), next);
-                self.push(relay, now_ms, changes.unwrap().encode().into());
+                let mut json = String::from_utf8(changes.unwrap().encode()).unwrap();
+                if self.fault(relay, now_ms) == Some(Fault::UnusableChanges) {
+                    json = json.replace("\"peak\":", "\"peak\":1");
+                }
+                self.push(relay, now_ms, json.into());
             }
             ["directory", version] => {
                 let directory = self.world.directories.version(number(version) as u32);

@@ -4,7 +4,7 @@ use lantern_notification::Content;
 use lantern_protocol::{CertifiedPage, Identity, PageNumber};
 
 use super::Trial;
-use super::network::{Fault, Spell};
+use super::faults::{Fault, Spell};
 use super::world::{BEGINS_MS, BUCKET, ORGANIZER, SHARD, World};
 use crate::database::Database;
 use crate::reader::Report;
@@ -157,6 +157,29 @@ fn a_revoked_device_is_rejected_from_the_activation_round_and_its_successor_acce
         trial.state.status(world.now_ms()).organizers[0].standing,
         Standing::Removed
     );
+}
+
+#[test]
+fn the_whole_directory_is_fetched_only_if_its_changes_are_unusable() {
+    let mut world = world();
+    world.publish(1);
+    world.amend(|directory| directory.name = "Renamed".into());
+    let sent = world.send(100);
+    world.publish(2);
+    for unusable in [false, true] {
+        let mut trial = Trial::new(&world, 0);
+        let replicas = world.first_directory.latest().relays.iter();
+        let spells = replicas.filter(|_| unusable).map(|relay| Spell {
+            relay: relay.id,
+            during: 0..u64::MAX,
+            fault: Fault::UnusableChanges,
+        });
+        trial.spells = spells.collect();
+        trial.run_through(&world);
+        assert_eq!(trial.shown_ids(), [sent]);
+        let mut paths = trial.requests.iter().map(|request| &request.path);
+        assert_eq!(paths.any(|path| path == "/v1/directory/2"), unusable);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Trial;
-use super::network::{Fault, Spell};
+use super::faults::{Fault, Spell};
 use super::world::{BEGINS_MS, SHARD, World};
 use crate::{Event, Light, Reads};
 
