@@ -77,7 +77,8 @@ Measured once each on the same slice, on a shared and often overloaded machine. 
 | --- | --- | --- | --- | --- | --- |
 | Citywide, whole reads | 23 s | 64 s | 2.1 s | 0.02 s | 0 |
 | Citywide | 28 s | 70 s | 6.5 s | 9.9 s | 4 of 1,963 |
-| Citywide in 0.1.0's order, two relays cut off and then one killed | 45 s | 77 s | 7.7 s | 9.8 s | 3 of 1,968 |
+| Citywide, two relays cut off and then one killed | 29 s | 71 s | 8.3 s | 10.4 s | 10 of 1,969 |
+| Those faults in 0.1.0's order of service | 45 s | 77 s | 7.7 s | 9.8 s | 3 of 1,968 |
 | Those faults again, on a machine so starved that 59 of 376 rounds were lost | 30 s | 85 s | 24 s | 10.8 s | 21 of 1,963 |
 | 300 lone alerts, while six relays in turn are paused, killed or cut off | 3.6 s | 6.9 s | 6.9 s | 5.2 s | 0; the longest 6.7 s |
 | ε = 1, citywide | 38 s | 80 s | 6.7 s | 9.6 s | 3 of 1,963 |
@@ -85,9 +86,10 @@ Measured once each on the same slice, on a shared and often overloaded machine. 
 
 - **Matches by chance** take a tick in 180 for each organizer. In simulation that made 39 of 10,000 two-column alerts late, and none of 10,000 lone ones.
 - **Members with 25 organizers** get 1% of the citywide alert, and waited up to 57 s after the save.
-- **`lantern check faults --reads light` still fails the 10 s**: 47 of 358 and 59 of 324, at load averages of 270 and 700 on 32 cores. Its phones get
+- **`lantern check faults --reads light` still fails the 10 s**: 12 of 329 were late, the worst by 23 s. Earlier versions, at load
+  averages of 270 and 700 on 32 cores, missed 47 of 358 and 59 of 324. Its phones get
   about three alerts a minute, and some have 1,500 bytes, which is five or six fetches. The record does not say which miss had which
-  cause. In the first run lone alerts waited up to 34 s behind alerts to many, so a tag in the first slot now goes before texts.
+  cause. In the earliest run lone alerts waited up to 34 s behind alerts to many, so a tag in the first slot now goes before texts.
 - **A split text** was one cause. An organizer with several alerts waiting cut a text to fill a column's gap. With nine waiting, a 280-byte text
   that does not compress then took three fetches in 36 of 150 trials. Only a text for one member of the bucket is split now, which makes two.
   In the packing model, under ticket format 1, that cost the citywide alert nothing and took a trickle of small sends from 69 rounds to 72.
