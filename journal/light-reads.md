@@ -158,6 +158,8 @@ Cores are the CPU for a tick, scaled to 41,667 phones. Its clients wait for thei
 | The product at a pace of 40, with 2 columns | 173 to 177 | 1.5 to 1.6 |
 | 0.1.0 at the pace that gave it the same wait | 873 to 984, at a fifth of the rate | 9 to 10 |
 
+The figures move with the machine. Other passes gave the product 1.0 to 1.3 cores against 1.2 to 1.9 for 0.1.0, and up to 1.9 at a pace of 40.
+
 We thought that the XOR was the cost. Answered as they come, queries stream the blocks from memory and it is half. In one pass it is a sixth, and the
 rest is sockets, TLS and waking tasks. Shared tables of the sums of four blocks (experiments/light-sums) therefore have little left to gain, and lose badly
 on a quiet relay. The least µs a query, for the XOR alone:
