@@ -1,7 +1,7 @@
 //! One thread that writes each new page to every phone that streams its bucket.
 //!
 //! These sockets are in no poller and have no task. A stream never reads, so a phone that has gone
-//! is noticed at the next write, and one whose socket is full is tried again on a timer. Pages go
+//! is noticed at its next turn, and one whose socket is full is tried again on a timer. Pages go
 //! out in the order of their publishing, so on a full uplink all phones lag alike. A phone that
 //! is behind gets one page at every turn, and more only while that makes no other phone late.
 
@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::page::CONTEXT_BYTES;
 use lantern_protocol::{Bucket, PageNumber, egress};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustls::ServerConnection;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -125,6 +126,7 @@ impl Worker {
                 Ok(Work::Published(bucket, number, at)) => {
                     self.lag = at.elapsed();
                     self.audiences.entry(bucket).or_default().end = Some(number.next().0);
+                    self.drop_closed(bucket);
                     self.feed(bucket, 0, at);
                     self.move_on(bucket);
                 }
@@ -197,6 +199,23 @@ impl Worker {
             false
         };
         (audience.subscribers.extract_if(index.., is_gone)).for_each(drop);
+    }
+
+    /// A write notices a closed stream only after a page has gone out on it. When many phones
+    /// reconnect together, a full uplink has no room for those pages.
+    fn drop_closed(&mut self, bucket: Bucket) {
+        if !self.uplink.is_limited() {
+            return;
+        }
+        let subscribers = &mut self.audiences.entry(bucket).or_default().subscribers;
+        let mut sockets: Vec<_> = (subscribers.iter())
+            .map(|subscriber| PollFd::new(&subscriber.socket, PollFlags::RDHUP))
+            .collect();
+        // If it fails, no socket is marked.
+        let _ = poll(&mut sockets, Some(&Timespec::default()));
+        let open: Vec<_> = sockets.iter().map(|fd| fd.revents().is_empty()).collect();
+        let mut open = open.into_iter();
+        subscribers.retain(|_| open.next() == Some(true));
     }
 
     /// Ends the oldest streams if there are too many. They have just had a page, so their phones

@@ -99,6 +99,10 @@ impl Uplink {
         Self(bits_per_s.map(|bits| Mutex::new(Schedule::new(bits, Instant::now()))))
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Counts bytes that go at once.
     pub fn charge(&self, bytes: usize) {
         self.with(|schedule| schedule.charge(bytes, Instant::now()));

@@ -262,3 +262,22 @@ fn on_a_thin_uplink_a_run_of_pages_holds_streams_up_only_briefly() {
     (0..100).for_each(|_| fixture.publish());
     assert_eq!(get(&fixture, "/v1/buckets/3/pages").1.len(), 6 * BYTES);
 }
+
+#[test]
+fn no_page_is_spent_on_a_closed_stream_when_the_uplink_is_limited() {
+    let limits = Limits {
+        uplink_bits_per_s: Some(1_000_000_000),
+        ..Limits::default()
+    };
+    let fixture = Fixture::start(BYTES, limits);
+    let (mut leaving, mut staying) = (stream(&fixture, ""), stream(&fixture, ""));
+    fixture.publish();
+    expect_page(&mut leaving, 0);
+    expect_page(&mut staying, 0);
+    drop(leaving);
+    for number in 1..3 {
+        fixture.publish();
+        expect_page(&mut staying, number);
+    }
+    assert!(fixture.server.stats().served_bytes <= 4 * BYTES as u64);
+}
