@@ -42,7 +42,7 @@ const BACKLOG_STEP_BYTES: usize = 32 << 10;
 /// A stream this near the newest page is fed from memory, with time to spare before its pages leave it.
 const JOIN_PAGES: u64 = 32;
 /// What a relay sends to open and close a connection, and the head of a response.
-const HANDSHAKE_BYTES: usize = 900;
+const HANDSHAKE_BYTES: usize = 2000;
 const RESPONSE_HEAD_BYTES: usize = 120;
 
 pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener> {
