@@ -49,7 +49,7 @@ slice that gave 78.8 s. But the test with 500 ms rounds and links at 130% passed
 1. Phones that had left their streams were not counted. The load looked light and the pace went back to full. So the share now
    also falls while pulls queue. That was right, and did not cure it: four runs still took 40 to 55 s, at half the pace.
 2. A log of every switch showed the rest. A refused phone tries the next replica at once, and each try costs a handshake. About
-   190 a second took an estimated third of the links, and answers that were admitted came after the phone had given up.
+   190 a second were charged about a third of the links, and answers that were admitted came after the phone had given up.
 
 So nothing that keeps a phone on its stream is refused now. A one-packet answer goes at once. A stream within 32 pages joins the
 fan-out, gets one page at every turn, and gets more only while nobody is made late. Pulls wait 1 s at most. Four runs then took 3.8 to 5.8 s.
