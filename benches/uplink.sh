@@ -105,7 +105,7 @@ for part in $(seq 0 $((parts - 1))); do client phones phones "$part" "$parts"; d
 
 if [[ -n ${CHANGE:-} ]]; then
     # In a copy, so that clients learn of it from the relays.
-    mkdir "$scratch/fed" && cp -r "$scratch"/stage/{federation.key,directories} "$scratch/fed"
+    mkdir "$scratch/fed" && cp -R "$scratch"/stage/{federation.key,directories} "$scratch/fed"
     # shellcheck disable=SC2086 # It is several words.
     "${FED:-$lantern}" fed --dir "$scratch/fed" $CHANGE --in $((start + 20 - $(date +%s)))
     sleep 10
