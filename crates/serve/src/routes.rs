@@ -21,6 +21,9 @@ const RUN_BYTES: usize = 256 << 10;
 const UPLOAD_LIMIT: Duration = Duration::from_secs(30);
 /// How far past the newest page a request may wait, since another replica may be a little ahead.
 const AHEAD_PAGES: u64 = 2;
+/// Every phone of a stopped shard keeps asking, and each try takes a handshake of the uplink. Any longer
+/// would cut into the 10 s once the shard is back.
+const LIMITED_RETRY_S: u32 = 2;
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
 const NO_STORE: &str = "no-store";
 const BINARY: &str = "application/octet-stream";
@@ -52,7 +55,16 @@ pub(crate) enum Refusal {
 
 pub(crate) async fn answer(shared: &Shared, request: Request<Incoming>) -> Answer {
     let answer = route(shared, request).await;
-    answer.unwrap_or_else(|refusal| Answer::Response(refusal.response()))
+    answer.unwrap_or_else(|refusal| {
+        let slow_down = matches!(refusal, Refusal::CatchingUp) && shared.uplink.is_limited();
+        let mut response = refusal.response();
+        if slow_down {
+            response
+                .headers_mut()
+                .insert(RETRY_AFTER, LIMITED_RETRY_S.into());
+        }
+        Answer::Response(response)
+    })
 }
 
 pub(crate) fn overloaded() -> Response {

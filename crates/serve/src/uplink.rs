@@ -29,9 +29,12 @@ const LONGEST_RUN_S: f64 = 0.25;
 pub(crate) const USUAL_LAG: Duration = Duration::from_millis(700);
 /// Lag beyond that is worked off over this time. Openers act about 4 s later, so less would oscillate.
 const DRAIN_S: f64 = 10.0;
-/// Phones that are catching up or turned away hold no stream to count. So while pulls wait for this
-/// long the share falls, and afterwards it rises more slowly, since those turned away will be back.
+/// Handshakes and small answers are averaged over this time. A stopped shard's phones send a flood.
+const OVERHEAD_MEMORY_S: f64 = 2.0;
+/// Phones that have left or were turned away hold no stream to count. So while pulls wait for this
+/// long, or streams are this far behind, the share falls. It rises more slowly, since they will be back.
 const CROWDED_WAIT: Duration = Duration::from_millis(500);
+const CROWDED_BEHIND_S: f64 = 1.0;
 const CROWDED_FALL_PER_S: f64 = 0.1;
 const CROWDED_RISE_PER_S: f64 = 0.02;
 /// The part of the surplus streams that is moved on each second, and the most of all streams.
@@ -69,6 +72,10 @@ struct Schedule {
     pulls_done_at: Instant,
     /// What the streams need at the full pace, as a part of the link.
     load: f64,
+    /// The part of the link that has lately gone on what waits for no turn, and the time that such
+    /// bytes have taken since that was worked out.
+    overhead: f64,
+    new_overhead: Duration,
     /// How long the link would need to bring all streams up to date.
     behind_s: f64,
     /// The most of the pace that leaves pulls the room that they need.
@@ -105,7 +112,7 @@ impl Uplink {
 
     /// Counts bytes that go at once.
     pub fn charge(&self, bytes: usize) {
-        self.with(|schedule| schedule.charge(bytes, Instant::now()));
+        self.with(|schedule| schedule.charge_overhead(bytes, Instant::now()));
     }
 
     /// Blocks until a stream may be sent these bytes.
@@ -118,11 +125,15 @@ impl Uplink {
 
     /// Waits until a response or a backlog may be sent. Streams then make way for it.
     pub async fn pull(&self, bytes: usize) -> Result<(), NoRoom> {
+        if bytes <= SMALL_BYTES {
+            self.charge(bytes);
+            return Ok(());
+        }
         let wait = self.with(|schedule| schedule.admit_pull(bytes, Instant::now()));
         if let Some(wait) = wait.transpose()?.filter(|wait| *wait >= SHORTEST_SLEEP) {
             tokio::time::sleep(wait).await;
         }
-        self.charge(bytes);
+        self.with(|schedule| schedule.charge(bytes, Instant::now()));
         Ok(())
     }
 
@@ -157,6 +168,8 @@ impl Schedule {
             idle_at: now,
             pulls_done_at: now,
             load: 0.0,
+            overhead: 0.0,
+            new_overhead: Duration::ZERO,
             behind_s: 0.0,
             ceiling: 1.0,
             observed_at: now,
@@ -174,11 +187,13 @@ impl Schedule {
         turn.saturating_duration_since(now)
     }
 
+    fn charge_overhead(&mut self, bytes: usize, now: Instant) {
+        self.charge(bytes, now);
+        self.new_overhead += self.time_for(bytes);
+    }
+
     /// Returns how long to wait.
     fn admit_pull(&mut self, bytes: usize, now: Instant) -> Result<Duration, NoRoom> {
-        if bytes <= SMALL_BYTES {
-            return Ok(Duration::ZERO);
-        }
         let turn = self.pulls_done_at.max(now - BURST);
         let wait = turn.saturating_duration_since(now);
         if wait > LONGEST_PULL_WAIT {
@@ -197,17 +212,21 @@ impl Schedule {
         self.load = streams.bytes_per_s / self.bytes_per_s;
         self.behind_s = streams.lag.saturating_sub(USUAL_LAG).as_secs_f64()
             + streams.owed_bytes / self.bytes_per_s;
-        let change_per_s = match self.pulls_done_at > now + CROWDED_WAIT {
+        let crowded = self.pulls_done_at > now + CROWDED_WAIT || self.behind_s > CROWDED_BEHIND_S;
+        let change_per_s = match crowded {
             true => -CROWDED_FALL_PER_S,
             false => CROWDED_RISE_PER_S,
         };
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
+        let new_s = std::mem::take(&mut self.new_overhead).as_secs_f64();
+        self.overhead = (self.overhead * OVERHEAD_MEMORY_S + new_s)
+            / (OVERHEAD_MEMORY_S + elapsed.as_secs_f64());
         let least = f64::from(Share::LEAST.percent) / 100.0;
         self.ceiling = (self.ceiling + change_per_s * elapsed.as_secs_f64()).clamp(least, 1.0);
     }
 
     fn share(&self) -> Share {
-        let room = 1.0 - self.behind_s / DRAIN_S;
+        let room = 1.0 - self.overhead - self.behind_s / DRAIN_S;
         let share = if self.load > room.max(0.0) {
             room / self.load
         } else {
@@ -219,7 +238,7 @@ impl Schedule {
     }
 
     fn moves_per_s(&self) -> f64 {
-        let surplus = 1.0 - 1.0 / self.load.max(1.0);
+        let surplus = 1.0 - 1.0 / (self.load + self.overhead).max(1.0);
         MOVE_AT_MOST_PER_S.min(MOVE_SURPLUS_PER_S * surplus)
     }
 }
@@ -266,7 +285,7 @@ mod tests {
                 lag: Duration::from_millis(lag_ms),
                 owed_bytes: 0.0,
             };
-            schedule.observe(streams, Instant::now());
+            schedule.observe(streams, schedule.observed_at);
             (schedule.share().percent, schedule.moves_per_s() > 0.0)
         };
         assert_eq!(share(0.0, 60_000), (100, false));
@@ -290,6 +309,27 @@ mod tests {
         assert_eq!(share_at(20, true), 50);
         assert_eq!(share_at(25, false), 60);
         assert_eq!(share_at(60, false), 100);
+    }
+
+    #[test]
+    fn a_flood_of_handshakes_leaves_less_for_streams() {
+        let start = Instant::now();
+        let mut schedule = Schedule::new(GIGABIT, start);
+        let streams = Streams {
+            bytes_per_s: 0.9 * schedule.bytes_per_s,
+            ..Streams::default()
+        };
+        let mut share_after = |tenths: std::ops::Range<u64>, handshakes| {
+            for tenth in tenths {
+                let now = start + Duration::from_millis(100 * tenth);
+                (0..handshakes).for_each(|_| schedule.charge_overhead(2000, now));
+                schedule.observe(streams, now);
+            }
+            (schedule.share().percent, schedule.moves_per_s() > 0.0)
+        };
+        // They take 35% of the link.
+        assert_eq!(share_after(1..150, 2000), (72, true));
+        assert_eq!(share_after(150..200, 0), (100, false));
     }
 
     #[test]
