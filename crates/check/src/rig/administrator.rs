@@ -31,7 +31,7 @@ pub enum Change {
     Tickets,
     /// Leaves the agent running.
     Revoke(usize),
-    /// Moves the store of an agent that is down to a new device.
+    /// Moves the store of a revoked agent that is down to a new device.
     ReplaceOrganizer(usize),
     /// Puts a new relay with an empty folder at the address of one that is down.
     ReplaceRelay(usize),
@@ -41,6 +41,7 @@ impl Rig {
     /// Signs the next version of the directory, and hands it to the relays that answer.
     pub(super) fn change(&mut self, change: &Change) -> Result<()> {
         let latest = self.history.get().latest().clone();
+        let listed = |id| latest.organizer(OrganizerId(id as u32)).is_some();
         let command = match *change {
             Change::Pace => {
                 let first = self.directory().settings.pace;
@@ -53,9 +54,8 @@ impl Rig {
                 let first = latest.settings.ticket_format == TicketFormat::default();
                 format!("set --ticket-format {}", if first { 2 } else { 1 })
             }
-            Change::Revoke(id) if latest.organizer(OrganizerId(id as u32)).is_none() => {
-                return Ok(());
-            }
+            Change::Revoke(id) if !listed(id) => return Ok(()),
+            Change::ReplaceOrganizer(id) if listed(id) => return Ok(()),
             Change::Revoke(id) => {
                 self.revoked.lock().insert(id);
                 format!("revoke {id}")
