@@ -51,8 +51,10 @@ The first version did not check that the trials' alerts were published at all. T
 | `privacy --relays 48 --minutes 10 --seed 7` | 50 | 30 to 400 | 21 to 30 of 49 |
 | `privacy --minutes 20 --seed 10` | 100 | 20 to 400 | 40 to 56 of 99 |
 | `privacy --relays 48 --minutes 10 --seed 3503568317` | 50 | 18 to 70 | 21 to 25 of 49 |
+| `privacy --relays 48 --minutes 60 --seed 1942956119`, on d001cd1 | 300 | 9 to 750 | 142 to 156 of 299 |
 
-All had a roster of 600,000, and no feature leaned. The hour-long form has not been run, and a quiet machine would show smaller leaks.
+All had a roster of 600,000, and no feature leaned. The hour's relays kept their files in memory, so their syncs were free. A quiet machine would show smaller
+leaks. Five minutes on 48 relays, alone on eight cores, showed none either.
 
 ## Where the check had gone soft
 
@@ -87,6 +89,55 @@ pull now takes all heads first, keeps the limit of 15 pages, and waits longer on
 
 The twins passed on thin uplinks twice, and showed nothing: four phones never lowered the pace. With four phones for each relay, pages moved
 between 2 and 4 columns.
+
+Then the greedy observer found a real fault. After all relays restarted, its rereads filled the queue for pulls, and phones that lacked a single page were
+refused for up to 16 s. A first fix did not cure that seed, and a second did.
+
+## The runs for release 0.2.0
+
+Every run is listed, failures in bold. Seeds were drawn at random, and repeated only after a fix. "Shared" is the 32-core machine, and "alone" one of 8 cores. A whole
+check includes the controls, which were caught every time. After e29715a only the code for stated uplinks changed.
+
+| `lantern check` | Commit | Seed | Machine | Outcome |
+| --- | --- | --- | --- | --- |
+| Whole | 14688e9 | 4232650719 | Shared | Held |
+| The new faults alone, and then in 36 pairs | 14688e9 | not kept | Shared | Held |
+| `privacy --relays 48` | 14688e9 | 2776776811 | Shared | **Did not finish**: the machine ran out of threads |
+| `faults overload --epsilon 32` | 893279a | 3316014897 | Shared | Held |
+| Ten faults, `--upgrade-from` 0.1.0 | 893279a | not kept | Shared | Held |
+| `--reads light` | b3d0dfa | 746687269 | Shared | **40 of 334 late** under faults |
+| Whole; `privacy --relays 48`; `faults --upgrade-from` | d1b6a9a | 3266730207; 1885463408; 4035378806 | Alone | Held |
+| `faults --minutes 10`, twice | d1b6a9a | 1572624206, 2102769610 | Alone | Held |
+| `faults overload --epsilon 32 --reads light` | d1b6a9a | 2903324627 | Alone | **50 of 332 late** |
+| `privacy faults --uplink-mbit 0.1`; `faults --uplink-mbit 1` | d1b6a9a | 1103361640; 3316164814 | Alone | **Broke promises 1 and 2; broke 2**, by the checker's own reading, as above |
+| `privacy --uplink-mbit 0.13` | d1b6a9a | 3385170293 | Alone | Held, and showed nothing |
+| `privacy faults --uplink-mbit 1` | a6269cb | 3546170012 | Shared | **One alert 0.4 s late.** A try just before **did not start**: two parts wrote one key file |
+| Whole | e29715a | 3001272343 | Shared | Held |
+| Whole; `faults --uplink-mbit 1` | edadb28 | 1219818922; 3546170012 | Shared | Held |
+| `--epsilon 32`; `privacy --relays 48`; `faults --upgrade-from` | edadb28 | 4043327574; 1432672662; 486029412 | Alone | Held |
+| `--reads light`; the same with `--epsilon 32` | edadb28 | 3457554771; 2895016261 | Alone | **35 of 335 late; 14 of 343.** All else held |
+| `privacy faults --uplink-mbit 1` | edadb28 | 992785868 | Alone | **No verdict.** We stopped it after nine minutes with one mesh still running. Another had ended in an error, below |
+| Whole; `privacy faults --uplink-mbit 1`; `stolen-laptop+stolen-laptop` | 0d5c34d, with the change below | 2967996293; 992785868; not kept | Shared | Held. Without the change, the last **did not finish** |
+
+Seed 992785868 paired `stolen-laptop` with itself. A store whose device has never been listed restores to a request with no name, which `lantern fed` refuses. That is a small
+fault of the product, and it stands. Replacing a device that is not revoked now does nothing, like any other action that makes no sense.
+
+### The citywide alert on one machine
+
+48 relays and 2,000 live phones. Five relays, three of them of one shard, are killed from 21 s to 56 s. For 15 s each, one is wiped, one rolled back, one paused and two cut off. Waits are
+in seconds, and for light reads they are the live phones'. [Separate machines](separate-machines.md) have their own entry.
+
+| ε, reads | Commit | Seed | Load | p50 | p99 | Lone p99 | Longest from saved to shown | Past the 10 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0, whole | e29715a | 15901196 | 56 to 745 | 26.3 | 81.0 | 12.9 | 4.8 | 0 |
+| 1, whole | e29715a | 8707939 | 277 to 687 | 40.6 | 89.6 | 14.5 | 4.5 | 0 |
+| 0, light | e29715a | 7280903 | 204 to 255 | 34.8 | 78.9 | 11.7 | 26.5 | **11** of 2,104 |
+| 1, light | e29715a | 11160324 | 57 to 190 | 36.8 | 81.6 | 7.5 | 32.9 | **25** of 2,138 |
+| 0, whole | edadb28 | 7294771 | 78 to 120 | **167.4** | **200.4** | **166.2** | 0.04 | 0 |
+| 1, whole | edadb28 | 7564447 | 49 to 112 | 29.2 | 73.7 | 4.2 | 4.8 | 0 |
+
+All 600,200 were saved and shown once in each. The fifth shared the machine with a build and other meshes, and saved almost nothing for 130 s, lone alerts included, though
+few rounds were lost. No promise bounds the time to be saved. We did not find out whether the 300 agents in one process were signing too slowly or offering too late.
 
 ## Fuzzing on a stable compiler
 

@@ -35,9 +35,11 @@ light reads they are the live phones'.
 | 0, light | edadb28 | 59692 | 29.5 | 73.4 | 7.2 | 37.9 | **124** of 24,304 |
 | 1, light | edadb28 | 16702279 | 35.7 | 80.3 | 34.6 | 54.2 | **170** of 24,357 |
 | 0, whole, `--uplink-mbit 12` | edadb28 | 4525868 | 25.4 | 81.0 | 24.9 | 25.5 | **358** of 24,343 |
+| The same, after a fix | 0d5c34d | 4525868 | 25.2 | 81.1 | 9.0 | 9.3 | 0 of 24,343 |
+| 0, whole | 0d5c34d | 10016473 | 24.0 | 69.4 | 3.0 | 3.1 | 0 of 24,299 |
 
-In all five, every notification was saved and shown once, and the logs agreed. The lone p99 is that of the three or four probes, of 200, that were sent into the
-stopped shard: in the first two runs no other took over 5 s. The last notification came at 111 to 116 s, so 105 s had simply been too short.
+In all of them, every notification was saved and shown once, and the logs agreed. The lone p99 depends on whether three of the 200 probes went into the
+stopped shard: in the first two runs no other took over 5 s. The last notification came at 111 to 117 s, so 105 s had simply been too short.
 
 Three runs came before the code was final.
 
@@ -65,14 +67,15 @@ turn had put four or five replicas of each on one two-core machine, since a shar
 
 ### A stated uplink, with dead relays that are neighbours
 
-Each relay was told of 12 Mbit/s for its 500 phones, which is their share of a gigabit. The links themselves were not limited. All that were late were in shards with a
-dead replica, and five in six in shards with two. Relays 19 and 38, which had lost peers in most of their shards, served nearly all of those. Their shards' pace
+Each relay was told of 12 Mbit/s for its 500 phones, which is their share of a gigabit. The links themselves were not limited. On edadb28, all that were late were in shards with a
+dead replica, most of them in shards with two. Nearly all those shards had relay 19 or 38, which had lost peers in all five of theirs and held the stopped one. Their shards' pace
 fell for a round, climbed back, and reached its floor only 18 s after the cut. Columns in each round of shard 19, from 22 s:
 
     13 12 8 10 11 12 13 13 13 13 8 7 6 7 6 7 6 7
 
-Our guess, not confirmed, is that phones which are turned away hold no stream, so the relay finds room again. [Runs with five dead relays](full-uplinks.md) that had
-been chosen otherwise kept the 10 s.
+We guessed that phones which are turned away hold no stream, so that the relay finds room again. The cause was elsewhere: the stopped shard's phones came back to its
+two survivors every second, and the share of the pace did not count their handshakes. With that
+fixed, the same seed and faults kept the 10 s, by 0.7 s. In both runs on 0d5c34d, three relays had moved to one of the agents' machines.
 
 ## Not measured
 
