@@ -135,8 +135,9 @@ in seconds, and for light reads they are the live phones'. [Separate machines](s
 | 1, light | e29715a | 11160324 | 57 to 190 | 36.8 | 81.6 | 7.5 | 32.9 | **25** of 2,138 |
 | 0, whole | edadb28 | 7294771 | 78 to 120 | **167.4** | **200.4** | **166.2** | 0.04 | 0 |
 | 1, whole | edadb28 | 7564447 | 49 to 112 | 29.2 | 73.7 | 4.2 | 4.8 | 0 |
+| 0, whole | 0d5c34d | 15503067 | 4 to 23 | 23.9 | 68.1 | 29.7 | 4.3 | 0 |
 
-All 600,200 were saved and shown once in each. The fifth shared the machine with a build and other meshes, and saved almost nothing for 130 s, lone alerts included, though
+All 600,200 were saved and shown once in each. A lone alert into the stopped shard waits for it. The fifth run shared the machine with a build and other meshes, and saved almost nothing for 130 s, lone alerts included, though
 few rounds were lost. No promise bounds the time to be saved. We did not find out whether the 300 agents in one process were signing too slowly or offering too late.
 
 ## Fuzzing on a stable compiler
