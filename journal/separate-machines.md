@@ -15,7 +15,8 @@ Four sites 30 to 80 ms apart, and 102,000 live phones.
 - Five power cuts cost 11 rounds of 2,040 (p99 69.8 s), so the fallback gatherer did its job.
 - The run at ε = 1 **failed** "ends saved or refused", with 4,182 pending, and we suspected the pace. All were in one shard: the five relays we had
   picked included three of its replicas. It came back by itself, and was draining at the full pace when the run's fixed 105 s ended.
-- A run with light reads was stopped by hand while phones were still fetching, and left no record. A smaller one lost half of its record in collection.
+- A run with light reads was stopped by hand while phones were still fetching, and left no record. A smaller one lost half of its record in collection;
+  the other half had a p99 of 192 s, with half of its notifications past the 10 s.
   Since then a part logs what it waits for, and writes its record even when it is stopped.
 
 ## Release 0.2.0, with a shard stopped
@@ -76,6 +77,12 @@ fell for a round, climbed back, and reached its floor only 18 s after the cut. C
 We guessed that phones which are turned away hold no stream, so that the relay finds room again. The cause was elsewhere: the stopped shard's phones came back to its
 two survivors every second, and the share of the pace did not count their handshakes. With that
 fixed, the same seed and faults kept the 10 s, by 0.7 s. In both runs on 0d5c34d, three relays had moved to one of the agents' machines.
+
+## Lone alerts on a starved machine
+
+With 0.1.0, two of three runs of the whole city on one machine, whose host took back up to a fifth of its CPU, gave lone alerts a p99 of 14 and 26 s, against
+2.3 s in the third. The surge's p99 did not move. Three hundred agents there shared one low-priority pool of signers, and raising its priority shows a surge in the
+timing of offers. [express.md](express.md) has what was done about it. [One later run](checker.md#the-citywide-alert-on-one-machine) on a full machine was still far worse.
 
 ## Not measured
 
