@@ -89,7 +89,7 @@ impl Agent {
             .rev()
             .find_map(|version| version.organizer_with_key(&old_key));
         Ok(Restored {
-            name: entry.map(|entry| entry.name.clone()).unwrap_or_default(),
+            name: entry.map(|entry| entry.name.clone()),
             people: store.next_number::<Option<crate::desk::Record>>()?,
         })
     }
@@ -101,8 +101,8 @@ impl Agent {
 
 /// What a request for a new device needs to say.
 pub struct Restored {
-    /// The organizer's name in the directory.
-    pub name: String,
+    /// The organizer's name in the directory, unless the old device never heard that it was listed.
+    pub name: Option<String>,
     /// Everyone who has ever been on the roster.
     pub people: u32,
 }

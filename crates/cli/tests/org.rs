@@ -165,6 +165,13 @@ fn replace_laptop(world: &World) {
             .success()
     );
     world.run("org restore --dir spare rosa.backup --new-device", &[]);
+    // A device that no directory lists has no name to pass on.
+    let (mut unlisted, _) = world.start("spare", &[]);
+    world.run("org backup --dir spare spare.backup", &[]);
+    unlisted.kill().unwrap();
+    unlisted.wait().unwrap();
+    let said = world.run("org restore --dir third spare.backup --new-device", &[]);
+    assert!(said.contains("lantern org request --name"), "{said}");
     world.run("fed replace-organizer 1 spare/request.json --in 2", &[]);
     world.run("fed publish", &[]);
 }

@@ -88,8 +88,11 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
             let identity = new_device.then(|| Identity::generate(&mut rand::rng()));
             let restored = Agent::restore(&from, dir, &lock()?, identity.as_ref())?;
             if let Some(identity) = identity {
-                let (name, roster) = (restored.name, restored.people);
-                request(dir, &identity, Role::Organizer { name, roster })?;
+                let roster = restored.people;
+                match restored.name {
+                    Some(name) => request(dir, &identity, Role::Organizer { name, roster })?,
+                    None => println!("Run `lantern org request --name NAME --roster {roster}`."),
+                }
                 println!("Ask for it to replace your old device. Nobody needs to enrol again.");
             }
             println!("Restored. Start the agent with `lantern org run`.");
