@@ -27,7 +27,7 @@ Measured with `CHANGE="set --retention-days 30" benches/uplink.sh`: 8 paced rela
 | --- | --- |
 | The whole file | 99 of 175 were still unshown when the replay gave up, about a minute after the change |
 | The changes | 12.4 s |
-| The changes, and relays look for closed streams before they write | 4.7 s |
+| The changes, and relays look for closed streams before they write | 4.7 s, and 1.9 s in a later run |
 
 We expected the second row to be the end of it. But a phone drops its stream to fetch, and a relay learnt of that only when a write failed. It spent
 up to two pages on each dead socket, which is 4 s of its link, and the lag made phones switch and waste two more. One `poll` for each bucket's

@@ -8,7 +8,14 @@ virtual machines (AMD EPYC) whose speeds vary. Each was judged by `lantern check
 
 ## Release 0.1.0, one relay to a machine
 
-Four sites 30 to 80 ms apart, and 102,000 live phones.
+Four sites 30 to 80 ms apart, with the agents on 5 more machines and 102,000 live phones on 17.
+
+| Run | p50 | p99 | Lone p99 | Longest from saved to shown | Rounds lost |
+| --- | --- | --- | --- | --- | --- |
+| Healthy | 42.0 s | 68.7 s | 2.9 s | 0.4 s | 0 of 2,040 |
+| Five relays lose power from 25 s to 60 s | 42.9 s | 69.8 s | 3.3 s | 3.0 s | 11 |
+| A third of the phones reconnect at 20 s | 41.9 s | 68.9 s | 3.3 s | 5.1 s | 0 |
+| ε = 1, and five relays lose power from 21 s to 56 s | 57.8 s | 101.2 s | 5.1 s | 5.8 s | |
 
 - We expected the delays to cost rounds. None was lost. They added half a second to a lone alert and nothing to the surge (p99 68.7 s),
   whose wait is bytes.

@@ -98,6 +98,19 @@ the check reread every log from page 0, and most phones got nothing for 14 to 16
 We then ran that mesh's last fault and six of the ten before it, with the same seed. Every promise held, and after the restart the longest from saved
 to shown was 0.23 s. The two changes of the second step were not measured apart.
 
+## A stopped shard
+
+On separate machines, five relays lost power and three of them held one shard. Nothing was lost, but 358 of 24,343 alerts missed the 10 s, by up to 15 s.
+They were in other shards, of the two relays that survived in the stopped one. Those shards' pace dipped for a round, went back to 13 for 8 s, and only then halved.
+
+Our own runs had kept every majority, so we had not met it. A stopped shard's phones ask its survivors again every second, and each try is a handshake:
+an estimated 60% of those links. Handshakes were charged to the link but not to the share. And as lagging phones left, the count of streams fell and the share recovered.
+
+Handshakes and small answers now come off the room, the share keeps falling while streams are over a second behind, and such a relay says to retry
+after 2 s. On 16 shaped relays with the same kind of fault, the longest from saved to shown went from 23.3 s to 6.7 s (one run each; the three changes were not measured apart).
+
+A handshake had also been charged 900 bytes. With the hybrid key exchange it is 1,786 and a few bare packets.
+
 ## Left undone
 
 A relay that is not told its speed behaves as before. The packaged unit assumes a gigabit; the bare command assumes nothing, because a
