@@ -109,6 +109,9 @@ an estimated 60% of those links. Handshakes were charged to the link but not to 
 Handshakes and small answers now come off the room, the share keeps falling while streams are over a second behind, and such a relay says to retry
 after 2 s. On 16 shaped relays with the same kind of fault, the longest from saved to shown went from 23.3 s to 6.7 s (one run each; the three changes were not measured apart).
 
+The fix mattered without a stopped shard too. In the 48-relay run with five dead, now under ticket format 2, the longest from saved to shown had been
+7.8, **12.1** and 9.8 s. Afterwards it was 4.8, 5.3 and 7.5 s, and the p99 went from 72.5–73.7 s to 73.3–73.9 s.
+
 A handshake had also been charged 900 bytes. With the hybrid key exchange it is 1,786 and a few bare packets.
 
 ## Left undone
