@@ -95,6 +95,9 @@ pub struct RelayEntry {
     /// It may link, and has no duty yet, since it may not have been started.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joining: bool,
+    /// `None` is the federation's usual uplink: see [`Directory::uplink_kbit`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_kbit: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -257,7 +260,19 @@ impl Directory {
         self.relays.iter().filter(|relay| !relay.joining)
     }
 
-    /// How many cooperatives run those.
+    /// What a relay's link carries, if the directory says.
+    pub fn uplink_kbit(&self, relay: &RelayEntry) -> Option<u64> {
+        let usual = self.settings.uplink_mbit.map(|mbit| u64::from(mbit) * 1000);
+        relay.uplink_kbit.map(u64::from).or(usual)
+    }
+
+    /// A relay's part of the phones is its weight over the sum of the working relays' weights.
+    pub fn weight(&self, relay: &RelayEntry) -> u64 {
+        let assumed = u64::from(crate::sizing::DEFAULT_UPLINK_MBIT) * 1000;
+        self.uplink_kbit(relay).unwrap_or(assumed)
+    }
+
+    /// How many cooperatives run the working relays.
     pub fn cooperatives(&self) -> usize {
         let names = self
             .working_relays()
@@ -312,6 +327,9 @@ impl Directory {
         let mut cards = relay_cards.chain(self.organizers.iter().map(|entry| entry.card));
         if !cards.all(|card| keys.insert(card.signing)) {
             return Err("one key is listed twice");
+        }
+        if self.relays.iter().any(|relay| relay.uplink_kbit == Some(0)) {
+            return Err("a relay's uplink cannot be zero");
         }
         if self.organizers.iter().any(|entry| entry.lanes == 0) {
             return Err("each organizer needs a lane");

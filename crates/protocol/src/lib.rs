@@ -11,6 +11,7 @@ pub mod committee;
 mod directory;
 mod duty;
 pub mod egress;
+pub mod feed;
 pub mod files;
 pub mod fixed_bytes;
 pub mod founding;

@@ -23,6 +23,7 @@ impl RelayEntry {
             sealed_key: None,
             retiring: false,
             joining: false,
+            uplink_kbit: None,
         }
     }
 }
