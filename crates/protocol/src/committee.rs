@@ -8,6 +8,7 @@ use bytes::Bytes;
 use ctr::cipher::{KeyIvInit, StreamCipher};
 use serde::{Deserialize, Serialize};
 
+use crate::planted::Flaw;
 use crate::{Directory, Hash, Identity, RelayId, Round, Selection, Shard, Signature};
 
 /// A leader and three helpers.
@@ -134,6 +135,20 @@ impl Directory {
         }
     }
 
+    /// The fewest organizers who fill a page of this many columns by all sending to its bucket at once.
+    /// `None` if all of them together cannot.
+    pub fn organizers_to_fill(&self, columns: u16) -> Option<usize> {
+        let most = most_lanes(columns);
+        let mut lanes = Vec::from_iter(self.organizers.iter().map(|it| it.lanes.min(most)));
+        lanes.sort_unstable_by(|a, b| b.cmp(a));
+        let mut room = columns;
+        let last = lanes.into_iter().position(|lanes| {
+            room = room.saturating_sub(lanes);
+            room == 0
+        });
+        last.map(|index| index + 1)
+    }
+
     /// Whether both are listed, and different cooperatives run them.
     pub fn are_independent(&self, one: RelayId, other: RelayId) -> bool {
         let pair = self.relay(one).zip(self.relay(other));
@@ -228,11 +243,13 @@ impl Attestation {
     }
 }
 
-/// The most lanes that one organizer may use for pages of this many columns.
+/// The most lanes that one organizer may use for pages of this many columns: three tenths, so that
+/// her own columns are displaced only by a crowd. Two hold an alert to one person.
 pub fn most_lanes(columns: u16) -> u16 {
-    (columns / 2)
-        .max(columns.saturating_sub(MIN_COLUMNS))
-        .max(1)
+    if Flaw::WideLanes.is_planted() {
+        return (columns / 2).max(columns.saturating_sub(MIN_COLUMNS));
+    }
+    (u32::from(columns) * 3 / 10).max(2) as u16
 }
 
 /// The AES-128-CTR stream of `key` that starts at the counter block `label ‖ 0`.

@@ -23,6 +23,7 @@ mod ids;
 pub mod light;
 pub mod merkle;
 pub mod page;
+pub mod planted;
 mod receipt;
 mod release;
 mod repair;

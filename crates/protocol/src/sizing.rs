@@ -2,8 +2,8 @@
 //!
 //! Neither ever depends on what is sent.
 
-use crate::committee::MIN_COLUMNS;
-use crate::{CertifiedPage, RecordFormat, Settings, egress};
+use crate::committee::{MIN_COLUMNS, most_lanes};
+use crate::{CertifiedPage, RecordFormat, Selection, Settings, egress};
 
 /// The record of new federations, and the only one that agents write.
 pub const FORMAT: RecordFormat = RecordFormat::Short;
@@ -109,10 +109,16 @@ pub fn replicas(cooperatives: usize) -> u8 {
     }
 }
 
-/// The nearest count of lanes that holds a lone alert in one round, and that a page has room for.
+/// The nearest count of lanes that holds a lone alert in one round, and that a round would count.
 pub fn usable_lanes(settings: &Settings, lanes: u16) -> u16 {
     let least = (costs(settings.record_format).lone_alert_bytes).div_ceil(settings.column_bytes);
-    lanes.max(least).min(settings.pace.max(1))
+    // Five replicas take five cooperatives, who have a committee unless they choose otherwise.
+    let most = match settings.selection {
+        Some(Selection::Committee) => most_lanes(settings.pace),
+        None if settings.replicas >= 5 => most_lanes(settings.pace),
+        _ => settings.pace,
+    };
+    lanes.max(least).min(most).min(settings.pace.max(1))
 }
 
 /// The digest of a column of long records.
@@ -179,7 +185,8 @@ pub fn lanes(settings: &Settings, roster: u32) -> u16 {
     lanes_among(settings, roster, u64::MAX)
 }
 
-/// An organizer's lanes: a power of two that covers twice her roster's share of the pace.
+/// An organizer's lanes: a power of two that covers twice her roster's share of the pace, or the most
+/// that a round would count.
 ///
 /// With fewer, a long roster would still be sending when the others have finished, into pages that
 /// it cannot fill. More cost upload and buy nothing, as do more than she has members in a bucket.
@@ -247,14 +254,14 @@ mod tests {
             assert!(settings.pace >= last_pace);
             last_pace = settings.pace;
             assert_eq!(lanes(&settings, 0), usable_lanes(&settings, 0));
-            assert_eq!(lanes(&settings, peak.max(1000)), settings.pace);
-            assert_eq!(lanes(&settings, u32::MAX), settings.pace);
+            assert_eq!(lanes(&settings, peak.max(1000)), most_lanes(settings.pace));
+            assert_eq!(lanes(&settings, u32::MAX), most_lanes(settings.pace));
         }
     }
 
     #[test]
-    fn a_small_federation_can_use_its_whole_pace() {
-        let settings = Settings::sized_for(48, 600_000);
+    fn a_small_federation_on_a_rota_can_use_its_whole_pace() {
+        let settings = Settings::sized_for(4, 600_000);
         assert_eq!(lanes(&settings, 5_000), usable_lanes(&settings, 0));
         assert_eq!(lanes_among(&settings, 5_000, 10_000), settings.pace);
         assert_eq!(lanes_among(&settings, 200, 200), usable_lanes(&settings, 0));

@@ -77,8 +77,8 @@ fn a_leader_cannot_seat_whom_it_likes_or_shrink_the_page() {
     }
     let verdict = Duty { columns: 3, ..good }.check(directory);
     assert_eq!(verdict, Err(DutyError::WrongSize));
-    let lanes = [4, 6, 9, 15].map(|columns| Duty { columns, ..good }.lanes(100));
-    assert_eq!(lanes, [2, 3, 5, 11]);
+    let lanes = [4, 9, 10, 20].map(|columns| Duty { columns, ..good }.lanes(100));
+    assert_eq!(lanes, [2, 2, 3, 6]);
 }
 
 #[test]

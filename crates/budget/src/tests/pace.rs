@@ -69,7 +69,7 @@ fn missing_sums_give_the_full_pace_and_keep_the_credit() {
 fn an_organizer_at_her_limit_holds_the_pace_at_no_more_than_her_lanes() {
     let directories = federation(Budget::new(u32::MAX), &[1]);
     let directory = directories.latest();
-    for lanes in [1, 2, 4, 8] {
+    for lanes in [1, 2, 4, 5] {
         let limit = Terms::of(directory).unwrap().share_limit(lanes) as i64;
         let paces = paces(directory, [Some(limit); 100]);
         assert_eq!(paces.iter().max(), Some(&lanes.max(4)));
