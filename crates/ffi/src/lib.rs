@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use lantern_notification::MemberKey;
 use lantern_phone::{self as phone, Member, Options};
-use lantern_protocol::{Directories, OrganizerId, SignedDirectory};
+use lantern_protocol::{Directories, OrganizerId, SignedDirectory, fresh};
 use types::{Event, InboxEntry, Left, Preferences, Reads, Status};
 
 uniffi::setup_scaffolding!();
@@ -45,7 +45,7 @@ impl Phone {
     /// Makes a member's key. `directories` are the federation's signed files, from version 1 on.
     #[uniffi::constructor]
     pub fn create(folder: String, directories: Vec<Vec<u8>>) -> Result<Self, PhoneError> {
-        let member = Member::new(MemberKey::generate(&mut rand::rng()));
+        let member = Member::new(MemberKey::generate(&mut fresh::rng()));
         phone::Phone::create(folder.as_ref(), parse(directories)?, member)?;
         Ok(Self(folder.into()))
     }

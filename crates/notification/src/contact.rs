@@ -1,6 +1,5 @@
 //! A member's reader for one organizer.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use ed25519_dalek::VerifyingKey;
@@ -8,9 +7,9 @@ use lantern_protocol::RecordFormat;
 
 use crate::cohort::{HeldKey, HeldKeys};
 use crate::open::{self, Holder};
+use crate::opened::Opened;
 use crate::pair::Day;
 use crate::pending::Pending;
-use crate::symmetric::Salt;
 use crate::{Columns, LOOKBACK_PAGES, MemberKey, Pair, Starts, Verified, long};
 
 mod stored;
@@ -29,8 +28,7 @@ pub struct Contact {
     pending: Vec<Pending>,
     pub(crate) long: long::Waiting,
     keys: Option<Keys>,
-    /// The day and the first page in which a column with this salt had a record that opened.
-    opened: BTreeMap<Salt, (Day, u64)>,
+    opened: Opened,
 }
 
 /// What a column's digest suggests that it holds.
@@ -73,7 +71,7 @@ impl Contact {
             pending: Vec::new(),
             long: long::Waiting::default(),
             keys: None,
-            opened: BTreeMap::new(),
+            opened: Opened::default(),
         }
     }
 
@@ -100,8 +98,7 @@ impl Contact {
         self.pending.retain(|it| it.day.patience() >= today);
         self.long.0.retain(|it| it.day.patience() >= today);
         self.keys.take_if(|keys| keys.day < today);
-        self.opened
-            .retain(|_, (day, _)| *day >= self.pair.ratchet.day);
+        self.opened.forget_before(self.pair.ratchet.day);
     }
 
     /// Returns the notifications that `page` completes.
@@ -135,26 +132,16 @@ impl Contact {
             let matches = page.tags.matches(&holder.tag_key).into_iter();
             matches.map(move |(index, slot)| (holder, page.column(index), slot))
         });
-        // Replays of her records, without their texts, would push out one that is waiting for its own.
-        let is_replay = |column| {
-            let opened = Starts::salt(column).and_then(|salt| self.opened.get(salt));
-            opened.is_some_and(|(_, first)| *first < number)
-        };
-        let matches = matches.take_while(|_| page.is_short());
-        let matches = Vec::from_iter(matches.filter(|(_, column, _)| !is_replay(column)));
-        let mut note = |column: &[u8]| {
-            if let Some(salt) = Starts::salt(column) {
-                let (_, first) = self.opened.entry(*salt).or_insert((day, number));
-                *first = number.min(*first);
-            }
-        };
         if !page.is_short() {
+            let note = |column: &[u8], slot| self.opened.note(column, slot, day, number);
             return self.long.scan(&keys.holders[0], device, day, window, note);
         }
         let mut found = Vec::new();
         for (holder, column, slot) in matches {
-            if let Some(vouched) = open::record(holder, device, column, slot) {
-                note(column);
+            if !self.opened.is_replay(column, slot, number)
+                && let Some(vouched) = open::record(holder, device, column, slot)
+            {
+                self.opened.note(column, slot, day, number);
                 found.push((vouched, holder.position.is_some()));
             }
         }
@@ -202,7 +189,7 @@ impl Contact {
     }
 
     /// Why each of a page's columns, by its index, may hold something for this member. A column that
-    /// is left out holds nothing, or is a replay of one that was opened.
+    /// is left out holds nothing, or repeats the salt and slot of a record that was opened.
     pub fn wants(
         &mut self,
         member: &MemberKey,
@@ -218,9 +205,8 @@ impl Contact {
             page.time_ms,
         );
         let is_short = page.layout.format == RecordFormat::Short;
-        let is_new = |(index, _): &(usize, usize)| {
-            let opened = Starts::salt(page.start(*index)).and_then(|salt| self.opened.get(salt));
-            opened.is_none_or(|(_, first)| page.number <= *first)
+        let is_new = |&(index, slot): &(usize, usize)| {
+            !(self.opened).may_be_replay(page.start(index), slot, page.number)
         };
         let mut wants = Vec::new();
         for holder in keys.iter().flat_map(|keys| &keys.holders) {

@@ -22,6 +22,7 @@ mod long;
 mod member;
 mod merge;
 mod open;
+mod opened;
 mod packer;
 mod pair;
 mod pending;

@@ -7,7 +7,7 @@ use crate::layout::{SALT_BYTES, SLOT_BYTES, record_range, slot_offset};
 use crate::pair::DayKey;
 use crate::proof::{Pad, Statement};
 use crate::segment::{Name, Signed, Tail};
-use crate::symmetric::{Salt, mask, xor};
+use crate::symmetric::{Salt, Secret, hash, mask, xor};
 
 /// A segment before it is signed and masked.
 pub(crate) enum Plan<'a> {
@@ -41,6 +41,7 @@ pub(crate) fn column(
 ) -> (Vec<u8>, Name) {
     let mut column = vec![0; column_bytes];
     rng.fill_bytes(&mut column);
+    mask(&hedge(device, plans), &Salt::default(), &mut column);
     let salt: Salt = std::array::from_fn(|index| column[index]);
     let mut offset = slot_offset(plans.iter().map(Plan::records).sum());
     let (mut first, mut first_key) = (0, None);
@@ -69,6 +70,33 @@ pub(crate) fn column(
         first_key.get_or_insert(key);
     }
     (column, first_key.expect("a column has a segment"))
+}
+
+/// A key for the column's salt and padding, so that a generator that repeats itself cannot give two
+/// different columns the same masks and blinds.
+fn hedge(device: &SigningKey, plans: &[Plan<'_>]) -> Secret<16> {
+    let mut key = Secret(hash("hedge", &[device.as_bytes()]));
+    let mut absorb = |bytes: &[u8]| key = Secret(hash("hedge step", &[&key.0, bytes]));
+    for plan in plans {
+        match plan {
+            Plan::Tail { key, tail } => {
+                [&key.0[..], &tail.body()].into_iter().for_each(&mut absorb)
+            }
+            Plan::Signed {
+                records,
+                link,
+                data,
+                ..
+            } => {
+                for (key, fields) in records {
+                    absorb(&[&key.tag_key().0, *fields].concat());
+                }
+                absorb(link.as_ref().map_or(&[], |name| &name.0));
+                absorb(data);
+            }
+        }
+    }
+    key
 }
 
 fn fields(records: &[(DayKey, &[u8])], salt: &Salt, first: usize) -> Vec<u8> {

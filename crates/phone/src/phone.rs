@@ -77,7 +77,13 @@ impl Phone {
 
     /// Takes an invitation, and lifts any block on its organizer. Nothing is sent to a relay.
     pub fn join(&mut self, invitation: &Invitation) -> Result<Joined, Error> {
-        self.change(|state| state.join(invitation, Moment::now(), &mut rand::rng()))
+        self.change(|state| {
+            state.join(
+                invitation,
+                Moment::now(),
+                &mut lantern_protocol::fresh::rng(),
+            )
+        })
     }
 
     /// Ends one enrolment with the organizer, or all of them, and erases their secrets. Nothing shows

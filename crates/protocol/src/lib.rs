@@ -16,6 +16,7 @@ pub mod feed;
 pub mod files;
 pub mod fixed_bytes;
 pub mod founding;
+pub mod fresh;
 mod half_aggregate;
 mod history;
 mod identity;

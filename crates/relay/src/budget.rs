@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lantern_budget::{Counter, Outgoing, Recipient, Sums};
 use lantern_link::{Sender, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directories, PublicKey, RelayId, Round, files};
+use lantern_protocol::{Directories, PublicKey, RelayId, Round, files, fresh};
 use lantern_round::ToAgent;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -46,7 +46,7 @@ impl Pacing {
             versions,
             peers,
             sums_path,
-            counter: Arc::new(Counter::new(me, sums, &mut rand::rng()).into()),
+            counter: Arc::new(Counter::new(me, sums, &mut fresh::rng()).into()),
             for_agents: watch::Sender::default(),
         }
     }
@@ -70,7 +70,7 @@ impl Pacing {
             if let Some(scale) = (self.counter.lock()).wanted_noise(&directories, now_ms()) {
                 let counter = self.counter.clone();
                 spawn_blocking(move || {
-                    let noise = scale.draw(&mut rand::rng());
+                    let noise = scale.draw(&mut fresh::rng());
                     counter.lock().handle_noise(noise);
                 });
             }

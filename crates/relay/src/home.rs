@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{
     Directories, DirectoryStore, Identity, PublicKey, RelayEntry, Shard, SignedDirectory, files,
+    fresh,
 };
 use rustix::fs::{Access, access};
 
@@ -27,7 +28,7 @@ impl Home {
     /// the key and the request's path.
     pub fn init(&self, role: Role) -> Result<(PublicKey, PathBuf), Error> {
         if !self.identity_path().exists() {
-            self.save_identity(&Identity::generate(&mut rand::rng()))?;
+            self.save_identity(&Identity::generate(&mut fresh::rng()))?;
         }
         let identity = self.identity()?;
         let path = self.0.join("request.json");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lantern_link::{Order, Sender, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Identity, PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{Identity, PublicKey, RelayId, Round, Shard, fresh};
 use lantern_replica::Role;
 use lantern_round::relay::{Leadership, Output, Rounds, Surroundings, ToPeer};
 use lantern_round::{Offer, Refusal};
@@ -71,7 +71,9 @@ pub async fn run(handles: Handles, mut inputs: mpsc::Receiver<Input>) {
             .rounds
             .handle_directories(driver.handles.versions.get());
         batch.drain(..).for_each(|input| driver.handle(input));
-        let wake_ms = driver.rounds.handle_time(&driver.handles, &mut rand::rng());
+        let wake_ms = driver
+            .rounds
+            .handle_time(&driver.handles, &mut fresh::rng());
         while let Some(output) = driver.rounds.poll_output() {
             driver.carry_out(output);
         }
@@ -104,7 +106,7 @@ impl Driver {
                 self.rounds.handle_offer(agent, shard, round, offer)
             }
             Input::Peer(relay, message) => {
-                (self.rounds).handle_peer(relay, message, &self.handles, &mut rand::rng())
+                (self.rounds).handle_peer(relay, message, &self.handles, &mut fresh::rng())
             }
             Input::PeerDown(relay) => self.rounds.handle_peer_down(relay),
         }

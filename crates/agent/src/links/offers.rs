@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use lantern_link::encode;
-use lantern_protocol::{Directories, PublicKey, Receipt, RelayId, Round, Shard};
+use lantern_protocol::{Directories, PublicKey, Receipt, RelayId, Round, Shard, fresh};
 use lantern_round::{Invite, Refusal, Task, ToRelay};
 use lantern_sending::{Assignment, CLOCK_TOLERANCE_MS, Invites, LaneLimit, Rejection};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -133,7 +133,7 @@ impl Offers {
             let lanes = self
                 .lanes
                 .lanes(task.round(), entry.map_or(1, |it| it.lanes));
-            let frames = assignment.offers(lanes, &self.shared.handoff, &mut rand::rng());
+            let frames = assignment.offers(lanes, &self.shared.handoff, &mut fresh::rng());
             self.made.push_back(Made { task, frames, due });
             // One at a time, so that an offer that is due never waits behind the making of many.
             if self.made.front().is_some_and(|it| it.due <= Instant::now()) {

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use lantern_notification::Packer;
+use lantern_protocol::fresh;
 use lantern_sending::{KeyDelivery, Notification};
 use roaring::RoaringBitmap;
 
@@ -162,7 +163,7 @@ impl Worker {
                     label,
                     &people,
                     self.clock.now_ms(),
-                    &mut rand::rng(),
+                    &mut fresh::rng(),
                 );
             }
         }
@@ -204,7 +205,7 @@ impl Worker {
             &mut self.keys.cohorts,
             self.options.key_delay.unwrap_or_default(),
         );
-        for column in cohorts.poll_due(each, delay, now_ms(), &mut rand::rng()) {
+        for column in cohorts.poll_due(each, delay, now_ms(), &mut fresh::rng()) {
             let cohort = cohorts
                 .get(column.cohort)
                 .expect("only live cohorts are due");

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use lantern_notification::{Invitation, MemberKey};
 use lantern_phone::{AlertId, Error, Joined, Member, Phone};
-use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files};
+use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files, fresh};
 use serde_json::{Value, json};
 
 use crate::terminal::answer;
@@ -139,7 +139,7 @@ fn join(dir: &Path, federation: Option<&Path>, invitation: &str) -> anyhow::Resu
     let mut phone = match Phone::open(dir) {
         Err(Error::NoPhone(_)) => {
             let directories = (directories.clone()).context("the first join needs --federation")?;
-            let member = Member::new(MemberKey::generate(&mut rand::rng()));
+            let member = Member::new(MemberKey::generate(&mut fresh::rng()));
             // An invitation that cannot be used must leave no phone behind.
             Phone::in_memory(directories.clone(), member.clone(), PageNumber(0))
                 .join(&invitation)?;

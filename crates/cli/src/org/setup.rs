@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use lantern_agent::http::Client;
 use lantern_agent::{Agent, Lock, save_file};
 use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{DirectoryStore, Identity, files};
+use lantern_protocol::{DirectoryStore, Identity, files, fresh};
 
 use super::passphrase::{self, lock};
 use super::upkeep::backup_date;
@@ -48,7 +48,7 @@ pub struct Wanted {
 pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
     match command {
         Command::Init(Wanted { name, roster }) => {
-            let identity = Identity::generate(&mut rand::rng());
+            let identity = Identity::generate(&mut fresh::rng());
             Agent::init(dir, &identity, &new_lock(passphrase::CURRENT)?)?;
             request(dir, &identity, Role::Organizer { name, roster })?;
             println!("When a `directories` folder comes back, give it to `lantern org join`.");
@@ -110,7 +110,7 @@ fn back_up(dir: &Path, to: &Path) -> Result<()> {
 
 fn restore(dir: &Path, from: &Path, new_device: bool) -> Result<()> {
     ensure!(from.is_file(), "there is no backup at {}", from.display());
-    let identity = new_device.then(|| Identity::generate(&mut rand::rng()));
+    let identity = new_device.then(|| Identity::generate(&mut fresh::rng()));
     let restored = Agent::restore(from, dir, &lock()?, identity.as_ref())?;
     if let Some(identity) = identity {
         let roster = restored.people.max(1);

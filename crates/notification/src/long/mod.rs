@@ -21,14 +21,14 @@ use pending::Pending;
 pub(crate) struct Waiting(pub Vec<Pending>);
 
 impl Waiting {
-    /// Returns what the first page of `window` completes, and tells `note` of each column that opens.
+    /// Returns what the first page of `window` completes, and tells `note` of each record that opens.
     pub fn scan<'a>(
         &mut self,
         own: &Holder,
         device: &VerifyingKey,
         day: Day,
         window: impl Iterator<Item = &'a Columns> + Clone,
-        mut note: impl FnMut(&[u8]),
+        mut note: impl FnMut(&[u8], usize),
     ) -> Vec<Verified> {
         let Some(page) = window.clone().next() else {
             return Vec::new();
@@ -45,7 +45,7 @@ impl Waiting {
             let Some(vouched) = open::record(&own.key, device, page.column(index), slot) else {
                 continue;
             };
-            note(page.column(index));
+            note(page.column(index), slot);
             let mut pending = Pending::new(vouched, day, page.number());
             pending.search(window.clone());
             match self

@@ -7,6 +7,7 @@ mod delivery;
 mod enrolment;
 mod merged;
 mod randomness;
+mod repeats;
 mod review;
 mod vectors;
 

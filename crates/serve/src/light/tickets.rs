@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use lantern_protocol::Hash;
+use lantern_protocol::fresh;
 use lantern_protocol::light::{Key, Ticket};
 use parking_lot::Mutex;
+use rand::RngExt;
 use zeroize::Zeroizing;
 
 use crate::response::Refusal;
@@ -43,9 +45,12 @@ impl Tickets {
         let mut secrets = self.secrets.lock();
         let epoch = self.expire(&mut secrets);
         if secrets.last().is_none_or(|(latest, _)| *latest != epoch) {
-            secrets.push((epoch, Zeroizing::new(rand::random())));
+            secrets.push((epoch, Zeroizing::new(fresh::rng().random())));
         }
-        derive(&secrets[secrets.len() - 1].1, &rand::random::<[u8; 8]>())
+        derive(
+            &secrets[secrets.len() - 1].1,
+            &fresh::rng().random::<[u8; 8]>(),
+        )
     }
 
     pub fn redeem(self: &Arc<Self>, ticket: Ticket) -> Result<(Key, InUse), Refusal> {
