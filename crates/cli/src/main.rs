@@ -41,12 +41,18 @@ enum Command {
 fn main() -> ExitCode {
     panics::abort_unless_contained();
     let command = Command::parse();
-    lantern_process::run(|| match command {
-        Command::Demo(args) => demo::run(args),
-        Command::Fed(args) => fed::run(args),
-        Command::Relay(args) => lantern_relay::command::run(args),
-        Command::Org(args) => org::run(args),
-        Command::Member(args) => member::run(args),
-        Command::Check(_) | Command::Replay(_) | Command::Workload(_) => testbed::hand_over(),
+    lantern_process::run(|| {
+        // A relay dumps no core either, but `lantern check` reads its memory, as one who seized it would.
+        if !matches!(command, Command::Relay(_)) {
+            lantern_process::hide_memory()?;
+        }
+        match command {
+            Command::Demo(args) => demo::run(args),
+            Command::Fed(args) => fed::run(args),
+            Command::Relay(args) => lantern_relay::command::run(args),
+            Command::Org(args) => org::run(args),
+            Command::Member(args) => member::run(args),
+            Command::Check(_) | Command::Replay(_) | Command::Workload(_) => testbed::hand_over(),
+        }
     })
 }

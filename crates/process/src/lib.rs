@@ -32,10 +32,29 @@ pub fn run(command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
         .log_internal_errors(false)
         .init();
     raise_open_file_limit();
+    // Linux ignores this limit when it pipes cores to a crash reporter, unless it is exactly 1.
+    limit_cores(1);
     command().unwrap_or_else(|error| {
         anstream::eprintln!("lantern: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+/// For a program that holds a roster, alerts or a passphrase: no core is dumped, whatever the
+/// system does with them, and the user's other programs cannot read its memory.
+pub fn hide_memory() -> std::io::Result<()> {
+    limit_cores(0);
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    Ok(())
+}
+
+fn limit_cores(bytes: u64) {
+    let limit = Rlimit {
+        current: Some(bytes),
+        maximum: Some(bytes),
+    };
+    let _lower_already = setrlimit(Resource::Core, limit);
 }
 
 /// Every phone is a socket, and the usual soft limit is 1,024.

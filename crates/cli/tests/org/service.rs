@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -11,6 +12,7 @@ use std::thread;
 use lantern_agent::Concern;
 use lantern_agent::http::Client;
 use lantern_mesh::ReservedPort;
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 
 use crate::support::{assert_fails, kill, printed};
 use crate::world::{World, healthy, problem, status, wait};
@@ -105,4 +107,17 @@ fn a_proxy_is_used_remembered_and_never_gone_round() {
     let (agent, client) = world.start("first", &[]);
     assert!(problem(&client, Concern::NoRelays).text.contains("proxy"));
     kill(agent);
+}
+
+#[test]
+fn an_agent_that_aborts_dumps_no_core() {
+    let world = World::new();
+    // The agent inherits this, as from a shell that has `ulimit -c unlimited`.
+    let maximum = getrlimit(Resource::Core).maximum;
+    let current = maximum;
+    setrlimit(Resource::Core, Rlimit { current, maximum }).unwrap();
+    let (mut agent, _) = world.start("first", &[]);
+    kill_process(Pid::from_child(&agent), Signal::ABORT).unwrap();
+    let end = agent.wait().unwrap();
+    assert!(end.signal().is_some() && !end.core_dumped());
 }
