@@ -26,7 +26,8 @@ const TOKEN_HEADER: &str = "x-lantern-session";
 const SESSION_LIFE: Duration = Duration::from_secs(12 * 3600);
 /// Of one person. A further login ends her oldest session, and nobody else's.
 const MAX_SESSIONS: usize = 16;
-const MAX_LOGIN_BYTES: usize = 4096;
+/// Far more than a new passphrase can need, since releases up to 0.3 took one of any length.
+const MAX_LOGIN_BYTES: usize = 128 << 10;
 const FREE_TRIES: u32 = 5;
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 /// Short, since whoever guesses also keeps the organizer out.

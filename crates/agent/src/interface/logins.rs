@@ -3,6 +3,8 @@
 //! A login's passphrase lets her into a running agent, and opens neither the store nor a backup.
 //! So removing a login leaves her nothing.
 
+use tokio::sync::Semaphore;
+
 use super::{Agent, aside};
 use crate::profile::Credential;
 use crate::roster::person::check_label;
@@ -37,7 +39,7 @@ impl Agent {
             Some(credential) => credential.verifier.clone(),
             None => self.call(|worker| worker.wrapped_key()).await?,
         };
-        let opens = aside(move || Ok(lock.opens(&verifier))).await?;
+        let opens = stretch(move || lock.opens(&verifier)).await?;
         match opens && name.is_some() == credential.is_some() {
             true => Ok(Login(credential)),
             false => Err(Error::WrongPassphrase),
@@ -76,7 +78,7 @@ impl Agent {
         self.check_owner()?;
         let name = name.trim().to_owned();
         check_label("a login's name", &name)?;
-        let verifier = aside(move || Ok(lock.verifier())).await?;
+        let verifier = stretch(move || lock.verifier()).await?;
         self.change_logins(|logins| {
             logins.retain(|it| !is_called(it, &name));
             logins.push(Credential { name, verifier });
@@ -112,6 +114,17 @@ impl Agent {
         };
         self.call(work).await
     }
+}
+
+/// One passphrase at a time, since each takes 64 MiB. That holds too if the caller hangs up.
+async fn stretch<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Error> {
+    static TURN: Semaphore = Semaphore::const_new(1);
+    let turn = TURN.acquire().await;
+    aside(move || {
+        let _turn = turn;
+        Ok(work())
+    })
+    .await
 }
 
 fn is_called(credential: &Credential, name: &str) -> bool {

@@ -4,6 +4,7 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::{hkdf, hmac};
 use sha2::{Digest, Sha256};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::error::Error;
@@ -13,6 +14,8 @@ const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
 const ARGON2_PASSES: u32 = 3;
 const ARGON2_LANES: u32 = 4;
 const MIN_PASSPHRASE_CHARS: usize = 8;
+/// A terminal takes a line of 4,095 bytes, and a character may need four.
+const MAX_PASSPHRASE_CHARS: usize = 1000;
 const SALT_BYTES: usize = 16;
 /// The salt, and the store key with its tag and nonce.
 const WRAPPED_BYTES: usize = SALT_BYTES + 32 + 16 + NONCE_LEN;
@@ -39,12 +42,20 @@ impl Lock {
 
     /// A passphrase that is being chosen.
     pub fn new_passphrase(passphrase: &str) -> Result<Self, Error> {
-        match passphrase.chars().count() >= MIN_PASSPHRASE_CHARS {
-            true => Ok(Self::passphrase(passphrase)),
-            false => Err(Error::Invalid(format!(
-                "a passphrase needs at least {MIN_PASSPHRASE_CHARS} characters"
-            ))),
-        }
+        Err(Error::Invalid(match passphrase.nfc().count() {
+            ..MIN_PASSPHRASE_CHARS => {
+                format!("a passphrase needs at least {MIN_PASSPHRASE_CHARS} characters")
+            }
+            length if length > MAX_PASSPHRASE_CHARS => {
+                format!("a passphrase has at most {MAX_PASSPHRASE_CHARS} characters")
+            }
+            _ if passphrase.contains(char::is_control) => {
+                "a passphrase cannot hold a line break, a tab or another control character, \
+                 since it could not be typed to log in"
+                    .into()
+            }
+            _ => return Ok(Self::passphrase(passphrase)),
+        }))
     }
 
     /// A uniformly random key, which needs no stretching.
@@ -59,6 +70,22 @@ impl Lock {
 
     pub(crate) fn opens(&self, wrapped: &[u8]) -> bool {
         Vault::unwrap(wrapped, self).is_ok()
+    }
+
+    /// Keyboards differ in whether an accent is part of its letter. The composed form comes first,
+    /// and seals. Releases up to 0.3 sealed with whichever was typed.
+    fn forms(&self) -> Vec<Self> {
+        let Secret::Passphrase(typed) = &self.0 else {
+            return vec![self.clone()];
+        };
+        let forms = [
+            typed.nfc().collect(),
+            typed.to_string(),
+            typed.nfd().collect(),
+        ];
+        let mut forms = Vec::from(forms.map(Zeroizing::<String>::new));
+        forms.dedup();
+        Vec::from_iter(forms.into_iter().map(|it| Self(Secret::Passphrase(it))))
     }
 
     fn vault(&self, salt: &[u8]) -> Vault {
@@ -103,6 +130,10 @@ impl Vault {
 
     /// The store key, sealed under `lock`.
     pub fn wrap(&self, lock: &Lock) -> Vec<u8> {
+        self.wrap_exactly(&lock.forms()[0])
+    }
+
+    fn wrap_exactly(&self, lock: &Lock) -> Vec<u8> {
         let salt: [u8; SALT_BYTES] = rand::random();
         with_checksum([&salt, &lock.vault(&salt).seal(&salt, self.key.to_vec())[..]].concat())
     }
@@ -117,7 +148,7 @@ impl Vault {
         let wrapped = checked(wrapped).or_else(|| Some(mend(wrapped, checked)?.1));
         let wrapped = wrapped.ok_or(DAMAGED)?;
         let (salt, sealed) = wrapped.split_at(SALT_BYTES);
-        let key = lock.vault(salt).open(salt, sealed);
+        let key = (lock.forms().iter()).find_map(|it| it.vault(salt).open(salt, sealed));
         let key = key.ok_or(Error::WrongPassphrase)?;
         let key: [u8; 32] = key[..].try_into().or(Err(DAMAGED))?;
         Ok(Self::new(key.into()))
@@ -180,4 +211,32 @@ pub fn mend<T>(damaged: &[u8], open: impl Fn(&[u8]) -> Option<T>) -> Option<(Vec
         bytes[bit / 8] ^= 1 << (bit % 8);
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accents_open_a_store_however_they_are_typed_or_were_sealed() {
+        let [composed, mixed, decomposed] = [
+            "café crème",
+            "café cre\u{300}me",
+            "cafe\u{301} cre\u{300}me",
+        ]
+        .map(Lock::passphrase);
+        let vault = Vault::generate();
+        assert!(composed.opens(&vault.wrap(&mixed)));
+        assert!(decomposed.opens(&vault.wrap(&composed)));
+        assert!(composed.opens(&vault.wrap_exactly(&decomposed)));
+        assert!(mixed.opens(&vault.wrap_exactly(&mixed)));
+        assert!(!Lock::passphrase("cafe creme").opens(&vault.wrap(&composed)));
+    }
+
+    #[test]
+    fn a_passphrase_that_could_not_be_typed_again_is_not_taken() {
+        let is_taken = |it: &str| Lock::new_passphrase(it).is_ok();
+        assert!(is_taken(&"𝄞".repeat(1000)) && !is_taken(&"a".repeat(1001)));
+        assert!(!is_taken(&"e\u{301}".repeat(7)) && !is_taken("long enough\r"));
+    }
 }
