@@ -3,7 +3,9 @@
 use std::fs::File;
 
 use super::{Agent, aside};
+use crate::profile::BackupMark;
 use crate::roster::person::check_limit;
+use crate::store;
 use crate::worker::Worker;
 use crate::{AlertId, Decisions, Error, Preferences, Review};
 
@@ -11,10 +13,17 @@ impl Agent {
     /// A checked copy of the whole store, which opens with the passphrase of this moment.
     pub async fn backup(&self) -> Result<File, Error> {
         self.check_owner()?;
+        let (backup, mark) = self.make_backup().await?;
+        self.note_backup(mark).await.map(|()| backup)
+    }
+
+    pub(super) async fn make_backup(&self) -> Result<(File, BackupMark), Error> {
         let (snapshot, mark) = self.call(Worker::snapshot).await?;
-        let backup = aside(move || snapshot.into_backup(mark.at_ms)).await?;
-        self.call(move |worker| worker.note_backup(mark)).await?;
-        Ok(backup)
+        Ok((aside(move || snapshot.into_backup(mark.at_ms)).await?, mark))
+    }
+
+    pub(super) async fn note_backup(&self, mark: BackupMark) -> Result<(), Error> {
+        self.call(move |worker| worker.note_backup(mark)).await
     }
 
     /// A key that stays the same across restarts, for what the console keeps in a browser.
@@ -54,7 +63,7 @@ impl Agent {
                 return Err(Error::Invalid(unusable(&"give its whole path")));
             }
             let place = folder.clone();
-            let tried = aside(|| Ok(tempfile::tempfile_in(place))).await?;
+            let tried = aside(move || Ok(store::folder::label(&place))).await?;
             tried.map_err(|error| Error::Invalid(unusable(&error)))?;
         }
         self.call(|worker| worker.set_preferences(preferences))

@@ -6,6 +6,7 @@
 
 pub mod backup;
 mod file;
+pub mod folder;
 mod migrations;
 mod salvage;
 mod vault;
@@ -93,7 +94,9 @@ impl Store {
     }
 
     pub fn open(dir: &Path, lock: &Lock) -> Result<Self, Error> {
-        Self::open_file(&file::find(dir)?, lock)
+        let store = Self::open_file(&file::find(dir)?, lock)?;
+        backup::erase_left_copies(dir);
+        Ok(store)
     }
 
     /// Whether `dir` has a store that no other process has open.

@@ -192,8 +192,10 @@ impl Worker {
 
     fn backup_warning(&self) -> Option<Finding> {
         if let Some(error) = &self.backups.error {
-            let text = format!("The automatic backup failed: {error}.");
-            return Some(Finding::new(Concern::BackupFailed, text));
+            let at_ms = self.profile.last_backup.map(|mark| mark.at_ms);
+            let last = at_ms.map_or("", |_| " The last backup is from");
+            let text = format!("The automatic backup failed: {error}.{last}");
+            return Some(Finding::new(Concern::BackupFailed, text).at(at_ms));
         }
         let (text, at_ms) = match self.profile.last_backup {
             Some(mark) if mark.removals < self.roster.summary.removals => (

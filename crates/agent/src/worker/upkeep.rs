@@ -8,6 +8,7 @@ use super::Worker;
 use crate::outbox::Stored;
 use crate::profile::{BackupMark, Credential};
 use crate::store::backup::{self, Snapshot};
+use crate::store::folder::{self, Written};
 use crate::{AlertId, Error, Preferences, now_ms};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -23,10 +24,18 @@ const ERASE_SLICE: usize = 2_000;
 /// is copied over a network.
 #[derive(Default)]
 pub struct Backups {
-    writing: Option<(JoinHandle<Result<(), Error>>, BackupMark)>,
-    written: Option<BackupMark>,
+    /// Gives the backup that the folder holds, if it has one.
+    thread: Option<JoinHandle<Result<Option<Kept>, Error>>>,
+    kept: Option<Kept>,
     not_before: Option<Instant>,
     pub error: Option<String>,
+}
+
+#[derive(Clone)]
+struct Kept {
+    file: Written,
+    mark: BackupMark,
+    written_ms: u64,
 }
 
 /// A pass over the alerts that erases those that are older than the organizer keeps.
@@ -75,8 +84,8 @@ impl Worker {
 
     pub fn set_preferences(&mut self, preferences: Preferences) -> Result<(), Error> {
         (self.profile).change(&self.store, |it| it.preferences = preferences)?;
-        let backups = &mut self.backups;
-        (backups.written, backups.not_before, backups.error) = (None, None, None);
+        // What a thread is still doing is for the earlier folder.
+        self.backups = Backups::default();
         self.erasing = Erasing::default();
         Ok(())
     }
@@ -130,32 +139,20 @@ impl Worker {
     }
 
     pub(super) fn backup_is_due(&self) -> bool {
-        if let Some((thread, _)) = &self.backups.writing {
+        if let Some(thread) = &self.backups.thread {
             return thread.is_finished();
         }
-        let is_current = |mark: BackupMark| {
-            mark.edits == self.roster.summary.edits && now_ms() < mark.at_ms + DAY_MS
-        };
         self.profile.preferences.backup_folder.is_some()
             && self.profile.unreviewed.is_none()
             && is_past(self.backups.not_before)
-            && !self.backups.written.is_some_and(is_current)
     }
 
-    /// A failure is the backup's own, and stops no other chore.
+    /// Writes a backup, or looks whether the last is still there. The folder may hang, so a thread
+    /// does either. A failure is the backup's own, and stops no other chore.
     pub(super) fn back_up(&mut self) -> Result<(), Error> {
-        let outcome = match self.backups.writing.take() {
+        let outcome = match self.backups.thread.take() {
             None => self.start_backup(),
-            Some((thread, mark)) => {
-                let written = thread.join().expect("a backup does not panic");
-                written.and_then(|()| self.note_backup(mark)).map(|()| {
-                    let mark = BackupMark {
-                        at_ms: now_ms(),
-                        ..mark
-                    };
-                    (self.backups.written, self.backups.error) = (Some(mark), None);
-                })
-            }
+            Some(thread) => self.end_backup(thread.join().expect("a backup does not panic")),
         };
         if let Err(error) = outcome {
             self.backups.error = Some(error.to_string());
@@ -164,20 +161,44 @@ impl Worker {
     }
 
     fn start_backup(&mut self) -> Result<(), Error> {
-        let started = Instant::now();
+        let (started, thread) = (Instant::now(), std::thread::Builder::new());
         self.backups.not_before = Some(started + BACKUP_PAUSE);
+        let is_current = |it: &Kept| {
+            it.mark.edits == self.roster.summary.edits && now_ms() < it.written_ms + DAY_MS
+        };
+        if let Some(kept) = self.backups.kept.clone().filter(is_current) {
+            let look = move || Ok(Some(kept).filter(|it| it.file.is_there()));
+            self.backups.thread = Some(thread.spawn(look)?);
+            return Ok(());
+        }
+        self.backups.kept = None;
         let serial = self.profile.backup_serial.unwrap_or_else(rand::random);
         (self.profile).change(&self.store, |it| it.backup_serial = Some(serial))?;
         let folder = self.preferences().backup_folder.unwrap_or_default();
-        let path = folder.join(format!("lantern-{serial:08x}.backup"));
         let (snapshot, mark) = self.snapshot()?;
         self.backups.not_before =
             Some(started + (100 * started.elapsed()).clamp(BACKUP_PAUSE, LONGEST_BACKUP_PAUSE));
         let write = move || {
-            let saved = backup::save(&mut snapshot.into_backup(mark.at_ms)?, &path, true);
-            saved.map_err(|error| Error::Invalid(format!("{}: {error}", folder.display())))
+            let file = folder::write(&folder, serial, &mut snapshot.into_backup(mark.at_ms)?);
+            Ok(Some(Kept {
+                file: file.map_err(|it| Error::Invalid(format!("{}: {it}", folder.display())))?,
+                mark,
+                written_ms: now_ms(),
+            }))
         };
-        self.backups.writing = Some((std::thread::Builder::new().spawn(write)?, mark));
+        self.backups.thread = Some(thread.spawn(write)?);
+        Ok(())
+    }
+
+    fn end_backup(&mut self, outcome: Result<Option<Kept>, Error>) -> Result<(), Error> {
+        match outcome? {
+            None => (self.backups.kept, self.backups.not_before) = (None, None),
+            Some(_) if self.backups.kept.is_some() => {}
+            Some(kept) => {
+                self.note_backup(kept.mark)?;
+                (self.backups.kept, self.backups.error) = (Some(kept), None);
+            }
+        }
         Ok(())
     }
 

@@ -1,9 +1,43 @@
 //! Backups, restores and handing over.
 
+use std::path::PathBuf;
+
 use lantern_agent::Concern;
 
 use crate::support::{assert_fails, kill};
 use crate::world::{World, healthy, problem, status, wait};
+
+fn backups(world: &World, folder: &str) -> Vec<PathBuf> {
+    let files = world.path(folder).read_dir().unwrap();
+    let paths = files.map(|it| it.unwrap().path());
+    Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == "backup")))
+}
+
+#[test]
+fn no_backup_goes_to_the_bare_mount_point_of_a_stick_that_is_out() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    let (stick, drawer) = (world.path("stick"), world.path("drawer"));
+    std::fs::create_dir(&stick).unwrap();
+    world.run("org --dir first settings --backup-folder stick", &[]);
+    let first_ms = wait("a backup", || status(&client).backup.last_ms);
+    std::fs::rename(&stick, &drawer).unwrap();
+    std::fs::create_dir(&stick).unwrap();
+    let failure = || status(&client).backup.error;
+    assert!(wait("the warning", failure).contains("its disk is out"));
+    world.run("org --dir first add bo", &[]);
+    world.run("org --dir first settings --erase-after-days 9", &[]);
+    wait("the warning", failure);
+    assert_eq!(status(&client).backup.last_ms, Some(first_ms));
+    assert_eq!(stick.read_dir().unwrap().count(), 0);
+
+    std::fs::rename(&drawer, &stick).unwrap();
+    wait("the next backup", || failure().is_none().then_some(()));
+    assert!(status(&client).backup.last_ms > Some(first_ms));
+    std::fs::remove_file(&backups(&world, "stick")[0]).unwrap();
+    wait("the deleted backup", || backups(&world, "stick").pop());
+    kill(agent);
+}
 
 #[test]
 fn a_restore_brings_back_nothing_that_was_undone() {
@@ -15,14 +49,7 @@ fn a_restore_brings_back_nothing_that_was_undone() {
     std::fs::create_dir(world.path("safe")).unwrap();
     world.run("org --dir first settings --backup-folder safe", &[]);
     let first_ms = wait("a backup", || status(&client).backup.last_ms);
-    let automatic = world
-        .path("safe")
-        .read_dir()
-        .unwrap()
-        .next()
-        .unwrap()
-        .unwrap();
-    std::fs::copy(automatic.path(), world.path("old.backup")).unwrap();
+    std::fs::copy(&backups(&world, "safe")[0], world.path("old.backup")).unwrap();
     world.run("org --dir first remove bo", &[]);
     wait("the next backup", || {
         let status = status(&client);

@@ -2,6 +2,7 @@
 
 mod bodies;
 mod client;
+mod downloads;
 mod locked;
 mod problem;
 mod routes;

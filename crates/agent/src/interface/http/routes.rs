@@ -1,24 +1,21 @@
 //! One route for each of [`Agent`]'s methods.
 
 use std::convert::Infallible;
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Query};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
 use axum::middleware;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio_util::io::ReaderStream;
 
-use super::bodies;
 use super::problem::{self, Problem};
+use super::{bodies, downloads};
 use crate::{
     Agent, AlertId, AlertsQuery, Decisions, Draft, Error, Lock, Login, Others, PeopleQuery, Person,
     Preferences,
@@ -90,9 +87,9 @@ pub fn routes(agent: Agent) -> Router {
         .route("/alerts/batch", post(send_many))
         .route("/alerts/{id}", get(alert).put(edit))
         .route("/alerts/{id}/cancel", post(cancel))
-        .route("/backup", get(backup))
-        .route("/exports/people", get(export_people))
-        .route("/exports/alerts", get(export_alerts))
+        .route("/backup", get(downloads::backup))
+        .route("/exports/people", get(downloads::people))
+        .route("/exports/alerts", get(downloads::alerts))
         .route("/review", get(review).post(confirm))
         .route("/settings", get(preferences).put(set_preferences))
         .route("/erasures", post(erase))
@@ -237,31 +234,6 @@ async fn set_login(agent: Agent, Json(login): Json<NewLogin>) -> Result<Json<Val
 
 async fn remove_logins(agent: Agent, Json(names): Json<Vec<String>>) -> impl IntoResponse {
     agent.remove_logins(names).await.map(done)
-}
-
-async fn backup(agent: Agent) -> impl IntoResponse {
-    download(agent.backup().await?, "lantern-agent.backup")
-}
-
-async fn export_people(agent: Agent) -> impl IntoResponse {
-    download(agent.export_people().await?, "people.xlsx")
-}
-
-async fn export_alerts(agent: Agent) -> impl IntoResponse {
-    download(agent.export_alerts().await?, "alerts.xlsx")
-}
-
-fn download(file: File, name: &str) -> Result<impl IntoResponse + use<>, Error> {
-    let headers = [
-        (header::CONTENT_TYPE, "application/octet-stream".into()),
-        (
-            header::CONTENT_DISPOSITION,
-            format!("attachment; filename={name}"),
-        ),
-        (header::CONTENT_LENGTH, file.metadata()?.len().to_string()),
-    ];
-    let body = Body::from_stream(ReaderStream::new(tokio::fs::File::from_std(file)));
-    Ok((headers, body))
 }
 
 fn done((): ()) -> Json<Value> {

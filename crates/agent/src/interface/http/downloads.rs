@@ -1,0 +1,116 @@
+//! Answers that are files. Each holds a copy of the store or the roster on the disk, so few are
+//! made at once, and one that is not read is given up.
+
+use std::fs::File;
+use std::io;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio_util::io::ReaderStream;
+
+use crate::{Agent, Error};
+
+const PIECE_BYTES: usize = 64 << 10;
+const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+/// Further downloads wait, with nothing made for them yet.
+static UNDER_WAY: Semaphore = Semaphore::const_new(2);
+
+/// It counts as a backup only once all of it has been taken.
+pub async fn backup(agent: Agent) -> Result<Response, Error> {
+    agent.check_owner()?;
+    let make = async move {
+        let (file, mark) = agent.make_backup().await?;
+        Ok((file, async move { agent.note_backup(mark).await }))
+    };
+    download("lantern-agent.backup", make).await
+}
+
+pub async fn people(agent: Agent) -> Result<Response, Error> {
+    let make = async { Ok((agent.export_people().await?, async { Ok(()) })) };
+    download("people.xlsx", make).await
+}
+
+pub async fn alerts(agent: Agent) -> Result<Response, Error> {
+    let make = async { Ok((agent.export_alerts().await?, async { Ok(()) })) };
+    download("alerts.xlsx", make).await
+}
+
+/// `make` gives the file, and what to do when only its last piece is left to go.
+async fn download<D: Future<Output = Result<(), Error>> + Send + 'static>(
+    name: &str,
+    make: impl Future<Output = Result<(File, D), Error>>,
+) -> Result<Response, Error> {
+    let permit = UNDER_WAY.acquire().await;
+    let (file, done) = make.await?;
+    let length = file.metadata()?.len();
+    let (sender, mut pieces) = mpsc::channel(1);
+    // A body is not polled while its reader is stalled, so a task of its own keeps the time.
+    tokio::spawn(async move {
+        let _given_up = feed(file, length, sender, done).await;
+        drop(permit);
+    });
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".into()),
+        (
+            header::CONTENT_DISPOSITION,
+            format!("attachment; filename={name}"),
+        ),
+        (header::CONTENT_LENGTH, length.to_string()),
+    ];
+    let body = stream::poll_fn(move |context| pieces.poll_recv(context));
+    Ok((headers, Body::from_stream(body.map(Ok::<_, io::Error>))).into_response())
+}
+
+/// `None` if it ends early, which the reader sees as an answer that is cut short.
+async fn feed(
+    file: File,
+    mut left: u64,
+    sender: mpsc::Sender<Bytes>,
+    done: impl Future<Output = Result<(), Error>>,
+) -> Option<()> {
+    let mut pieces = ReaderStream::with_capacity(tokio::fs::File::from_std(file), PIECE_BYTES);
+    loop {
+        let room = tokio::time::timeout(LONGEST_PAUSE, sender.reserve());
+        let (room, piece) = (room.await.ok()?.ok()?, pieces.next().await?.ok()?);
+        left -= piece.len() as u64;
+        if left == 0 {
+            return done.await.ok().map(|()| room.send(piece));
+        }
+        room.send(piece);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn unread_downloads_hold_two_files_for_a_while_and_count_for_nothing() {
+        static DONE: AtomicU32 = AtomicU32::new(0);
+        let start = || {
+            download("file", async {
+                let file = tempfile::tempfile()?;
+                file.set_len(1 << 20)?;
+                Ok((file, async { Ok(_ = DONE.fetch_add(1, Relaxed)) }))
+            })
+        };
+        let length = async |answer: Response| {
+            let body = axum::body::to_bytes(answer.into_body(), usize::MAX).await;
+            body.unwrap().len()
+        };
+        let began = tokio::time::Instant::now();
+        let (unread, _also_unread) = (start().await.unwrap(), start().await.unwrap());
+        let read = start().await.unwrap();
+        assert!(began.elapsed() >= LONGEST_PAUSE);
+        assert_eq!(length(read).await, 1 << 20);
+        assert!(length(unread).await <= PIECE_BYTES);
+        assert_eq!(DONE.load(Relaxed), 1);
+    }
+}

@@ -1,0 +1,58 @@
+//! The folder for automatic backups.
+//!
+//! With a stick out, its mount point is an empty folder of the same name on this computer's disk.
+//! So a folder gets a label when it is chosen, and backups go only where they find one.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use super::backup;
+
+const LABEL: &str = "lantern-backups.txt";
+const LABEL_TEXT: &str =
+    "Lantern keeps automatic backups here, and knows the folder by this file.\n";
+const IS_AWAY: &str = "this is not the folder that was chosen, or its disk is out. Put the disk \
+    back; to use the folder as it is now, turn automatic backups off and then on";
+
+/// A backup as it was left.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Written {
+    path: PathBuf,
+    bytes: u64,
+    modified: SystemTime,
+}
+
+impl Written {
+    fn at(path: PathBuf) -> io::Result<Self> {
+        let file = path.metadata()?;
+        Ok(Self {
+            bytes: file.len(),
+            modified: file.modified()?,
+            path,
+        })
+    }
+
+    /// `false` once it has been deleted, or its disk is out, or another is in its place.
+    pub fn is_there(&self) -> bool {
+        Self::at(self.path.clone()).is_ok_and(|it| it == *self)
+    }
+}
+
+pub fn label(folder: &Path) -> io::Result<()> {
+    backup::save(&mut LABEL_TEXT.as_bytes(), &folder.join(LABEL), true)
+}
+
+pub fn write(folder: &Path, serial: u32, backup: &mut File) -> io::Result<Written> {
+    // A folder that release 0.3 chose has only its backups to show for it.
+    let is_ours =
+        |name: &str| name == LABEL || (name.starts_with("lantern-") && name.ends_with(".backup"));
+    let mut names = folder.read_dir()?.flatten().map(|it| it.file_name());
+    if !names.any(|it| it.to_str().is_some_and(is_ours)) {
+        return Err(io::Error::other(IS_AWAY));
+    }
+    let path = folder.join(format!("lantern-{serial:08x}.backup"));
+    backup::save(backup, &path, true)?;
+    Written::at(path)
+}
