@@ -4,12 +4,16 @@
 #     benches/targets.sh LANTERN ROW... [-- options of `replay`]
 #
 # With no row it lists them. SLICE=8 plays an eighth of the city, with the same load in each bucket.
-# Five dead of its 8 relays leave no majority, so those rows need the whole city.
+# Five dead of its 8 relays leave no majority, so those rows need the whole city, or fewer in DEAD.
+# PHONES sets the live phones. The rows on full uplinks need enough to outweigh MESH_MBIT.
 # KEEP names a folder for the workloads and results.
 set -euo pipefail
 
 groups="citywide --groups --probes 100"
 one="citywide --senders one --busy-members 0 --probes 100"
+full="--lossy --full-uplinks --mesh-mbit ${MESH_MBIT:-30}"
+silent="--kill ${DEAD:-5} --silent --restart-after 35"
+returning="--after 40 --reconnect-percent 33 --offline-for 60 --faults-at 59 --kill 1 --silent --restart-after 35"
 # A name, the options of `workload`, and those of `replay`.
 rows=(
     "groups          | $groups |"
@@ -35,6 +39,13 @@ rows=(
     "lossy-groups    | $groups | --lossy"
     "lossy-silence   | silence --probes 300 | --cold --lossy"
     "lossy-five-dead | citywide --probes 300 --kill 5 | --cold --lossy"
+    "full            | citywide --probes 300 | --cold $full"
+    "full-groups     | $groups | $full"
+    "full-silent     | citywide --probes 300 $silent | --cold $full"
+    "full-silent-groups | $groups $silent | $full"
+    "full-return     | citywide --probes 300 $returning | --cold $full"
+    "full-uneven     | citywide --probes 300 | --cold $full --uneven-uplinks"
+    "full-budget     | citywide --probes 300 $silent | --cold $full --epsilon 1"
     "fit-400         | $groups | --fit-mbit 400"
     "fit-400-lists   | citywide --probes 100 | --cold --fit-mbit 400"
     "light           | $groups | --reads light"
@@ -74,6 +85,6 @@ for name in "${names[@]}"; do
     echo "== $name"
     "$lantern" replay "$folder/$name" --out "$folder/$name/result" "${options[@]}" "$@" \
         --relays $relays --buckets $((256 / slice)) --peak $((600000 / slice)) \
-        --phones $((2000 / slice)) --bystanders $((50000 / slice)) || status=1
+        --phones "${PHONES:-$((2000 / slice))}" --bystanders $((50000 / slice)) || status=1
 done
 exit $status

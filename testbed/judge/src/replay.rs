@@ -177,7 +177,7 @@ fn outages(workload: &Workload) -> Vec<Outage> {
             }
         }
         match fault.fault {
-            FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => {
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback | FaultKind::Silence => {
                 outages.extend(each(OutageKind::Crashed));
             }
             FaultKind::Pause => outages.extend(each(OutageKind::Stalled)),

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use lantern_phone::Client;
 use lantern_protocol::founding::{self, Local};
-use lantern_protocol::{DirectoryError, Settings, sizing};
+use lantern_protocol::{Directory, DirectoryError, Settings, sizing};
 use rustix::process::{Pid, Signal, kill_process};
 
 pub use family::{Family, catch_interrupts};
@@ -87,11 +87,34 @@ impl Plan {
             relays: 6,
         }
     }
+
+    /// Makes every key, and signs the first directory as `amend` leaves it.
+    pub fn found(
+        self,
+        addresses: &[(String, String)],
+        amend: impl FnOnce(&mut Directory),
+    ) -> Result<Local, DirectoryError> {
+        let mut local = founding::local(self.settings, addresses, &self.lanes, &mut rand::rng())?;
+        let mut first = Directory::clone(&local.directory);
+        amend(&mut first);
+        local.directory = first.sign(&local.federation)?;
+        Ok(local)
+    }
 }
 
 impl Mesh {
     /// Makes every key and writes every relay's folder under `root`. Starts nothing.
     pub fn found(lantern: impl AsRef<Path>, root: &Path, plan: Plan) -> Result<Self, MeshError> {
+        Self::found_with(lantern, root, plan, |_| ())
+    }
+
+    /// Like [`Mesh::found`], with a chance to change the first directory.
+    pub fn found_with(
+        lantern: impl AsRef<Path>,
+        root: &Path,
+        plan: Plan,
+        amend: impl FnOnce(&mut Directory),
+    ) -> Result<Self, MeshError> {
         let reserve = |_| {
             Ok(Relay {
                 mesh_port: ReservedPort::new()?,
@@ -105,9 +128,9 @@ impl Mesh {
         let addresses: Vec<_> = (relays.iter().zip(&mesh_ports))
             .map(|(relay, mesh)| (mesh.to_string(), relay.public_port.address.to_string()))
             .collect();
-        let federation = founding::local(plan.settings, &addresses, &plan.lanes, &mut rand::rng())?;
+        let federation = plan.found(&addresses, amend)?;
         folder::write(root, &federation)?;
-        folder::found_logs(lantern.as_ref(), root, plan.relays)?;
+        folder::found_logs(lantern.as_ref(), root, relays.len())?;
         Ok(Self {
             lantern: lantern.as_ref().into(),
             root: root.into(),

@@ -39,6 +39,13 @@ struct FieldsLine<F> {
 }
 
 impl Workload {
+    /// The faults alone, in time order.
+    pub fn read_faults(folder: &Path) -> Result<Vec<Fault>, Error> {
+        let mut faults = read_optional::<Fault>(&folder.join(FAULTS))?;
+        faults.sort_by_key(|fault| fault.at_ms);
+        Ok(faults)
+    }
+
     pub fn read(folder: &Path) -> Result<Self, Error> {
         let mut workload = Self::default();
         read_table(&folder.join(ROSTER), None, |organizer, member, _| {
@@ -73,8 +80,7 @@ impl Workload {
         workload.sends = read_lines(&folder.join(SENDS), |line, send| Send { line, ..send })?;
         workload.phone_events = read_optional::<PhoneEvent>(&folder.join(PHONES))?;
         workload.phone_events.sort_by_key(|event| event.at_ms);
-        workload.faults = read_optional::<Fault>(&folder.join(FAULTS))?;
-        workload.faults.sort_by_key(|fault| fault.at_ms);
+        workload.faults = Self::read_faults(folder)?;
         workload.live = read_optional(&folder.join(LIVE))?;
         Ok(workload)
     }

@@ -133,6 +133,8 @@ pub enum FaultKind {
     Kill,
     Wipe,
     Rollback,
+    /// Crashes, and every packet to or from the relay is lost until it restarts.
+    Silence,
     Restart,
     Pause,
     Resume,

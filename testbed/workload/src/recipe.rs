@@ -93,14 +93,20 @@ pub struct Recipe {
     /// Kill this many relays, drawn from --relays.
     #[arg(long, default_value_t = 0)]
     pub kill: u16,
+    /// The killed relays answer nothing, where their hosts would send resets.
+    #[arg(long)]
+    pub silent: bool,
     #[arg(long, default_value_t = 48)]
     pub relays: u16,
     /// Restart the killed relays this many seconds later [default: never]
     #[arg(long, value_name = "SECONDS")]
     pub restart_after: Option<u32>,
-    /// This percentage of the recipients' phones go offline for a second, all at once.
+    /// This percentage of the recipients' phones go offline, all at once.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
     pub reconnect_percent: u8,
+    /// How long they are away. They come back a second after --faults-at.
+    #[arg(long, default_value_t = 1, value_name = "SECONDS")]
+    pub offline_for: u32,
     /// When the relays die and the phones reconnect.
     #[arg(long, default_value_t = 20, value_name = "SECONDS")]
     pub faults_at: u32,

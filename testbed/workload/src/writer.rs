@@ -20,8 +20,6 @@ const DAY_RECIPIENTS: usize = 2000;
 const SENDS_BY_HOUR: [u32; 24] = [
     1, 1, 1, 1, 1, 2, 4, 8, 12, 12, 10, 9, 10, 9, 8, 8, 10, 13, 15, 13, 9, 6, 3, 2,
 ];
-/// How long reconnecting phones stay away.
-const RECONNECT_GAP_MS: u64 = 1000;
 
 pub(crate) fn write(recipe: &Recipe) -> Workload {
     let mut writer = Writer {
@@ -176,7 +174,10 @@ impl Writer<'_> {
             return;
         }
         let relays = index::sample(&mut self.rng, relays, kill).into_vec();
-        let kill = Some((0, FaultKind::Kill));
+        let kill = match self.recipe.silent {
+            true => Some((0, FaultKind::Silence)),
+            false => Some((0, FaultKind::Kill)),
+        };
         let restart = (self.recipe.restart_after).map(|after| (after, FaultKind::Restart));
         for (after, fault) in kill.into_iter().chain(restart) {
             self.workload.faults.push(Fault {
@@ -241,13 +242,11 @@ impl Writer<'_> {
             return;
         }
         let members = self.some_recipients(self.recipe.reconnect_percent);
-        let away = [
-            (0, PhoneState::Offline),
-            (RECONNECT_GAP_MS, PhoneState::Online),
-        ];
-        for (after_ms, state) in away {
+        let back_s = u64::from(self.recipe.faults_at) + 1;
+        let left_s = back_s.saturating_sub(self.recipe.offline_for.into());
+        for (at_s, state) in [(left_s, PhoneState::Offline), (back_s, PhoneState::Online)] {
             self.workload.phone_events.push(PhoneEvent {
-                at_ms: u64::from(self.recipe.faults_at) * 1000 + after_ms,
+                at_ms: at_s * 1000,
                 members: members.clone(),
                 state,
             });

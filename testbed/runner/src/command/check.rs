@@ -9,6 +9,7 @@ use lantern_judge::replay::{self, Facts};
 use lantern_workload::Workload;
 
 use crate::check::Options;
+use crate::network::router::{self, Paths};
 use anyhow::Context;
 
 #[derive(clap::Args)]
@@ -44,7 +45,7 @@ pub struct Args {
     /// How each page's columns are chosen.
     #[arg(long, default_value = "committee", value_parser = ["committee", "rota"])]
     selection: String,
-    /// Tell the relays this uplink. With --replay: they were told one, so pages may be shorter.
+    /// Tell the relays this uplink, and with --lossy hold them to it. With --replay: they were told one, so pages may be shorter.
     #[arg(long, value_name = "MBIT_PER_S")]
     uplink_mbit: Option<f64>,
     /// An earlier build with the same round and formats. Meshes start on it, and each restart upgrades a process.
@@ -80,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn check(args: &Args) -> anyhow::Result<Report> {
     if args.lossy {
-        crate::network::lossy::enter()?;
+        router::enter(Paths::Lossy)?;
     }
     let seed = args.seed.unwrap_or_else(rand::random);
     let folder = std::path::absolute(args.out.clone().unwrap_or(format!("check-{seed}").into()))?;

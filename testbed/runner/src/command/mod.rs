@@ -12,7 +12,7 @@ use std::process::{self, ExitCode};
 use anyhow::Context;
 use clap::Parser;
 
-use crate::network::lossy;
+use crate::network::router::{self, Paths};
 
 /// Puts a federation under load and faults, and judges it.
 #[derive(Parser)]
@@ -43,7 +43,7 @@ pub fn main() -> ExitCode {
 }
 
 fn run_lossy(command: &[OsString]) -> anyhow::Result<ExitCode> {
-    lossy::enter()?;
+    router::enter(Paths::Lossy)?;
     let status = process::Command::new(&command[0])
         .args(&command[1..])
         .status();

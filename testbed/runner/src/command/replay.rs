@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use crate::network::router::{self, Paths};
 use crate::replay::{self, Ending, Host, Part, Record, Setup, Stage, Summary, Times};
 use anyhow::{Context, Result};
-use lantern_workload::Workload;
+use lantern_workload::{Fault, FaultKind, Workload};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -106,10 +107,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn whole(args: Args) -> Result<Summary> {
-    if args.lossy {
-        crate::network::lossy::enter()?;
-    }
     let (workload, out) = args.workload.zip(args.out).expect("clap requires both");
+    let is_silenced = |fault: &Fault| fault.fault == FaultKind::Silence;
+    let has_silence = Workload::read_faults(&workload)?.iter().any(is_silenced);
+    let is_routed = args.lossy || args.setup.full_uplinks || has_silence;
+    if is_routed {
+        router::enter([Paths::Perfect, Paths::Lossy][usize::from(args.lossy)])?;
+    }
     fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
     let mut scratch = tempfile::Builder::new();
     let scratch = scratch
@@ -117,7 +121,8 @@ fn whole(args: Args) -> Result<Summary> {
         .disable_cleanup(args.keep)
         .tempdir_in(&out)?;
     let interrupted = lantern_mesh::catch_interrupts()?;
-    let (choices, folders) = ((&args.setup, args.ending), (scratch.path(), out.as_path()));
+    let choices = (&args.setup, args.ending, is_routed);
+    let folders = (scratch.path(), out.as_path());
     let summary = replay::conduct(
         &super::lantern()?,
         &workload,
@@ -125,8 +130,8 @@ fn whole(args: Args) -> Result<Summary> {
         folders,
         &interrupted,
     )?;
-    if args.lossy {
-        println!("{}", crate::network::lossy::report());
+    if is_routed {
+        println!("{}", router::report());
     }
     Ok(summary)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,7 +96,7 @@ async fn flow(
     (source, dialled): (SocketAddr, IpAddr),
     mut outward: Receiver<Held>,
 ) -> Result<()> {
-    let far = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let far = UdpSocket::bind((route.source, 0)).await?;
     SockRef::from(&far).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     let (answers, mut inward) = channel(QUEUE);
     let send_on = async {

@@ -1,24 +1,28 @@
-//! What lies between the processes: a [`Proxy`] that sees and breaks their links, and a [`lossy`]
-//! loopback interface.
+//! What lies between the processes: a [`Proxy`] that sees and breaks their links, and a [`router`]
+//! that gives loopback delay, loss and each relay's uplink.
 //!
 //! | Address | Use |
 //! | --- | --- |
 //! | 127.0.0.1 | Relays, as the directory lists them |
 //! | 127.0.0.3 | [`BEHIND_PROXY`] |
 //! | 127.0.0.4 | [`INTERCEPTOR`] |
+//! | 127.0.4.0 to 127.0.11.255 | What relays dial from: see [`Host`] |
+//! | The rest of 127.0.0.0/16 | Simulated phones |
 //! | 127.CALLER.PORT | The proxy: the address tells it who calls which port |
 //! | 127.255.0.1 | [`CONTROL`] |
 //!
-//! Only packets within 127.0.0.0/24 are lossy, so a link through the proxy is lossy once.
+//! Only packets within 127.0.0.0/16 are routed, so a link through the proxy is lossy once.
 
 mod datagrams;
-pub mod lossy;
 mod proxy;
+pub mod router;
 mod streams;
+mod uplinks;
 
 use std::net::Ipv4Addr;
 
 pub use proxy::Proxy;
+pub use uplinks::Host;
 
 /// Where a relay listens if nothing may pass the proxy by.
 pub const BEHIND_PROXY: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 3);

@@ -43,6 +43,8 @@ pub struct Rules {
     callers: Vec<Node>,
     /// The ports that may be dialled: whose they are, and where it listens.
     ports: HashMap<u16, (Node, SocketAddr)>,
+    /// The addresses from which the proxy dials for relays that have an uplink.
+    pub sources: HashMap<Node, Ipv4Addr>,
     pub cut: HashSet<(Node, Node)>,
     /// How long each record or datagram from a node is held. A stream's delays add up.
     pub delays: HashMap<Node, Duration>,
@@ -75,6 +77,7 @@ pub(super) struct Wire {
 pub(super) struct Route {
     pub caller: Node,
     pub callee: Node,
+    pub source: Ipv4Addr,
     pub target: SocketAddr,
 }
 
@@ -160,9 +163,11 @@ impl Wire {
         {
             target.set_ip(INTERCEPTOR.into());
         }
+        let caller = *caller.context("a stranger")?;
         Ok(Route {
-            caller: *caller.context("a stranger")?,
+            caller,
             callee,
+            source: *rules.sources.get(&caller).unwrap_or(&Ipv4Addr::LOCALHOST),
             target,
         })
     }

@@ -1,13 +1,14 @@
 //! The proxy's TCP, which it carries one TLS record at a time.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::Result;
 use socket2::Socket;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::proxy::{Route, Transport, Wire};
 use lantern_judge::record::Node;
@@ -31,11 +32,16 @@ async fn join(mut wire: Wire, near: TcpStream) -> Result<()> {
     let Route {
         caller,
         callee,
+        source,
         target,
     } = wire.route(near.local_addr()?.ip())?;
     let open = (wire.rules).wait_for(|rules| !rules.cut.contains(&(caller, callee)));
     tokio::time::timeout(DIAL_HANG, open).await??;
-    let far = TcpStream::connect(target).await?;
+    let far = TcpSocket::new_v4()?;
+    if source != Ipv4Addr::LOCALHOST {
+        far.bind((source, 0).into())?;
+    }
+    let far = far.connect(target).await?;
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;
     let (near, far) = (near.into_split(), far.into_split());

@@ -10,14 +10,14 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use lantern_protocol::Round;
+use lantern_protocol::{RelayEntry, Round};
 use rustix::process::{Resource, getrlimit};
 
 use super::cues::{Clock, Milestone, POLL, unix_ms};
 use super::meter::{Load, MeshCount, Meter};
 use super::partitions::Partitions;
 use super::{Ending, Part, Record, Setup, Stage, Summary, merge};
-use crate::network::CONTROL;
+use crate::network::{CONTROL, Host};
 use lantern_mesh::{Mesh, MeshError, ReservedPort};
 use lantern_workload::{Fault, FaultKind, Workload};
 
@@ -33,6 +33,8 @@ struct Conductor<'a> {
     mesh: Mesh,
     /// Only for a workload that has some, since the proxy costs processor time.
     partitions: Option<Partitions>,
+    /// Empty on plain loopback.
+    hosts: Vec<Host>,
     admin_ports: Vec<ReservedPort>,
     players: Vec<Player>,
     milestones: Receiver<(usize, Milestone)>,
@@ -48,21 +50,26 @@ struct Player {
 }
 
 /// Plays the workload in `folder` and writes the result into `out`. The relays' and agents' disks
-/// are in `scratch`, which must be empty. Gives up when `interrupted` is set.
+/// are in `scratch`, which must be empty. `is_routed` says that the network is the router's. Gives up when
+/// `interrupted` is set.
 pub fn conduct(
     lantern: &Path,
     folder: &Path,
-    (setup, ending): (&Setup, Ending),
+    (setup, ending, is_routed): (&Setup, Ending, bool),
     (scratch, out): (&Path, &Path),
     interrupted: &AtomicBool,
 ) -> Result<Summary> {
     let workload = Workload::read(folder)?;
-    let mesh = Mesh::found(lantern, scratch, setup.plan(&workload)?)?;
+    let plan = setup.plan(&workload)?;
+    let mesh = Mesh::found_with(lantern, scratch, plan, |first| setup.list_uplinks(first))?;
     Stage::write(scratch, mesh.federation(), setup.shared)?;
     let stage = Stage::open(workload, scratch)?;
+    let host = |relay: &RelayEntry| Host::of(relay, relay.uplink_kbit.map(u64::from));
+    let routed = stage.directory().relays.iter().filter(|_| is_routed);
+    let hosts: Vec<Host> = routed.map(host).collect::<Result<_>>()?;
     let cuts = |fault: &Fault| fault.fault == FaultKind::Partition;
     let partitions = (stage.workload.faults.iter().any(cuts))
-        .then(|| Partitions::new(stage.directory()))
+        .then(|| Partitions::new(stage.directory(), &hosts))
         .transpose()?;
     let (sender, milestones) = mpsc::channel();
     let mut players = Vec::new();
@@ -88,6 +95,7 @@ pub fn conduct(
     let mut conductor = Conductor {
         mesh,
         partitions,
+        hosts,
         admin_ports: ((0..setup.relays).map(|_| ReservedPort::new())).collect::<Result<_, _>>()?,
         players,
         milestones,
@@ -205,9 +213,16 @@ impl Conductor<'_> {
     }
 
     fn start_relay(&mut self, relay: usize) -> Result<(), MeshError> {
-        let through_proxy = self.partitions.iter().flat_map(|all| all.arguments(relay));
+        let peers = self.hosts.iter().enumerate();
+        let peers: Vec<_> = match &self.partitions {
+            Some(all) => all.addresses(relay).collect(),
+            None => (peers.map(|(id, peer)| (id, self.hosts[relay].address_of(peer)))).collect(),
+        };
+        let peers = (peers.into_iter().filter(|(peer, _)| *peer != relay))
+            .map(|(peer, address)| format!("--peer-address={peer}={address}"));
+        self.hosts.get(relay).inspect(|host| host.set_silent(false));
         let admin = format!("--admin-listen={}", self.admin(relay));
-        (self.mesh).start_with(relay, |command| _ = command.arg(admin).args(through_proxy))
+        (self.mesh).start_with(relay, |command| _ = command.arg(admin).args(peers))
     }
 
     fn admin(&self, relay: usize) -> SocketAddr {
@@ -226,6 +241,10 @@ impl Conductor<'_> {
         let mut relays = fault.relays.iter().copied();
         match fault.fault {
             FaultKind::Kill => relays.try_for_each(|relay| mesh.kill(relay))?,
+            FaultKind::Silence => {
+                (relays.clone()).for_each(|relay| self.hosts[relay].set_silent(true));
+                relays.try_for_each(|relay| mesh.kill(relay))?;
+            }
             FaultKind::Wipe => relays.try_for_each(|relay| mesh.wipe(relay))?,
             FaultKind::Rollback => relays.try_for_each(|relay| mesh.rollback(relay))?,
             FaultKind::Restart => relays.try_for_each(|relay| self.start_relay(relay))?,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lantern_phone::Light;
-use lantern_protocol::{Budget, Settings, sizing};
+use lantern_protocol::{Budget, Directory, Settings, sizing};
 use serde::{Deserialize, Serialize};
 
 use lantern_mesh::Plan;
@@ -12,6 +12,7 @@ use lantern_workload::Workload;
 
 /// Lantern Mutual's. A slice of it then gets the same pace as the whole.
 const PHONES_PER_RELAY: u64 = 41_667;
+const SMALL_UPLINK: f64 = 0.3;
 
 /// The federation and its phones.
 #[derive(Clone, Debug, clap::Args)]
@@ -24,6 +25,14 @@ pub struct Setup {
     /// A relay's uplink, which the pace must fit with a full share of phones on each relay.
     #[arg(long, default_value_t = sizing::DEFAULT_UPLINK_MBIT, value_parser = clap::value_parser!(u32).range(1..))]
     pub fit_mbit: u32,
+    /// Give each relay 24 kbit/s for each of its live phones, a gigabit's share, plus --mesh-mbit.
+    #[arg(long)]
+    pub full_uplinks: bool,
+    #[arg(long, default_value_t = 30.0, requires = "full_uplinks")]
+    pub mesh_mbit: f64,
+    /// Every fourth relay has 30% of the usual room for phones, and the others make it up.
+    #[arg(long, requires = "full_uplinks")]
+    pub uneven_uplinks: bool,
     /// The privacy budget for any 1,000 notifications. At 0 the pace is constant.
     #[arg(long, default_value_t = 0.0)]
     pub epsilon: f64,
@@ -143,6 +152,25 @@ impl Setup {
             lanes: workload.rosters.values().map(lanes).collect(),
             settings,
         })
+    }
+
+    /// Gives each relay its uplink, if they are to be full.
+    pub(super) fn list_uplinks(&self, directory: &mut Directory) {
+        let is_small = |index: usize| self.uneven_uplinks && index % 4 == 3;
+        let relays = f64::from(self.relays);
+        let small = (0..self.relays.into()).filter(|index| is_small(*index));
+        let small = small.count() as f64;
+        // Each bucket has one more phone, which keeps its pages.
+        let phones = self.shared.phones + usize::from(directory.settings.buckets);
+        let usual_kbit = f64::from(self.fit_mbit) * 1e3 / PHONES_PER_RELAY as f64 * phones as f64;
+        for (index, relay) in directory.relays.iter_mut().enumerate() {
+            let part = match is_small(index) {
+                true => SMALL_UPLINK,
+                false => (relays - SMALL_UPLINK * small) / (relays - small),
+            };
+            let kbit = part * usual_kbit / relays + self.mesh_mbit * 1e3;
+            relay.uplink_kbit = self.full_uplinks.then_some(kbit as u32);
+        }
     }
 
     fn settings(&self) -> Result<Settings> {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use lantern_protocol::Directory;
 
-use crate::network::Proxy;
+use crate::network::{Host, Proxy};
 use lantern_judge::record::Node;
 
 pub struct Partitions {
@@ -15,23 +15,22 @@ pub struct Partitions {
 }
 
 impl Partitions {
-    pub fn new(directory: &Directory) -> Result<Self> {
+    pub fn new(directory: &Directory, hosts: &[Host]) -> Result<Self> {
         let (proxy, mut relays) = (Proxy::start()?, Vec::new());
         for (relay, entry) in directory.relays.iter().enumerate() {
             let address: SocketAddr = entry.mesh_address.parse()?;
             proxy.add_callee(Node::Relay(relay), address);
             relays.push((proxy.add_caller(Node::Relay(relay))?, address.port()));
         }
+        let sources = (0..).map(Node::Relay).zip(hosts.iter().map(Host::source));
+        proxy.change(|rules| rules.sources.extend(sources));
         Ok(Self { proxy, relays })
     }
 
-    /// What makes this relay dial the others through the proxy.
-    pub fn arguments(&self, relay: usize) -> impl Iterator<Item = String> {
-        let peers = self.relays.iter().enumerate();
-        (peers.filter(move |(peer, _)| *peer != relay)).map(move |(peer, (_, port))| {
-            let address = self.proxy.address(self.relays[relay].0, *port);
-            format!("--peer-address={peer}={address}")
-        })
+    /// Where this relay dials each relay, to go through the proxy.
+    pub fn addresses(&self, relay: usize) -> impl Iterator<Item = (usize, SocketAddr)> {
+        let address = move |(_, port): &(u8, u16)| self.proxy.address(self.relays[relay].0, *port);
+        self.relays.iter().map(address).enumerate()
     }
 
     /// Cuts these relays from the rest, on top of earlier cuts.

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use lantern_protocol::founding::{self, Local};
+use lantern_protocol::founding::Local;
 use lantern_protocol::{Directories, Directory, DirectoryStore, Identity, files};
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,7 @@ impl Stage {
             .iter()
             .map(|host| (host.mesh.clone(), host.public.clone()));
         let addresses: Vec<_> = addresses.collect();
-        let federation = founding::local(plan.settings, &addresses, &plan.lanes, &mut rand::rng())?;
+        let federation = plan.found(&addresses, |first| setup.list_uplinks(first))?;
         folder::write(root, &federation)?;
         Self::write(root, &federation, setup.shared)
     }

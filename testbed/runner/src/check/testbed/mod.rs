@@ -38,7 +38,7 @@ pub use screens::Screens;
 pub use shape::Shape;
 
 use crate::check::Options;
-use crate::network::{BEHIND_PROXY, CONTROL, Proxy};
+use crate::network::{BEHIND_PROXY, CONTROL, Host, Proxy};
 use crate::shim::{Control, Shim};
 use crate::time::wait_for;
 use lantern_judge::record::{Node, Record};
@@ -71,6 +71,7 @@ pub struct Testbed {
     /// Agents and phones that run. The mesh holds the relays.
     clients: BTreeMap<Node, Child>,
     admin_ports: Vec<ReservedPort>,
+    _hosts: Vec<Host>,
     /// The outages in `record` that have not ended.
     open: Vec<(fault::Cause, usize)>,
     /// The data files of the relay that was copied last.
@@ -97,11 +98,16 @@ impl Testbed {
             shims.insert(node, Shim::new(&folder.join("shim"), number, proxy.port())?);
         }
         let directory = &mesh.federation().directory;
-        let mut admin_ports = Vec::new();
+        let (mut admin_ports, mut hosts) = (Vec::new(), Vec::new());
         for (relay, entry) in directory.relays.iter().enumerate() {
             proxy.add_callee(Node::Relay(relay), mesh_listener(entry)?);
             proxy.add_callee(Node::Relay(relay), entry.public_address.parse()?);
             admin_ports.push(ReservedPort::new()?);
+            if let Some(mbit) = options.uplink_mbit {
+                let host = Host::of(entry, Some((mbit * 1000.0) as u64))?;
+                proxy.change(|rules| _ = rules.sources.insert(Node::Relay(relay), host.source()));
+                hosts.push(host);
+            }
         }
         let history = History::new(Directories::new(directory.clone())?);
         let record = Record {
@@ -131,6 +137,7 @@ impl Testbed {
             shims,
             record,
             admin_ports,
+            _hosts: hosts,
         })
     }
 

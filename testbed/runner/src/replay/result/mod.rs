@@ -163,12 +163,12 @@ impl<'a> Evidence<'a> {
                 .map(|(why, count)| (why.to_string(), *count))
                 .collect(),
             alarms: facts.alarms,
-            wait_all: waits(workload, deliveries, |_| true),
-            wait_live: waits(workload, deliveries, |row| row.live),
-            wait_lone_live: waits(workload, deliveries, |row| {
+            wait_all: waits((workload, absences), deliveries, |_| true),
+            wait_live: waits((workload, absences), deliveries, |row| row.live),
+            wait_lone_live: waits((workload, absences), deliveries, |row| {
                 row.live && is_lone(workload, row)
             }),
-            wait_small_organizers: waits(workload, deliveries, |row| {
+            wait_small_organizers: waits((workload, absences), deliveries, |row| {
                 let by = |send: usize| small.contains(&workload.sends[send].organizer);
                 row.send.is_some_and(by) && !is_lone(workload, row)
             }),
@@ -179,6 +179,7 @@ impl<'a> Evidence<'a> {
                 )
             })),
             saved_to_shown: saved_to_shown(deliveries, absences),
+            saved_online_to_shown: saved_online_to_shown(deliveries, absences),
             rounds: logs.rounds,
             lost_rounds: logs.lost_rounds,
             unread_relays: logs.unread_relays,
@@ -232,8 +233,17 @@ fn small_organizers(workload: &Workload) -> HashSet<Id> {
     organizers[..organizers.len() / 2].iter().copied().collect()
 }
 
-fn waits(workload: &Workload, deliveries: &Deliveries, wanted: impl Fn(&Row) -> bool) -> Waits {
-    let wait = |row: &Row| Some(row.shown?.0.saturating_sub(workload.sends[row.send?].at_ms));
+/// From the send, or from the phone's return if that was later.
+fn waits(
+    (workload, absences): (&Workload, &Absences),
+    deliveries: &Deliveries,
+    wanted: impl Fn(&Row) -> bool,
+) -> Waits {
+    let wait = |row: &Row| {
+        let (shown_ms, sent_ms) = (row.shown?.0, workload.sends[row.send?].at_ms);
+        let online_ms = absences.online_since_ms(row.member, shown_ms);
+        Some(shown_ms.saturating_sub(sent_ms.max(online_ms)))
+    };
     Waits::new(
         deliveries
             .offered
@@ -255,6 +265,16 @@ fn saved_to_shown(deliveries: &Deliveries, absences: &Absences) -> Waits {
         .iter()
         .filter_map(|row| row.saved_to_shown_ms(absences));
     Waits::new(waits.map(Some))
+}
+
+/// For live phones that were online from the save on.
+fn saved_online_to_shown(deliveries: &Deliveries, absences: &Absences) -> Waits {
+    let wait = |row: &Row| {
+        let (saved_ms, (shown_ms, _)) = row.saved_ms.zip(row.shown).filter(|_| row.live)?;
+        let was_online = absences.online_since_ms(row.member, shown_ms) <= saved_ms;
+        was_online.then(|| Some(shown_ms.saturating_sub(saved_ms)))
+    };
+    Waits::new(deliveries.offered.iter().filter_map(wait))
 }
 
 fn add_up<'a>(parts: impl Iterator<Item = &'a BTreeMap<usize, u64>>) -> BTreeMap<usize, u64> {

@@ -39,6 +39,7 @@ pub struct Summary {
     pub wait_small_organizers: Waits,
     pub wait_saved: Waits,
     pub saved_to_shown: Waits,
+    pub saved_online_to_shown: Waits,
     pub rounds: u64,
     pub lost_rounds: u64,
     pub unread_relays: BTreeSet<RelayId>,
@@ -185,6 +186,7 @@ impl fmt::Display for Summary {
         writeln!(f, "wait, small organizers: {}", self.wait_small_organizers)?;
         writeln!(f, "until saved: {}", self.wait_saved)?;
         writeln!(f, "saved to shown: {}", self.saved_to_shown)?;
+        writeln!(f, "the same, while online: {}", self.saved_online_to_shown)?;
         writeln!(
             f,
             "{} live phones: {:.0} wire bytes/s each; pace {}; {} of {} rounds left no page",

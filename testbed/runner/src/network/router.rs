@@ -1,8 +1,9 @@
 //! An ordinary wide-area network on one machine, for the kernel's own TCP and for UDP.
 //!
-//! In a network namespace of its own, packets within 127.0.0.0/24 are routed into a TUN device.
-//! This process holds each for its path's delay, loses some, and writes the rest back. That needs
-//! `unshare`, `ip` and `/dev/net/tun`, and neither root nor the kernel's netem.
+//! In a network namespace of its own, packets within 127.0.0.0/16 are routed into a TUN device.
+//! This process passes each through its sender's uplink, holds it for its path's delay, loses some,
+//! and writes the rest back. That needs `unshare`, `ip` and `/dev/net/tun`, and neither root nor the
+//! kernel's netem.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -17,6 +18,8 @@ use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tun_rs::{DeviceBuilder, SyncDevice};
+
+use super::uplinks;
 
 const MTU: u16 = 1500;
 const ROUND_TRIP_MS: RangeInclusive<u64> = 40..=80;
@@ -38,22 +41,29 @@ static CARRIED: AtomicU64 = AtomicU64::new(0);
 static LATE: AtomicU64 = AtomicU64::new(0);
 const LATE_MS: u64 = 10;
 
+/// What lies between the uplinks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Paths {
+    Perfect,
+    Lossy,
+}
+
 /// Says whether the machine kept up with the network.
 pub fn report() -> String {
     let (carried, late) = (CARRIED.load(Relaxed), LATE.load(Relaxed));
-    format!("lossy network: {carried} packets, of which {late} were over {LATE_MS} ms late")
+    format!("network: {carried} packets, of which {late} were over {LATE_MS} ms late")
 }
 
 /// Starts this program again in a new namespace. There this returns, and from then on loopback is
-/// lossy for the process and its children.
-pub fn enter() -> Result<()> {
+/// routed for the process and its children.
+pub fn enter(paths: Paths) -> Result<()> {
     if env::var_os(INSIDE).is_none() {
         let mut unshare = Command::new("unshare");
         unshare.args(["--map-root-user", "--net"]).env(INSIDE, "1");
         let again = unshare
             .arg(env::current_exe()?)
             .args(env::args_os().skip(1));
-        return Err(again.exec()).context("a lossy network needs `unshare`, from util-linux");
+        return Err(again.exec()).context("this network needs `unshare`, from util-linux");
     }
     // The rules below would break a machine's real network, whatever the variable says.
     let devices = fs::read_to_string("/proc/net/route")?;
@@ -62,12 +72,12 @@ pub fn enter() -> Result<()> {
         "{INSIDE} is set outside a new namespace"
     );
     let device = DeviceBuilder::new().name(DEVICE).mtu(MTU).multi_queue(true);
-    let device = (device.build_sync()).context("a lossy network needs /dev/net/tun")?;
+    let device = (device.build_sync()).context("this network needs /dev/net/tun")?;
     route_loopback_through_device()?;
     for _ in 1..thread::available_parallelism()?.get() / CORES_PER_QUEUE {
-        spawn(device.try_clone()?)?;
+        spawn(device.try_clone()?, paths)?;
     }
-    spawn(device)
+    spawn(device, paths)
 }
 
 fn route_loopback_through_device() -> Result<()> {
@@ -82,8 +92,8 @@ fn route_loopback_through_device() -> Result<()> {
         &format!("link set {DEVICE} txqueuelen {QUEUE_PACKETS}"),
         &format!("route add default dev {DEVICE} src 127.0.0.1 congctl cubic table 1"),
         // `iif lo` means sent from here. A socket that is not bound has no source yet.
-        "rule add pref 1 iif lo from 127.0.0.0/24 to 127.0.0.0/24 table 1",
-        "rule add pref 2 iif lo from 0.0.0.0/32 to 127.0.0.0/24 table 1",
+        "rule add pref 1 iif lo from 127.0.0.0/16 to 127.0.0.0/16 table 1",
+        "rule add pref 2 iif lo from 0.0.0.0/32 to 127.0.0.0/16 table 1",
         "rule add pref 3 table local",
         "rule delete pref 0",
     ]
@@ -93,20 +103,20 @@ fn route_loopback_through_device() -> Result<()> {
 
 fn ip(words: &str) -> Result<()> {
     let output = Command::new("ip").args(words.split(' ')).output();
-    let output = output.context("a lossy network needs `ip`, from iproute2")?;
+    let output = output.context("this network needs `ip`, from iproute2")?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "`ip {words}`: {complaint}");
     Ok(())
 }
 
-fn spawn(queue: SyncDevice) -> Result<()> {
+fn spawn(queue: SyncDevice, paths: Paths) -> Result<()> {
     queue.set_nonblocking(true)?;
-    let run = move || carry(&queue).expect("the lossy network's device stays open");
-    thread::Builder::new().name("lossy".into()).spawn(run)?;
+    let run = move || carry(&queue, paths).expect("the network's device stays open");
+    thread::Builder::new().name("router".into()).spawn(run)?;
     Ok(())
 }
 
-fn carry(queue: &SyncDevice) -> io::Result<()> {
+fn carry(queue: &SyncDevice, paths: Paths) -> io::Result<()> {
     let (started, mut rng) = (Instant::now(), rand::rng());
     let now_ms = || started.elapsed().as_millis() as u64;
     let mut held: BTreeMap<u64, Vec<Vec<u8>>> = BTreeMap::new();
@@ -129,23 +139,28 @@ fn carry(queue: &SyncDevice) -> io::Result<()> {
         let _ = poll(&mut [PollFd::new(queue, PollFlags::IN)], Some(&wait));
         for _ in 0..BATCH {
             let packet = match queue.recv(&mut buffer) {
-                Ok(length) => &buffer[..length],
+                Ok(length) => &mut buffer[..length],
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             };
-            if !rng.random_bool(LOSS) {
-                let due_ms = now_ms() + 1 + round_trip_ms(packet) / 2;
-                held.entry(due_ms).or_default().push(packet.into());
-            }
+            let Some(queued) = uplinks::pass(packet, Instant::now()) else {
+                continue;
+            };
+            let path_ms = match paths {
+                Paths::Perfect => 0,
+                Paths::Lossy if rng.random_bool(LOSS) => continue,
+                Paths::Lossy => 1 + round_trip_ms(packet) / 2,
+            };
+            let due_ms = (started.elapsed() + queued).as_millis() as u64 + path_ms;
+            held.entry(due_ms).or_default().push(packet.into());
         }
     }
 }
 
 /// Each pair of ports is a path, with the same delay both ways for as long as it lasts.
 fn round_trip_ms(packet: &[u8]) -> u64 {
-    let header_bytes = 4 * usize::from(packet.first().map_or(0, |byte| byte & 15));
-    let port = |at: usize| packet.get(header_bytes + at..header_bytes + at + 2);
+    let [from, to] = uplinks::ports(packet).unwrap_or_default();
     let mut path = DefaultHasher::new();
-    (port(0).min(port(2)), port(0).max(port(2))).hash(&mut path);
+    (from.min(to), from.max(to)).hash(&mut path);
     ROUND_TRIP_MS.start() + path.finish() % (ROUND_TRIP_MS.end() - ROUND_TRIP_MS.start())
 }
