@@ -13,7 +13,7 @@
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, corrected_by: string | null,
  *   sent_by: string | null, held: {count: number, first: (Named & {reason: string})[]} | null,
- *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced"}} Alert
+ *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble
  * @typedef {{federation: string, organizer: {name: string} | null, people: number, enrolled: number,
  *   problems: Trouble[], warnings: Trouble[], needs_review: boolean,

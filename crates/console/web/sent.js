@@ -29,6 +29,7 @@ const STATES = {
   expired: ["Expired", "bad"],
   cancelled: ["Cancelled", ""],
   replaced: ["Replaced", ""],
+  no_recipients: ["Not sent", "bad"],
 };
 const [coming, past, more] = [$("ul", "coming"), $("ul", "alerts"), $("button", "alerts-more")];
 const notice = $("p", "sent-notice");

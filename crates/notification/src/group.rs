@@ -105,8 +105,9 @@ pub(crate) struct Group {
     /// Members who cannot see the alert yet, as far as is known here.
     unshown: usize,
     pub cancelled: bool,
-    /// Published records are to go again. Some may have been read all the same, with a copy of their head.
-    pub has_requeued_published: bool,
+    /// The tokens of published records that are to go again. Some may have been read all the same,
+    /// with a copy of their head.
+    pub requeued_published: Vec<u64>,
 }
 
 const COHORTS: usize = 0;
@@ -166,7 +167,7 @@ impl Group {
             unsaved: 0,
             unshown: 0,
             cancelled: false,
-            has_requeued_published: false,
+            requeued_published: Vec::new(),
         }
     }
 
@@ -420,8 +421,20 @@ impl Group {
     fn drop_head(&mut self) {
         self.head = None;
         let orphans = Vec::from_iter(self.textless.extract_if(.., |it| it.head.is_some()));
-        self.has_requeued_published |= !orphans.is_empty();
-        orphans.into_iter().for_each(|it| self.requeue(it.records));
+        (orphans.into_iter()).for_each(|it| self.requeue_published(it.records));
+    }
+
+    fn requeue_published(&mut self, records: Vec<Recipient>) {
+        (self.requeued_published).extend(records.iter().map(Recipient::token));
+        self.requeue(records);
+    }
+
+    /// The tokens of those who may see the alert once `load` is published: its own records, and any
+    /// that are published and lack their text.
+    pub fn could_show<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = u64> {
+        let textless = self.textless.iter().flat_map(|it| &it.records);
+        let records = load.records().iter().chain(textless);
+        (records.map(Recipient::token)).chain(self.requeued_published.iter().copied())
     }
 
     fn requeue(&mut self, records: Vec<Recipient>) {
@@ -471,8 +484,7 @@ impl Group {
         let (mut tokens, mut head_is_old) = (Vec::new(), false);
         for mut records in std::mem::take(&mut self.textless) {
             if !self.follow_links(&mut records, &mut head_is_old) {
-                self.has_requeued_published = true;
-                self.requeue(records.records);
+                self.requeue_published(records.records);
             } else if records.head.is_none() && records.lacking == 0 {
                 self.unshown -= records.records.iter().map(Recipient::shows).sum::<usize>();
                 tokens.extend(records.records.iter().map(Recipient::token));

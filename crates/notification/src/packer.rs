@@ -53,7 +53,7 @@ pub struct Packer {
     deliveries: VecDeque<Delivery>,
     drafts: HashMap<DraftId, (Day, Contents)>,
     serial: u64,
-    unsure: Vec<AlertId>,
+    unsure: Vec<u64>,
 }
 
 impl Packer {
@@ -287,8 +287,7 @@ impl Packer {
                     let group = self.group(rank);
                     let tokens = group.saved(load, SavedAt { page, day });
                     saved.extend(tokens.into_iter().map(|token| (group.alert.id(), token)));
-                    let unsure =
-                        std::mem::take(&mut group.has_requeued_published).then(|| group.alert.id());
+                    let unsure = std::mem::take(&mut group.requeued_published);
                     self.unsure.extend(unsure);
                     self.refile(rank);
                 }
@@ -304,10 +303,19 @@ impl Packer {
         saved
     }
 
-    /// The alerts that, since the last call, may have been shown to someone whom [`saved`](Self::saved)
-    /// did not report.
-    pub fn take_unsure(&mut self) -> Vec<AlertId> {
+    /// The tokens of those who, since the last call, may have been shown their alert although
+    /// [`saved`](Self::saved) did not report them.
+    pub fn take_unsure(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.unsure)
+    }
+
+    /// The tokens of those who may see an alert once the draft is published. Some may repeat.
+    pub fn could_show(&self, id: DraftId) -> impl Iterator<Item = u64> {
+        let loads = match self.drafts.get(&id) {
+            Some((_, Contents::Alerts(loads))) => &loads[..],
+            _ => &[],
+        };
+        (loads.iter()).flat_map(|(rank, load)| self.groups[rank].could_show(load))
     }
 
     /// Drafts no more of the alert. Drafts that are already out still report what they save.

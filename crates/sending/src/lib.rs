@@ -22,4 +22,4 @@ pub use invites::{CLOCK_TOLERANCE_MS, Invites, Rejection};
 pub use lane_limit::LaneLimit;
 pub use offer::Assignment;
 pub use queue::{Batch, Covered, KeyDelivery, Notification, Source};
-pub use sender::{Refill, Sender};
+pub use sender::{Glimpse, Refill, Sender};

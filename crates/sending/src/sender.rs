@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{AlertId, Packer, Priority};
-use lantern_protocol::{Bucket, Directories, PublicKey, Receipt, Round, Shard, SignedDirectory};
+use lantern_protocol::{Bucket, Directories, PublicKey, Receipt, Shard, SignedDirectory};
 use rand::{CryptoRng, RngExt};
 
 use crate::handoff::{Handoff, Plan, Taken};
@@ -28,17 +28,32 @@ pub struct Sender {
     needs: BTreeMap<Bucket, Priority>,
     /// When each shard next has a column whose receipt is overdue.
     overdue_ms: Vec<Option<u64>>,
+    unsure: Vec<Glimpse>,
 }
+
+/// Someone who may see an alert that is not saved for her. The bucket says where a
+/// [cohort](Notification::COHORT) is.
+pub type Glimpse = (Bucket, Notification);
 
 /// One table's signing, which may run on any thread.
 pub struct Refill<'a> {
+    bucket: Bucket,
     table: &'a mut Table,
     coming: Coming,
 }
 
 impl Refill<'_> {
-    pub fn run<S: Source>(self, source: &S, rng: &mut impl CryptoRng) -> Result<(), S::Error> {
-        self.table.refill(source, self.coming, rng)
+    /// Returns all whom the table's columns could now show an alert to. None of the new columns is
+    /// offered before [`Sender::refill`] returns.
+    pub fn run<S: Source>(
+        self,
+        source: &S,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Vec<Glimpse>, S::Error> {
+        self.table.refill(source, self.coming, rng)?;
+        Ok(Vec::from_iter(
+            self.table.could_show(false).map(|it| (self.bucket, it)),
+        ))
     }
 }
 
@@ -64,6 +79,7 @@ impl Sender {
             tables: tables.collect(),
             needs: BTreeMap::new(),
             overdue_ms: vec![None; settings.shards.into()],
+            unsure: Vec::new(),
             directory: directory.clone(),
         };
         sender.adopt(&directory);
@@ -99,9 +115,20 @@ impl Sender {
         self.needs.values().any(|need| *need <= priority)
     }
 
-    /// The rounds of real offers that have no receipt yet.
-    pub fn unsettled_rounds(&self) -> impl Iterator<Item = Round> {
-        self.tables.iter().flat_map(Table::unsettled_rounds)
+    /// Those whom offers that have no receipt yet could show an alert to.
+    pub fn unanswered(&self) -> Vec<Glimpse> {
+        let tables = (0..).map(Bucket).zip(&self.tables);
+        Vec::from_iter(
+            tables.flat_map(|(bucket, it)| it.could_show(true).map(move |it| (bucket, it))),
+        )
+    }
+
+    /// Empties the handoff, so that [`Self::unanswered`] is final. Make a new sender after this.
+    pub fn close(&mut self, now_ms: u64) {
+        self.lanes = 0;
+        for shard in self.directory.settings.all_shards() {
+            self.plan(shard, now_ms);
+        }
     }
 
     pub fn enqueue(&mut self, bucket: Bucket, priority: Priority, notification: Notification) {
@@ -167,11 +194,9 @@ impl Sender {
             .is_some_and(|it| self.writes_for(it) && it.organizer_with_key(&self.key).is_some());
         let start_ms = self.directory.settings.round_start_ms(receipt.round);
         let mut saved = Vec::new();
-        for (table, hashes) in self
-            .tables_of(receipt.shard)
-            .iter_mut()
-            .zip(&receipt.buckets)
-        {
+        let buckets = self.directory.settings.buckets_of(receipt.shard);
+        for (bucket, hashes) in buckets.zip(&receipt.buckets) {
+            let (table, first) = (&mut self.tables[usize::from(bucket.0)], saved.len());
             let page = Published {
                 number: receipt.number,
                 round: receipt.round,
@@ -180,18 +205,25 @@ impl Sender {
                 hashes: if is_read { hashes } else { &[] },
             };
             table.handle_receipt(&page, &mut saved);
+            let cohorts = saved[first..]
+                .iter()
+                .filter(|it| it.person == Notification::COHORT);
+            let requeued = table
+                .queue
+                .packer
+                .take_unsure()
+                .into_iter()
+                .map(Notification::from);
+            self.unsure
+                .extend(requeued.chain(cohorts.copied()).map(|it| (bucket, it)));
         }
         self.plan(receipt.shard, now_ms);
         saved
     }
 
-    /// After a receipt for the shard: the alerts that may have been shown to someone for whom they are
-    /// not saved.
-    pub fn take_unsure(&mut self, shard: Shard) -> Vec<AlertId> {
-        let tables = self.tables_of(shard).iter_mut();
-        tables
-            .flat_map(|it| it.queue.packer.take_unsure())
-            .collect()
+    /// Those whom the receipts since the last call may have shown an alert to, without saving it.
+    pub fn take_unsure(&mut self) -> Vec<Glimpse> {
+        std::mem::take(&mut self.unsure)
     }
 
     /// Has `sign` refill up to `most` tables: those with express work if there are any, and otherwise
@@ -224,6 +256,7 @@ impl Sender {
         let tables = (0..).map(Bucket).zip(&mut self.tables);
         let refills = tables.filter_map(|(it, table)| {
             Some(Refill {
+                bucket: it,
                 table,
                 coming: *chosen.get(&it)?,
             })

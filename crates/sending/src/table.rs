@@ -146,9 +146,12 @@ impl Table {
         });
     }
 
-    pub fn unsettled_rounds(&self) -> impl Iterator<Item = Round> {
-        let alerts = self.columns.iter().filter(|it| it.rank != Rank::Key);
-        alerts.flat_map(|it| &it.offered).map(|it| it.round)
+    /// Those whom the columns could show an alert to: all columns, or only those that await receipts.
+    pub fn could_show(&self, only_offered: bool) -> impl Iterator<Item = Notification> {
+        let columns =
+            (self.columns.iter()).filter(move |it| !(only_offered && it.offered.is_empty()));
+        let tokens = columns.flat_map(|it| self.queue.packer.could_show(it.draft));
+        tokens.map(Notification::from)
     }
 
     pub fn next_overdue_ms(&self, now_ms: u64) -> Option<u64> {

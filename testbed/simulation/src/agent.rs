@@ -238,7 +238,7 @@ impl Agent {
             let Ok(()) = self.sender.refill(16, now_ms, |refills, _| {
                 refills
                     .into_iter()
-                    .try_for_each(|it| it.run(&outbox, &mut signer))
+                    .try_for_each(|it| it.run(&outbox, &mut signer).map(drop))
             });
         }
         let is_slow =

@@ -63,6 +63,8 @@ pub enum State {
     Cancelled,
     /// A correction goes in its place.
     Replaced,
+    /// Nobody was left to send it to, as when its group has been renamed or emptied.
+    NoRecipients,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,8 +77,10 @@ pub struct AlertStatus {
     pub held: Option<Affected>,
     /// People who were removed, cut off or opted out before it was saved for them.
     pub dropped: u64,
-    /// More than `saved` may have it, since it ended while offers were unanswered.
+    /// It has ended, and more than `saved` may have it.
     pub unsure: bool,
+    /// How many more.
+    pub may_have: u64,
     /// A list of people is cut to its first few.
     pub to: Audience,
     pub kind: Kind,

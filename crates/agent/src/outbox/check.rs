@@ -4,6 +4,8 @@
 //! who were due get the correction in its place, at its time.
 
 use lantern_notification::{AlertId, MAX_TEXT_BYTES};
+use lantern_protocol::fresh;
+use rand::RngExt;
 use roaring::RoaringBitmap;
 
 use super::alert::{Audience, Draft, State};
@@ -19,6 +21,8 @@ use crate::store::Store;
 const NAMED_PEOPLE: usize = 3;
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
+/// How many corrections of corrections are followed.
+const LONGEST_SERIES: usize = 1_000;
 /// Merges that one step tries: about ten milliseconds' work.
 const MERGE_SLICE: usize = 2_000;
 
@@ -38,14 +42,21 @@ pub struct Checked {
     pub alert: Stored,
     /// The alert that it corrects or edits, and that one's number.
     pub original: Option<(u32, Stored)>,
+    /// The latest correction of the original, if this one goes to all who got or await that.
+    pub outdated: Option<(u32, Stored)>,
     pub not_enrolled: u64,
     pub sample: String,
     pub longest: String,
 }
 
 impl Checker<'_> {
-    /// The alert that this draft's idempotency key has already made.
-    pub fn earlier(&self, draft: &Draft) -> Result<Option<Stored>, Error> {
+    /// The alert that this draft's idempotency key has already made, or that this very edit has.
+    pub fn earlier(&self, submission: &Submission) -> Result<Option<Stored>, Error> {
+        let draft = &submission.draft;
+        if let Some(old) = submission.edits {
+            let (_, alert) = self.outbox.find(self.store, old)?;
+            return Ok((alert.id == self.edit_id(old, draft)).then_some(alert));
+        }
         let Some(key) = &draft.key else {
             return Ok(None);
         };
@@ -64,8 +75,27 @@ impl Checker<'_> {
     }
 
     fn key_id(&self, key: &str) -> AlertId {
-        let tag = self.store.tag("alert id", key.as_bytes());
-        AlertId(u64::from_be_bytes(tag.as_chunks().0[0]))
+        self.keyed_id("alert id", key.as_bytes())
+    }
+
+    fn edit_id(&self, old: AlertId, draft: &Draft) -> AlertId {
+        self.keyed_id(
+            "edit",
+            &[&old.0.to_be_bytes()[..], &self.fingerprint(draft)].concat(),
+        )
+    }
+
+    /// Phones drop an alert whose id they have seen, and a memory snapshot repeats the generator. So an
+    /// id also rests on the clocks and on `content`, and only the same alert at the same instant has it.
+    pub fn new_id(&self, content: &[u8]) -> AlertId {
+        let salt: [u8; 16] = fresh::rng().random();
+        self.keyed_id("new alert", &[&salt, content].concat())
+    }
+
+    fn keyed_id(&self, purpose: &str, bytes: &[u8]) -> AlertId {
+        AlertId(u64::from_be_bytes(
+            self.store.tag(purpose, bytes).as_chunks().0[0],
+        ))
     }
 
     /// Waits are left out when there are none, so that keys from before they existed still match.
@@ -86,6 +116,10 @@ impl Checker<'_> {
         let (mut alert, original, audience) = self.plan(&submission)?;
         check_limits(&alert)?;
         alert.address(&audience & self.roster.enrolled());
+        let outdated = match (&original, submission.edits) {
+            (Some((_, original)), None) => self.follow_series(&mut alert, original, &audience)?,
+            _ => None,
+        };
         let (sample, longest) = if alert.merge {
             let mut merges = submission.merges;
             merges.try_on(self.store, &alert.text, &alert.recipients)?;
@@ -100,6 +134,7 @@ impl Checker<'_> {
             not_enrolled: audience.len() - alert.recipients.len(),
             alert,
             original,
+            outdated,
             sample,
             longest,
         })
@@ -120,6 +155,7 @@ impl Checker<'_> {
     fn plan(&self, submission: &Submission) -> Result<Plan, Error> {
         let draft = &submission.draft;
         let send_ms = self.time("send", draft.send_ms, draft.send_in_ms)?;
+        let fingerprint = self.fingerprint(draft);
         let mut alert = Stored {
             to: shortened(&draft.to),
             kind: draft.kind,
@@ -127,16 +163,16 @@ impl Checker<'_> {
             merge: draft.merge,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
             sent_by: submission.sent_by.clone(),
-            ..Stored::new(AlertId(rand::random()), draft.text.clone(), self.now_ms)
+            ..Stored::new(self.new_id(&fingerprint), draft.text.clone(), self.now_ms)
         };
         if let Some(key) = &draft.key {
             // After a restore, phones drop the same draft as a repeat, and show any other.
-            alert.fingerprint = self.fingerprint(draft);
+            alert.fingerprint = fingerprint;
             alert.id = AlertId(u64::from_be_bytes(alert.fingerprint.as_chunks().0[0]));
             alert.aliases.push(self.key_id(key));
         }
         let original = submission.edits.or(draft.corrects);
-        let original = (original.map(|id| self.outbox.find(self.store, id))).transpose()?;
+        let original = original.map(|id| self.find_unchanged(id)).transpose()?;
         let audience = match &original {
             Some((_, earlier)) if submission.edits.is_some() => {
                 self.edit(&mut alert, earlier, draft)?
@@ -146,6 +182,49 @@ impl Checker<'_> {
         };
         alert.send_ms = send_ms.unwrap_or(alert.send_ms).max(self.now_ms);
         Ok((alert, original, audience))
+    }
+
+    /// Each edit gives a new id, so whoever names an earlier one has not seen what she would replace.
+    fn find_unchanged(&self, id: AlertId) -> Result<(u32, Stored), Error> {
+        let (number, alert) = self.outbox.find(self.store, id)?;
+        if alert.id != id && alert.state == State::Scheduled {
+            let by = alert.sent_by.as_ref().map(|it| format!(" by {it}"));
+            return Err(Error::Conflict(format!(
+                "that alert has since been changed{}, and is now {}; look at it again first",
+                by.unwrap_or_default(),
+                alert.id
+            )));
+        }
+        Ok((number, alert))
+    }
+
+    /// Puts a correction after the others of its original. Returns the latest of them, if it outdates that.
+    fn follow_series(
+        &self,
+        alert: &mut Stored,
+        original: &Stored,
+        audience: &RoaringBitmap,
+    ) -> Result<Option<(u32, Stored)>, Error> {
+        let (mut next, mut latest) = (original.corrected_by, None);
+        // A restore can bring a keyed id back, so the links are not trusted to end.
+        for _ in 0..LONGEST_SERIES {
+            let (number, later) = match next.map(|id| self.outbox.find(self.store, id)) {
+                None | Some(Err(Error::UnknownAlert | Error::Damaged(_))) => break,
+                Some(found) => found?,
+            };
+            alert.urgent |= later.urgent;
+            alert.after_ms = alert.after_ms.max(later.started_ms.unwrap_or(0));
+            (next, latest) = (later.corrected_by, Some((number, later)));
+        }
+        let Some((number, later)) = latest else {
+            return Ok(None);
+        };
+        let theirs = match later.state.is_open() {
+            true => self.audience_now(&later)?,
+            false => later.reached(),
+        };
+        let is_covered = (theirs & self.roster.enrolled()).is_subset(audience);
+        Ok(is_covered.then_some((number, later)))
     }
 
     fn time(
@@ -172,9 +251,11 @@ impl Checker<'_> {
             let reason = "only a scheduled alert can be edited; correct this one instead";
             return Err(Error::Conflict(reason.into()));
         }
-        (alert.id, alert.aliases) = (AlertId(rand::random()), old.ids().collect());
+        (alert.id, alert.aliases) = (self.edit_id(old.id, draft), old.ids().collect());
         (alert.fingerprint, alert.send_ms) = (old.fingerprint, old.send_ms);
         (alert.corrects, alert.instead_of) = (old.corrects, old.instead_of);
+        (alert.first, alert.after_ms) = (old.first, old.after_ms);
+        alert.urgent |= old.urgent && old.corrects.is_some();
         if draft.to != Draft::default().to {
             return self.audience(&draft.to);
         }
@@ -193,6 +274,10 @@ impl Checker<'_> {
             return Err(Error::Conflict(reason));
         }
         alert.corrects = Some(original.id);
+        alert.first = original.first.or(original.corrects);
+        alert.after_ms = original.started_ms.unwrap_or(original.after_ms);
+        // Quiet hours that let the original through must not silence what puts it right.
+        alert.urgent |= original.urgent;
         let is_original = |id: &AlertId| original.ids().any(|known| known == *id);
         let follows = matches!(&draft.to, Audience::RecipientsOf(id) if is_original(id));
         if follows {

@@ -1,61 +1,71 @@
-//! Which alerts may have reached people for whom no receipt has said so.
+//! Who may have an alert that no receipt has saved for her, so that a correction goes to no others.
 //!
-//! An alert that ends early is marked as unsure on disk. The mark is lifted once every offer of
-//! that time has had its receipt, unless some were forgotten, as in a restart.
+//! [`Stored::unsure`] is written before any column that could show her the alert is offered, so after a
+//! crash it has everyone. It is written generously, and memory knows better: when the alert ends,
+//! or the agent stops, it is narrowed to those whose offers were published or are unanswered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use lantern_protocol::Round;
+use lantern_sending::{Glimpse, Notification};
 use roaring::RoaringBitmap;
+
+use super::stored::Stored;
+use super::table::Outbox;
+use crate::error::Error;
+use crate::roster::Roster;
+use crate::store::Store;
 
 /// After this many rounds' receipts, a correction stops waiting for a stalled shard and goes to all
 /// who may have the original. While no receipts come it could not go anyway.
 const LONGEST_ROUNDS: u64 = 10;
-
-struct Settling {
-    ended: Instant,
-    /// How many receipts there had been by then.
-    receipts: u64,
-    /// The last round in which it may have been offered.
-    last: Option<Round>,
-}
+/// The fewest of each bucket who are written ahead at a time: about half a column.
+const LEAST_AHEAD: usize = 8;
 
 #[derive(Default)]
 pub struct Doubts {
-    /// Open alerts that had offers whose fate will never be known, or that a cohort can see.
-    lasting: RoaringBitmap,
-    settling: BTreeMap<u32, Settling>,
+    /// For each alert, those of whom no receipt will say that they lack it.
+    lasting: HashMap<u32, RoaringBitmap>,
+    /// The alerts for which that is everyone. A mailing has too many for an entry each.
+    wholly_lasting: RoaringBitmap,
+    /// The open alerts that have been written ahead since the start.
+    written_ahead: RoaringBitmap,
+    /// Alerts that have ended and may have offers unanswered, and the count of receipts at their end.
+    settling: BTreeMap<u32, u64>,
+    /// Corrections that are due, and wait for the next poll.
+    pub waiting: RoaringBitmap,
     receipts: u64,
     polled: Option<Instant>,
 }
 
 impl Doubts {
-    pub fn handle_forgotten(&mut self, number: u32) {
-        self.lasting.insert(number);
-    }
-
-    /// The alert has ended, and its mark is never to be lifted.
-    pub fn handle_lasting_end(&mut self, number: u32) {
-        self.settling.remove(&number);
-    }
-
-    pub fn handle_forgotten_offers(&mut self) {
-        self.settling.clear();
-    }
-
-    /// Returns whether the alert is to be marked.
-    pub fn handle_end(&mut self, number: u32, was_going: bool, now: Instant) -> bool {
-        let is_lasting = self.lasting.remove(number);
-        if was_going && !is_lasting {
-            let settling = Settling {
-                ended: now,
-                receipts: self.receipts,
-                last: None,
-            };
-            self.settling.insert(number, settling);
+    /// No receipt will clear those whom the row names, as after a restart.
+    pub fn handle_forgotten(&mut self, number: u32, alert: &Stored) {
+        if alert.unsure == alert.unsaved {
+            self.wholly_lasting.insert(number);
+        } else if !alert.unsure.is_empty() {
+            self.handle_lasting(number, &alert.unsure);
         }
-        was_going || is_lasting
+    }
+
+    pub fn handle_lasting(&mut self, number: u32, people: &RoaringBitmap) {
+        *self.lasting.entry(number).or_default() |= people;
+    }
+
+    pub fn handle_end(&mut self, number: u32, alert: &Stored) {
+        self.written_ahead.remove(number);
+        match alert.unsure.is_empty() {
+            true => self.forget(number),
+            false => _ = self.settling.insert(number, self.receipts),
+        }
+        self.polled = None;
+    }
+
+    /// It is queued again, so its row is no longer to be narrowed.
+    pub fn handle_reopened(&mut self, number: u32, alert: &Stored) {
+        self.settling.remove(&number);
+        self.waiting.clear();
+        self.handle_forgotten(number, alert);
     }
 
     pub fn handle_receipt(&mut self) {
@@ -64,8 +74,7 @@ impl Doubts {
 
     /// Whether a correction of this alert should wait.
     pub fn is_settling(&self, number: u32, shards: u16) -> bool {
-        let is_recent =
-            |it: &Settling| self.receipts < it.receipts + LONGEST_ROUNDS * u64::from(shards);
+        let is_recent = |ended: &u64| self.receipts < ended + LONGEST_ROUNDS * u64::from(shards);
         self.settling.get(&number).is_some_and(is_recent)
     }
 
@@ -73,22 +82,149 @@ impl Doubts {
         !self.settling.is_empty() && self.polled.is_none_or(|at| at + round / 8 <= now)
     }
 
-    /// The alerts whose marks can be lifted, given the rounds of the offers that await receipts.
-    pub fn poll_sure(&mut self, unsettled: &[Round], round: Duration, now: Instant) -> Vec<u32> {
-        self.polled = Some(now);
-        let (oldest, newest) = (unsettled.iter().min(), unsettled.iter().max());
-        let mut sure = Vec::new();
-        self.settling
-            .retain(|number, Settling { ended, last, .. }| {
-                // An offer that was being made as the alert ended is heard of a moment later.
-                if now < *ended + round / 8 {
-                    return true;
-                }
-                let last = *last.get_or_insert(newest.copied().unwrap_or_default());
-                let is_sure = oldest.is_none_or(|oldest| *oldest > last);
-                sure.extend(is_sure.then_some(*number));
-                !is_sure
-            });
-        sure
+    /// Receipts were heard and not written down, so every row stays as wide as it is.
+    pub fn handle_lost_receipts(&mut self, open: &RoaringBitmap) {
+        self.wholly_lasting |= open;
+        self.settling.clear();
+        self.waiting.clear();
+    }
+
+    fn forget(&mut self, number: u32) {
+        self.settling.remove(&number);
+        self.lasting.remove(&number);
+        self.wholly_lasting.remove(number);
+    }
+}
+
+impl Outbox {
+    /// Puts on disk that these may have their alerts. Buckets move at about one pace, so as many of
+    /// every other bucket go with them, and a round costs about one sync.
+    pub fn write_ahead(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        drafted: Vec<Glimpse>,
+    ) -> Result<(), Error> {
+        let mut is_wider = false;
+        for (number, mut people) in self.people(store, roster, drafted)? {
+            let alert = self.get(store, number)?;
+            if alert.is_notice || people.is_subset(&alert.unsure) {
+                continue;
+            }
+            let depths = roster.by_bucket(&people).map(|it| it.1.len());
+            let depth = depths.fold(LEAST_AHEAD, usize::max);
+            let buckets = roster.by_bucket(&alert.unsaved);
+            people |= RoaringBitmap::from_iter(buckets.flat_map(|it| it.1.into_iter().take(depth)));
+            self.change(store, number, |alert| alert.unsure |= people)?;
+            self.doubts.written_ahead.insert(number);
+            is_wider = true;
+        }
+        // A full disk must not stop an alert. The next flush tries again, and reports it.
+        let _unwritten = is_wider.then(|| self.flush(store));
+        Ok(())
+    }
+
+    /// No receipt will say that these lack their alerts.
+    pub fn note_lasting(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        glimpses: Vec<Glimpse>,
+    ) -> Result<(), Error> {
+        for (number, people) in self.people(store, roster, glimpses)? {
+            self.doubts.handle_lasting(number, &people);
+        }
+        Ok(())
+    }
+
+    /// Narrows the rows of the alerts that have ended. Every receipt that was heard must be in them.
+    pub fn settle_doubts(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        unanswered: Vec<Glimpse>,
+    ) -> Result<(), Error> {
+        self.doubts.polled = Some(Instant::now());
+        self.doubts.waiting.clear();
+        let ended = RoaringBitmap::from_iter(self.doubts.settling.keys());
+        let theirs = unanswered
+            .into_iter()
+            .filter(|it| ended.contains(it.1.alert));
+        let mut unanswered = self.people(store, roster, theirs.collect())?;
+        for number in ended {
+            let people = unanswered.remove(&number).unwrap_or_default();
+            if !self.narrow(store, number, people)? {
+                self.doubts.forget(number);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a stop, once all that is unanswered has been [noted](Self::note_lasting).
+    pub fn narrow_open(&mut self, store: &Store) -> Result<(), Error> {
+        for number in std::mem::take(&mut self.doubts.written_ahead) {
+            self.narrow(store, number, RoaringBitmap::new())?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a receipt may narrow it further.
+    fn narrow(
+        &mut self,
+        store: &Store,
+        number: u32,
+        unanswered: RoaringBitmap,
+    ) -> Result<bool, Error> {
+        if self.doubts.wholly_lasting.contains(number) || !self.has(store, number)? {
+            return Ok(false);
+        }
+        let lasting = self
+            .doubts
+            .lasting
+            .get(&number)
+            .cloned()
+            .unwrap_or_default();
+        let is_final = unanswered.is_subset(&lasting);
+        let (unsure, kept) = (&self.get(store, number)?.unsure, lasting | unanswered);
+        if !unsure.is_subset(&kept) {
+            self.change(store, number, |alert| alert.unsure &= kept)?;
+        }
+        Ok(!is_final)
+    }
+
+    /// By alert, those for whom it is unsaved. A cohort stands for its bucket, since one column has
+    /// room for all of a bucket's cohorts.
+    fn people(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        glimpses: Vec<Glimpse>,
+    ) -> Result<BTreeMap<u32, RoaringBitmap>, Error> {
+        let mut named = BTreeMap::<u32, [RoaringBitmap; 2]>::new();
+        for (bucket, Notification { alert, person }) in glimpses {
+            let [people, buckets] = named.entry(alert).or_default();
+            match person {
+                Notification::COHORT => buckets.insert(bucket.0.into()),
+                person => people.insert(person),
+            };
+        }
+        let mut found = BTreeMap::new();
+        for (number, [people, buckets]) in named {
+            if !self.has(store, number)? {
+                continue;
+            }
+            let unsaved = &self.get(store, number)?.unsaved;
+            let is_there = |it: &u32| {
+                roster
+                    .bucket(*it)
+                    .is_some_and(|it| buckets.contains(it.0.into()))
+            };
+            let all = unsaved.iter().take_while(|_| !buckets.is_empty());
+            found.insert(
+                number,
+                RoaringBitmap::from_iter(all.filter(is_there)) | (people & unsaved),
+            );
+        }
+        Ok(found)
     }
 }

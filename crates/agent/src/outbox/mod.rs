@@ -14,6 +14,5 @@ mod stored;
 pub mod submission;
 mod table;
 
-pub use doubts::Doubts;
 pub use stored::Stored;
 pub use table::{Counts, Outbox, encode};

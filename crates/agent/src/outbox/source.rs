@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use lantern_notification::{Alert, Content, Fields, Notice, Pair};
-use lantern_sending::{Batch, Notification};
+use lantern_sending::{Batch, Glimpse, Notification};
 use parking_lot::Mutex;
 
 use super::alert::State;
@@ -99,6 +99,12 @@ impl<'a> Source<'a> {
             roster,
             column_bytes,
         }
+    }
+
+    /// Call it before any column that could show these an alert is offered.
+    pub fn write_ahead(&self, drafted: Vec<Glimpse>) -> Result<(), Error> {
+        let (store, outbox) = &mut *self.rows.lock();
+        outbox.write_ahead(store, self.roster, drafted)
     }
 
     /// What `read` finds for each. Those whose rows are damaged are held.

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::alert::{AlertStatus, Audience, State};
 use crate::store::{Row, Table};
 
+/// An alert to no more people than this is written ahead as it starts, which costs no sync.
+const FEW_PEOPLE: u64 = 16;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stored {
     /// What phones know it by.
@@ -20,7 +23,7 @@ pub struct Stored {
     pub merge: bool,
     pub send_ms: u64,
     pub expires_ms: Option<u64>,
-    /// The alert that phones are to mark as corrected.
+    /// The alert that it corrects, if phones may have that.
     pub corrects: Option<AlertId>,
     pub state: State,
     pub express: bool,
@@ -39,9 +42,14 @@ pub struct Stored {
     pub first_saved_ms: Option<u64>,
     /// Recipients who lost their phone before it was saved for them.
     pub dropped: u64,
-    /// It ended while offers were unanswered, so some in `unsaved` may have it.
-    pub unsure: bool,
+    /// Those in `unsaved` who may have it all the same.
+    pub unsure: RoaringBitmap,
     pub sent_by: Option<String>,
+    /// If it corrects a correction, the alert that began the series. Phones know a series by that,
+    /// since they may lack any other part of it.
+    pub first: Option<AlertId>,
+    /// When the last of its series started. Phones order a series by time, and clocks can go back.
+    pub after_ms: u64,
 }
 
 impl Row for Stored {
@@ -74,17 +82,23 @@ impl Stored {
             started_ms: None,
             first_saved_ms: None,
             dropped: 0,
-            unsure: false,
+            unsure: RoaringBitmap::new(),
             sent_by: None,
+            first: None,
+            after_ms: 0,
         }
     }
 
     pub fn address(&mut self, recipients: RoaringBitmap) {
+        self.unsure &= &recipients;
         (self.unsaved, self.recipients) = (recipients.clone(), recipients);
     }
 
     pub fn start(&mut self, now_ms: u64) {
-        (self.state, self.started_ms) = (State::Queued, Some(now_ms));
+        (self.state, self.started_ms) = (State::Queued, Some(now_ms.max(self.after_ms + 1)));
+        if self.recipients.len() <= FEW_PEOPLE {
+            self.unsure = self.recipients.clone();
+        }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = AlertId> {
@@ -99,12 +113,14 @@ impl Stored {
         }
     }
 
-    /// Those whose phones may show it, now that it has ended.
+    /// Those whose phones may show it.
     pub fn reached(&self) -> RoaringBitmap {
-        match self.unsure {
-            true => self.recipients.clone(),
-            false => &self.recipients - &self.unsaved,
-        }
+        (&self.recipients - &self.unsaved) | &self.unsure
+    }
+
+    /// Whether it is a correction for whoever may have its original.
+    pub fn follows(&self) -> bool {
+        (self.corrects).is_some_and(|id| self.to == Audience::RecipientsOf(id))
     }
 
     pub fn content(&self) -> Content {
@@ -112,12 +128,13 @@ impl Stored {
         Content {
             urgent: self.urgent,
             expires_ms: self.expires_ms,
-            corrects: self.corrects,
+            corrects: self.first.or(self.corrects),
             ..Content::new(self.id, self.kind, sent_ms, self.text.clone())
         }
     }
 
     pub fn status(&self) -> AlertStatus {
+        let unsure = self.unsure.len() * u64::from(!self.state.is_open());
         AlertStatus {
             alert: self.id,
             state: self.state,
@@ -125,7 +142,8 @@ impl Stored {
             recipients: self.recipients.len(),
             held: None,
             dropped: self.dropped,
-            unsure: self.unsure && !self.unsaved.is_empty(),
+            unsure: unsure > 0,
+            may_have: unsure,
             to: self.to.clone(),
             kind: self.kind,
             urgent: self.urgent,

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::alert::State;
+use super::doubts::Doubts;
 use super::stored::Stored;
 use crate::error::Error;
 use crate::store::{Row, Store, Table, unless_damaged};
@@ -50,6 +51,9 @@ pub struct Outbox {
     /// For each queued alert, those whose text cannot be made. They are tried again when the
     /// outbox is next queued.
     pub held: BTreeMap<u32, RoaringBitmap>,
+    pub doubts: Doubts,
+    /// The latest alert that had nobody left to go to, and when it ended.
+    pub unaddressed: Option<(u32, u64)>,
 }
 
 impl Outbox {

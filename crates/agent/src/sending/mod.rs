@@ -67,9 +67,12 @@ pub fn withdraw(sender: &mut Sender, alert: &Stored, roster: &Roster) {
 pub fn refill(sender: &mut Sender, source: &Source, threads: usize) -> Result<(), Error> {
     let buckets = (PIECE_COLUMNS / sender.lanes().max(1)).max(2) * threads;
     let run = |refill: lantern_sending::Refill| refill.run(source, &mut rand::rng());
-    sender.refill(buckets, now_ms(), |refills, priority| match priority {
-        // An express alert is signed here, so that it never queues behind another agent's surge.
-        Priority::Express => refills.into_iter().try_for_each(run),
-        _ => threads::signers().install(|| refills.into_par_iter().try_for_each(run)),
+    sender.refill(buckets, now_ms(), |refills, priority| {
+        let drafted: Result<Vec<_>, Error> = match priority {
+            // An express alert is signed here, so that it never queues behind another agent's surge.
+            Priority::Express => refills.into_iter().map(run).collect(),
+            _ => threads::signers().install(|| refills.into_par_iter().map(run).collect()),
+        };
+        source.write_ahead(drafted?.concat())
     })
 }

@@ -4,13 +4,16 @@
 
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Transaction};
 use rusqlite_migration::{HookError, HookResult, M, Migrations};
 
 use super::vault::{self, Vault};
 use crate::error::Error;
 
-const LATEST: u32 = 2;
+const LATEST: u32 = 3;
+const PEOPLE: i64 = 4;
+const ALERTS: i64 = 5;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -26,11 +29,14 @@ pub fn check_format(db: &Connection) -> Result<(), Error> {
 }
 
 pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
-    let vault = vault.clone();
-    let to_format_2 = move |db: &Transaction| to_format_2(db, &vault);
+    let hook = |step: fn(&Transaction, &Vault) -> HookResult| {
+        let vault = vault.clone();
+        move |db: &Transaction| step(db, &vault)
+    };
     let steps = vec![
         M::up(FORMAT_1),
-        M::up_with_hook("DROP TABLE open_alerts", to_format_2),
+        M::up_with_hook("DROP TABLE open_alerts", hook(to_format_2)),
+        M::up_with_hook("", hook(to_format_3)),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {
@@ -47,27 +53,82 @@ fn to_format_2(db: &Transaction, vault: &Vault) -> HookResult {
         let checked = [vault::with_checksum(wrapped)];
         db.execute("UPDATE vault SET wrapped_key = ?", checked)?;
     }
+    let padded = |plain: &[u8], zeros: usize| [plain, &vec![0; zeros]].concat();
+    // A single zero is someone who was removed.
+    rewrite(db, vault, PEOPLE, |it| (it != [0]).then(|| padded(it, 2)))?;
+    rewrite(db, vault, ALERTS, |it| Some(padded(it, 9)))
+}
+
+/// An alert's mark that others may have it becomes the set of them: all for whom it is unsaved, if it
+/// was marked or may be under way. It gains two fields at the end.
+fn to_format_3(db: &Transaction, vault: &Vault) -> HookResult {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    enum To {
+        Everyone,
+        Group(String),
+        People(Vec<String>),
+        RecipientsOf(String),
+    }
+    type Text = (String, [u8; 16], To, u32, bool, String, bool);
+    type Start = (
+        Text,
+        u64,
+        Option<u64>,
+        Option<String>,
+        u32,
+        bool,
+        Option<u64>,
+    );
+    type Middle = (
+        Vec<String>,
+        bool,
+        [Option<String>; 2],
+        [Option<u64>; 2],
+        u64,
+    );
+    let (scheduled, queued, now_ms) = (0, 1, crate::now_ms());
+    rewrite(db, vault, ALERTS, |plain| {
+        type Old = (Start, [RoaringBitmap; 2], Middle, bool, Option<String>);
+        let (start, people, middle, is_marked, sent_by): Old = postcard::from_bytes(plain).ok()?;
+        let (send_ms, state) = (start.1, start.4);
+        let is_unsure = is_marked || state == queued || (state == scheduled && send_ms <= now_ms);
+        let unsure = Some(people[1].clone()).filter(|_| is_unsure);
+        let new = (
+            start,
+            people,
+            middle,
+            unsure.unwrap_or_default(),
+            sent_by,
+            [0u8; 2],
+        );
+        postcard::to_stdvec(&new).ok()
+    })
+}
+
+/// Replaces each row of a table with what `change` makes of it. Damaged rows stay as they are.
+fn rewrite(
+    db: &Transaction,
+    vault: &Vault,
+    table: i64,
+    change: impl Fn(&[u8]) -> Option<Vec<u8>>,
+) -> HookResult {
     let mut next = db.prepare("SELECT * FROM rows WHERE place > ? ORDER BY place LIMIT 1")?;
-    let (people, alerts) = (4, 5);
-    let mut last: i64 = (people << 32) - 1;
+    let mut last: i64 = (table << 32) - 1;
     let read = |row: &rusqlite::Row| {
         let sealed = row.get_ref(1)?.as_blob().unwrap_or_default();
         Ok((row.get::<_, i64>(0)?, sealed.to_vec()))
     };
     while let Some((place, sealed)) = next.query_row([last], read).optional()?
-        && place >> 32 <= alerts
+        && place >> 32 <= table
     {
         if place <= last {
             return Err(HookError::Hook(Error::BROKEN_FILE.to_string()));
         }
         last = place;
-        let (plain, zeros) = match vault.open_or_mend(&place.to_be_bytes(), &sealed) {
-            Some(plain) if place >> 32 == alerts => (plain, 9),
-            Some(plain) if *plain != [0] => (plain, 2),
-            _removed_or_damaged => continue,
-        };
-        let plain = [&plain[..], &vec![0; zeros]].concat();
-        super::write(db, place, vault.seal(&place.to_be_bytes(), plain))?;
+        let plain = vault.open_or_mend(&place.to_be_bytes(), &sealed);
+        if let Some(plain) = plain.and_then(|it| change(&it)) {
+            super::write(db, place, vault.seal(&place.to_be_bytes(), plain))?;
+        }
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use super::Worker;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::submission::Submission;
 use crate::outbox::{self, Counts, Stored};
-use crate::{Accepted, Audience, Error, Preview, Refusal, State, Traffic, now_ms, sending};
+use crate::{Accepted, Error, Preview, Refusal, State, Traffic, now_ms, sending};
 
 /// About how many people's records and merged values fit a column.
 const MERGED_EACH_COLUMN: usize = 3;
@@ -16,8 +16,8 @@ const MERGED_EACH_COLUMN: usize = 3;
 struct Written {
     number: u32,
     alert: Stored,
-    /// The number of the alert that it corrects.
-    corrected: Option<u32>,
+    /// The numbers of the alerts that it corrects.
+    corrected: Vec<u32>,
 }
 
 impl Worker {
@@ -79,7 +79,7 @@ impl Worker {
         written: &mut Vec<Written>,
         counts: &mut Counts,
     ) -> Result<Accepted, Error> {
-        if let Some(earlier) = self.checker().earlier(&submission.draft)? {
+        if let Some(earlier) = self.checker().earlier(&submission)? {
             return Ok(accepted(&earlier, true));
         }
         let (is_mailing, is_edit) = (submission.is_mailing, submission.edits.is_some());
@@ -95,20 +95,19 @@ impl Worker {
             self.take_room(&alert, counts)?;
         }
         let mut number = self.outbox.open.next_number + written.len() as u32;
-        let mut corrected = None;
-        if let Some((old, mut original)) = original {
+        let mut corrected = Vec::new();
+        for (old, mut original) in original.into_iter().chain(checked.outdated) {
             // Once the rows are committed, `admit` needs the one from before.
             self.outbox.get(&self.store, old)?;
             if is_edit {
                 number = old;
             } else {
                 if original.state.is_open() {
-                    original.unsure = original.state == State::Queued;
                     (original.state, original.ended_ms) = (State::Replaced, Some(now_ms()));
                 }
                 original.corrected_by = Some(alert.id);
                 self.store.put(old, &original)?;
-                corrected = Some(old);
+                corrected.push(old);
             }
         }
         self.store.put(number, &alert)?;
@@ -157,7 +156,7 @@ impl Worker {
                 );
             }
         }
-        if let Some(old) = written.corrected {
+        for &old in &written.corrected {
             self.end(old, State::Replaced)?;
             (self.outbox).change(&self.store, old, |it| it.corrected_by = Some(alert.id))?;
         }
@@ -171,7 +170,7 @@ impl Worker {
         let alert = &mut checked.alert;
         let must_wait = self.awaits_original(alert)?;
         if alert.recipients.is_empty() && !must_wait {
-            return Err(Error::Invalid(match follows(alert) {
+            return Err(Error::Invalid(match alert.follows() {
                 true => "nobody who is enrolled got that alert, so it needs no correction".into(),
                 false => "the alert is for nobody who has enrolled".into(),
             }));
@@ -185,11 +184,15 @@ impl Worker {
     /// Whether it corrects an alert that has only just ended, so that receipts have yet to say who
     /// got that.
     pub(super) fn awaits_original(&self, alert: &Stored) -> Result<bool, Error> {
-        let Some(original) = alert.corrects.filter(|_| follows(alert)) else {
+        let Some(original) = alert.corrects.filter(|_| alert.follows()) else {
             return Ok(false);
         };
         let number = self.store.alert_number(original.0)?;
-        Ok(number.is_some_and(|number| self.doubts.is_settling(number, self.settings().shards)))
+        Ok(number.is_some_and(|number| {
+            self.outbox
+                .doubts
+                .is_settling(number, self.settings().shards)
+        }))
     }
 
     pub fn preview(
@@ -198,12 +201,13 @@ impl Worker {
         traffic: &Traffic,
     ) -> Result<Preview, Error> {
         let submission = draft.into();
-        let earlier = self.checker().earlier(&submission.draft)?;
+        let earlier = self.checker().earlier(&submission)?;
         let repeat = earlier.is_some();
         let checked = match earlier {
             None => self.check(submission)?,
             Some(alert) => Checked {
                 original: None,
+                outdated: None,
                 not_enrolled: 0,
                 sample: alert.text.clone(),
                 longest: alert.text.clone(),
@@ -256,11 +260,6 @@ impl Worker {
         let rounds = delay + columns.div_ceil(lanes.min(most_lanes(settings.pace)).into()) as u64;
         Ok(rounds * u64::from(settings.round_ms))
     }
-}
-
-/// Whether it is a correction for whoever may have its original.
-fn follows(alert: &Stored) -> bool {
-    (alert.corrects).is_some_and(|id| alert.to == Audience::RecipientsOf(id))
 }
 
 fn accepted(alert: &Stored, repeat: bool) -> Accepted {

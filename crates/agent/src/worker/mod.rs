@@ -27,7 +27,7 @@ use lantern_sending::{Handoff, Notification, Sender};
 
 use crate::links::Notice;
 use crate::outbox::source::Source;
-use crate::outbox::{Doubts, Outbox, express};
+use crate::outbox::{Outbox, express};
 use crate::profile::Profile;
 use crate::roster::{Ratchet, Roster, import};
 use crate::sending::budget::Claims;
@@ -60,7 +60,6 @@ pub struct Worker {
     keys: keys::Keys,
     import_waiter: Option<people::ImportWaiter>,
     outbox: Outbox,
-    doubts: Doubts,
     express: express::Allowance,
     claims: Claims,
     backups: upkeep::Backups,
@@ -72,7 +71,7 @@ pub struct Worker {
     paid_claims: Arc<AtomicU64>,
     /// What the links have reported that needs the disk.
     saved: Vec<Notification>,
-    unsure: Vec<crate::AlertId>,
+    unsure: Vec<lantern_sending::Glimpse>,
     outages: Vec<Outage>,
     has_new_directory: bool,
     flushed: Instant,
@@ -122,7 +121,6 @@ impl Worker {
             ratchet: Default::default(),
             import_waiter: None,
             outbox: Outbox::default(),
-            doubts: Doubts::default(),
             backups: Default::default(),
             erasing: Default::default(),
             compaction: Default::default(),
@@ -154,9 +152,7 @@ impl Worker {
             let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))? else {
                 continue;
             };
-            if alert.send_ms <= now_ms() {
-                self.doubts.handle_forgotten(number);
-            }
+            self.outbox.doubts.handle_forgotten(number, &alert);
             for id in alert.ids().filter(|_| !alert.is_notice) {
                 if self.store.alert_number(id.0)? != Some(number) {
                     let _unwritten = self.store.index_alert(id.0, number);
@@ -174,11 +170,11 @@ impl Worker {
             Notice::Receipt(receipt) => {
                 let certified_ms = self.settings().round_start_ms(receipt.round);
                 self.clock.handle_receipt(certified_ms);
-                self.doubts.handle_receipt();
+                self.outbox.doubts.handle_receipt();
                 self.ratchet.handle_receipt(certified_ms, now_ms());
                 let saved = (self.sender).handle_receipt(&receipt, &self.directories, now_ms());
                 self.saved.extend(saved);
-                self.unsure.extend(self.sender.take_unsure(receipt.shard));
+                self.unsure.extend(self.sender.take_unsure());
             }
             Notice::Directory(next) => {
                 let added = self.directories.add(next);
@@ -201,7 +197,7 @@ impl Worker {
             || self.has_new_directory
             || self.sender.has_work(Priority::Express)
             || self.due().next().is_some()
-            || self.doubts.is_due(self.round(), now)
+            || self.outbox.doubts.is_due(self.round(), now)
             || self.must_requeue()
             || self.directories.at_time(now_ms()).version != self.sender.directory().version
             || self.next_chore().is_some()

@@ -1,6 +1,6 @@
 //! Changing the roster, and all that must follow from a change.
 
-use lantern_notification::{AlertId, Found};
+use lantern_notification::Found;
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 
@@ -218,7 +218,11 @@ impl Worker {
     /// Notices claim nothing under a budget, and go at whatever pace there is.
     pub(super) fn queue_notices(&mut self) -> Result<(), Error> {
         let (number, now_ms) = (self.outbox.open.next_number, self.clock.now_ms());
-        let mut notice = Stored::new(AlertId(rand::random()), String::new(), now_ms);
+        let mut notice = Stored::new(
+            self.checker().new_id(&number.to_be_bytes()),
+            String::new(),
+            now_ms,
+        );
         let mut edit = Edit::new(&mut self.roster, &self.store);
         notice.is_notice = true;
         notice.address(edit.take_untold(NOTICE_BATCH));

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use lantern_notification::AlertId;
 use lantern_sending::{Notification, Sender};
+use roaring::RoaringBitmap;
 
 use super::Worker;
 use super::keys::KEY;
@@ -28,6 +29,7 @@ impl Worker {
     pub fn cancel(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, _) = self.outbox.find(&self.store, id)?;
         self.end(number, State::Cancelled)?;
+        self.attempt(Self::settle_doubts);
         self.outbox.flush(&self.store)?;
         self.alert(id)
     }
@@ -38,11 +40,11 @@ impl Worker {
             return Ok(());
         }
         sending::withdraw(&mut self.sender, alert, &self.roster);
-        let was_going = alert.state == State::Queued && !alert.unsaved.is_empty();
-        let unsure = self.doubts.handle_end(number, was_going, Instant::now());
+        self.outbox
+            .doubts
+            .handle_end(number, &self.outbox.read(&self.store, number)?);
         let (id, told) = self.outbox.change(&self.store, number, |alert| {
             (alert.state, alert.ended_ms) = (state, Some(self.clock.now_ms()));
-            alert.unsure = unsure;
             (alert.id, alert.is_notice.then(|| alert.recipients.clone()))
         })?;
         match told {
@@ -56,17 +58,19 @@ impl Worker {
     pub(super) fn due(&self) -> impl Iterator<Item = u32> {
         let may_start = !self.paused && self.clock.is_certified() && !self.roster.summary.importing;
         let until = ..=(self.clock.now_ms(), u32::MAX);
-        let starts =
-            (self.outbox.starts.range(until)).take(DEADLINE_SLICE * usize::from(may_start));
+        let starts = (self.outbox.starts.range(until))
+            .filter(|it| !self.outbox.doubts.waiting.contains(it.1));
+        let starts = starts.take(DEADLINE_SLICE * usize::from(may_start));
         let expiries = self.outbox.expiries.range(until).take(DEADLINE_SLICE);
         starts.chain(expiries).map(|(_, number)| *number)
     }
 
     pub(super) fn meet_deadlines(&mut self) -> Result<(), Error> {
-        if self.doubts.is_due(self.round(), Instant::now()) {
-            self.lift_doubts(Instant::now())?;
+        if self.outbox.doubts.is_due(self.round(), Instant::now()) {
+            self.settle_doubts()?;
         }
-        for number in Vec::from_iter(self.due()) {
+        let due = Vec::from_iter(self.due());
+        for &number in &due {
             let alert = self.outbox.read(&self.store, number)?;
             let now_ms = self.clock.now_ms();
             if alert.expires_ms.is_some_and(|time_ms| time_ms <= now_ms) {
@@ -75,23 +79,42 @@ impl Worker {
                 self.start(number, &alert, now_ms)?;
             }
         }
+        // A start is on disk before its offers, if the disk allows. The next flush reports a failure.
+        let _unwritten = due.first().map(|_| self.outbox.flush(&self.store));
         Ok(())
     }
 
-    pub(super) fn lift_doubts(&mut self, now: Instant) -> Result<(), Error> {
-        let unsettled = Vec::from_iter(self.sender.unsettled_rounds());
-        for number in self.doubts.poll_sure(&unsettled, self.round(), now) {
-            if self.outbox.has(&self.store, number)? {
-                (self.outbox).change(&self.store, number, |alert| alert.unsure = false)?;
+    pub(super) fn settle_doubts(&mut self) -> Result<(), Error> {
+        self.settle()?;
+        match self.troubled {
+            true => Ok(()),
+            false => {
+                (self.outbox).settle_doubts(&self.store, &self.roster, self.sender.unanswered())
             }
         }
-        Ok(())
+    }
+
+    /// Gives up the sender, and with it any answer to the offers that are under way.
+    fn close_sender(&mut self) -> Result<(), Error> {
+        self.sender.close(now_ms());
+        if self.troubled {
+            (self.outbox.doubts).handle_lost_receipts(&self.outbox.open.numbers);
+            return Ok(());
+        }
+        (self.outbox).note_lasting(&self.store, &self.roster, self.sender.unanswered())
+    }
+
+    /// Before the last flush, so that the next start doubts no more people than it must.
+    pub(super) fn close(&mut self) -> Result<(), Error> {
+        self.close_sender()?;
+        self.settle_doubts()?;
+        self.outbox.narrow_open(&self.store)
     }
 
     fn start(&mut self, number: u32, alert: &Stored, now_ms: u64) -> Result<(), Error> {
         if self.awaits_original(alert)? {
-            let later_ms = now_ms + u64::from(self.settings().round_ms) / 8;
-            return (self.outbox).change(&self.store, number, |alert| alert.send_ms = later_ms);
+            self.outbox.doubts.waiting.insert(number);
+            return Ok(());
         }
         let recipients = self.checker().audience_now(alert)? & self.roster.enrolled();
         let (is_empty, per_minute) = (recipients.is_empty(), self.settings().express_per_minute);
@@ -114,19 +137,23 @@ impl Worker {
             }
         })?;
         match is_empty {
-            true => self.end(number, State::Cancelled),
+            true => self.end_unaddressed(number, alert),
             false => Ok(()),
         }
     }
 
-    pub(super) fn settle(&mut self) -> Result<(), Error> {
-        for id in std::mem::take(&mut self.unsure) {
-            if let Some(number) = self.store.alert_number(id.0)?
-                && self.outbox.has(&self.store, number)?
-            {
-                self.note_unsure(number)?;
-            }
+    /// A notice, or a correction that nobody turns out to need, is no cause for a warning.
+    fn end_unaddressed(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
+        if !alert.is_notice && !alert.follows() {
+            self.outbox.unaddressed = Some((number, self.clock.now_ms()));
         }
+        self.end(number, State::NoRecipients)
+    }
+
+    pub(super) fn settle(&mut self) -> Result<(), Error> {
+        let unsure = std::mem::take(&mut self.unsure);
+        self.outbox
+            .note_lasting(&self.store, &self.roster, unsure)?;
         let mut saved = std::mem::take(&mut self.saved);
         saved.sort_unstable();
         let kind = |it: &Notification| (it.alert, it.person == Notification::COHORT);
@@ -134,24 +161,8 @@ impl Worker {
             match kind(&run[0]) {
                 (number, _) if number & KEY != 0 => self.note_delivered(run),
                 (number, _) if !self.outbox.has(&self.store, number)? => {}
-                (number, true) => {
-                    self.keys.records_saved += run.len() as u64;
-                    self.note_unsure(number)?;
-                }
+                (_, true) => self.keys.records_saved += run.len() as u64,
                 (number, false) => self.note_saved(number, run.iter().map(|it| it.person))?,
-            }
-        }
-        Ok(())
-    }
-
-    /// From now on, people may have seen the alert for whom it is not saved.
-    fn note_unsure(&mut self, number: u32) -> Result<(), Error> {
-        match self.outbox.open.numbers.contains(number) {
-            true => self.doubts.handle_forgotten(number),
-            false => {
-                self.doubts.handle_lasting_end(number);
-                self.outbox
-                    .change(&self.store, number, |alert| alert.unsure = true)?;
             }
         }
         Ok(())
@@ -161,6 +172,7 @@ impl Worker {
         let at_ms = now_ms();
         let (alert, people, finished) = self.outbox.change(&self.store, number, |alert| {
             let people = Vec::from_iter(people.filter(|person| alert.unsaved.remove(*person)));
+            alert.unsure -= RoaringBitmap::from_iter(&people);
             alert.first_saved_ms.get_or_insert(at_ms);
             let id = Some(alert.id).filter(|_| !alert.is_notice);
             (id, people, alert.unsaved.is_empty())
@@ -188,10 +200,7 @@ impl Worker {
 
     /// Forgets all work in progress, and queues every unsaved notification again.
     pub(super) fn requeue(&mut self) -> Result<(), Error> {
-        let forgets_offers = self.sender.unsettled_rounds().next().is_some();
-        if forgets_offers {
-            self.doubts.handle_forgotten_offers();
-        }
+        self.close_sender()?;
         (self.troubled, self.stale_texts) = (true, false);
         self.paused = self.must_pause();
         let directory = self.directories.at_time(now_ms()).clone();
@@ -207,15 +216,32 @@ impl Worker {
                 continue;
             };
             self.outbox.count(number, &alert);
+            let alert = self.doubt_if_restored(number, alert)?;
             if alert.state == State::Queued {
-                if forgets_offers {
-                    self.doubts.handle_forgotten(number);
-                }
                 self.resume(number, alert)?;
             }
         }
         self.troubled = false;
         Ok(())
+    }
+
+    /// An older copy of the store cannot know whom an alert has reached since.
+    fn doubt_if_restored(&mut self, number: u32, alert: Stored) -> Result<Stored, Error> {
+        if self.check_reviewed().is_ok()
+            || (alert.state == State::Scheduled && alert.send_ms > now_ms())
+        {
+            return Ok(alert);
+        }
+        let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
+        let alert = self.outbox.change(&self.store, number, |alert| {
+            if alert.state == State::Scheduled {
+                alert.address(audience | &alert.recipients);
+            }
+            alert.unsure = alert.unsaved.clone();
+            alert.clone()
+        })?;
+        self.outbox.doubts.handle_forgotten(number, &alert);
+        Ok(alert)
     }
 
     pub(super) fn resume(&mut self, number: u32, mut alert: Stored) -> Result<(), Error> {
@@ -224,12 +250,13 @@ impl Worker {
             alert = self.outbox.change(&self.store, number, |alert| {
                 alert.recipients -= &gone;
                 alert.unsaved -= &gone;
+                alert.unsure -= &gone;
                 alert.dropped += gone.len();
                 alert.clone()
             })?;
         }
         match (alert.recipients.is_empty(), alert.unsaved.is_empty()) {
-            (true, _) => self.end(number, State::Cancelled)?,
+            (true, _) => self.end_unaddressed(number, &alert)?,
             (_, true) => self.end(number, State::Saved)?,
             _ if self.paused => {}
             _ => sending::enqueue(

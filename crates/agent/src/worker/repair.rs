@@ -62,11 +62,13 @@ impl Worker {
             ControlFlow::Continue(())
         })?;
         for (number, people) in void {
-            self.doubts.handle_forgotten(number);
-            self.outbox.change(&self.store, number, |alert| {
+            let alert = self.outbox.change(&self.store, number, |alert| {
+                alert.unsure |= &people;
                 alert.unsaved |= people;
                 (alert.state, alert.ended_ms, alert.express) = (State::Queued, None, false);
+                alert.clone()
             })?;
+            self.outbox.doubts.handle_reopened(number, &alert);
         }
         self.outbox.flush(&self.store)
     }

@@ -85,6 +85,7 @@ impl Worker {
                 let pass = spawn_blocking(move || {
                     self.pass(prompt, long, permit);
                     if !running {
+                        self.attempt(Self::close);
                         self.flush();
                     }
                     self

@@ -215,13 +215,14 @@ fn confirm(preview: &Preview) -> Result<()> {
 
 impl Send {
     fn draft(&self, client: &Client) -> Result<Draft> {
-        let kind = match (self.kind, self.corrects) {
-            (Some(kind), _) => kind,
-            (None, Some(earlier)) => status(client, earlier)?.kind,
-            (None, None) => Kind::Safety,
-        };
+        let original = self.corrects.map(|it| status(client, it)).transpose()?;
+        let kind = self
+            .kind
+            .or(original.as_ref().map(|it| it.kind))
+            .unwrap_or(Kind::Safety);
+        let corrects = original.map(|it| it.alert);
         let to = audience(&self.to, &self.group, self.all);
-        let to = to.or(self.corrects.map(Audience::RecipientsOf));
+        let to = to.or(corrects.map(Audience::RecipientsOf));
         let (send_ms, send_in_ms) = When::split(self.at);
         let (expires_ms, expires_in_ms) = When::split(self.expires);
         Ok(Draft {
@@ -235,7 +236,7 @@ impl Send {
             expires_ms,
             send_in_ms,
             expires_in_ms,
-            corrects: self.corrects,
+            corrects,
         })
     }
 }
@@ -272,7 +273,7 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
     };
     ensure!(!has_passed(&draft), "that time has passed");
     warn_of_fields(&draft);
-    let accepted: Accepted = client.put(&format!("alerts/{}", args.alert), &draft)?;
+    let accepted: Accepted = client.put(&format!("alerts/{}", old.alert), &draft)?;
     answer(&status(client, accepted.alert)?, json, show::alert)?;
     Ok(ExitCode::SUCCESS)
 }

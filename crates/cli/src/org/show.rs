@@ -67,6 +67,7 @@ pub fn alert(status: &AlertStatus) -> String {
         State::Expired => "expired, ",
         State::Cancelled => "cancelled, ",
         State::Replaced => "replaced, ",
+        State::NoRecipients => "NOT SENT, ",
     };
     let late_ms = status
         .first_saved_ms

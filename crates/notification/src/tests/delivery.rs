@@ -380,9 +380,8 @@ fn records_that_were_published_before_their_head_was_salted_afresh_may_have_been
         .resalt(head.id, NOW_MS, &mut world.rng)
         .unwrap();
     world.packer.cancel(AlertId(1));
-    assert!(world.save(head).len() < 12);
-    assert_eq!(
-        (world.shown(), world.packer.take_unsure()),
-        (12, vec![AlertId(1)])
-    );
+    let saved = world.save(head).len();
+    assert!(saved < 12);
+    let unsure = world.packer.take_unsure().len();
+    assert_eq!((world.shown(), saved + unsure), (12, 12));
 }

@@ -301,7 +301,7 @@ fn whoever_is_shown_a_resalted_alert_is_reported_or_the_alert_is_called_unsure()
     }
     let saved: usize = drafts.into_iter().map(|it| world.save(it).len()).sum();
     assert!(world.shown() > saved, "the case did not arise");
-    assert!(world.packer.take_unsure().contains(&AlertId(1)));
+    assert!(saved + world.packer.take_unsure().len() >= world.shown());
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn a_scheduled_alert_whose_group_has_emptied_is_not_called_saved() {
     bench.put("0", "", &[]);
     bench.drain_after(alert);
     let status = bench.alert(alert);
-    assert_eq!((status.state, status.recipients), (State::Cancelled, 0));
+    assert_eq!((status.state, status.recipients), (State::NoRecipients, 0));
 }
 
 #[test]
@@ -127,15 +127,27 @@ fn a_scheduled_alert_can_be_edited_until_it_starts() {
     let original = keyed("k", later(to("1", "at 6"), SOON_MS));
     let first = bench.sent(original.clone());
     let due_ms = bench.alert(first).send_ms;
-    let edit = |bench: &mut Bench| {
+    let edit = |bench: &mut Bench, text: &str| {
         let mut submission = Submission::from(Draft {
-            text: "at 7".into(),
+            text: text.into(),
             ..Draft::default()
         });
         submission.edits = Some(first);
         bench.worker().accept(vec![submission]).remove(0)
     };
-    let second = edit(&mut bench).unwrap().alert;
+    let second = edit(&mut bench, "at 7").unwrap().alert;
+    assert!(edit(&mut bench, "at 7").unwrap().repeat);
+    for stale in [
+        edit(&mut bench, "at 8"),
+        bench.send(correction(first, "at 8")),
+    ] {
+        assert!(
+            stale
+                .unwrap_err()
+                .to_string()
+                .contains("has since been changed")
+        );
+    }
     assert_eq!(bench.status().scheduled, 1);
     bench.restart();
     let status = bench.alert(first);
@@ -143,7 +155,7 @@ fn a_scheduled_alert_can_be_edited_until_it_starts() {
     assert!(bench.send(original).unwrap().repeat);
     bench.drain_after(second);
     assert_eq!((bench.texts("0"), bench.texts("1")), (vec![], vec!["at 7"]));
-    assert!(matches!(edit(&mut bench), Err(Error::Conflict(_))));
+    assert!(matches!(edit(&mut bench, "at 9"), Err(Error::Conflict(_))));
 }
 
 /// The relays' rounds are three days behind this machine's clock.

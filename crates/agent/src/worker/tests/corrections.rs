@@ -2,12 +2,11 @@
 
 use super::steps::*;
 use super::*;
-use crate::State;
+use crate::{AlertId, State};
 
 /// Lets the receipts that have come settle who has an alert that has ended.
 fn settle(bench: &mut Bench) {
-    let later = Instant::now() + bench.worker().round();
-    bench.worker().lift_doubts(later).unwrap();
+    bench.worker().settle_doubts().unwrap();
 }
 
 #[test]
@@ -18,8 +17,7 @@ fn a_cancelled_alert_is_corrected_for_exactly_those_who_got_it() {
     let under_way = bench.offer(|_| true);
     assert!(bench.worker().cancel(wrong).unwrap().unsure);
     let right = bench.sent(correction(wrong, "right"));
-    let after_an_outage = Instant::now() + Duration::from_secs(3600);
-    bench.worker().lift_doubts(after_an_outage).unwrap();
+    settle(&mut bench);
     let receipts = bench.publish(under_way);
     bench.receive(receipts);
     settle(&mut bench);
@@ -40,17 +38,21 @@ fn a_stalled_shard_holds_up_a_correction_for_a_while_only() {
     bench.worker().cancel(wrong).unwrap();
     let right = bench.sent(correction(wrong, "right"));
     for _ in 0..20 {
+        settle(&mut bench);
         assert_eq!(bench.alert(right).state, State::Scheduled);
         let pages = bench.offer(|_| true);
         let mut receipts = bench.publish(pages);
         receipts.truncate(1);
         bench.receive(receipts);
     }
-    let wait_ms = bench.alert(right).send_ms.saturating_sub(now_ms());
-    std::thread::sleep(Duration::from_millis(wait_ms + 1));
+    settle(&mut bench);
     bench.work();
-    let status = bench.alert(right);
-    assert_eq!((status.state, status.recipients), (State::Queued, 1200));
+    let (status, original) = (bench.alert(right), bench.alert(wrong));
+    assert_eq!(
+        (status.state, status.recipients),
+        (State::Queued, original.may_have)
+    );
+    assert!((1..300).contains(&original.may_have));
 }
 
 #[test]
@@ -66,7 +68,69 @@ fn after_a_crash_a_correction_misses_nobody_whose_receipt_was_lost() {
     bench.sent(correction(wrong, "right"));
     bench.drain();
     assert!(bench.phones_with("wrong") > 0);
-    assert!((bench.phones.keys()).all(|id| bench.texts(id).last() == Some(&"right")));
+    assert!((bench.phones.keys()).all(|id| bench.texts(id).last() != Some(&"wrong")));
+    // Those of the offer that was under way, and of the next, which was ready.
+    assert!(bench.phones_with("right") <= 2 * bench.phones_with("wrong") + 100);
+    assert!(bench.phones_with("right") < 600);
+}
+
+/// Cancels and corrects an alert, and checks that the same phones have both.
+fn corrects_exactly(mut bench: Bench, wrong: AlertId) {
+    bench.worker().cancel(wrong).unwrap();
+    let right = bench.sent(correction(wrong, "right"));
+    bench.drain_after(right);
+    assert!((1..bench.phones.len() - 100).contains(&bench.phones_with("wrong")));
+    for id in bench.phones.keys() {
+        assert!(
+            matches!(bench.texts(id)[..], [] | ["wrong", "right"]),
+            "{id}"
+        );
+    }
+}
+
+#[test]
+fn a_restart_or_a_change_of_phone_adds_nobody_to_a_correction() {
+    for restarts in [true, false] {
+        let mut bench = Bench::new(1200);
+        let wrong = bench.sent(to_all("wrong"));
+        bench.round(|_| true);
+        let under_way = bench.offer(|_| true);
+        if restarts {
+            bench.stop_and_start();
+        } else {
+            bench.worker().cut_off(vec!["1199".into()], None).unwrap();
+        }
+        bench.publish(under_way);
+        corrects_exactly(bench, wrong);
+    }
+}
+
+#[test]
+fn a_series_of_corrections_is_urgent_in_order_and_known_by_its_first_alert() {
+    let mut bench = Bench::new(3);
+    let north = bench.sent(Draft {
+        urgent: true,
+        ..to_all("north")
+    });
+    bench.drain();
+    let unsent = bench.sent(later(correction(north, "west"), 3_600_000));
+    let south = bench.sent(correction(north, "south"));
+    bench.drain();
+    let east = bench.sent(correction(south, "east"));
+    bench.drain();
+    let status = bench.alert(unsent);
+    assert_eq!(
+        (status.state, status.corrected_by),
+        (State::Replaced, Some(south))
+    );
+    let last = bench.sent(correction(north, "stay"));
+    bench.drain();
+    assert_eq!(bench.alert(east).corrected_by, Some(last));
+    assert_eq!(bench.texts("0"), ["north", "south", "east", "stay"]);
+    for pair in bench.phones["0"].inbox.windows(2) {
+        assert!(pair[1].urgent && pair[0].sent_ms < pair[1].sent_ms);
+        assert_eq!(pair[1].corrects, Some(north));
+    }
 }
 
 #[test]

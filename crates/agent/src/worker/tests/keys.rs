@@ -191,10 +191,7 @@ fn an_alert_that_is_cancelled_once_a_cohort_has_it_says_that_some_may_have_seen_
         bench.receive(receipts);
         bench.worker().cancel(alert).unwrap();
         bench.drain();
-        bench
-            .worker()
-            .lift_doubts(Instant::now() + Duration::from_secs(2))
-            .unwrap();
+        bench.worker().settle_doubts().unwrap();
         let status = bench.worker().alert(alert).unwrap();
         assert!(status.unsure && status.saved < PEOPLE as u64);
         assert_eq!(bench.phones_with("wrong"), PEOPLE);

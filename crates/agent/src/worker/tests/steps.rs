@@ -16,6 +16,13 @@ impl Bench {
         self.worker().upsert(vec![person]).unwrap();
     }
 
+    /// As when the agent is told to stop, and is not killed.
+    pub fn stop_and_start(&mut self) {
+        self.worker().close().unwrap();
+        self.worker().flush();
+        self.restart();
+    }
+
     pub fn sent(&mut self, draft: Draft) -> AlertId {
         self.send(draft).unwrap().alert
     }
