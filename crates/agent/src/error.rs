@@ -22,6 +22,10 @@ pub enum Error {
     Unmergeable(Affected),
     #[error("that phone is shared with {0}; say whether to cut them off too")]
     SharedPhone(Affected),
+    #[error(
+        "nothing was changed, because a name is new for {0}; say whether that is the same person or someone new"
+    )]
+    Renamed(Affected),
     #[error("only the agent's own passphrase allows that")]
     Forbidden,
     #[error("that file cannot be restored: {0}")]
@@ -30,7 +34,7 @@ pub enum Error {
         "the agent is not answering, so alerts may not be going out; check its disk, or restart it"
     )]
     Unresponsive,
-    #[error("nobody on the roster has the id {0:?}")]
+    #[error("{}", unknown_person(.0))]
     UnknownPerson(String),
     #[error("{0:?} has not enrolled yet; invite them first")]
     NotEnrolled(String),
@@ -107,6 +111,13 @@ pub struct Flagged {
 
 impl Error {
     pub(crate) const BROKEN_FILE: Self = Self::Damaged("the file's own structure");
+}
+
+fn unknown_person(id: &str) -> String {
+    match id.starts_with("uid:") {
+        true => "the person whom you chose is no longer on the roster".into(),
+        false => format!("nobody on the roster has the id {id:?}"),
+    }
 }
 
 impl Affected {

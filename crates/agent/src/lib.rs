@@ -38,11 +38,12 @@ pub use outbox::alert::{
 };
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
-pub use roster::names::{group_key, search_key};
+pub use roster::names::{group_key, is_renamed, search_key};
 pub use roster::person::{
-    Answered, Change, Enrolment, Group, Invited, Listed, MAX_PEOPLE, Named, Others, PeoplePage,
-    PeopleQuery, Person, ReplyOutcome, Stage, Upserted,
+    Answered, Arrival, Change, Enrolment, Group, Invited, Listed, MAX_PEOPLE, Named, Others,
+    PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,
 };
+pub use roster::upsert::{NO_VERSION, Renamed, Upsert};
 pub use sending::budget::Spending;
 pub use status::{
     AudienceKeys, BackupStatus, Concern, Finding, Organizer, Outage, ShardTraffic, Status, Traffic,

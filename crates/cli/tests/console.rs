@@ -180,7 +180,7 @@ fn an_enrolled_id_with_another_name_needs_a_decision() {
     for options in ["", "--new-person 1A --same-person 2B", "--preview"] {
         let complaint = her.import(after, options).unwrap_err();
         assert!(
-            complaint.contains("(3 in all have another name)"),
+            complaint.contains("(4 in all have another name)"),
             "{complaint}"
         );
     }
@@ -248,7 +248,7 @@ fn no_import_undoes_an_opt_out() {
         .import(&list("active").replace("b@", "B@"), "")
         .unwrap_err();
     assert!(
-        complaint.contains("one person would be there twice"),
+        complaint.contains("the file has “B@example.org”"),
         "{complaint}"
     );
     let said = her.import(&list("subscribed"), "").unwrap();
@@ -264,7 +264,7 @@ fn an_export_imports_again_unchanged() {
     let list = "Member no,First name,Surname,Tags,Phone,Unsubscribed\n\
         007,Ana,Ruiz,\"\"\"Strike, 2030\"\",north\",+44 7700,\n012,Bo,Li,,,yes\n";
     her.import(list, "").unwrap();
-    her.run("add 007 --name Anita");
+    her.run("add 007 --name Anita --renamed same");
     her.run("export people people.xlsx");
     let said = her.run("import people.xlsx");
     assert!(said.contains("0 new, 0 updated, 2 unchanged"), "{said}");

@@ -14,11 +14,15 @@ const [dialog, nextBatch, note] = [
   $("p", "invitations-note"),
 ];
 const [codes, result] = [$("textarea", "codes"), $("div", "replies-result")];
-/** @type {string[]} */
+const [renewal, slips] = [$("button", "invitations-renew"), $("ul", "slips")];
+/** The uids of those whose slips are shown. @type {string[]} */
 let shown = [];
 let showNext = async () => {};
 
-/** @param {string[]} ids */
+/** @param {Named} it */
+const slipHead = ({ id, name }) => make("p", {}, make("strong", {}, own(name)), " ", own(id));
+
+/** Makes their invitations, which marks them as invited. @param {string[]} ids */
 async function show(ids, renew = false) {
   /** @type {{id: string, name: string, invitation: string}[]} */
   const invited = await post("invitations", { ids, renew });
@@ -27,11 +31,11 @@ async function show(ids, renew = false) {
     "qr",
     invited.map((it) => it.invitation),
   );
-  const slips = invited.map(({ id, name, invitation }, index) =>
+  const made = invited.map(({ id, name, invitation }, index) =>
     make(
       "li",
       {},
-      make("p", {}, make("strong", {}, own(name)), " ", own(id)),
+      slipHead({ id, name }),
       make("img", {
         src: `data:image/svg+xml,${encodeURIComponent(pictures[index])}`,
         alt: `QR code for ${name || id}`,
@@ -44,14 +48,19 @@ async function show(ids, renew = false) {
       make("code", {}, invitation),
     ),
   );
-  $("ul", "slips").replaceChildren(...slips);
-  shown = ids;
+  open(ids, made, true);
+}
+
+/** @param {string[]} uids @param {HTMLLIElement[]} items @param {boolean} areMade */
+function open(uids, items, areMade) {
+  slips.replaceChildren(...items);
+  [shown, renewal.hidden] = [uids, !areMade];
   complain(dialog, "");
   dialog.showModal();
 }
 
 /** @param {Listed} listed */
-export async function inviteOne({ person, standing, shares_phone_with }) {
+export async function inviteOne({ uid, person, standing, shares_phone_with }) {
   const shared = `It is shared with ${names(shares_phone_with)}, and you will then be asked about that. `;
   const text =
     "The old phone gets alerts until you enter the new phone's reply code. " +
@@ -64,22 +73,32 @@ export async function inviteOne({ person, standing, shares_phone_with }) {
     return;
   nextBatch.hidden = true;
   note.textContent = "Hand it over in person: it works for whoever answers it first.";
-  await show([person.id]);
+  await show([uid]);
 }
 
-/** Everyone who matches and has not enrolled, a batch at a time.
- * @param {string} search @param {string} group */
-export async function inviteEveryone(search, group, from = 0, done = 0) {
+/** Those whom the list's filter leaves and who have not enrolled, a batch at a time. Nobody is
+ * invited until her batch is printed.
+ * @param {Record<string, string | boolean>} filter */
+export async function inviteEveryone(filter, from = 0, done = 0) {
+  if (filter.enrolled || filter.opted_out)
+    throw new Error(
+      `Everyone shown has ${filter.enrolled ? "enrolled" : "opted out"}, so there is nobody to invite.`,
+    );
+  const query = { ...filter, enrolled: false, opted_out: false, from, limit: BATCH, count: true };
   /** @type {PeoplePage} */
-  const page = await get("people", { search, group, enrolled: false, opted_out: false, from, limit: BATCH });
+  const page = await get("people", query);
   if (page.people.length === 0) throw new Error("There is nobody left here to invite.");
-  await show(page.people.map((it) => it.person.id));
-  const end = done + page.people.length;
+  const [end, all] = [done + page.people.length, done + Number(page.found)];
   note.textContent =
-    `Numbers ${number(done + 1)} to ${number(end)} of those who have not enrolled. ` +
-    "Cut them apart and hand each over in person: it works for whoever answers it first.";
-  nextBatch.hidden = page.next === null;
-  showNext = () => inviteEveryone(search, group, page.next ?? 0, end);
+    `Numbers ${number(done + 1)} to ${number(end)} of the ${number(all)} shown who have not enrolled. ` +
+    "Print makes their codes. Cut them apart and hand each over in person: it works for whoever answers it first.";
+  nextBatch.hidden = end === all;
+  showNext = () => inviteEveryone(filter, page.next ?? 0, end);
+  open(
+    page.people.map((it) => it.uid),
+    page.people.map((it) => make("li", {}, slipHead(it.person))),
+    false,
+  );
 }
 
 export function openReplies() {
@@ -172,8 +191,12 @@ async function accept() {
 
 act($("form", "replies-form"), accept);
 act(nextBatch, () => showNext());
-act($("button", "invitations-print"), () => print());
-act($("button", "invitations-renew"), async () => {
+act($("button", "invitations-print"), async () => {
+  if (renewal.hidden) await show(shown);
+  await Promise.all([...slips.querySelectorAll("img")].map((it) => it.decode()));
+  print();
+});
+act(renewal, async () => {
   const text = "Copies that you have already handed out stop working. Do this if one was lost.";
   if (await confirmed(`Withdraw the invitations of ${people(shown.length)}?`, text, "Withdraw"))
     await show(shown, true);

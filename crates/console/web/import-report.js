@@ -7,16 +7,22 @@ import { isolated, make, number, own, people, radioGroup } from "./dom.js";
 /**
  * @typedef {{heading: string, role: string, example: string}} Column
  * @typedef {Named & {differences: {what: string, old: string, new: string}[]}} Update
- * @typedef {{id: string, old: string, new: string, decision: string | null}} Rename
+ * @typedef {{id: string, old_id: string | null, old: string, new: string, decision: string | null}} Rename
+ * @typedef {Named & {enrolled: boolean, cause: keyof typeof CAUSES}} CutOff
  * @typedef {{problem: string | null, sheets: string[], columns: Column[], people: number,
  *   repeats: number, skipped: number, skipped_because: string[], groups: Record<string, number>,
  *   sample: Person[], changes: {added: number, updated: number, unchanged: number},
  *   unread: Counted<string>, updates: Counted<Update>, renamed: Counted<Rename>, opted_out: number,
- *   missing: Counted<Named & {enrolled: boolean}>, removed: number}} Report
+ *   missing: Counted<Named & {enrolled: boolean}>, removed: number, cut_off: CutOff[], plan: string}} Report
  */
 
 const SHOWN_GROUPS = 12;
-const [SAME, NEW] = ["The same person: keep the phone", "Someone new: cut off the phone"];
+const [SAME, NEW] = ["The same person", "Someone new"];
+const CAUSES = {
+  opted_out: "opted out in the file",
+  new_person: "the id is someone else's now",
+  removed: "no longer in the file",
+};
 
 /** @param {string} title @param {string[]} headings @param {(Node | string)[][]} rows */
 function table(title, headings, rows) {
@@ -43,6 +49,16 @@ function warning(title, reasons) {
   return reasons.count ? [make("div", properties, counting(title, reasons), list)] : [];
 }
 
+/** One text, since there may be many thousands. @param {CutOff[]} everyone */
+function cutOffs(everyone) {
+  const line = (/** @type {CutOff} */ { id, name, enrolled, cause }) =>
+    `${isolated(name)} ${isolated(id)}: ${enrolled ? "phone" : "invitation"}, ${CAUSES[cause]}`;
+  const title = `Will be cut off: ${people(everyone.length)}`;
+  const list = make("p", { className: "message" }, everyone.map(line).join("\n"));
+  const properties = { className: "warning scrolling tall", tabIndex: 0, role: "group", ariaLabel: title };
+  return everyone.length ? [make("div", properties, make("strong", {}, title), list)] : [];
+}
+
 /** @param {Report} report @param {boolean} keepsGroups */
 export function describe({ changes, sample, updates, missing, ...report }, keepsGroups) {
   const fields = report.columns.filter((it) => it.role === "field").map((it) => it.heading);
@@ -61,6 +77,7 @@ export function describe({ changes, sample, updates, missing, ...report }, keeps
   );
   return [
     make("p", { className: "notice" }, `${people(report.people)}: ${counts}.`),
+    ...cutOffs(report.cut_off),
     ...warning("Rows skipped", { count: report.skipped, first: report.skipped_because }),
     ...warning("Cells that cannot be read, and change nothing", report.unread),
     ...table(counting("People who change", updates), ["Id", "Name", "What", "Old", "New"], differences),
@@ -83,18 +100,28 @@ export function describe({ changes, sample, updates, missing, ...report }, keeps
   ];
 }
 
-/** A question for each id that has a phone and a wholly different name. @param {Counted<Rename>} renamed */
+/** @param {Rename} it */
+function question({ id, old_id, old, new: name }) {
+  const now = isolated(name || "nameless");
+  if (old_id === null) return `Someone opted out under the id ${isolated(id)}, which is now ${now}`;
+  if (old_id === id) return `${isolated(id)} was ${isolated(old)}, and is now ${now}`;
+  return `${isolated(old_id)} was ${isolated(old || "nameless")}, and the file has ${isolated(id)} for ${now}`;
+}
+
+/** A question for each id that has another name, and one for all of them. @param {Counted<Rename>} renamed */
 export function describeRenamed({ count, first }) {
   if (count === 0) return [];
-  const why = `Decide before importing: ${people(count)} with a phone or an invitation would get a wholly different name.`;
+  const why =
+    `Decide before importing: the name or id of ${people(count)} changes. The same person keeps the phone, ` +
+    "the details and any opt-out. Someone new gets none of those, and the earlier phone gets no more of this id's alerts.";
   const questions = first.map((it) =>
-    radioGroup(
-      `renamed ${it.id}`,
-      { same_person: SAME, new_person: NEW },
-      `${isolated(it.id)} was ${isolated(it.old)}, and is now ${isolated(it.new || "nameless")}`,
-    ),
+    radioGroup(`renamed ${it.id}`, { same_person: SAME, new_person: NEW }, question(it)),
   );
-  if (count > first.length)
-    questions.push(radioGroup("renamed", { same: SAME, new: NEW }, "All that you have not decided above"));
+  const unlisted =
+    count > first.length ? `, and the ${number(count - first.length)} that are not listed` : "";
+  if (count > 1)
+    questions.unshift(
+      radioGroup("renamed", { same: SAME, new: NEW }, `All that you do not decide below${unlisted}`),
+    );
   return [make("p", { className: "warning" }, why), ...questions];
 }

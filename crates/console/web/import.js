@@ -1,8 +1,8 @@
 // The import dialog. The agent reads the file; each change of mind asks it for a new preview.
 
 /** @import {Column, Report} from "./import-report.js" */
-import { request } from "./api.js";
-import { $, act, coalesced, complain, confirmed, make, number, offer, own, people } from "./dom.js";
+import { Problem, request } from "./api.js";
+import { $, act, coalesced, complain, confirmed, make, names, number, offer, own, people } from "./dom.js";
 import { describe, describeRenamed } from "./import-report.js";
 
 const MAX_FILE_MIB = 128;
@@ -18,6 +18,9 @@ const ROLES = {
 const RESHAPING = ["sheet", "encoding", "separator", "header_row"];
 /** How a problem points to one of the folded options. */
 const OPTION_WORDS = /encoding|separator|header row|repeats|bad rows|id digits/;
+const CHANGED =
+  "The list was changed while this was open, and nothing was imported. Check the preview again.";
+const NAMED_LOSERS = 10;
 const [dialog, form, file] = [$("dialog", "import"), $("form", "import-form"), $("input", "import-file")];
 const [mapping, result, go] = [
   $("div", "import-columns"),
@@ -31,6 +34,10 @@ let chosen = [];
 let changes = 0;
 /** The preview that is shown. @type {Report | null} */
 let shown = null;
+/** What the questions on the page are about. */
+let questioned = "";
+/** Why the preview was made again, until her next change. */
+let caution = "";
 
 function query() {
   const options = [...new FormData(form)].map(([name, value]) =>
@@ -41,7 +48,7 @@ function query() {
 }
 
 /** @param {string} route @returns {Promise<Report>} */
-async function upload(route) {
+async function upload(route, options = query()) {
   const body = file.files?.[0];
   if (!body) throw new Error("Choose a file.");
   if (body.size > MAX_FILE_MIB << 20)
@@ -53,7 +60,7 @@ async function upload(route) {
       file.value = "";
       throw new Error("The file has changed since you chose it. Choose it again.");
     });
-  return (await request(`${route}?${query()}`, { method: "POST", body })).json();
+  return (await request(`${route}?${options}`, { method: "POST", body })).json();
 }
 
 /** Menus that are already there stay, and keep the keyboard's focus. @param {Column[]} columns */
@@ -86,15 +93,26 @@ const preview = coalesced(form, async () => {
   shown = report;
   const { renamed, missing, problem } = report;
   const isUndecided = renamed.first.some((it) => !it.decision);
-  // The questions stay as they are while she answers them.
+  // The questions stay as they are while she answers them, unless the roster changes under her.
+  const all = renamed.count > renamed.first.length ? [] : renamed.first;
+  const about = JSON.stringify([renamed.count, ...all.map((it) => [it.id, it.old_id, it.old].join()).sort()]);
+  if (decisions.firstChild && about !== questioned) return startOver(CHANGED);
+  questioned = about;
   if (!decisions.firstChild) decisions.append(...describeRenamed(renamed));
   $("label", "import-remove").hidden = missing.count === 0;
   $("span", "import-remove-text").textContent = `Remove the ${people(missing.count)} no longer in the file`;
-  complain(form, isUndecided ? "" : (problem ?? ""));
+  complain(form, (!isUndecided && problem) || caution);
   $("details", "import-options").open ||= OPTION_WORDS.test(problem ?? "");
   if (!problem || isUndecided) result.append(...describe(report, query().has("keep_groups")));
   go.disabled = Boolean(problem);
 });
+
+/** Her answers were to another preview, so she is asked afresh. @param {string} why */
+function startOver(why) {
+  forgetDecisions();
+  [caution, go.disabled] = [why, true];
+  preview();
+}
 
 function forgetDecisions() {
   decisions.replaceChildren();
@@ -103,7 +121,7 @@ function forgetDecisions() {
 
 export function openImport() {
   form.reset();
-  [chosen, go.disabled] = [[], true];
+  [chosen, go.disabled, caution] = [[], true, ""];
   changes += 1;
   showColumns([]);
   forgetDecisions();
@@ -125,17 +143,42 @@ form.addEventListener("input", ({ target }) => {
     }
     chosen = menus.map((menu) => [menu.value, menu.title]);
   }
-  go.disabled = true;
+  [go.disabled, caution] = [true, ""];
   changes += 1;
   if (file.value) preview();
 });
+
+/** Whether she agrees to what the import takes from anyone. @param {Report} report */
+async function agrees({ removed, cut_off }) {
+  if (removed === 0 && cut_off.length === 0) return true;
+  const rest = cut_off.length - NAMED_LOSERS;
+  const who = names([
+    ...cut_off.slice(0, NAMED_LOSERS),
+    ...(rest > 0 ? [{ id: `${number(rest)} more`, name: "" }] : []),
+  ]);
+  const text = [
+    removed > 0 && "Those who are removed get no more alerts, and would have to enrol again to come back.",
+    cut_off.length > 0 && `This cuts off ${who}.`,
+  ];
+  const [title, yes] = removed
+    ? [`Remove ${people(removed)}?`, "Import and remove"]
+    : [`Cut off ${people(cut_off.length)}?`, "Import and cut off"];
+  return confirmed(title, text.filter(Boolean).join(" "), yes);
+}
+
 act(form, async () => {
-  if (shown?.removed) {
-    const text = "They get no more alerts, and would have to enrol again to come back.";
-    if (!(await confirmed(`Remove ${people(shown.removed)}?`, text, "Import and remove"))) return;
-  }
+  const [previewed, options] = [shown, query()];
+  if (!previewed || !(await agrees(previewed))) return;
+  options.set("confirm", previewed.plan);
   result.textContent = "Importing. A very long list takes a minute or so…";
-  const { changes, removed } = await upload("imports").finally(() => result.replaceChildren());
+  const report = await upload("imports", options)
+    .finally(() => result.replaceChildren())
+    .catch((problem) => {
+      // The preview had no problem, so only a change to the roster can have made one.
+      if (!(problem instanceof Problem && [409, 422].includes(problem.status))) throw problem;
+    });
+  if (!report) return startOver(CHANGED);
+  const { changes, removed } = report;
   const counts = `${number(changes.added)} new, ${number(changes.updated)} updated, ${number(changes.unchanged)} unchanged`;
   $("p", "people-notice").textContent =
     `Imported: ${counts}${removed ? `, ${number(removed)} removed` : ""}.`;

@@ -25,6 +25,7 @@ const PAGE = 50;
 /** @type {Record<string, Record<string, boolean>>} */
 const FILTERS = {
   waiting: { enrolled: false, opted_out: false },
+  not_invited: { enrolled: false, opted_out: false, invited: false },
   enrolled: { enrolled: true },
   opted_out: { opted_out: true },
 };
@@ -46,6 +47,8 @@ const [search, group, enrolled] = [
 const notice = $("p", "people-notice");
 /** @type {number | null} */
 let next = null;
+/** How many the filter leaves, once that is known. @type {number | null} */
+let matching = null;
 
 /** @param {Listed} listed */
 function row(listed) {
@@ -57,7 +60,7 @@ function row(listed) {
   if (shares_phone_with.length > 0)
     phone.append(make("p", { className: "hint" }, `Shared with ${names(shares_phone_with)}`));
   const actions = [
-    ...(isEnrolled ? [smallButton("Send", called, () => addressTo(person))] : []),
+    ...(isEnrolled ? [smallButton("Send", called, () => addressTo(listed))] : []),
     ...(opted_out ? [] : [smallButton(isEnrolled ? "New phone" : "Invite", called, () => inviteOne(listed))]),
     smallButton("Edit", called, () => edit(listed)),
   ];
@@ -72,19 +75,42 @@ function row(listed) {
   return make("tr", {}, ...cells.map((cell) => make("td", {}, cell)));
 }
 
+const filtered = () => ({ search: search.value.trim(), group: group.value, ...FILTERS[enrolled.value] });
+
 /** @param {number | null} from */
 async function load(from) {
-  const query = { search: search.value.trim(), group: group.value, ...FILTERS[enrolled.value] };
+  const query = filtered();
   /** @type {PeoplePage} */
   const page = await get("people", { ...query, from, limit: PAGE });
-  if (from === null) rows.replaceChildren();
+  if (from === null) {
+    rows.replaceChildren();
+    matching = query.search ? null : page.total;
+  }
   rows.append(...page.people.map(row));
   next = page.next;
-  more.hidden = next === null;
+  if (next === null) matching = rows.children.length;
+  showCount();
+  if (matching === null) countMatches();
+}
+
+/** A long roster takes seconds to search to its end, so the first rows do not wait for that. */
+const countMatches = coalesced(filter, async () => {
+  const query = filtered();
+  /** @type {PeoplePage} */
+  const { found } = await get("people", { ...query, limit: 1, count: true });
+  if (JSON.stringify(query) !== JSON.stringify(filtered())) return;
+  matching = found;
+  showCount();
+});
+
+function showCount() {
   const shown = rows.children.length;
+  more.hidden = next === null || shown === matching;
   $("table", "people-table").hidden = shown === 0;
-  let count = query.search ? `${number(shown)} found` : `Showing ${number(shown)} of ${number(page.total)}`;
-  if (!(query.search || query.group || enrolled.value) && shown === 0)
+  let count = `Showing ${number(shown)}${matching === null ? ", and counting…" : ` of ${number(matching)}`}`;
+  if (search.value.trim() && matching !== null)
+    count = shown === matching ? `${number(shown)} found` : `${count} found`;
+  if (!(search.value.trim() || group.value || enrolled.value) && shown === 0)
     count = "Nobody yet. Import a spreadsheet to begin.";
   $("p", "people-count").textContent = count;
 }
@@ -111,7 +137,7 @@ export const showPeople = coalesced(filter, async () => {
 act($("button", "add-person"), () => edit());
 act($("button", "open-import"), openImport);
 act($("button", "open-replies"), openReplies);
-act($("button", "invite-all"), () => inviteEveryone(search.value.trim(), group.value));
+act($("button", "invite-all"), () => inviteEveryone(filtered()));
 act(more, () => load(next));
 act(filter, showPeople);
 filter.addEventListener("input", showPeople);

@@ -1,8 +1,8 @@
 // One person: her details, her phone, and whether she has opted out.
 
-/** @import {Listed} from "./api.js" */
-import { findPerson, get, post } from "./api.js";
-import { $, act, asked, complain, confirmed, make, names, own } from "./dom.js";
+/** @import {Listed, Person} from "./api.js" */
+import { findPerson, get, Problem, post } from "./api.js";
+import { $, act, asked, complain, confirmed, isolated, make, names, own } from "./dom.js";
 
 const [editor, fields, newField] = [
   $("dialog", "person"),
@@ -11,6 +11,7 @@ const [editor, fields, newField] = [
 ];
 const [id, name, groups] = [$("input", "person-id"), $("input", "person-name"), $("input", "person-groups")];
 const [cutOff, withdraw, opt] = ["cut-off", "withdraw", "opt"].map((it) => $("button", `person-${it}`));
+const [SAME, NEW] = ["The same person", "Someone new"];
 /** Nobody, while one is being added. @type {Listed | undefined} */
 let shown;
 
@@ -20,25 +21,112 @@ const fieldBox = (field, value) =>
 
 /** @param {Listed} [listed] nobody, to add one */
 export async function edit(listed) {
-  const person = listed?.person;
+  // The list may have been on the screen for hours.
+  const now = listed && (await findPerson(listed.uid));
+  if (now === null) throw gone(listed);
+  await fill(now, now?.person);
+  complain(editor, "");
+  editor.showModal();
+}
+
+/** @param {Listed | undefined} listed */
+const gone = (listed) => new Error(`${names(listed ? [listed.person] : [])} is no longer on the list.`);
+
+/** @param {Listed | undefined} listed @param {Person | undefined} person her details, as the form is to have them */
+async function fill(listed, person) {
+  /** @type {string[]} */
+  const all = await get("fields");
   shown = listed;
-  $("h2", "person-title").textContent = person ? "Edit a person" : "Add a person";
+  $("h2", "person-title").textContent = listed ? "Edit a person" : "Add a person";
   [id.value, name.value, newField.value] = [person?.id ?? "", person?.name ?? "", ""];
   groups.value = person?.groups.map((it) => (/[,،]/.test(it) ? `"${it}"` : it)).join(", ") ?? "";
-  id.readOnly = Boolean(person);
-  $("button", "person-remove").hidden = $("div", "person-actions").hidden = !person;
+  $("button", "person-remove").hidden = $("div", "person-actions").hidden = !listed;
   [cutOff.hidden, withdraw.hidden] = [listed?.standing !== "enrolled", !listed?.has_invitation];
   opt.textContent = listed?.opted_out ? "Opt back in" : "Mark as opted out";
   const hers = Object.entries(person?.fields ?? {});
-  /** @type {string[]} */
-  const all = await get("fields");
   const lacking = all.filter((field) => !hers.some(([it]) => it.toLowerCase() === field.toLowerCase()));
   fields.replaceChildren(
     ...hers.map(([field, value]) => fieldBox(field, value)),
     ...lacking.map((it) => fieldBox(it, "")),
   );
-  complain(editor, "");
-  editor.showModal();
+}
+
+/** @returns {Person} */
+function typed() {
+  const filled = [...fields.querySelectorAll("textarea")].filter((it) => it.value.trim());
+  // A name in quotes may hold a comma.
+  const listed = [...groups.value.matchAll(/\s*"([^"]+)"|[^,،]+/g)].map((it) => (it[1] ?? it[0]).trim());
+  return {
+    id: id.value === shown?.person.id ? id.value : id.value.trim(),
+    name: name.value.trim(),
+    groups: listed.filter(Boolean),
+    fields: Object.fromEntries(filled.map((it) => [it.title, it.value.trim()])),
+  };
+}
+
+/** What she changed from `before` to `after`, done to `onto`.
+ * @param {Person} before @param {Person} after @param {Person} onto @returns {Person} */
+function reapplied(before, after, onto) {
+  const pick = (/** @type {(it: Person) => string | undefined} */ value) =>
+    (value(before)?.trim() === value(after)?.trim() ? value(onto) : value(after)) ?? "";
+  const isIn = (/** @type {string} */ group) => pick((it) => (it.groups.includes(group) ? "in" : ""));
+  const values = Object.keys({ ...onto.fields, ...after.fields }).map((field) => [
+    field,
+    pick((it) => new Map(Object.entries(it.fields)).get(field)),
+  ]);
+  return {
+    id: pick((it) => it.id),
+    name: pick((it) => it.name),
+    groups: [...new Set([...onto.groups, ...after.groups])].filter(isIn),
+    fields: Object.fromEntries(values.filter(([, value]) => value)),
+  };
+}
+
+/** Asks whose name this is. Someone new gets only what was typed for her.
+ * @param {Person} person @returns {Promise<{person: Person, renamed: string} | null>} */
+async function decide(person) {
+  const [before, called] = [shown?.person, isolated(person.name || "nameless")];
+  const [title, text] = before
+    ? [
+        `${names([before])} is now ${called}. Who is that?`,
+        `The same person keeps the phone, the alerts and the details. For someone new, ${names([before])} ` +
+          "is removed and gets no more alerts, and only what you typed just now is kept.",
+      ]
+    : [
+        `Someone opted out under the id ${isolated(person.id)}. Is that ${called}?`,
+        "The same person stays opted out. Someone new can be invited.",
+      ];
+  const answer = await asked(title, text, [SAME, NEW]);
+  if (answer !== NEW) return answer ? { person, renamed: "same" } : null;
+  const blank = { ...person, groups: [], fields: {} };
+  return { person: before ? reapplied(before, person, blank) : person, renamed: "new" };
+}
+
+/** @param {Person} person @param {string} [renamed] */
+async function save(person, renamed) {
+  try {
+    await post("people", [{ ...person, uid: shown?.uid, version: shown?.version ?? "none", renamed }]);
+  } catch (problem) {
+    if (!(problem instanceof Problem) || problem.status !== 409) throw problem;
+    if (!problem.people) throw await catchUp(problem);
+    const decided = await decide(person);
+    if (decided) await save(decided.person, decided.renamed);
+    return;
+  }
+  done(`Saved ${names([person])}.`);
+}
+
+/** Brings a form that was left open up to date, and says why it was not saved. @param {Problem} problem */
+async function catchUp(problem) {
+  if (!shown) return problem;
+  const now = await findPerson(shown.uid);
+  if (!now) return gone(shown);
+  if (now.version === shown.version) return problem;
+  await fill(now, reapplied(shown.person, typed(), now.person));
+  return new Error(
+    "Not saved: someone changed this person while the form was open. It now has their changes, with yours on top. " +
+      "Check it, and save again.",
+  );
 }
 
 /** @param {string} notice */
@@ -47,24 +135,11 @@ function done(notice) {
   $("p", "people-notice").textContent = notice;
 }
 
-/** A button that acts on the person who is shown.
+/** A button that acts on the person who is shown, and never on her id's next holder.
  * @param {HTMLButtonElement} button @param {(listed: Listed, called: string) => Promise<unknown>} work */
 const actOnPerson = (button, work) => act(button, () => shown && work(shown, names([shown.person])));
 
-act($("form", "person-form"), async () => {
-  if (!id.readOnly && (await findPerson(id.value.trim()))) throw new Error("Someone already has that id.");
-  const filled = [...fields.querySelectorAll("textarea")].filter((it) => it.value.trim());
-  // A name in quotes may hold a comma.
-  const typed = [...groups.value.matchAll(/\s*"([^"]+)"|[^,،]+/g)].map((it) => (it[1] ?? it[0]).trim());
-  const person = {
-    id: id.readOnly ? id.value : id.value.trim(),
-    name: name.value.trim(),
-    groups: typed.filter(Boolean),
-    fields: Object.fromEntries(filled.map((it) => [it.title, it.value.trim()])),
-  };
-  await post("people", [person]);
-  done(`Saved ${names([person])}.`);
-});
+act($("form", "person-form"), () => save(typed()));
 act($("button", "person-add-field"), () => {
   const field = newField.value.trim();
   if (!field) throw new Error("Give the detail a name first.");
@@ -74,7 +149,7 @@ act($("button", "person-add-field"), () => {
   newField.value = "";
   find()?.focus();
 });
-actOnPerson(cutOff, async ({ person, shares_phone_with }, called) => {
+actOnPerson(cutOff, async ({ uid, shares_phone_with }, called) => {
   const [all, one] = ["Cut it off for all", `Only for ${called}`];
   const isShared = shares_phone_with.length > 0;
   const text =
@@ -83,14 +158,14 @@ actOnPerson(cutOff, async ({ person, shares_phone_with }, called) => {
   const answer = await asked(`Cut off the phone of ${called}?`, text, isShared ? [one, all] : ["Cut it off"]);
   if (!answer) return;
   const others = isShared ? (answer === all ? "cut_off" : "keep") : null;
-  const { cut_off } = await post("cut-offs", { ids: [person.id], others });
+  const { cut_off } = await post("cut-offs", { ids: [uid], others });
   done(`Cut off the phone of ${names(cut_off)}.`);
 });
-actOnPerson(withdraw, async ({ person }, called) => {
-  await post("invitations", [person.id], "DELETE");
+actOnPerson(withdraw, async ({ uid }, called) => {
+  await post("invitations", [uid], "DELETE");
   done(`The invitation of ${called} no longer works.`);
 });
-actOnPerson(opt, async ({ person, opted_out }, called) => {
+actOnPerson(opt, async ({ uid, opted_out }, called) => {
   const [title, text, yes] = opted_out
     ? [
         `Opt ${called} back in?`,
@@ -103,15 +178,15 @@ actOnPerson(opt, async ({ person, opted_out }, called) => {
         "Opt out",
       ];
   if (!(await confirmed(title, text, yes))) return;
-  await post("opt-outs", { ids: [person.id], opted_out: !opted_out });
+  await post("opt-outs", { ids: [uid], opted_out: !opted_out });
   done(opted_out ? `${called} can be invited again.` : `${called} has opted out.`);
 });
-actOnPerson($("button", "person-remove"), async ({ person, opted_out }, called) => {
+actOnPerson($("button", "person-remove"), async ({ uid, opted_out }, called) => {
   const text = opted_out
-    ? "Their details are erased. If their id is added again, it is still marked as opted out."
+    ? "Their details are erased. If they are added again, they are still marked as opted out."
     : "They get no more alerts, and would have to enrol again to come back.";
   if (!(await confirmed(`Remove ${called}?`, text, "Remove"))) return;
-  await post("people", [person.id], "DELETE");
+  await post("people", [uid], "DELETE");
   done(`Removed ${called}.`);
 });
 // Enter here adds the detail, and does not save without it.

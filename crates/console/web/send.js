@@ -1,6 +1,6 @@
 // The Send screen: a new alert, a correction, or a change to a scheduled alert.
 
-/** @import {Alert, Audience, Draft, Group, PeoplePage, Person} from "./api.js" */
+/** @import {Alert, Audience, Draft, Group, Listed, PeoplePage} from "./api.js" */
 /** @import {Written} from "./drafts.js" */
 import { get, Problem, post } from "./api.js";
 import {
@@ -207,15 +207,15 @@ export async function loadDrafts() {
   restore();
 }
 
-/** @param {Person} it */
-const choice = (it) => [it.id, it.name ? `${isolated(it.name)} (${isolated(it.id)})` : it.id];
+/** By uid, so that a draft never goes to her id's next holder. @param {Listed} listed */
+const choice = ({ uid, person: { id, name } }) => [uid, name ? `${isolated(name)} (${isolated(id)})` : id];
 
 const showMatches = coalesced(form, async () => {
   const search = find.value.trim();
   /** @type {PeoplePage} */
   const page = await get("people", { search, enrolled: true, limit: 50 });
   if (search !== find.value.trim() || person.value) return;
-  const matches = page.people.map((it) => choice(it.person));
+  const matches = page.people.map(choice);
   const first = matches.length ? "Choose…" : "Nobody enrolled matches";
   offer(person, matches.length === 1 && search ? matches : [["", first], ...matches]);
   update();
@@ -248,11 +248,11 @@ function open() {
   location.hash = "send";
 }
 
-/** @param {Person} recipient */
+/** @param {Listed} recipient */
 export function addressTo(recipient) {
   drafts.turnToNew();
   const written = drafts.active();
-  Object.assign(written.values, { to: "person", find: "", person: recipient.id });
+  Object.assign(written.values, { to: "person", find: "", person: recipient.uid });
   written.person = choice(recipient)[1];
   open();
 }

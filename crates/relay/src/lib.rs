@@ -13,7 +13,6 @@
 
 mod budget;
 pub mod command;
-mod contacts;
 mod error;
 mod home;
 mod mesh;

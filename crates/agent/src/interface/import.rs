@@ -20,7 +20,8 @@ pub struct Import {
 }
 
 impl Agent {
-    /// Waits for any other import to end.
+    /// Waits for any other import to end. Nobody's details change and nobody is removed until this
+    /// one has, so that what it compared still holds when it is applied.
     pub async fn begin_import(&self) -> Result<Import, Error> {
         let only_one = self.importing.clone().lock_owned().await;
         while !self.call(Worker::begin_import).await? {
@@ -43,7 +44,9 @@ impl Import {
 
     async fn stage(&mut self, changes: Vec<Change>) -> Result<(), Error> {
         for change in &changes {
-            if let Change::Put(person) | Change::Replace(person) = change {
+            if let Change::Put(person) | Change::Replace(person) | Change::Move { person, .. } =
+                change
+            {
                 person.check()?;
             }
         }

@@ -3,11 +3,11 @@
 use lantern_notification::find_codes;
 
 use super::{Agent, aside, slices};
-use crate::roster::person::{check_label, check_limit};
+use crate::roster::person::{check_id, check_limit};
 use crate::worker::Worker;
 use crate::{
-    Answered, Change, Enrolment, Error, Group, Invited, Listed, Named, Others, PeoplePage,
-    PeopleQuery, Person, ReplyOutcome, Upserted,
+    Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
+    PeoplePage, PeopleQuery, Person, ReplyOutcome, Upsert, Upserted,
 };
 
 /// Each is about twenty milliseconds' work, which a starved machine makes thirty times as long.
@@ -16,30 +16,37 @@ const CURVE_SLICE: usize = 200;
 
 impl Agent {
     /// Adds people, and replaces the details of those whose ids are known, all or none. Enrolments
-    /// and opt-outs are kept.
-    pub async fn upsert(&self, people: Vec<Person>) -> Result<Upserted, Error> {
-        if people.len() > ROW_SLICE {
-            return self.import(people.into_iter().map(Change::Put)).await;
+    /// and opt-outs are kept. Each change of name needs an answer.
+    pub async fn upsert(&self, people: Vec<impl Into<Upsert>>) -> Result<Upserted, Error> {
+        let people = Vec::<Upsert>::from_iter(people.into_iter().map(Into::into));
+        people.iter().try_for_each(|it| it.person.check())?;
+        let mut import = self.begin_import().await?;
+        if people.len() <= ROW_SLICE {
+            return self.call(|worker| worker.upsert(people)).await;
         }
-        people.iter().try_for_each(Person::check)?;
-        self.call(|worker| worker.upsert(people)).await
+        let (mut changes, mut undecided);
+        undecided = Affected::default();
+        for slice in slices(people, ROW_SLICE) {
+            let planned = self.call(|worker| worker.plan_upserts(slice, undecided));
+            (changes, undecided) = planned.await?;
+            import.push(changes).await?;
+        }
+        match undecided.count {
+            0 => import.commit().await,
+            _ => Err(Error::Renamed(undecided)),
+        }
     }
 
     /// Erases people, all or none, and drops what is unsent to them. Their phones are told.
     pub async fn remove(&self, ids: Vec<String>) -> Result<(), Error> {
-        if ids.len() > ROW_SLICE {
-            return self
-                .import(ids.into_iter().map(Change::Remove))
-                .await
-                .map(drop);
-        }
-        self.call(|worker| worker.remove(ids)).await
-    }
-
-    async fn import(&self, changes: impl Iterator<Item = Change>) -> Result<Upserted, Error> {
         let mut import = self.begin_import().await?;
-        import.push(changes.collect()).await?;
-        import.commit().await
+        if ids.len() <= ROW_SLICE {
+            return self.call(|worker| worker.remove(ids)).await;
+        }
+        import
+            .push(ids.into_iter().map(Change::Remove).collect())
+            .await?;
+        import.commit().await.map(drop)
     }
 
     /// Ends these people's enrolments and keeps their details. Returns all who lost a phone. If one
@@ -93,6 +100,17 @@ impl Agent {
         Ok(details)
     }
 
+    /// What each of these people, who are not on the roster, would meet there.
+    pub async fn arrivals(&self, people: Vec<Person>) -> Result<Vec<Arrival>, Error> {
+        let mut arrivals = Vec::with_capacity(people.len());
+        for slice in slices(people, ROW_SLICE) {
+            let found =
+                self.call(move |worker| slice.iter().map(|it| worker.arrival(it)).collect());
+            arrivals.extend::<Vec<_>>(found.await?);
+        }
+        Ok(arrivals)
+    }
+
     pub async fn people(&self, query: PeopleQuery) -> Result<PeoplePage, Error> {
         check_limit(query.limit)?;
         let mut page = PeoplePage {
@@ -111,6 +129,16 @@ impl Agent {
             let more = self.call(move |worker| worker.people(&rest)).await?;
             (page.next, page.total) = (more.next, more.total);
             page.people.extend(more.people);
+        }
+        page.found = query.count.then_some(page.people.len() as u64);
+        let mut next = page.next;
+        while let (Some(from), Some(found)) = (next, &mut page.found) {
+            let rest = PeopleQuery {
+                from,
+                ..query.clone()
+            };
+            let (more, after) = self.call(move |worker| worker.count_people(&rest)).await?;
+            (*found, next) = (*found + more, after);
         }
         Ok(page)
     }
@@ -160,9 +188,7 @@ impl Agent {
 
     /// Enrols people with no invitation, adding those who are not on the roster.
     pub async fn enrol(&self, enrolments: Vec<Enrolment>) -> Result<(), Error> {
-        enrolments
-            .iter()
-            .try_for_each(|each| check_label("an id", &each.id))?;
+        enrolments.iter().try_for_each(|each| check_id(&each.id))?;
         for slice in slices(enrolments, ROW_SLICE) {
             self.call(move |worker| worker.enrol(slice)).await?;
         }

@@ -146,7 +146,6 @@ impl Links {
                 relay,
                 &ToRelay::Hello {
                     directory: latest.version,
-                    release: lantern_protocol::Release::this(),
                 },
             ),
             LinkEvent::Displaced => {
@@ -184,7 +183,6 @@ impl Links {
                     follower.handle_loss(relay, &self.directories.latest().settings);
                 }
             }
-            ToAgent::Welcome { .. } => {}
             ToAgent::Budget(ready) => {
                 (self.claimant).handle_relay(&self.directories, relay, &ready, now_ms())
             }

@@ -157,7 +157,7 @@ impl Checker<'_> {
         let send_ms = self.time("send", draft.send_ms, draft.send_in_ms)?;
         let fingerprint = self.fingerprint(draft);
         let mut alert = Stored {
-            to: shortened(&draft.to),
+            to: self.kept(&draft.to),
             kind: draft.kind,
             urgent: draft.urgent,
             merge: draft.merge,
@@ -312,16 +312,23 @@ impl Checker<'_> {
         Ok(audience)
     }
 
+    /// A list is cut to its first few, and names them by uid, since an id may become another's.
+    fn kept(&self, to: &Audience) -> Audience {
+        match to {
+            Audience::People(ids) => {
+                Audience::People(self.roster.uids(&ids[..ids.len().min(NAMED_PEOPLE)]))
+            }
+            to => to.clone(),
+        }
+    }
+
     fn audience(&self, to: &Audience) -> Result<RoaringBitmap, Error> {
-        let enrolled = |id: &String| {
-            let number = Some(self.roster.number(id)?);
-            let number = number.filter(|number| self.roster.enrolled().contains(*number));
-            number.ok_or_else(|| Error::NotEnrolled(id.clone()))
-        };
         match to {
             Audience::Everyone => Ok(self.roster.present().clone()),
             Audience::Group(name) => self.roster.group(name).cloned(),
-            Audience::People(ids) => ids.iter().map(enrolled).collect(),
+            Audience::People(ids) => {
+                (ids.iter().map(|id| self.roster.enrolled_number(id))).collect()
+            }
             Audience::RecipientsOf(earlier) => {
                 let (_, earlier) = self.outbox.find(self.store, *earlier)?;
                 Ok(earlier.recipients & self.roster.present())
@@ -353,13 +360,6 @@ impl Checker<'_> {
 }
 
 type Plan = (Stored, Option<(u32, Stored)>, RoaringBitmap);
-
-fn shortened(to: &Audience) -> Audience {
-    match to {
-        Audience::People(ids) => Audience::People(ids.iter().take(NAMED_PEOPLE).cloned().collect()),
-        to => to.clone(),
-    }
-}
 
 fn check_limits(alert: &Stored) -> Result<(), Error> {
     let invalid = |reason: &str| Err(Error::Invalid(reason.into()));

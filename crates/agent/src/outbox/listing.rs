@@ -1,6 +1,6 @@
 //! Reading the outbox for callers.
 
-use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
+use super::alert::{AlertStatus, AlertsPage, AlertsQuery, Audience, State};
 use super::check::Checker;
 use super::merge::Template;
 use super::stored::Stored;
@@ -11,6 +11,9 @@ use crate::store::unless_damaged;
 impl Checker<'_> {
     pub fn status(&self, number: u32, alert: &Stored) -> Result<AlertStatus, Error> {
         let mut status = alert.status();
+        if let Audience::People(named) = &mut status.to {
+            *named = self.roster.ids(named);
+        }
         if alert.state == State::Scheduled {
             let audience = self.audience_now(alert)?;
             status.recipients = audience.intersection_len(self.roster.enrolled());

@@ -7,8 +7,10 @@ use roaring::RoaringBitmap;
 
 use super::index::Roster;
 use super::names::group_key;
-use super::person::{MAX_PEOPLE, Named, Others, Person, Upserted};
+use super::opt_outs;
+use super::person::{Change, MAX_PEOPLE, Named, Others, Person, Upserted};
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, LostPhones, Record, Summary};
+use super::upsert::Renamed;
 use crate::error::{Affected, Error};
 use crate::store::{Store, unless_damaged};
 
@@ -55,40 +57,96 @@ impl<'a> Edit<'a> {
     }
 
     pub fn number(&self, id: &str) -> Result<u32, Error> {
-        match self.ids.get(id) {
-            Some(number) => number.ok_or_else(|| Error::UnknownPerson(id.into())),
-            None => self.roster.number(id),
+        let number = match self.ids.get(id) {
+            Some(number) => *number,
+            None => self.roster.number(id).ok(),
+        };
+        let stays = |it: &u32| matches!(self.entries.get(it), None | Some((_, Entry::Present(_))));
+        (number.filter(stays)).ok_or_else(|| Error::UnknownPerson(id.into()))
+    }
+
+    /// Whoever holds this id, who is added if nobody does, and whether she had to be.
+    pub(super) fn find_or_add(&mut self, person: &Person) -> Result<(u32, bool), Error> {
+        match self.number(&person.id) {
+            Ok(number) => Ok((number, false)),
+            Err(_) => Ok((self.add(person, Renamed::Same)?, true)),
         }
     }
 
-    /// The person's number, and whether they had to be added.
-    pub(super) fn find_or_add(&mut self, id: &str) -> Result<(u32, bool), Error> {
-        if let Ok(number) = self.number(id) {
-            return Ok((number, false));
-        }
+    /// `decision` says whether she is whoever opted out under this id, where the names do not.
+    fn add(&mut self, person: &Person, decision: Renamed) -> Result<u32, Error> {
         // An import had its room checked before it was committed, and must not stop half way.
         if u64::from(self.added) >= self.roster.room() && !self.summary.importing {
             return Err(roster_full());
         }
-        let (number, mut record) = (self.roster.end() + self.added, Record::new(id.into()));
-        let removed_here = self.roster.number(id);
-        record.opted_out = removed_here.is_ok_and(|it| self.roster.opted_out.contains(it));
-        if !self.roster.removed_opt_outs.is_empty()
-            && let Some(&earlier) = self.roster.removed_opt_outs.get(&self.opt_out_tag(id))
-        {
-            *self.entry(earlier)? = Entry::Removed;
+        let (number, mut record) = (
+            self.roster.end() + self.added,
+            Record::new(person.id.clone()),
+        );
+        let namesakes = self.roster.opt_outs.namesakes(self.store, person)?;
+        record.opted_out = decision == Renamed::Same && !namesakes.is_empty();
+        // Any other's remains stay, in case she is added again too.
+        let is_the_one = record.opted_out && namesakes.len() == 1;
+        for her in namesakes.iter().filter(|it| it.has_the_name || is_the_one) {
             record.opted_out = true;
+            if !matches!(self.entry(her.number)?, Entry::Present(_)) {
+                *self.entry(her.number)? = Entry::Removed;
+            }
         }
         self.added += 1;
-        self.ids.insert(id.into(), Some(number));
+        self.ids.insert(person.id.clone(), Some(number));
         let change = (Some(Entry::Removed), Entry::Present(record));
         self.entries.insert(number, change);
-        Ok((number, true))
+        Ok(number)
     }
 
-    /// Adds a person or replaces her details.
-    pub fn put(&mut self, mut person: Person) -> Result<Upserted, Error> {
-        let (number, added) = self.find_or_add(&person.id)?;
+    /// A change to someone who has been removed since it was decided does nothing.
+    pub fn apply(&mut self, change: Change) -> Result<Upserted, Error> {
+        let number = match &change {
+            Change::Put(Person { id, .. })
+            | Change::Replace(Person { id, .. })
+            | Change::Move { from: id, .. }
+            | Change::OptOut(id)
+            | Change::Remove(id) => self.number(id).ok(),
+        };
+        match (change, number) {
+            (Change::Put(person), _) => {
+                let (number, added) = self.find_or_add(&person)?;
+                return self.describe(number, person, added);
+            }
+            (Change::Replace(person), holder) => {
+                holder.map(|it| self.remove(it)).transpose()?;
+                let number = self.add(&person, Renamed::New)?;
+                self.describe(number, person, true)?;
+                return Ok(Upserted {
+                    added: holder.is_none().into(),
+                    updated: holder.is_some().into(),
+                    unchanged: 0,
+                });
+            }
+            (Change::Move { from, person }, Some(number)) if self.is_free(&person.id) => {
+                self.ids
+                    .extend([(from, None), (person.id.clone(), Some(number))]);
+                return self.describe(number, person, false);
+            }
+            (Change::OptOut(_), Some(number)) => self.opt_out(number, true)?,
+            (Change::Remove(_), Some(number)) => self.remove(number)?,
+            _ => {}
+        }
+        Ok(Upserted::default())
+    }
+
+    /// An id that this edit has freed is not, since the index takes changes in order of number.
+    fn is_free(&self, id: &str) -> bool {
+        self.number(id).is_err() && self.roster.number(id).is_err()
+    }
+
+    fn describe(
+        &mut self,
+        number: u32,
+        mut person: Person,
+        added: bool,
+    ) -> Result<Upserted, Error> {
         person.groups = self.spelled(&person.groups);
         let record = self.record(number)?;
         let is_renamed = record.pair.is_some() && record.person.name != person.name;
@@ -107,21 +165,6 @@ impl<'a> Edit<'a> {
         })
     }
 
-    /// Gives an id to someone else, as a flat goes to its next tenant.
-    pub fn replace(&mut self, person: Person) -> Result<Upserted, Error> {
-        if let Ok(number) = self.number(&person.id) {
-            self.record(number)?.opted_out = false;
-            self.remove(number)?;
-        }
-        let (number, _) = self.find_or_add(&person.id)?;
-        self.record(number)?.opted_out = false;
-        self.put(person)?;
-        Ok(Upserted {
-            updated: 1,
-            ..Upserted::default()
-        })
-    }
-
     fn spelled(&mut self, groups: &BTreeSet<String>) -> BTreeSet<String> {
         let spell = |name: &String| {
             let key = group_key(name);
@@ -135,10 +178,10 @@ impl<'a> Edit<'a> {
 
     pub fn remove(&mut self, number: u32) -> Result<(), Error> {
         self.retire_phone(number, Notice::Removed)?;
-        let record = self.record(number)?;
-        let (id, opted_out) = (record.person.id.clone(), record.opted_out);
-        *self.entry(number)? = match opted_out {
-            true => Entry::RemovedOptedOut(self.opt_out_tag(&id)),
+        let (store, record) = (self.store, self.record(number)?);
+        let id = record.person.id.clone();
+        *self.entry(number)? = match record.opted_out {
+            true => opt_outs::remains(store, &record.person),
             false => Entry::Removed,
         };
         self.ids.insert(id, None);
@@ -236,7 +279,7 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
-    /// The record as it will be written. Its id must stay the same.
+    /// The record as it will be written.
     pub(super) fn record(&mut self, number: u32) -> Result<&mut Record, Error> {
         match self.entry(number)? {
             Entry::Present(record) => Ok(record),
@@ -252,7 +295,8 @@ impl<'a> Edit<'a> {
                 self.changes.lost_phone.insert(number);
                 self.roster.id(number).map_or(Entry::Removed, |id| {
                     Entry::Present(Record {
-                        opted_out: self.roster.opted_out.contains(number),
+                        opted_out: self.roster.opt_outs.present.contains(number),
+                        salt: self.roster.uid(number).salt,
                         ..Record::new(id.into())
                     })
                 })
@@ -260,10 +304,6 @@ impl<'a> Edit<'a> {
             self.entries.insert(number, (before, after));
         }
         Ok(&mut self.entries.get_mut(&number).expect("it was inserted").1)
-    }
-
-    fn opt_out_tag(&self, id: &str) -> [u8; 32] {
-        self.store.tag("opted out", id.as_bytes())
     }
 
     /// Counts a change outside the roster that backups should follow.

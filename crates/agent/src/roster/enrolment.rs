@@ -6,7 +6,7 @@ use lantern_protocol::OrganizerId;
 
 use super::edit::Edit;
 use super::index::Roster;
-use super::person::{Enrolment, Invited, Named, ReplyOutcome};
+use super::person::{Enrolment, Invited, Named, Person, ReplyOutcome};
 use crate::error::Error;
 use crate::store::Store;
 
@@ -35,7 +35,7 @@ impl Edit<'_> {
         let Enrolment { id, mut pair } = enrolment;
         let bound = pair.bind_as_organizer(device);
         bound.map_err(|error| Error::Invalid(format!("{id:?}: {error}")))?;
-        let (number, _) = self.find_or_add(&id)?;
+        let (number, _) = self.find_or_add(&Person::with_id(id))?;
         self.check_willing(number)?;
         if self.record(number)?.pair.replace(pair).is_some() {
             self.changes.lost_phone.insert(number);
@@ -55,7 +55,7 @@ impl Edit<'_> {
         let fresh = || InvitationSecret::generate(by.organizer, by.federation, by.now_ms, rng);
         let record = self.record(number)?;
         let invitation = record.invitation.get_or_insert_with(fresh).invitation();
-        let (invitation, name) = (invitation.to_string(), record.person.name.clone());
+        let (invitation, Named { id, name }) = (invitation.to_string(), record.person.named());
         let shares_phone_with = match record.pair.as_ref().map(|pair| *pair.member()) {
             Some(member) => self.roster.others_on(self.store, &member, number)?,
             None => Vec::new(),

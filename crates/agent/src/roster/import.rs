@@ -36,7 +36,7 @@ pub fn stage(roster: &Roster, store: &Store, slice: Vec<Change>, added: u64) -> 
             Change::Put(person) => added += u64::from(roster.number(&person.id).is_err()),
             Change::Replace(_) => added += 1,
             Change::Remove(id) => drop(roster.number(id)?),
-            Change::OptOut(_) => {}
+            Change::OptOut(_) | Change::Move { .. } => {}
         }
     }
     if added > roster.room() {
@@ -63,13 +63,7 @@ pub fn apply_slice(roster: &mut Roster, store: &Store) -> Result<(Upserted, Chan
     edit.summary.importing = next.is_some();
     let (number, slice) = next.unwrap_or((0, None));
     for change in slice.into_iter().flat_map(|slice| slice.0) {
-        match change {
-            Change::Put(person) => counts += edit.put(person)?,
-            Change::Replace(person) => counts += edit.replace(person)?,
-            // Someone may have been removed since the slice was staged.
-            Change::OptOut(id) => (edit.number(&id)).map_or(Ok(()), |it| edit.opt_out(it, true))?,
-            Change::Remove(id) => edit.number(&id).map_or(Ok(()), |it| edit.remove(it))?,
-        }
+        counts += edit.apply(change)?;
     }
     let changes = edit.commit_with(|| store.delete::<Slice>(number..=number))?;
     Ok((counts, changes))

@@ -8,10 +8,15 @@ use lantern_protocol::{Bucket, Settings};
 use roaring::RoaringBitmap;
 
 use super::names::group_key;
+use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
+use super::uid::Uid;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
+
+/// Stands in an alert's audience for one who was removed, since her id is erased or is another's.
+const GONE: &str = "someone who has left";
 
 pub struct Roster {
     /// Of any version of the directory, since all give a member the same bucket.
@@ -19,9 +24,11 @@ pub struct Roster {
     /// Each id, indexed by number, with a bucket once enrolled. A removed person leaves a key that
     /// no id can equal.
     people: IndexMap<Box<str>, Option<Bucket>>,
+    /// Of each uid, by number.
+    salts: Vec<u32>,
     present: RoaringBitmap,
     enrolled: RoaringBitmap,
-    pub(super) opted_out: RoaringBitmap,
+    pub(super) opt_outs: OptOuts,
     /// By [`group_key`]: the first spelling that was seen, and the members.
     groups: BTreeMap<String, (String, RoaringBitmap)>,
     /// How many people have each field.
@@ -29,7 +36,6 @@ pub struct Roster {
     invitations: HashMap<u64, u32>,
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
-    pub(super) removed_opt_outs: HashMap<[u8; 32], u32>,
     former_phones: BTreeMap<u32, Bucket>,
     pub summary: Summary,
 }
@@ -41,14 +47,14 @@ impl Roster {
         let mut roster = Self {
             settings: settings.clone(),
             people: IndexMap::with_capacity(count.min(MAX_PEOPLE)),
+            salts: Vec::with_capacity(count.min(MAX_PEOPLE)),
             present: RoaringBitmap::new(),
             enrolled: RoaringBitmap::new(),
-            opted_out: RoaringBitmap::new(),
+            opt_outs: OptOuts::default(),
             groups: BTreeMap::new(),
             fields: BTreeMap::new(),
             invitations: HashMap::new(),
             phones: BTreeSet::new(),
-            removed_opt_outs: HashMap::new(),
             former_phones: BTreeMap::new(),
             summary: Summary::default(),
         };
@@ -90,10 +96,46 @@ impl Roster {
         }
     }
 
+    /// Whoever has this uid, or holds this id now.
     pub fn number(&self, id: &str) -> Result<u32, Error> {
-        let number = self.people.get_index_of(id).map(|index| index as u32);
+        let number = match Uid::parse(id) {
+            Some(uid) => {
+                (self.salts.get(uid.number as usize) == Some(&uid.salt)).then_some(uid.number)
+            }
+            None => self.people.get_index_of(id).map(|index| index as u32),
+        };
         let number = number.filter(|number| self.present.contains(*number));
         number.ok_or_else(|| Error::UnknownPerson(id.into()))
+    }
+
+    /// As [`number`](Self::number), for someone who must have a phone.
+    pub fn enrolled_number(&self, id: &str) -> Result<u32, Error> {
+        match self.number(id)? {
+            number if self.enrolled.contains(number) => Ok(number),
+            number => Err(Error::NotEnrolled(self.id(number).unwrap_or(id).into())),
+        }
+    }
+
+    pub(super) fn uid(&self, number: u32) -> Uid {
+        let salt = self.salts[number as usize];
+        Uid { number, salt }
+    }
+
+    /// The uids of those who hold these ids now, for keeping.
+    pub fn uids(&self, ids: &[String]) -> Vec<String> {
+        let numbers = ids.iter().filter_map(|id| self.number(id).ok());
+        numbers.map(|it| self.uid(it).to_string()).collect()
+    }
+
+    /// Today's ids for uids that were kept. None leads to another person than its uid's.
+    pub fn ids(&self, uids: &[String]) -> Vec<String> {
+        let id = |uid: &String| match Uid::parse(uid) {
+            Some(_) => (self.number(uid).ok().and_then(|it| self.id(it)))
+                .unwrap_or(GONE)
+                .into(),
+            None => uid.clone(),
+        };
+        uids.iter().map(id).collect()
     }
 
     /// One more than the highest number.
@@ -212,6 +254,8 @@ impl Roster {
 
     /// `number` is the next one, or has just been unindexed.
     pub(super) fn index(&mut self, number: u32, entry: &Entry) {
+        self.salts
+            .resize(self.salts.len().max(number as usize + 1), 0);
         let (id, bucket) = match entry {
             Entry::Present(record) if self.number(&record.person.id).is_err() => {
                 self.index_record(number, record);
@@ -221,9 +265,7 @@ impl Roster {
             }
             _ => (format!("\0{number}"), None),
         };
-        if let Entry::RemovedOptedOut(tag) = entry {
-            self.removed_opt_outs.insert(*tag, number);
-        }
+        self.opt_outs.index(number, entry);
         if number == self.end() {
             self.people.insert(id.into(), bucket);
         } else if (self.people.replace_index(number as usize, id.into())).is_ok() {
@@ -233,12 +275,10 @@ impl Roster {
 
     fn index_record(&mut self, number: u32, record: &Record) {
         self.present.insert(number);
+        self.salts[number as usize] = record.salt;
         if let Some(pair) = &record.pair {
             self.enrolled.insert(number);
             self.phones.insert((prefix(pair.member()), number));
-        }
-        if record.opted_out {
-            self.opted_out.insert(number);
         }
         for name in &record.person.groups {
             let group = self.groups.entry(group_key(name));
@@ -256,11 +296,10 @@ impl Roster {
     pub(super) fn unindex(&mut self, number: u32, entry: Option<&Entry>) {
         self.present.remove(number);
         self.enrolled.remove(number);
-        self.opted_out.remove(number);
+        self.opt_outs.unindex(number, entry);
         match entry {
             Some(Entry::Present(record)) => self.unindex_record(number, record),
-            Some(Entry::RemovedOptedOut(tag)) => drop(self.removed_opt_outs.remove(tag)),
-            Some(Entry::Removed) => {}
+            Some(_) => {}
             None => {
                 (self.groups).retain(|_, (_, people)| !people.remove(number) || !people.is_empty());
                 self.invitations.retain(|_, invitee| *invitee != number);

@@ -1,8 +1,12 @@
 //! Reading the roster for callers.
 
+use std::collections::BTreeSet;
+
+use roaring::RoaringBitmap;
+
 use super::index::Roster;
 use super::names::{group_key, search_key};
-use super::person::{Listed, Named, PeoplePage, PeopleQuery, Stage};
+use super::person::{Arrival, Listed, Named, PeoplePage, PeopleQuery, Person, Stage};
 use super::rows::{self, Record};
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
@@ -18,13 +22,46 @@ impl Roster {
         self.listed(store, number, rows::record(store, number)?)
     }
 
+    pub fn arrival(&self, store: &Store, person: &Person) -> Result<Arrival, Error> {
+        self.opt_outs.arrival(store, person)
+    }
+
     /// A search may return a short page that has a `next`.
     pub fn page(&self, store: &Store, query: &PeopleQuery) -> Result<PeoplePage, Error> {
+        let mut people = Vec::new();
+        let (total, next) = self.search(store, query, |number, record| {
+            people.push(self.listed(store, number, record)?);
+            Ok(people.len() < query.limit)
+        })?;
+        Ok(PeoplePage {
+            people,
+            next,
+            total,
+            found: None,
+        })
+    }
+
+    /// How many a search finds in one slice, and where the next begins.
+    pub fn count(&self, store: &Store, query: &PeopleQuery) -> Result<(u64, Option<u32>), Error> {
+        if query.search.is_none() {
+            return Ok((self.filtered(query)?.range_cardinality(query.from..), None));
+        }
+        let mut found = 0;
+        let (_, next) = self.search(store, query, |_, _| {
+            found += 1;
+            Ok(true)
+        })?;
+        Ok((found, next))
+    }
+
+    fn filtered(&self, query: &PeopleQuery) -> Result<RoaringBitmap, Error> {
         let group = query.group.as_ref().map(|name| self.group(name));
         let mut matching = group.unwrap_or(Ok(self.present()))?.clone();
+        let invited = query.invited.map(|_| self.invited()).unwrap_or_default();
         for (wanted, people) in [
             (query.enrolled, self.enrolled()),
-            (query.opted_out, &self.opted_out),
+            (query.opted_out, &self.opt_outs.present),
+            (query.invited, &invited),
         ] {
             match wanted {
                 Some(true) => matching &= people,
@@ -32,29 +69,40 @@ impl Roster {
                 None => {}
             }
         }
-        let search = query.search.as_deref().map(search_key);
-        let mut page = PeoplePage {
-            total: matching.len(),
-            ..PeoplePage::default()
-        };
+        Ok(matching)
+    }
+
+    /// Visits one slice's matches while `visit` wants more. Returns a page's `total` and `next`.
+    fn search(
+        &self,
+        store: &Store,
+        query: &PeopleQuery,
+        mut visit: impl FnMut(u32, Record) -> Result<bool, Error>,
+    ) -> Result<(u64, Option<u32>), Error> {
+        let matching = self.filtered(query)?;
+        let search = search_key(query.search.as_deref().unwrap_or_default());
+        let words = BTreeSet::from_iter(search.split([' ', ',']).filter(|it| !it.is_empty()));
+        let (words, mut wants_more) = (Vec::from_iter(words), true);
         for (read, number) in matching.range(query.from..).enumerate() {
-            if page.people.len() == query.limit || read == SEARCH_SLICE {
-                page.next = Some(number);
-                break;
+            if !wants_more || read == SEARCH_SLICE {
+                return Ok((matching.len(), Some(number)));
             }
             if let Some(record) = unless_damaged(rows::record(store, number))?
-                && search.as_ref().is_none_or(|it| record.person.matches(it))
+                && (words.is_empty() || record.person.matches(&words))
             {
-                page.people.push(self.listed(store, number, record)?);
+                wants_more = visit(number, record)?;
             }
         }
-        Ok(page)
+        Ok((matching.len(), None))
     }
 
     fn listed(&self, store: &Store, number: u32, mut record: Record) -> Result<Listed, Error> {
+        let version = self.version(store, number, &record);
         let spelling = |name: &String| self.spelling(&group_key(name)).unwrap_or(name).to_owned();
         record.person.groups = record.person.groups.iter().map(spelling).collect();
         Ok(Listed {
+            uid: self.uid(number).to_string(),
+            version,
             stage: match (&record.pair, &record.invitation) {
                 (Some(_), _) => Stage::Enrolled,
                 (None, Some(_)) => Stage::Invited,

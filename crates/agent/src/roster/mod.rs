@@ -1,6 +1,7 @@
 //! People, their groups and their phones.
 //!
-//! A person's number is never given to another, because alerts name recipients by number.
+//! A person's number is never given to another, because alerts name recipients by number. Callers
+//! know her by a uid that is made from it. Her id is only a label, which can change or pass on.
 
 mod edit;
 mod enrolment;
@@ -8,9 +9,12 @@ pub mod import;
 mod index;
 mod listing;
 pub mod names;
+mod opt_outs;
 pub mod person;
 mod ratchet;
 pub mod rows;
+mod uid;
+pub mod upsert;
 
 pub use edit::{Changes, Edit};
 pub use enrolment::{Inviter, rejected};

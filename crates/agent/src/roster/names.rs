@@ -10,6 +10,22 @@ pub fn group_key(name: &str) -> String {
     words(folded(name).trim_end_matches(['.', ' ']).nfc().collect())
 }
 
+/// Equal for ids that differ as names of groups may, or in the zeros that a spreadsheet drops.
+pub(super) fn id_key(id: &str) -> String {
+    let key = group_key(id);
+    match key.bytes().all(|it| it.is_ascii_digit()) {
+        true => key.trim_start_matches('0').into(),
+        false => key,
+    }
+}
+
+/// Whether a name has changed in any way that can be seen. A first name for someone who had none
+/// changes no name, but erasing one does, or the next would pass unasked.
+pub fn is_renamed(old: &str, new: &str) -> bool {
+    let seen = |name: &str| words(name.nfc().collect());
+    old != new && !old.trim().is_empty() && seen(old) != seen(new)
+}
+
 /// A text without its accents either, for finding one within another.
 pub fn search_key(text: &str) -> String {
     let mut key = String::with_capacity(text.len());
@@ -62,6 +78,15 @@ mod tests {
             assert_eq!(group_key(one), group_key(other));
         }
         assert_ne!(group_key("Peña"), group_key("Pena"));
+    }
+
+    #[test]
+    fn every_visible_change_of_a_name_is_one() {
+        let name = "María Garcia";
+        for other in ["María Lopez", "Maria Garcia", "MARÍA GARCIA", "María", ""] {
+            assert!(is_renamed(name, other), "{other}");
+        }
+        assert!(!is_renamed(name, " Mari\u{301}a  Garcia") && !is_renamed("", name));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use lantern_notification::Pair;
 use serde::{Deserialize, Serialize};
 
 use super::names::{group_key, search_key};
+use super::uid::Uid;
 use crate::error::Error;
 
 /// The most people on one roster, removed ones included.
@@ -17,10 +18,11 @@ const MAX_PERSON_BYTES: usize = 4096;
 /// The most entries in one page of people or alerts.
 const MAX_PAGE_ENTRIES: usize = 10_000;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Person {
-    /// The organizer's own name for this person, such as a member number. Unique on the roster.
+    /// The organizer's own name for this person, such as a member number. Unique on the roster,
+    /// but it may be another's later.
     pub id: String,
     pub name: String,
     /// For merge fields and search.
@@ -39,6 +41,10 @@ pub enum Stage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listed {
+    /// Hers alone for good, and taken wherever an id is.
+    pub uid: String,
+    /// Of her details, for an [`Upsert`](crate::Upsert) that must overwrite no later edit.
+    pub version: String,
     pub person: Person,
     #[serde(rename = "standing")]
     pub stage: Stage,
@@ -55,8 +61,8 @@ pub struct Named {
     pub name: String,
 }
 
-/// One step of an import.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One step of an import, once any change of name has been decided.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
     /// Adds a person or replaces her details. Her phone and any opt-out are kept.
     Put(Person),
@@ -64,6 +70,21 @@ pub enum Change {
     Replace(Person),
     OptOut(String),
     Remove(String),
+    /// As `Put`, for someone whose id changes to one that is free.
+    Move {
+        from: String,
+        person: Person,
+    },
+}
+
+/// What a person who is not on the roster would meet there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    Willing,
+    /// She opted out before, under some spelling of this id.
+    OptedOut,
+    /// Someone did, whose name was another or is not known.
+    Undecided,
 }
 
 /// What to do about others who are enrolled on a phone that is being cut off.
@@ -83,11 +104,17 @@ pub struct Enrolment {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PeopleQuery {
-    /// Part of an id, name or field, in any case and with or without accents.
+    /// Words in any order, each part of an id, name or field, whatever its case and accents.
     pub search: Option<String>,
     pub group: Option<String>,
     pub enrolled: Option<bool>,
     pub opted_out: Option<bool>,
+    /// Whether she has an unanswered invitation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub invited: Option<bool>,
+    /// Reads on to the roster's end, to say how many the search finds.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub count: bool,
     /// The `next` of the page before.
     pub from: u32,
     pub limit: usize,
@@ -100,6 +127,8 @@ pub struct PeoplePage {
     pub next: Option<u32>,
     /// How many match the other filters, whatever the search.
     pub total: u64,
+    /// How many match the search too, from `from` on, if they were to be counted.
+    pub found: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +200,8 @@ impl Default for PeopleQuery {
             group: None,
             enrolled: None,
             opted_out: None,
+            invited: None,
+            count: false,
             from: 0,
             limit: 100,
         }
@@ -187,7 +218,7 @@ impl Person {
 
     /// Checks the limits that the roster sets.
     pub fn check(&self) -> Result<(), Error> {
-        check_label("an id", &self.id)?;
+        check_id(&self.id)?;
         self.groups
             .iter()
             .try_for_each(|group| check_label("a group's name", group))?;
@@ -207,9 +238,10 @@ impl Person {
         }
     }
 
-    /// `key` is a [`search_key`].
-    pub(crate) fn matches(&self, key: &str) -> bool {
-        self.values().any(|value| search_key(value).contains(key))
+    /// Each of `words` is a [`search_key`].
+    pub(crate) fn matches(&self, words: &[&str]) -> bool {
+        let values = Vec::from_iter(self.values().map(|it| search_key(it)));
+        (words.iter()).all(|word| values.iter().any(|it| it.contains(word)))
     }
 
     pub(crate) fn named(&self) -> Named {
@@ -231,6 +263,15 @@ impl std::ops::AddAssign for Upserted {
         self.added += more.added;
         self.updated += more.updated;
         self.unchanged += more.unchanged;
+    }
+}
+
+pub(crate) fn check_id(id: &str) -> Result<(), Error> {
+    match Uid::parse(id) {
+        Some(_) => Err(Error::Invalid(format!(
+            "{id:?} is a uid, and cannot be an id"
+        ))),
+        None => check_label("an id", id),
     }
 }
 

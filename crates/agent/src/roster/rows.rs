@@ -16,8 +16,13 @@ pub const FIRST_FORMER: u32 = 1 << 31;
 pub enum Entry {
     Removed,
     Present(Record),
-    /// A keyed hash of her id stays, so that no later import brings her back as willing.
-    RemovedOptedOut([u8; 32]),
+    /// As the next, from a store that kept no name, and hashed the id as it was spelled.
+    OptedOutId([u8; 32]),
+    /// Keyed hashes of someone who was removed, so that no later import brings her back as willing.
+    OptedOut {
+        id: [u8; 32],
+        name: [u8; 32],
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +33,8 @@ pub struct Record {
     pub opted_out: bool,
     /// The invitation that the pair came from.
     pub answered: Option<u64>,
+    /// Of her uid.
+    pub salt: u32,
 }
 
 /// A phone that is kept, with no name, only until it has been told that it gets nothing more.
@@ -80,6 +87,7 @@ impl Record {
             invitation: None,
             opted_out: false,
             answered: None,
+            salt: rand::random(),
         }
     }
 

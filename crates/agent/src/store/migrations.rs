@@ -2,6 +2,8 @@
 //!
 //! A step works on bytes and not on today's types, so that it stays right as they change.
 
+mod people;
+
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
@@ -11,7 +13,7 @@ use rusqlite_migration::{HookError, HookResult, M, Migrations};
 use super::vault::{self, Vault};
 use crate::error::Error;
 
-const LATEST: u32 = 3;
+const LATEST: u32 = 4;
 const PEOPLE: i64 = 4;
 const ALERTS: i64 = 5;
 const FORMAT_1: &str = "
@@ -37,6 +39,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up(FORMAT_1),
         M::up_with_hook("DROP TABLE open_alerts", hook(to_format_2)),
         M::up_with_hook("", hook(to_format_3)),
+        M::up_with_hook("", hook(people::give_uids)),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {
@@ -55,8 +58,10 @@ fn to_format_2(db: &Transaction, vault: &Vault) -> HookResult {
     }
     let padded = |plain: &[u8], zeros: usize| [plain, &vec![0; zeros]].concat();
     // A single zero is someone who was removed.
-    rewrite(db, vault, PEOPLE, |it| (it != [0]).then(|| padded(it, 2)))?;
-    rewrite(db, vault, ALERTS, |it| Some(padded(it, 9)))
+    rewrite(db, vault, PEOPLE, |_, it| {
+        (it != [0]).then(|| padded(it, 2))
+    })?;
+    rewrite(db, vault, ALERTS, |_, it| Some(padded(it, 9)))
 }
 
 /// An alert's mark that others may have it becomes the set of them: all for whom it is unsaved, if it
@@ -87,7 +92,7 @@ fn to_format_3(db: &Transaction, vault: &Vault) -> HookResult {
         u64,
     );
     let (scheduled, queued, now_ms) = (0, 1, crate::now_ms());
-    rewrite(db, vault, ALERTS, |plain| {
+    rewrite(db, vault, ALERTS, |_, plain| {
         type Old = (Start, [RoaringBitmap; 2], Middle, bool, Option<String>);
         let (start, people, middle, is_marked, sent_by): Old = postcard::from_bytes(plain).ok()?;
         let (send_ms, state) = (start.1, start.4);
@@ -105,12 +110,13 @@ fn to_format_3(db: &Transaction, vault: &Vault) -> HookResult {
     })
 }
 
-/// Replaces each row of a table with what `change` makes of it. Damaged rows stay as they are.
+/// Replaces each row of a table with what `change` makes of its number and its bytes. Damaged rows
+/// stay as they are.
 fn rewrite(
     db: &Transaction,
     vault: &Vault,
     table: i64,
-    change: impl Fn(&[u8]) -> Option<Vec<u8>>,
+    mut change: impl FnMut(u32, &[u8]) -> Option<Vec<u8>>,
 ) -> HookResult {
     let mut next = db.prepare("SELECT * FROM rows WHERE place > ? ORDER BY place LIMIT 1")?;
     let mut last: i64 = (table << 32) - 1;
@@ -126,7 +132,7 @@ fn rewrite(
         }
         last = place;
         let plain = vault.open_or_mend(&place.to_be_bytes(), &sealed);
-        if let Some(plain) = plain.and_then(|it| change(&it)) {
+        if let Some(plain) = plain.and_then(|it| change(place as u32, &it)) {
             super::write(db, place, vault.seal(&place.to_be_bytes(), plain))?;
         }
     }

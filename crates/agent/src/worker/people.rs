@@ -9,8 +9,8 @@ use crate::outbox::Stored;
 use crate::roster::{self, Changes, Edit, Inviter, import};
 use crate::store::unless_damaged;
 use crate::{
-    Answered, Change, Enrolment, Error, Group, Invited, Listed, Named, Others, PeoplePage,
-    PeopleQuery, Person, State, Upserted, now_ms,
+    Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
+    PeoplePage, PeopleQuery, Person, State, Upsert, Upserted, now_ms,
 };
 
 /// Notices go in batches of this many, two at most at a time, so that an alert waits behind few.
@@ -26,6 +26,14 @@ impl Worker {
 
     pub fn people(&self, query: &PeopleQuery) -> Result<PeoplePage, Error> {
         self.roster.page(&self.store, query)
+    }
+
+    pub fn count_people(&self, query: &PeopleQuery) -> Result<(u64, Option<u32>), Error> {
+        self.roster.count(&self.store, query)
+    }
+
+    pub fn arrival(&self, person: &Person) -> Result<Arrival, Error> {
+        self.roster.arrival(&self.store, person)
     }
 
     pub fn groups(&self) -> Vec<Group> {
@@ -93,14 +101,29 @@ impl Worker {
         })
     }
 
-    pub fn upsert(&mut self, people: Vec<Person>) -> Result<Upserted, Error> {
+    pub fn upsert(&mut self, people: Vec<impl Into<Upsert>>) -> Result<Upserted, Error> {
+        let (changes, undecided) = self.plan_upserts(people, Affected::default())?;
+        if undecided.count > 0 {
+            return Err(Error::Renamed(undecided));
+        }
         self.edit(|edit| {
             let mut counts = Upserted::default();
-            for person in people {
-                counts += edit.put(person)?;
+            for change in changes {
+                counts += edit.apply(change)?;
             }
             Ok(counts)
         })
+    }
+
+    /// The changes, and `undecided` with those of these people who need an answer first.
+    pub fn plan_upserts(
+        &self,
+        people: Vec<impl Into<Upsert>>,
+        mut undecided: Affected,
+    ) -> Result<(Vec<Change>, Affected), Error> {
+        let people = people.into_iter().map(Into::into);
+        let changes = self.roster.plan(&self.store, people, &mut undecided)?;
+        Ok((changes, undecided))
     }
 
     pub fn remove(&mut self, ids: Vec<String>) -> Result<(), Error> {

@@ -1,21 +1,23 @@
 //! `lantern org import`.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{IsTerminal, Read, stdin};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
-use lantern_agent::Person;
 use lantern_agent::http::Client;
-use lantern_console::import::{Counted, Error, MAX_FILE_BYTES, Options, Renamed, Report, Role};
+use lantern_agent::{Person, Renamed};
+use lantern_console::import::{
+    Cause, Counted, CutOff, Error, MAX_FILE_BYTES, Options, Report, Role,
+};
 
 use crate::terminal::{answer, plain};
 
 const SHOWN_GROUPS: usize = 20;
-const DECIDE: &str = "Decide with --same-person ID, which keeps the phone, or --new-person ID, which cuts it off; \
+const DECIDE: &str = "Decide with --same-person ID, which keeps the phone, or --new-person ID, which removes the earlier holder; \
     or for all with --renamed same or --renamed new.";
 
 #[derive(clap::Args)]
@@ -35,19 +37,11 @@ pub fn run(args: &Args, client: &Client, json: bool) -> Result<ExitCode> {
         .and_then(|it| it.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut file))
         .with_context(|| format!("cannot read {}", args.file.display()))?;
     ensure!(file.len() <= MAX_FILE_BYTES, Error::file_too_large());
-    let route = if args.preview {
-        "imports/preview"
-    } else {
-        "imports"
-    };
-    let progress = ProgressBar::new_spinner().with_message("Reading the file");
-    progress.enable_steady_tick(Duration::from_millis(100));
-    let report = client.upload(&format!("{route}?{}", args.options.to_query()), file);
-    progress.finish_and_clear();
-    let report: Report = report.map_err(|error| match error.to_string() {
-        text if text.contains("same person") => anyhow!("{}. {DECIDE}", plain(&text)),
-        _ => error.into(),
-    })?;
+    let mut options = args.options.clone();
+    if !args.preview && !json && options.confirm.is_none() && stdin().is_terminal() {
+        options.confirm = Some(confirm(upload(client, true, &options, file.clone())?)?);
+    }
+    let report = upload(client, args.preview, &options, file)?;
     if json || !report.columns.is_empty() {
         answer(&report, json, |report| describe(report, args.preview))?;
     }
@@ -55,6 +49,43 @@ pub fn run(args: &Args, client: &Client, json: bool) -> Result<ExitCode> {
         bail!(plain(&problem));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn upload(client: &Client, preview: bool, options: &Options, file: Vec<u8>) -> Result<Report> {
+    let route = if preview {
+        "imports/preview"
+    } else {
+        "imports"
+    };
+    let progress = ProgressBar::new_spinner().with_message("Reading the file");
+    progress.enable_steady_tick(Duration::from_millis(100));
+    let report = client.upload(&format!("{route}?{}", options.to_query()), file);
+    progress.finish_and_clear();
+    report.map_err(|error| match error.to_string() {
+        text if text.contains("same person") => anyhow!("{}. {DECIDE}", plain(&text)),
+        _ => error.into(),
+    })
+}
+
+/// The preview's plan, once she has agreed to anything that it takes from anyone.
+fn confirm(preview: Report) -> Result<String> {
+    if let Some(problem) = &preview.problem {
+        eprintln!("{}", lines(describe_renamed(&preview)));
+        bail!(plain(problem));
+    }
+    if preview.removed > 0 || !preview.cut_off.is_empty() {
+        eprintln!("{}", lines(describe_losses(&preview, true)));
+        eprint!("Import? [y/N] ");
+        let mut answer = String::new();
+        stdin().read_line(&mut answer)?;
+        let is_yes = ["y", "yes"].contains(&&*answer.trim().to_lowercase());
+        ensure!(is_yes, "nothing was imported");
+    }
+    Ok(preview.plan)
+}
+
+fn lines(lines: Vec<String>) -> String {
+    Vec::from_iter(lines.iter().map(|line| plain(line))).join("\n")
 }
 
 fn describe(report: &Report, preview: bool) -> String {
@@ -76,8 +107,14 @@ fn describe(report: &Report, preview: bool) -> String {
             report.skipped
         ));
         lines.extend(preview.then(|| "This was a preview. Nothing has changed.".into()));
+        if preview && report.problem.is_none() {
+            lines.push(format!(
+                "To import exactly this, put `--confirm {}` in place of `--preview`.",
+                report.plan
+            ));
+        }
     }
-    Vec::from_iter(lines.iter().map(|line| plain(line))).join("\n")
+    self::lines(lines)
 }
 
 fn describe_columns(report: &Report) -> Vec<String> {
@@ -140,31 +177,53 @@ fn describe_changes(report: &Report, preview: bool) -> Vec<String> {
         let differences = Vec::from_iter(differences).join("; ");
         format!("{}  {}  {differences}", update.id, update.name)
     });
-    lines.extend(section(
-        "With a wholly different name",
-        &report.renamed,
-        |it| {
-            let decision = match it.decision {
-                Some(Renamed::Same) => "the same person",
-                Some(Renamed::New) => "a new person; the old phone is cut off",
-                None => "undecided",
-            };
-            format!("{}  “{}” -> “{}”: {decision}", it.id, it.old, it.new)
-        },
-    ));
+    lines.extend(describe_renamed(report));
+    lines.extend(describe_losses(report, preview));
+    lines
+}
+
+fn describe_renamed(report: &Report) -> Vec<String> {
+    let mut lines = section("With another name", &report.renamed, |it| {
+        let decision = match it.decision {
+            Some(Renamed::Same) => "the same person",
+            Some(Renamed::New) => "a new person",
+            None => "undecided",
+        };
+        format!("{it}: {decision}")
+    });
     if report.renamed.first.iter().any(|it| it.decision.is_none()) {
         lines.push(DECIDE.into());
     }
+    lines
+}
+
+fn describe_losses(report: &Report, preview: bool) -> Vec<String> {
     let title = match (report.removed, preview) {
         (0, _) => "No longer in the file, and kept unless you add --remove-missing",
         (_, true) => "No longer in the file, and to be removed",
         (_, false) => "No longer in the file, and removed",
     };
-    lines.extend(section(title, &report.missing, |it| {
+    let mut lines = section(title, &report.missing, |it| {
         let phone = if it.enrolled { "  (enrolled)" } else { "" };
         format!("{}  {}{phone}", it.id, it.name)
-    }));
+    });
+    let everyone = Counted {
+        count: report.cut_off.len() as u64,
+        first: Vec::from_iter(&report.cut_off),
+    };
+    let title = if preview { "To be cut off" } else { "Cut off" };
+    lines.extend(section(title, &everyone, |it| describe_cut_off(it)));
     lines
+}
+
+fn describe_cut_off(it: &CutOff) -> String {
+    let lost = if it.enrolled { "phone" } else { "invitation" };
+    let cause = match it.cause {
+        Cause::OptedOut => "opted out in the file",
+        Cause::NewPerson => "the id is someone else's now",
+        Cause::Removed => "no longer in the file",
+    };
+    format!("{}  {}  ({lost}; {cause})", it.id, it.name)
 }
 
 fn section<T>(title: &str, counted: &Counted<T>, line: impl Fn(&T) -> String) -> Vec<String> {

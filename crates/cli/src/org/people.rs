@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use lantern_agent::http::{Client, ClientError, CutOffs, Invitations, OptOuts};
 use lantern_agent::{
-    Answered, Group, Invited, Listed, Named, Others, PeoplePage, PeopleQuery, Person, ReplyOutcome,
-    Stage, Upserted, group_key,
+    Answered, Group, Invited, Listed, NO_VERSION, Named, Others, PeoplePage, PeopleQuery, Person,
+    Renamed, ReplyOutcome, Stage, Upsert, Upserted, group_key, is_renamed,
 };
 use lantern_notification::find_codes;
 use serde_json::Value;
@@ -51,7 +51,7 @@ pub enum Command {
     },
     /// List the roster.
     People {
-        /// Part of an id, a name or a field.
+        /// Words in any order, each part of an id, a name or a field.
         #[arg(long)]
         search: Option<String>,
         #[arg(long)]
@@ -61,6 +61,9 @@ pub enum Command {
         not_enrolled: bool,
         #[arg(long, conflicts_with = "not_enrolled")]
         opted_out: bool,
+        /// Only those who have not been invited either.
+        #[arg(long, conflicts_with = "opted_out")]
+        not_invited: bool,
     },
     /// List the groups.
     Groups,
@@ -80,8 +83,11 @@ pub enum Command {
 pub struct Add {
     /// Your own name for them, such as a member number.
     id: String,
-    #[arg(long)]
-    name: Option<String>,
+    #[command(flatten)]
+    naming: Naming,
+    /// Give them another id. They keep their phone, their alerts and any opt-out.
+    #[arg(long, value_name = "ID")]
+    new_id: Option<String>,
     /// Set a field. An empty value removes it.
     #[arg(long, value_name = "NAME=VALUE", value_parser = field)]
     field: Vec<(String, String)>,
@@ -94,6 +100,16 @@ pub struct Add {
 }
 
 #[derive(clap::Args)]
+struct Naming {
+    #[arg(long, requires = "id")]
+    name: Option<String>,
+    /// If the id had another name: `same` for the same person, who keeps the phone, or `new` for
+    /// someone else, who gets nothing of the earlier holder's.
+    #[arg(long, value_name = "same|new", requires = "name", value_parser = super::word::<Renamed>)]
+    renamed: Option<Renamed>,
+}
+
+#[derive(clap::Args)]
 pub struct Invite {
     /// Added to the roster, if they are not on it.
     #[arg(
@@ -101,14 +117,20 @@ pub struct Invite {
         conflicts_with = "not_enrolled"
     )]
     id: Option<String>,
-    #[arg(long, requires = "id")]
-    name: Option<String>,
+    #[command(flatten)]
+    naming: Naming,
     /// Invite everyone who has not enrolled, a line each.
     #[arg(long)]
     not_enrolled: bool,
     /// Only those in this group.
     #[arg(long, conflicts_with = "id")]
     group: Option<String>,
+    /// Only those whom this search finds.
+    #[arg(long, conflicts_with = "id")]
+    search: Option<String>,
+    /// Only those who have no invitation yet.
+    #[arg(long, conflicts_with = "id")]
+    not_invited: bool,
     /// Withdraw unanswered invitations, where they would otherwise be printed again.
     #[arg(long)]
     renew: bool,
@@ -136,12 +158,15 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
             group,
             not_enrolled,
             opted_out,
+            not_invited,
         } => {
+            let not_enrolled = not_enrolled || not_invited;
             let query = PeopleQuery {
                 search,
                 group,
                 enrolled: not_enrolled.then_some(false),
                 opted_out: (not_enrolled || opted_out).then_some(opted_out),
+                invited: not_invited.then_some(false),
                 ..PeopleQuery::default()
             };
             each_page(client, query, |page| {
@@ -177,13 +202,7 @@ fn done(value: Value, json: bool, said: &str) -> Result<()> {
 fn cut_off(client: &Client, wanted: CutOffs, json: bool) -> Result<()> {
     let value: Value = client
         .post("cut-offs", &wanted)
-        .map_err(|error| match error {
-            ClientError::Problem(mut problem) if problem.people.is_some() => {
-                problem.error += ", with `--others cut-off` or `--others keep`";
-                ClientError::Problem(problem)
-            }
-            error => error,
-        })?;
+        .map_err(advise(", with `--others cut-off` or `--others keep`"))?;
     let people: Vec<Named> = serde_json::from_value(value["cut_off"].clone())?;
     match people.is_empty() {
         true => done(value, json, "They have no phone to cut off."),
@@ -199,7 +218,10 @@ fn cut_off(client: &Client, wanted: CutOffs, json: bool) -> Result<()> {
 }
 
 fn add(client: &Client, args: Add, json: bool) -> Result<()> {
-    let counts = edit(client, args.id, args.name, |person| {
+    let counts = edit(client, &args.id, args.naming, |person| {
+        if let Some(id) = args.new_id {
+            person.id = id;
+        }
         for (name, value) in args.field {
             let known = person
                 .fields
@@ -220,9 +242,9 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
 
 fn invite(client: &Client, args: Invite, json: bool) -> Result<()> {
     let Some(id) = args.id else {
-        return invite_all(client, args.group, args.renew, json);
+        return invite_all(client, args, json);
     };
-    edit(client, id.clone(), args.name, |_| ())?;
+    edit(client, &id, args.naming, |_| ())?;
     let (ids, renew) = (vec![id], args.renew);
     let [invited]: [Invited; 1] = client.post("invitations", &Invitations { ids, renew })?;
     if !invited.shares_phone_with.is_empty() {
@@ -239,26 +261,48 @@ fn field(text: &str) -> Result<(String, String)> {
     Ok((name.trim().into(), value.into()))
 }
 
+/// Changes the details that it reads, and fails if someone else has changed them meanwhile.
 fn edit(
     client: &Client,
-    id: String,
-    name: Option<String>,
+    id: &str,
+    Naming { name, renamed }: Naming,
     change: impl FnOnce(&mut Person),
 ) -> Result<Upserted> {
-    let mut person = Person::with_id(id);
-    person.check()?;
-    let escaped: String = person
-        .id
-        .bytes()
-        .map(|byte| format!("%{byte:02X}"))
-        .collect();
-    match client.get::<Listed>(&format!("people/{escaped}"), &()) {
-        Err(ClientError::Problem(problem)) if problem.status == 404 => {}
-        listed => person = listed?.person,
+    ensure!(!id.is_empty(), "an id cannot be empty");
+    let escaped: String = id.bytes().map(|byte| format!("%{byte:02X}")).collect();
+    let found = client.get::<Listed>(&format!("people/{escaped}"), &());
+    let (mut person, uid, version) = match found {
+        Err(ClientError::Problem(problem)) if problem.status == 404 => {
+            (Person::with_id(id.into()), None, NO_VERSION.into())
+        }
+        found => found.map(|it| (it.person, Some(it.uid), it.version))?,
+    };
+    if let Some(name) = name {
+        if renamed == Some(Renamed::New) && is_renamed(&person.name, &name) {
+            person = Person::with_id(person.id);
+        }
+        person.name = name;
     }
-    person.name = name.unwrap_or(person.name);
     change(&mut person);
-    Ok(client.post("people", &[person])?)
+    let upsert = Upsert {
+        person,
+        uid,
+        version: Some(version),
+        renamed,
+    };
+    let posted = client.post("people", &[upsert]);
+    Ok(posted.map_err(advise(", with `--renamed same` or `--renamed new`"))?)
+}
+
+/// Adds the options that answer it to the agent's question about some people.
+fn advise(options: &str) -> impl Fn(ClientError) -> ClientError {
+    move |error| match error {
+        ClientError::Problem(mut problem) if problem.people.is_some() => {
+            problem.error += options;
+            ClientError::Problem(problem)
+        }
+        error => error,
+    }
 }
 
 fn each_page(
@@ -299,20 +343,18 @@ fn describe(listed: &Listed) -> String {
         .join("\t")
 }
 
-fn invite_all(client: &Client, group: Option<String>, renew: bool, json: bool) -> Result<()> {
-    let progress = ProgressBar::no_length();
+fn invite_all(client: &Client, args: Invite, json: bool) -> Result<()> {
+    let (progress, renew) = (ProgressBar::no_length(), args.renew);
     let query = PeopleQuery {
-        group,
+        search: args.search,
+        group: args.group,
+        invited: args.not_invited.then_some(false),
         enrolled: Some(false),
         opted_out: Some(false),
         ..PeopleQuery::default()
     };
     each_page(client, query, |page| {
-        let ids = page
-            .people
-            .into_iter()
-            .map(|listed| listed.person.id)
-            .collect();
+        let ids = page.people.into_iter().map(|listed| listed.uid).collect();
         let invited: Vec<Invited> = client.post("invitations", &Invitations { ids, renew })?;
         progress.set_length(page.total);
         progress.inc(invited.len() as u64);

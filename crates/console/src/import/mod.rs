@@ -8,6 +8,7 @@
 mod cell;
 mod containment;
 mod delimited;
+mod differences;
 mod groups;
 mod headings;
 mod identity;
@@ -26,8 +27,8 @@ use lantern_agent::Group;
 pub use containment::{contain_panics, panics_are_contained};
 pub use layout::{Column, Role};
 pub use list::{Entry, List};
-pub use options::{Options, Renamed, Repeats};
-pub use report::{Counted, Difference, Missing, Rename, Report, Update};
+pub use options::{Options, Repeats};
+pub use report::{Cause, Counted, CutOff, Difference, Missing, Rename, Report, Update};
 pub(crate) use routes::routes;
 
 pub const MAX_FILE_BYTES: usize = 128 << 20;

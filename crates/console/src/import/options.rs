@@ -1,5 +1,7 @@
 //! The organizer's choices. The defaults read a tidy file.
 
+use lantern_agent::Renamed;
+use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
 /// Columns are named by their headings, in any case.
@@ -31,18 +33,21 @@ pub struct Options {
     /// Take nobody out of a group.
     #[arg(long)]
     pub keep_groups: bool,
-    /// This id has a wholly different name, and is the same person: her phone stays.
+    /// This id has another name, and is the same person: her phone stays.
     #[arg(long, value_name = "ID")]
     pub same_person: Vec<String>,
-    /// This id has a wholly different name, and is someone new: the old phone is cut off.
+    /// This id has another name, and is someone new: the earlier holder is removed.
     #[arg(long, value_name = "ID")]
     pub new_person: Vec<String>,
-    /// The same decision, for all other ids that have a wholly different name.
-    #[arg(long)]
+    /// The same decision, for all other ids that have another name.
+    #[arg(long, value_name = "same|new", value_parser = renamed)]
     pub renamed: Option<Renamed>,
     /// Remove everyone who is not in the file, except those who have opted out.
     #[arg(long)]
     pub remove_missing: bool,
+    /// Import only if it does exactly what the preview with this plan showed.
+    #[arg(long, value_name = "PLAN")]
+    pub confirm: Option<String>,
     /// Which row wins when two give one id different details.
     #[arg(long)]
     pub repeats: Option<Repeats>,
@@ -73,11 +78,8 @@ pub enum Repeats {
     Last,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Renamed {
-    Same,
-    New,
+fn renamed(word: &str) -> Result<Renamed, value::Error> {
+    Renamed::deserialize(StrDeserializer::new(word))
 }
 
 impl Options {

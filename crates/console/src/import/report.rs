@@ -1,11 +1,12 @@
 //! What an import did, or would do.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
-use lantern_agent::{Person, Upserted};
+use lantern_agent::{Person, Renamed, Upserted};
 use serde::{Deserialize, Serialize};
 
-use super::{Column, Renamed};
+use super::{Column, quote};
 
 /// The most entries in one of a report's lists.
 pub const LISTED: usize = 200;
@@ -33,13 +34,17 @@ pub struct Report {
     pub sample: Vec<Person>,
     pub changes: Upserted,
     pub updates: Counted<Update>,
-    /// Ids that have a phone or an invitation, and a wholly different name. The undecided come first.
+    /// Ids that have another name, or another spelling. The undecided come first.
     pub renamed: Counted<Rename>,
     /// How many of the file's people have opted out, by its word or the roster's.
     pub opted_out: u64,
     /// People on the roster who are not in the file, less those who have opted out.
     pub missing: Counted<Missing>,
     pub removed: u64,
+    /// Everyone who loses a phone or an invitation, however many they are.
+    pub cut_off: Vec<CutOff>,
+    /// Stands for exactly these changes to exactly these people, for [`Options::confirm`](super::Options).
+    pub plan: String,
 }
 
 /// How many there are, and the first of them.
@@ -58,7 +63,7 @@ pub struct Update {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Difference {
-    /// `name`, `groups`, `opted out` or a field's name.
+    /// `id`, `name`, `groups`, `opted out` or a field's name.
     pub what: String,
     pub old: String,
     pub new: String,
@@ -67,6 +72,8 @@ pub struct Difference {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rename {
     pub id: String,
+    /// `None`, with no `old` name, for someone who opted out and of whom no more is known.
+    pub old_id: Option<String>,
     pub old: String,
     pub new: String,
     pub decision: Option<Renamed>,
@@ -77,6 +84,38 @@ pub struct Missing {
     pub id: String,
     pub name: String,
     pub enrolled: bool,
+}
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub struct CutOff {
+    pub id: String,
+    pub name: String,
+    /// Otherwise she has only an invitation.
+    pub enrolled: bool,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    OptedOut,
+    NewPerson,
+    Removed,
+}
+
+impl fmt::Display for Rename {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [id, old, new] = [&self.id, &self.old, &self.new].map(|it| quote(it));
+        match &self.old_id {
+            None => write!(f, "someone opted out under the id {id}, which is now {new}"),
+            Some(same) if *same == self.id => write!(f, "the id {id} was {old} and is now {new}"),
+            Some(other) => write!(
+                f,
+                "the roster has {} for {old}, and the file has {id} for {new}",
+                quote(other)
+            ),
+        }
+    }
 }
 
 impl<T> Default for Counted<T> {

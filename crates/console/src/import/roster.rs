@@ -1,16 +1,38 @@
 //! Compares a list with the agent's roster, and writes what differs: all of it, or nothing.
+//!
+//! An id says whom a row is about only while the name stays. Otherwise the organizer says.
 
-use std::collections::{BTreeSet, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
-use lantern_agent::{Agent, Change, Listed, MAX_PEOPLE, PeopleQuery, Person, Stage, group_key};
+use lantern_agent::{
+    Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Renamed, Stage,
+    group_key, is_renamed,
+};
 
-use super::identity::{Twins, is_another_name};
+use super::identity::Twins;
 use super::list::{Entry, List};
-use super::report::{Difference, LISTED, Missing, Rename, Update};
-use super::{Error, Renamed, Report, Role, quote};
+use super::report::{Cause, CutOff, LISTED, Missing, Rename, Update};
+use super::{Error, Report, differences, quote};
 
 /// People who are held unpacked at one time.
 const SLICE: usize = 4_000;
+
+struct Comparison<'a> {
+    agent: &'a Agent,
+    list: &'a List,
+    report: &'a mut Report,
+    /// `None` in a preview.
+    import: Option<Import>,
+    /// Those of the present slice.
+    changes: Vec<Change>,
+    /// Of every change, and of whom it is made to.
+    plan: DefaultHasher,
+    /// For each of the file's people, whether she has been found on the roster.
+    is_known: Vec<bool>,
+    twins: Twins,
+    /// New people under old ids, who take room too.
+    successors: u64,
+}
 
 /// Fills in `report`, and with `write` makes its changes. A preview fails wherever the import would.
 pub async fn import(
@@ -19,188 +41,262 @@ pub async fn import(
     write: bool,
     report: &mut Report,
 ) -> Result<(), Error> {
-    let some = agent.people(PeopleQuery::default()).await?;
-    check_id_column(list, &some.people, report)?;
-    let mut twins = Twins::default();
-    let mut batch = match write {
+    let import = match write {
         true => Some(agent.begin_import().await?),
         false => None,
     };
-    let mut push = async |changes: Vec<Change>| match &mut batch {
-        Some(batch) if !changes.is_empty() => batch.push(changes).await,
-        _ => Ok(()),
+    let some = agent.people(PeopleQuery::default()).await?;
+    check_id_column(list, &some.people, report)?;
+    let mut it = Comparison {
+        is_known: vec![false; report.people as usize],
+        agent,
+        list,
+        report,
+        import,
+        changes: Vec::new(),
+        plan: DefaultHasher::new(),
+        twins: Twins::default(),
+        successors: 0,
     };
-    let mut entries = list.entries().peekable();
-    // A new person under an old id takes room too.
-    let (mut index, mut strangers) = (0, 0);
-    while entries.peek().is_some() {
-        let slice: Vec<Entry> = entries.by_ref().take(SLICE).collect::<Result<_, _>>()?;
-        let ids = slice.iter().map(|it| it.person.id.clone()).collect();
-        let mut changes = Vec::new();
-        for (known, entry) in agent.details(ids).await?.into_iter().zip(slice) {
-            if known.is_none() && some.total > 0 {
-                twins.note(&entry.person.id, index);
-            }
-            changes.extend(compare(list, known, entry, report)?);
-            index += 1;
+    if some.total > 0 {
+        let found = it.update_known().await?;
+        if found < some.total {
+            it.note_missing().await?;
         }
-        strangers += changes
-            .iter()
-            .filter(|it| matches!(it, Change::Replace(_)))
-            .count() as u64;
-        push(changes).await?;
     }
-    let mut next = (some.total > report.people - report.changes.added).then_some(0);
-    while let Some(from) = next {
-        let query = PeopleQuery {
-            from,
-            limit: SLICE,
-            ..PeopleQuery::default()
-        };
-        let page = agent.people(query).await?;
-        next = page.next;
-        let mut missing = page.people;
-        missing.retain(|it| !list.has(&it.person.id));
-        (missing.iter()).try_for_each(|it| twins.check(list, &it.person))?;
-        push(note_missing(list, missing, report)).await?;
-    }
-    check_room(report.changes.added + strangers, agent.room().await?)?;
-    check_whole(list, report)?;
-    if let Some(batch) = batch {
-        batch.commit().await?;
+    it.add_the_rest().await?;
+    it.report.plan = format!("{:016x}", it.plan.finish());
+    check_room(it.report.changes.added + it.successors, agent.room().await?)?;
+    check_whole(list, it.report)?;
+    if let Some(import) = it.import {
+        import.commit().await?;
     }
     Ok(())
 }
 
-fn compare(
-    list: &List,
-    known: Option<Listed>,
-    entry: Entry,
-    report: &mut Report,
-) -> Result<Vec<Change>, Error> {
-    let id = entry.person.id.clone();
-    let was_out = known.as_ref().is_some_and(|it| it.opted_out);
-    let opts_out = entry.opted_out && !was_out;
-    report.opted_out += u64::from(was_out || opts_out);
-    let opt_out = opts_out.then(|| Change::OptOut(id.clone()));
-    let Some(known) = known else {
-        report.changes.added += 1;
-        entry.person.check()?;
-        return Ok([Change::Put(entry.person)]
-            .into_iter()
-            .chain(opt_out)
-            .collect());
-    };
-    let is_reachable = known.stage != Stage::NotInvited;
-    let (before, as_listed) = (known.person, entry.person.clone());
-    let mut after = list.update(before.clone(), entry);
-    let is_stranger = is_reachable
-        && is_another_name(&before.name, &after.name)
-        && decide(list, &before, &after, report) == Some(Renamed::New);
-    if is_stranger {
-        // What the file has no column for was the former holder's.
-        after = as_listed;
+impl Comparison<'_> {
+    /// Returns how many of the file's ids are on the roster.
+    async fn update_known(&mut self) -> Result<u64, Error> {
+        let (mut entries, mut index, mut found) = (self.list.entries().peekable(), 0, 0);
+        while entries.peek().is_some() {
+            let slice: Vec<Entry> = entries.by_ref().take(SLICE).collect::<Result<_, _>>()?;
+            let ids = slice.iter().map(|it| it.person.id.clone()).collect();
+            for (known, entry) in self.agent.details(ids).await?.into_iter().zip(slice) {
+                self.is_known[index] = known.is_some();
+                found += u64::from(known.is_some());
+                match known {
+                    Some(known) => {
+                        let decision = self.ask_about(&known, &entry, index)?;
+                        self.update(known, entry, decision == Renamed::New)?;
+                    }
+                    None => self.twins.note(&entry.person.id, index),
+                }
+                index += 1;
+            }
+            self.push().await?;
+        }
+        Ok(found)
     }
-    after.check()?;
-    if after == before && !opts_out {
-        report.changes.unchanged += 1;
-        return Ok(Vec::new());
-    }
-    report.changes.updated += 1;
-    report.updates.add(|| Update {
-        differences: differences(list, &before, &after, opts_out),
-        name: before.name.clone(),
-        id,
-    });
-    let change = if is_stranger {
-        Change::Replace
-    } else {
-        Change::Put
-    };
-    Ok([change(after)].into_iter().chain(opt_out).collect())
-}
 
-fn decide(list: &List, before: &Person, after: &Person, report: &mut Report) -> Option<Renamed> {
-    let options = &list.options;
-    let decision =
-        match [&options.same_person, &options.new_person].map(|it| it.contains(&before.id)) {
+    /// Goes through those on the roster whose ids are not in the file.
+    async fn note_missing(&mut self) -> Result<(), Error> {
+        let mut next = Some(0);
+        while let Some(from) = next {
+            let query = PeopleQuery {
+                from,
+                limit: SLICE,
+                ..PeopleQuery::default()
+            };
+            let (page, list) = (self.agent.people(query).await?, self.list);
+            next = page.next;
+            for known in (page.people.into_iter()).filter(|it| !list.has(&it.person.id)) {
+                let Some((index, entry)) = self.twins.take(list, &known.person)? else {
+                    self.miss(known);
+                    continue;
+                };
+                self.is_known[index] = true;
+                match self.ask_about(&known, &entry, index)? {
+                    Renamed::Same => self.update(known, entry, false)?,
+                    Renamed::New => {
+                        let is_out = stays_out(&known, &entry.person);
+                        self.miss(known);
+                        self.add(entry, Change::Replace, is_out)?;
+                    }
+                }
+            }
+            self.push().await?;
+        }
+        Ok(())
+    }
+
+    async fn add_the_rest(&mut self) -> Result<(), Error> {
+        let (list, is_known) = (self.list, std::mem::take(&mut self.is_known));
+        let new = (0..is_known.len()).filter(|index| !is_known[*index]);
+        let mut entries = new.map(|index| list.entry(index)).peekable();
+        while entries.peek().is_some() {
+            let slice: Vec<Entry> = entries.by_ref().take(SLICE).collect::<Result<_, _>>()?;
+            let named = |it: &Entry| Person {
+                name: it.person.name.clone(),
+                ..Person::with_id(it.person.id.clone())
+            };
+            let arrivals = self.agent.arrivals(slice.iter().map(named).collect());
+            for (arrival, entry) in arrivals.await?.into_iter().zip(slice) {
+                match arrival {
+                    Arrival::Undecided if self.ask(None, &entry.person) == Renamed::New => {
+                        self.add(entry, Change::Replace, false)?
+                    }
+                    _ => self.add(entry, Change::Put, arrival != Arrival::Willing)?,
+                }
+            }
+            self.push().await?;
+        }
+        Ok(())
+    }
+
+    async fn push(&mut self) -> Result<(), Error> {
+        let changes = std::mem::take(&mut self.changes);
+        changes.iter().for_each(|it| it.hash(&mut self.plan));
+        match &mut self.import {
+            Some(import) if !changes.is_empty() => Ok(import.push(changes).await?),
+            _ => Ok(()),
+        }
+    }
+
+    fn add(&mut self, entry: Entry, how: fn(Person) -> Change, was_out: bool) -> Result<(), Error> {
+        entry.person.check()?;
+        self.report.changes.added += 1;
+        self.report.opted_out += u64::from(was_out || entry.opted_out);
+        let opt_out = entry.opted_out.then(|| entry.person.id.clone());
+        self.changes.push(how(entry.person));
+        self.changes.extend(opt_out.map(Change::OptOut));
+        Ok(())
+    }
+
+    fn update(&mut self, known: Listed, entry: Entry, is_successor: bool) -> Result<(), Error> {
+        let (before, id) = (&known.person, entry.person.id.clone());
+        let was_out = match is_successor {
+            true => stays_out(&known, &entry.person),
+            false => known.opted_out,
+        };
+        let opts_out = entry.opted_out && !was_out;
+        self.report.opted_out += u64::from(was_out || opts_out);
+        let after = match is_successor {
+            // What the file has no column for was the former holder's.
+            true => entry.person,
+            false => Person {
+                id: id.clone(),
+                ..self.list.update(before.clone(), entry)
+            },
+        };
+        after.check()?;
+        if after == *before && !opts_out {
+            self.report.changes.unchanged += 1;
+            return Ok(());
+        }
+        known.version.hash(&mut self.plan);
+        self.report.changes.updated += 1;
+        self.report.updates.add(|| Update {
+            differences: differences::between(self.list, before, &after, opts_out),
+            name: before.name.clone(),
+            id: id.clone(),
+        });
+        match () {
+            () if is_successor => self.cut_off(&known, Cause::NewPerson),
+            () if opts_out => self.cut_off(&known, Cause::OptedOut),
+            () => {}
+        }
+        self.successors += u64::from(is_successor);
+        self.changes.push(match known.person.id {
+            _ if is_successor => Change::Replace(after),
+            from if from != id => Change::Move {
+                from,
+                person: after,
+            },
+            _ => Change::Put(after),
+        });
+        self.changes.extend(opts_out.then_some(Change::OptOut(id)));
+        Ok(())
+    }
+
+    /// Exports often leave out those who have opted out, so their absence is no news.
+    fn miss(&mut self, known: Listed) {
+        if known.opted_out {
+            return;
+        }
+        if self.list.options.remove_missing {
+            self.report.removed += 1;
+            self.cut_off(&known, Cause::Removed);
+            known.version.hash(&mut self.plan);
+            self.changes.push(Change::Remove(known.uid));
+        }
+        let (Person { id, name, .. }, enrolled) = (known.person, known.stage == Stage::Enrolled);
+        self.report.missing.add(|| Missing { id, name, enrolled });
+    }
+
+    fn cut_off(&mut self, known: &Listed, cause: Cause) {
+        if known.stage != Stage::NotInvited {
+            let cut_off = CutOff {
+                id: known.person.id.clone(),
+                name: known.person.name.clone(),
+                enrolled: known.stage == Stage::Enrolled,
+                cause,
+            };
+            cut_off.hash(&mut self.plan);
+            self.report.cut_off.push(cut_off);
+        }
+    }
+
+    /// Whether a row is about `known`. It needs no answer if her id and her name stay.
+    fn ask_about(&mut self, known: &Listed, entry: &Entry, index: usize) -> Result<Renamed, Error> {
+        let before = &known.person;
+        let stays = before.id == entry.person.id
+            && (before.name == entry.person.name
+                || !is_renamed(
+                    &before.name,
+                    &self
+                        .list
+                        .update(before.clone(), self.list.entry(index)?)
+                        .name,
+                ));
+        Ok(match stays {
+            true => Renamed::Same,
+            false => self.ask(Some(before), &entry.person),
+        })
+    }
+
+    /// Notes the question. Until it has an answer nothing is written, and the preview goes on as
+    /// for the same person.
+    fn ask(&mut self, before: Option<&Person>, after: &Person) -> Renamed {
+        let options = &self.list.options;
+        let answers = [&options.same_person, &options.new_person];
+        let decision = match answers.map(|ids| ids.contains(&after.id)) {
             [true, false] => Some(Renamed::Same),
             [false, true] => Some(Renamed::New),
             [true, true] => None,
             [false, false] => options.renamed,
         };
-    let rename = Rename {
-        id: before.id.clone(),
-        old: before.name.clone(),
-        new: after.name.clone(),
-        decision,
-    };
-    let listed = &mut report.renamed.first;
-    let undecided = listed.partition_point(|it| it.decision.is_none());
-    listed.insert(
-        if decision.is_none() {
-            undecided
-        } else {
-            listed.len()
-        },
-        rename,
-    );
-    listed.truncate(LISTED);
-    report.renamed.count += 1;
-    decision
-}
-
-fn differences(list: &List, before: &Person, after: &Person, opts_out: bool) -> Vec<Difference> {
-    let groups = |it: &Person| Vec::from_iter(it.groups.iter().cloned()).join(", ");
-    let field = |it: &Person, name| it.fields.get(name).cloned().unwrap_or_default();
-    let differ = |(what, old, new): (&str, String, String)| {
-        let what = what.into();
-        (old != new).then_some(Difference { what, old, new })
-    };
-    // The columns of the name and the groups are fields too, and would say the same again.
-    let columns = list
-        .layout
-        .columns
-        .iter()
-        .filter(|it| it.role != Role::Field);
-    let echoes = HashSet::<_>::from_iter(columns.map(|it| group_key(&it.heading)));
-    let names = BTreeSet::from_iter(before.fields.keys().chain(after.fields.keys()));
-    let fields = names
-        .into_iter()
-        .map(|it| (&**it, field(before, it), field(after, it)));
-    let (echoes, fields): (Vec<_>, Vec<_>) =
-        fields.partition(|it| echoes.contains(&group_key(it.0)));
-    let main = [
-        ("name", before.name.clone(), after.name.clone()),
-        ("groups", groups(before), groups(after)),
-        (
-            "opted out",
-            "no".into(),
-            if opts_out { "yes" } else { "no" }.into(),
-        ),
-    ];
-    let found = Vec::from_iter(main.into_iter().chain(fields).filter_map(differ));
-    match found.is_empty() {
-        true => echoes.into_iter().filter_map(differ).collect(),
-        false => found,
+        let rename = Rename {
+            id: after.id.clone(),
+            old_id: before.map(|it| it.id.clone()),
+            old: before.map(|it| it.name.clone()).unwrap_or_default(),
+            new: after.name.clone(),
+            decision,
+        };
+        let listed = &mut self.report.renamed.first;
+        let place = match decision {
+            None => listed.partition_point(|it| it.decision.is_none()),
+            Some(_) => listed.len(),
+        };
+        listed.insert(place, rename);
+        listed.truncate(LISTED);
+        self.report.renamed.count += 1;
+        decision.unwrap_or(Renamed::Same)
     }
 }
 
-/// Exports often leave out those who have opted out, so their absence is no news.
-fn note_missing(list: &List, missing: Vec<Listed>, report: &mut Report) -> Vec<Change> {
-    let mut removals = Vec::new();
-    for listed in missing.into_iter().filter(|it| !it.opted_out) {
-        let Person { id, name, .. } = listed.person;
-        removals.extend(
-            list.options
-                .remove_missing
-                .then(|| Change::Remove(id.clone())),
-        );
-        let enrolled = listed.stage == Stage::Enrolled;
-        report.missing.add(|| Missing { id, name, enrolled });
-    }
-    report.removed += removals.len() as u64;
-    removals
+/// An opt-out holds for its name, even if the organizer calls her someone new.
+fn stays_out(known: &Listed, new: &Person) -> bool {
+    known.opted_out && !new.name.is_empty() && group_key(&known.person.name) == group_key(&new.name)
 }
 
 fn check_room(added: u64, room: u64) -> Result<(), Error> {
@@ -221,20 +317,19 @@ fn check_whole(list: &List, report: &Report) -> Result<(), Error> {
              the file; correct them before removing anyone"
         )));
     }
-    match report
-        .renamed
-        .first
-        .first()
-        .filter(|it| it.decision.is_none())
-    {
-        None => Ok(()),
-        Some(Rename { id, old, new, .. }) => Err(Error::Ambiguous(format!(
-            "the id {} was {} and is now {}, whose alerts would go to the earlier phone; decide \
-             whether this is the same person or a new person ({} in all have another name)",
-            quote(id),
-            quote(old),
-            quote(new),
+    if let Some(first) = (report.renamed.first.first()).filter(|it| it.decision.is_none()) {
+        return Err(Error::Ambiguous(format!(
+            "{first}; decide whether this is the same person or a new person ({} in all have \
+             another name)",
             report.renamed.count
+        )));
+    }
+    match (list.options.confirm.as_ref()).is_none_or(|plan| *plan == report.plan) {
+        true => Ok(()),
+        false => Err(Error::Agent(lantern_agent::Error::Conflict(
+            "nothing was imported, because the roster, the file or the options have changed since \
+             that preview; look at a new one"
+                .into(),
         ))),
     }
 }

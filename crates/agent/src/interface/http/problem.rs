@@ -64,14 +64,16 @@ impl From<Error> for Problem {
             }
             Error::Locked => StatusCode::LOCKED,
             Error::WrongPassphrase => StatusCode::UNAUTHORIZED,
-            Error::KeyReused | Error::Conflict(_) | Error::SharedPhone(_) => StatusCode::CONFLICT,
+            Error::KeyReused | Error::Conflict(_) | Error::SharedPhone(_) | Error::Renamed(_) => {
+                StatusCode::CONFLICT
+            }
             Error::Stopped | Error::Unresponsive => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         let mut problem = Self::new(status, error.to_string());
         match error {
             Error::Refused(refusal) => problem.refusal = Some(refusal),
-            Error::Unmergeable(people) | Error::SharedPhone(people) => {
+            Error::Unmergeable(people) | Error::SharedPhone(people) | Error::Renamed(people) => {
                 problem.people = Some(people)
             }
             _ => {}

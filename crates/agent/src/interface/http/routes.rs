@@ -17,8 +17,8 @@ use serde_json::{Value, json};
 use super::problem::{self, Problem};
 use super::{bodies, downloads};
 use crate::{
-    Agent, AlertId, AlertsQuery, Decisions, Draft, Error, Lock, Login, Others, PeopleQuery, Person,
-    Preferences,
+    Agent, AlertId, AlertsQuery, Decisions, Draft, Error, Lock, Login, Others, PeopleQuery,
+    Preferences, Upsert,
 };
 
 /// The worker answers between any two pieces of work, so one that takes longer is stuck.
@@ -114,7 +114,7 @@ async fn people(agent: Agent, Query(query): Query<PeopleQuery>) -> impl IntoResp
     agent.people(query).await.map(Json)
 }
 
-async fn upsert(agent: Agent, Json(people): Json<Vec<Person>>) -> impl IntoResponse {
+async fn upsert(agent: Agent, Json(people): Json<Vec<Upsert>>) -> impl IntoResponse {
     agent.upsert(people).await.map(Json)
 }
 

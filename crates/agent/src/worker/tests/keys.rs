@@ -211,7 +211,7 @@ fn a_merged_text_shares_its_template_and_never_goes_by_a_cohort() {
     };
     bench
         .worker()
-        .upsert(odd.iter().enumerate().map(named).collect())
+        .upsert(odd.iter().enumerate().map(named).map(steps::same).collect())
         .unwrap();
     bench.drain();
     let body =

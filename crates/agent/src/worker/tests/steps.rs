@@ -1,7 +1,7 @@
 //! Steps that several tests take.
 
 use super::*;
-use crate::{AlertId, AlertStatus, Person};
+use crate::{AlertId, AlertStatus, Person, Renamed, Upsert};
 
 /// Long enough that a test's next few calls come first, on a loaded machine too.
 pub const SOON_MS: u64 = 1_000;
@@ -13,7 +13,7 @@ impl Bench {
             groups: groups.iter().map(|it| it.to_string()).collect(),
             ..Person::with_id(id.into())
         };
-        self.worker().upsert(vec![person]).unwrap();
+        self.worker().upsert(vec![same(person)]).unwrap();
     }
 
     /// As when the agent is told to stop, and is not killed.
@@ -55,6 +55,14 @@ impl Bench {
     pub fn notices(&self, label: &str) -> Vec<(lantern_notification::Notice, &str)> {
         let notices = self.phones[label].notices.iter();
         notices.map(|it| (it.notice.unwrap(), &*it.text)).collect()
+    }
+}
+
+/// Whatever her name, she is the same person.
+pub fn same(person: Person) -> Upsert {
+    Upsert {
+        renamed: Some(Renamed::Same),
+        ..person.into()
     }
 }
 

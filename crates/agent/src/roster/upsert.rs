@@ -1,0 +1,115 @@
+//! From what a caller says of a person to a change, or to the question that must be answered first.
+
+use serde::{Deserialize, Serialize};
+
+use super::index::Roster;
+use super::names::is_renamed;
+use super::person::{Arrival, Change, Person};
+use super::rows::{self, Record};
+use crate::error::{Affected, Error};
+use crate::store::{Store, unless_damaged};
+
+/// The version of someone who is not on the roster.
+pub const NO_VERSION: &str = "none";
+
+/// A person's details, with what the caller knows of whom they replace.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upsert {
+    #[serde(flatten)]
+    pub person: Person,
+    /// Whose details these are, so that her id can change. Otherwise they are the id's holder's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uid: Option<String>,
+    /// The version that was read. If she has another by now, nothing changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub renamed: Option<Renamed>,
+}
+
+/// The organizer's answer about an id that has another name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Renamed {
+    /// She keeps her phone, her alerts and any opt-out.
+    Same,
+    /// The earlier holder is removed, and nothing of hers passes on.
+    New,
+}
+
+impl From<Person> for Upsert {
+    fn from(person: Person) -> Self {
+        Self {
+            person,
+            uid: None,
+            version: None,
+            renamed: None,
+        }
+    }
+}
+
+impl Roster {
+    /// Changes with her details, and is never another person's.
+    pub(super) fn version(&self, store: &Store, number: u32, record: &Record) -> String {
+        let details = postcard::to_stdvec(&(number, record.salt, &record.person));
+        let tag = store.tag("version", &details.expect("a person is plain data"));
+        format!("{:016x}", u64::from_be_bytes(tag.as_chunks().0[0]))
+    }
+
+    /// Those who still need an answer are added to `undecided`, and make no change.
+    pub fn plan(
+        &self,
+        store: &Store,
+        upserts: impl IntoIterator<Item = Upsert>,
+        undecided: &mut Affected,
+    ) -> Result<Vec<Change>, Error> {
+        let mut changes = Vec::new();
+        for upsert in upserts {
+            let known = self.holder(store, &upsert)?;
+            let person = upsert.person;
+            let question = match &known {
+                Some(known) => is_renamed(&known.name, &person.name)
+                    .then(|| format!("was \u{201c}{}\u{201d}", known.name)),
+                None => (self.opt_outs.arrival(store, &person)? == Arrival::Undecided)
+                    .then(|| "someone opted out under this id".into()),
+            };
+            let from = known.map(|it| it.id).filter(|id| *id != person.id);
+            // An answer to no question must not cut off a whole list's phones.
+            match (question, upsert.renamed, from) {
+                (Some(reason), None, _) => undecided.add(&person.id, &person.name, reason),
+                (Some(_), Some(Renamed::New), from) => {
+                    changes.extend(from.map(Change::Remove));
+                    changes.push(Change::Replace(person));
+                }
+                (_, _, Some(from)) => changes.push(Change::Move { from, person }),
+                (_, _, None) => changes.push(Change::Put(person)),
+            }
+        }
+        Ok(changes)
+    }
+
+    /// Whose details would be replaced, if she is as the caller last saw her.
+    fn holder(&self, store: &Store, upsert: &Upsert) -> Result<Option<Person>, Error> {
+        let id = &upsert.person.id;
+        let conflict = |what: &str| Err(Error::Conflict(format!("{id:?} {what}")));
+        let number = self.number(upsert.uid.as_ref().unwrap_or(id)).ok();
+        let version = upsert.version.as_deref();
+        let Some(number) = number else {
+            return match (&upsert.uid, version) {
+                (None, None | Some(NO_VERSION)) => Ok(None),
+                _ => conflict("has been removed since you read their details"),
+            };
+        };
+        if version == Some(NO_VERSION) || self.number(id).is_ok_and(|other| other != number) {
+            return conflict("is already someone's id");
+        }
+        let Some(record) = unless_damaged(rows::record(store, number))? else {
+            return Ok(self.id(number).map(|id| Person::with_id(id.into())));
+        };
+        match version.is_none_or(|it| it == self.version(store, number, &record)) {
+            true => Ok(Some(record.person)),
+            false => conflict("has been changed since you read their details; read them again"),
+        }
+    }
+}
