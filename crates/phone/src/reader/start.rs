@@ -102,19 +102,25 @@ impl<T: Transport> Reader<'_, T> {
 
     /// A source's word is not enough to skip pages: its oldest page must be certified, and so much
     /// older than the newest that the signed retention lets everything before it go.
-    pub(super) fn skip_pruned(&mut self, head: Head) -> Result<(), Trouble> {
-        if head.first <= self.next() {
-            return Ok(());
-        }
+    pub(super) fn check_pruning(&mut self, head: Head) -> Result<(), Trouble> {
         let newest = self.newest.ok_or(Trouble::Withheld)?.round;
         let settings = &self.directories.at(newest).settings;
         let retention = settings.retention_rounds.ok_or(Trouble::Withheld)?;
         let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
         let (pages, outcome) = self.fetch(head.first, 1);
         outcome?;
-        if newest.0.saturating_sub(pages[0].header().round.0) + gap_rounds < retention {
+        let age_rounds = newest.0.saturating_sub(pages[0].header().round.0);
+        if age_rounds + gap_rounds * (1 + self.edge_pages) < retention {
             return Err(Trouble::Withheld);
         }
+        Ok(())
+    }
+
+    pub(super) fn skip_pruned(&mut self, head: Head) -> Result<(), Trouble> {
+        if head.first <= self.next() {
+            return Ok(());
+        }
+        self.check_pruning(head)?;
         let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..head.first;
         self.cursor = Some(Cursor::starting_at(PageNumber(head.first)));
         if !missed.is_empty() {

@@ -21,6 +21,7 @@ use crate::transport::{Head, Source, Transport, read_body};
 
 /// The time that a source gets to connect and to show a recent page.
 const VISIT_MS: u64 = 3000;
+const MAX_EDGE_PAGES: u64 = 16;
 
 pub(crate) struct Reader<'a, T> {
     pub(super) transport: T,
@@ -42,6 +43,9 @@ pub(crate) struct Reader<'a, T> {
     pub(super) newest: Option<Header>,
     /// That of the page before the cursor, if it came in this run.
     pub(super) column_bytes: Option<u16>,
+    /// Replicas prune a page in every round. So many of their oldest are taken to be gone, or a
+    /// phone on a slow link would ask for each just too late, for ever.
+    pub(super) edge_pages: u64,
     has_been_level: bool,
     pub(super) rotation: Rotation,
     pub(super) timetable: Timetable,
@@ -89,6 +93,7 @@ impl<'a, T: Transport> Reader<'a, T> {
             anchor: start.cursor,
             newest: None,
             column_bytes: None,
+            edge_pages: 0,
             has_been_level: false,
             rotation: Rotation::default(),
             timetable: Timetable::default(),
@@ -146,6 +151,9 @@ impl<'a, T: Transport> Reader<'a, T> {
             .failed(source, &trouble, now_ms, &mut self.rng);
         if self.was_slow(&trouble) {
             self.congestion.left_slow_source();
+        }
+        if matches!(trouble, Trouble::Status(410)) {
+            self.edge_pages = (2 * self.edge_pages).clamp(1, MAX_EDGE_PAGES);
         }
         let not_held = matches!(trouble, Trouble::Status(404));
         let is_stuck = matches!(trouble, Trouble::Forked | Trouble::Stale);
@@ -256,7 +264,11 @@ impl<'a, T: Transport> Reader<'a, T> {
 
     pub(super) fn head(&mut self) -> Result<Head, Trouble> {
         self.get("head")?;
-        let head = Head::read(&mut self.transport)?;
+        let mut head = Head::read(&mut self.transport)?;
+        if head.first > 0 {
+            head.first = (head.first.saturating_add(self.edge_pages))
+                .min(head.next.saturating_sub(1).max(head.first));
+        }
         self.announce(head.next);
         Ok(head)
     }

@@ -51,6 +51,10 @@ pub struct Link {
     /// When that limit ends.
     pub clears_ms: Option<u64>,
     pub carried_bytes: u64,
+    /// Added to every round trip.
+    pub detour_ms: u64,
+    /// Replicas drop each page as soon as the retention lets them.
+    pub prunes: bool,
     /// Whole pages that were asked for and held.
     pub page_count: usize,
     /// Until they are found out, replicas answer from these pages unless asked for a certificate.
@@ -115,7 +119,9 @@ impl Replicas<'_> {
             .pages
             .partition_point(|page| page.saved_ms < long_ago_ms) as u64;
         let missing = (sure..).find(|page| self.arrival_ms(relay, *page) > self.clock.get());
-        self.first..missing.unwrap()
+        let (next, settings) = (missing.unwrap(), &self.world.local.directory.settings);
+        let kept = settings.retention_rounds.filter(|_| self.link.prunes);
+        kept.map_or(self.first, |pages| next.saturating_sub(pages + 1))..next
     }
 
     /// Fails if the deadline or the end of the run comes first.
@@ -344,7 +350,7 @@ impl Replicas<'_> {
             ask: ask.cloned(),
         });
         self.body.clear();
-        self.wait_until(self.clock.get() + ROUND_TRIP_MS)?;
+        self.wait_until(self.clock.get() + ROUND_TRIP_MS + self.link.detour_ms)?;
         match self.fault(relay, self.clock.get()) {
             Some(Fault::Dead) => Err(io::Error::from(io::ErrorKind::ConnectionRefused))?,
             Some(Fault::Paused) => self.wait_until(u64::MAX)?,

@@ -142,13 +142,21 @@ impl<T: Transport> Reader<'_, T> {
         self.allow(ANSWER_MS);
         let head = self.head()?;
         self.check_clock(head)?;
-        let reach = &mut progress.reach[Track::InOrder as usize];
-        if self.cursor.is_none() || head.first > self.next() {
+        let [reach, preview] = &mut progress.reach;
+        // A query covers pages before the cursor, which are pruned first.
+        if self.cursor.is_none() || head.first > reach.first().unwrap_or(self.next()) {
             self.allow(ANSWER_MS);
             self.preview(head)?;
             self.place()?;
-            self.skip_pruned(head)?;
-            *reach = Reach::default();
+            match reach.first().is_some() && head.first <= self.next() {
+                true => self.check_pruning(head)?,
+                false => self.skip_pruned(head)?,
+            }
+            reach.forget_before(head.first);
+        }
+        let newest_from = head.next.saturating_sub(PREVIEW_BEYOND_PAGES);
+        if (preview.first()).is_some_and(|first| first < head.first.max(newest_from)) {
+            *preview = Reach::default();
         }
         // Phones that start together must not tick together.
         let (now_ms, phase_ms) = (

@@ -39,6 +39,15 @@ impl Reach {
         self.owed_ticks = if self.digests.is_empty() { 0 } else { STEPS };
     }
 
+    pub fn first(&self) -> Option<u64> {
+        self.digests.first().map(|digest| digest.number().0)
+    }
+
+    pub fn forget_before(&mut self, page: u64) {
+        self.digests.retain(|digest| digest.number().0 >= page);
+        self.bare_pages = self.bare_pages.min(self.digests.len());
+    }
+
     /// The most pages that this tick or one of the latest brought, whose alerts may be half fetched.
     pub fn most_pages(&self, new: usize) -> u64 {
         self.latest.into_iter().fold(new, usize::max) as u64
