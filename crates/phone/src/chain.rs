@@ -1,11 +1,12 @@
 //! Certificate and chain checks. A cursor moves only across a verified page that extends it.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
+use lantern_notification::{Columns, Layout};
 use lantern_protocol::light::{BareRun, Digest, Run};
 use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Hash, Header, PageNumber, Round, SignedDirectory,
+    Bucket, CertifiedPage, Directories, Hash, Header, Page, PageNumber, Round, SignedDirectory,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,15 @@ use crate::error::Trouble;
 
 /// A page of the expected bucket that a majority of its replicas signed. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct VerifiedPage(Arc<Checked<CertifiedPage>>);
+pub struct VerifiedPage(Arc<Checked<Whole>>);
+
+pub(crate) struct WeakPage(Weak<Checked<Whole>>);
+
+struct Whole {
+    certified: CertifiedPage,
+    /// Indexed by the first keeper that scans it.
+    columns: OnceLock<Columns>,
+}
 
 /// The digest of such a page, or of one that a replica says follows it.
 #[derive(Clone, Debug)]
@@ -67,14 +76,17 @@ impl VerifiedPage {
         let directory = named_by(directories, &header)?;
         let head = page.verify(&directory)?;
         Ok(Self(Arc::new(Checked {
-            page,
+            page: Whole {
+                certified: page,
+                columns: OnceLock::new(),
+            },
             link: Link { header, head },
             directory,
         })))
     }
 
     pub fn certified(&self) -> &CertifiedPage {
-        &self.0.page
+        &self.0.page.certified
     }
 
     pub fn header(&self) -> &Header {
@@ -98,6 +110,36 @@ impl VerifiedPage {
 
     pub(crate) fn link(&self) -> &Link {
         &self.0.link
+    }
+
+    pub(crate) fn columns(&self) -> &Columns {
+        self.0.page.columns.get_or_init(|| {
+            let layout = Layout::of(&self.directory().settings);
+            let body = self.certified().page.body.clone();
+            Columns::new(self.header().number.0, self.time_ms(), layout, body)
+        })
+    }
+
+    /// Whether `page` is this one, to a phone with these directories.
+    pub(crate) fn stands_for(&self, directories: &Directories, page: &Page) -> bool {
+        let is_same = |named: SignedDirectory| named.id() == self.directory().id();
+        self.certified().page == *page && named_by(directories, &page.header).is_ok_and(is_same)
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakPage {
+        WeakPage(Arc::downgrade(&self.0))
+    }
+}
+
+impl WeakPage {
+    pub fn upgrade(&self) -> Option<VerifiedPage> {
+        self.0.upgrade().map(VerifiedPage)
+    }
+}
+
+impl std::fmt::Debug for Whole {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.certified.fmt(f)
     }
 }
 

@@ -12,15 +12,19 @@ mod clock;
 mod error;
 mod handover;
 mod keeper;
+mod line;
 mod net;
 mod options;
 mod phone;
+mod pool;
 mod reader;
 mod report;
+mod simulated;
 #[cfg(test)]
 mod simulation;
 mod store;
 mod transport;
+mod verdict;
 
 pub use chain::VerifiedPage;
 pub use error::{Error, Trouble};
@@ -29,7 +33,9 @@ pub use keeper::{
     OrganizerStatus, Preferences, QuietHours, Standing, Status, Window,
 };
 pub use lantern_notification::{AlertId, Kind};
-pub use net::{Client, ClientError, Control};
+pub use net::{Client, ClientError, Control, EventLoop, Sockets, Waker};
 pub use options::{Light, Options, Reads};
 pub use phone::Phone;
-pub use transport::{Head, Source};
+pub use pool::Pool;
+pub use simulated::SimulatedPhone;
+pub use transport::{Connection, Head, Network, Piece, Request, Source};

@@ -1,5 +1,6 @@
 //! A phone: its state, where that is stored, and the two threads that run it.
 
+use std::io;
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError;
 use std::thread;
@@ -11,21 +12,21 @@ use lantern_protocol::{Directories, OrganizerId, PageNumber};
 use crate::chain::Cursor;
 use crate::clock::{Moment, uptime_ms};
 use crate::error::Error;
-use crate::handover::{Stamped, Taker, handover};
+use crate::handover::{Giver, Stamped, Taker, handover};
 use crate::keeper::{
     Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record, State, Status,
 };
-use crate::net::{Control, Network};
+use crate::net::{Control, EventLoop, Sockets};
 use crate::options::{Options, Reads};
-use crate::reader::Reader;
-use crate::report::Report;
+use crate::pool::Pool;
+use crate::reader::{Means, Reader};
+use crate::report::{Report, Start};
 use crate::store::{RunLock, Store};
+use crate::verdict::Verdict;
 
 /// An app may hang up when it first hears whether the phone is current. It hears that a whole number
 /// of these after the reader knew, so that the time spent on an alert does not show.
 const VERDICT_STEP_MS: u64 = 500;
-/// A run that is still catching up counts as cut off when it has got nowhere for this long.
-const CATCH_UP_STALL_MS: u64 = 15_000;
 /// A run that gets no reports still looks this often for what other handles changed.
 const LOOK_AGAIN_MS: u64 = 2000;
 
@@ -148,7 +149,8 @@ impl Phone {
                 return Err(Error::BadRate);
             }
         }
-        let network = Network::new(control, options.cache.as_deref())?;
+        let events = EventLoop::new()?;
+        let sockets = Sockets::new(&events, 0, control).with_cache(options.cache.as_deref())?;
         let lock = self.store.as_ref().map(Store::lock_for_run).transpose()?;
         self.update(false, |_| Ok(()))?;
         if let Some(store) = self.store.as_ref().filter(|_| !self.state.has_lookback()) {
@@ -158,18 +160,15 @@ impl Phone {
             control.set_proxy(state.preferences.parsed_proxy()?);
             Ok(state.begin_run(options.reads, Moment::now()))
         })?;
-        let (mut giver, reports) = handover();
-        let read = move || {
-            let mut report = |report| giver.give(report);
-            let (cached, rng) = (options.cache.is_some(), rand::make_rng());
-            Reader::new(start, options.reads, cached, network, rng, &mut report).run();
-        };
+        let (giver, reports) = handover();
         thread::scope(|scope| {
-            thread::Builder::new()
-                .name("phone reader".into())
-                .spawn_scoped(scope, read)?;
+            let read = move || read(start, options, control, (events, sockets), giver);
+            let reader = thread::Builder::new().name("phone reader".into());
+            let reader = reader.spawn_scoped(scope, read)?;
             let _stop = StopOnDrop(control);
-            self.keep(reports, control, lock.as_ref(), &mut on_event)
+            self.keep(reports, control, lock.as_ref(), &mut on_event)?;
+            let outcome = reader.join();
+            Ok::<_, Error>(outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
         })?;
         self.end_run()
     }
@@ -181,33 +180,17 @@ impl Phone {
         lock: Option<&RunLock>,
         on_event: &mut impl FnMut(Event),
     ) -> Result<(), Error> {
-        let (mut caught_up, mut said_current, mut level_ms) = (false, None, None);
+        let (mut verdict, mut level_ms) = (Verdict::default(), None);
         loop {
-            caught_up |= self.state.has_caught_up();
-            let (now, stalls_ms) = (
-                Moment::now(),
-                self.state.heard().uptime_ms + CATCH_UP_STALL_MS,
-            );
-            let left_ms = match caught_up {
-                true => self.state.current_for_ms(now),
-                false => stalls_ms.saturating_sub(now.uptime_ms),
-            };
-            let in_time = left_ms > 0;
-            if (caught_up || !in_time) && said_current != Some(in_time) {
-                if said_current.replace(in_time).is_none() {
-                    wait_for_step(control, level_ms.unwrap_or(stalls_ms));
+            let is_first = !verdict.is_given();
+            let (event, holds_ms) = verdict.review(&self.state, Moment::now());
+            if let Some(event) = event {
+                if is_first {
+                    wait_for_step(control, level_ms.unwrap_or(Verdict::stalls_ms(&self.state)));
                 }
-                on_event(if in_time {
-                    Event::Current
-                } else {
-                    Event::CutOff
-                });
+                on_event(event);
             }
-            let wait_ms = if in_time {
-                left_ms.min(LOOK_AGAIN_MS)
-            } else {
-                LOOK_AGAIN_MS
-            };
+            let wait_ms = holds_ms.min(LOOK_AGAIN_MS);
             let batch = match reports.take(Duration::from_millis(wait_ms)) {
                 Ok(batch) => batch,
                 Err(RecvTimeoutError::Timeout) => Vec::new(),
@@ -271,6 +254,37 @@ impl Phone {
             None => change(&mut self.state),
         }
     }
+}
+
+/// The reader's thread.
+fn read(
+    start: Start,
+    options: &Options,
+    control: &Control,
+    (mut events, sockets): (EventLoop, Sockets),
+    mut giver: Giver,
+) -> io::Result<()> {
+    let means = Means {
+        reads: options.reads,
+        cached: options.cache.is_some(),
+        network: Box::new(sockets),
+        rng: rand::make_rng(),
+        pool: Pool::NONE,
+    };
+    let mut reader = Reader::new(start, means, control.now_ms());
+    control.set_reader(Some(events.waker(0)));
+    while !control.is_stopped() {
+        if control.take_push() {
+            reader.push();
+        }
+        let (reports, wake_ms) = reader.step(control.now_ms());
+        // A stop cuts the sockets, which is no source's fault.
+        let is_news = |it: &Report| !matches!(it, Report::Left(..)) || !control.is_stopped();
+        (reports.into_iter().filter(is_news)).for_each(|report| giver.give(report));
+        events.wait(control.time_until(wake_ms))?;
+    }
+    control.set_reader(None);
+    Ok(())
 }
 
 /// Sleeps until the next whole step after `since_ms`.

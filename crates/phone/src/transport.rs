@@ -1,11 +1,14 @@
 //! What the reader needs of a network, and how it reads the answers.
+//!
+//! Nothing here waits. Whoever runs a reader steps it again when one of its connections has news.
 
 use std::fmt;
 use std::io::Read;
 
+use bytes::Bytes;
 use lantern_protocol::light::{Ask, Frame, Reply};
 use lantern_protocol::page::{CONTEXT_BYTES, HEADER_BYTES, WITHOUT_CONTEXT};
-use lantern_protocol::{Bucket, CertifiedPage, Directories, RelayId};
+use lantern_protocol::{Bucket, CertifiedPage, RelayEntry, RelayId};
 use serde::Deserialize;
 
 use crate::error::Trouble;
@@ -24,72 +27,53 @@ pub struct Head {
     pub next: u64,
 }
 
-/// A request fails at `at_ms`, unless bytes are still coming.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Deadline {
-    pub at_ms: u64,
-    pub silence_ms: u64,
-    pub latest_ms: u64,
+/// Sockets, or a simulation of them.
+pub trait Network {
+    /// Connects to the relay, or to the run's cache. A failure comes out of [`Connection::receive`].
+    fn dial(&mut self, relay: Option<&RelayEntry>) -> Box<dyn Connection>;
 }
 
-/// A clock, and one response at a time. Reading yields the current response's body.
-pub(crate) trait Transport: Read {
-    /// Unix time by the phone's clock at the start, which never jumps afterwards.
-    fn now_ms(&self) -> u64;
-    /// Returns false once the run is stopped.
-    fn sleep_until(&mut self, at_ms: u64) -> bool;
-    /// Sleeps until `at_ms` or a push. Returns false once the run is stopped.
-    fn doze_until(&mut self, at_ms: u64) -> bool;
-    /// Bounds every later request and read.
-    fn set_deadline(&mut self, deadline: Deadline);
-    /// When bytes last came, even those of a handshake or of part of a TLS record.
-    fn heard_ms(&self) -> u64;
-    /// A GET.
-    fn request(
-        &mut self,
-        directories: &Directories,
-        source: Source,
-        path: &str,
-    ) -> Result<(), Trouble>;
-    /// Sends a light reader's frame. The response is the reply, without its length.
-    fn exchange(
-        &mut self,
-        directories: &Directories,
-        source: Source,
-        bucket: Bucket,
-        ask: &Ask,
-    ) -> Result<(), Trouble>;
-    /// Closes every connection but any to `kept`.
-    fn hang_up(&mut self, kept: Option<Source>);
+/// Carries one request and its answer at a time. Dropping it hangs up.
+pub trait Connection {
+    /// It may come before the connection is made.
+    fn send(&mut self, request: Request<'_>);
+    /// The next piece of the answer, or `None` until more has come. An error ends the connection.
+    fn receive(&mut self) -> Result<Option<Piece>, Trouble>;
+    /// Grows with any sign of life, even a handshake or part of a TLS record.
+    fn received_bytes(&self) -> u64;
+    /// Whether the server has said that it takes no more requests.
+    fn is_closing(&self) -> bool {
+        false
+    }
+    /// Whether it waits for a name or a proxy, which is not the server's fault and has its own limit.
+    fn is_excused(&self) -> bool {
+        false
+    }
+}
+
+/// As docs/http.md describes them.
+#[derive(Clone, Copy, Debug)]
+pub enum Request<'a> {
+    Get(&'a str),
+    Post(&'a str, &'a [u8]),
+    /// A light reader's frame, after which the connection carries only those. The answer is the
+    /// reply without its length.
+    Light(Bucket, &'a Ask),
+}
+
+/// An answer is perhaps a refusal, then any bytes, and then its end.
+#[derive(Debug)]
+pub enum Piece {
+    Refused(Trouble),
+    Bytes(Bytes),
+    End,
 }
 
 impl Head {
-    pub(crate) fn read(body: &mut impl Read) -> Result<Self, Trouble> {
-        serde_json::from_slice(&read_body(body, 1024)?).or(Err(Trouble::Malformed))
-    }
-}
+    pub(crate) const MAX_BYTES: usize = 1024;
 
-impl Deadline {
-    pub fn fixed(at_ms: u64) -> Self {
-        Self {
-            at_ms,
-            silence_ms: 0,
-            latest_ms: at_ms,
-        }
-    }
-
-    /// When to give up, if nothing more comes after `heard_ms`.
-    pub fn given(self, heard_ms: u64) -> u64 {
-        (heard_ms + self.silence_ms).clamp(self.at_ms, self.latest_ms)
-    }
-
-    pub fn no_sooner_than(self, at_ms: u64) -> Self {
-        let later_ms = at_ms.saturating_sub(self.at_ms);
-        Self {
-            at_ms: self.at_ms + later_ms,
-            latest_ms: self.latest_ms + later_ms,
-            ..self
-        }
+    pub(crate) fn parse(body: &[u8]) -> Result<Self, Trouble> {
+        serde_json::from_slice(body).or(Err(Trouble::Malformed))
     }
 }
 
@@ -99,16 +83,6 @@ impl fmt::Display for Source {
             Self::Relay(id) => write!(f, "relay {id}"),
             Self::Cache => f.write_str("the cache"),
         }
-    }
-}
-
-pub(crate) fn read_body(body: &mut impl Read, max_bytes: usize) -> Result<Vec<u8>, Trouble> {
-    let mut bytes = Vec::new();
-    body.take(max_bytes as u64 + 1).read_to_end(&mut bytes)?;
-    if bytes.len() > max_bytes {
-        Err(Trouble::Malformed)
-    } else {
-        Ok(bytes)
     }
 }
 
@@ -134,8 +108,8 @@ pub(crate) fn read_page(
 }
 
 /// A refusal is a [`Trouble`].
-pub(crate) fn read_reply(body: &mut impl Read) -> Result<Reply, Trouble> {
-    match Reply::decode(&read_body(body, Reply::MAX_BYTES)?).or(Err(Trouble::Malformed))? {
+pub(crate) fn parse_reply(body: &[u8]) -> Result<Reply, Trouble> {
+    match Reply::decode(body).or(Err(Trouble::Malformed))? {
         Reply::Refused(refused) => Err(refused.into()),
         reply => Ok(reply),
     }

@@ -37,6 +37,14 @@ pub fn tcp_blocking(
     wait(&outcome, PROXY_LIMIT, &stopped)?.ok_or(ErrorKind::TimedOut)?
 }
 
+/// The address, if there is only one and no look-up has to be waited for.
+pub fn sole_address(address: &str) -> Option<SocketAddr> {
+    let (done, answer) = channel();
+    SYSTEM.look_up(address, move |found| drop(done.send(found)));
+    let [address] = answer.try_recv().ok()?.ok()?.try_into().ok()?;
+    Some(address)
+}
+
 pub(super) fn direct(
     names: &Arc<Names>,
     address: &str,

@@ -12,7 +12,7 @@ mod proxy;
 
 use std::time::Duration;
 
-pub use blocking::tcp_blocking;
+pub use blocking::{sole_address, tcp_blocking};
 #[cfg(feature = "async")]
 pub use nonblocking::tcp;
 pub use proxy::{BadProxy, Proxy};

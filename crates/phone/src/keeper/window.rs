@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use ed25519_dalek::VerifyingKey;
-use lantern_notification::{Columns, LOOKBACK_PAGES, Layout};
+use lantern_notification::{Columns, LOOKBACK_PAGES};
 use lantern_protocol::{OrganizerId, SignedDirectory};
 
 use crate::chain::VerifiedPage;
@@ -38,10 +38,10 @@ impl Window {
             self.pages.remove(0);
             self.columns.remove(0);
         }
-        let layout = Layout::of(&page.directory().settings);
-        let body = page.certified().page.body.clone();
-        self.columns
-            .push(Columns::new(number.0, page.time_ms(), layout, body));
+        if self.columns.len() as u64 == LOOKBACK_PAGES {
+            self.columns.reserve_exact(1);
+        }
+        self.columns.push(page.columns().clone());
         self.devices.set(page.directory());
         self.pages.push(page);
     }

@@ -1,25 +1,26 @@
 //! Single requests to one chosen relay, for tools. Pages come back unverified.
 
-use std::time::Duration;
+use std::io::{self, ErrorKind};
+use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lantern_protocol::light::{Ask, Reply};
+use lantern_protocol::light::{Ask, Frame, Reply};
 use lantern_protocol::{Bucket, CertifiedPage, PageNumber, RelayEntry, SignedDirectory};
 
+use super::connection::HttpConnection;
 use super::control::Control;
 use super::endpoint::Endpoint;
-use super::http::Connection;
+use super::event_loop::EventLoop;
 use crate::error::Trouble;
-use crate::transport::{Deadline, Head, read_body, read_page, read_reply};
-
-const MAX_EXPLANATION_BYTES: usize = 1024;
+use crate::line::Line;
+use crate::transport::{Head, Request, parse_reply, read_page};
 
 /// A kept-alive, pinned connection to one relay's public listener.
 pub struct Client {
     endpoint: Endpoint,
-    control: Control,
     timeout: Duration,
-    connection: Option<Connection>,
+    open: Option<(EventLoop, Line<HttpConnection>)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -34,17 +35,20 @@ pub enum ClientError {
 impl Client {
     /// Connects at the first request. `timeout` bounds each request as a whole.
     pub fn new(relay: &RelayEntry, timeout: Duration) -> Self {
+        Self::at(Endpoint::relay(relay), timeout)
+    }
+
+    pub(super) fn at(endpoint: Endpoint, timeout: Duration) -> Self {
         Self {
-            endpoint: Endpoint::relay(relay),
-            control: Control::default(),
+            endpoint,
             timeout,
-            connection: None,
+            open: None,
         }
     }
 
     pub fn head(&mut self, bucket: Bucket) -> Result<Head, ClientError> {
         let body = self.get(&format!("/v1/buckets/{bucket}/head"))?;
-        Ok(Head::read(&mut &body[..])?)
+        Ok(Head::parse(&body)?)
     }
 
     /// From one to `count` pages: a relay bounds the size of an answer.
@@ -65,46 +69,56 @@ impl Client {
     }
 
     pub fn get(&mut self, path: &str) -> Result<Bytes, ClientError> {
-        self.request(path, None)
+        self.request(Request::Get(path))
     }
 
     pub fn post(&mut self, path: &str, body: &[u8]) -> Result<Bytes, ClientError> {
-        self.request(path, Some(body))
+        self.request(Request::Post(path, body))
     }
 
     /// One exchange of a light reader's frames. The connection then serves that bucket's frames only.
     pub fn ask(&mut self, bucket: Bucket, ask: &Ask) -> Result<Reply, Trouble> {
-        let mut connection = self.connect()?;
-        connection.exchange(bucket, ask)?;
-        let reply = read_reply(&mut connection)?;
-        self.connection = Some(connection);
-        Ok(reply)
+        parse_reply(&self.exchange(Request::Light(bucket, ask), Reply::MAX_BYTES)?)
     }
 
-    fn connect(&mut self) -> Result<Connection, Trouble> {
-        let deadline = Deadline::fixed(self.control.now_ms() + self.timeout.as_millis() as u64);
-        let mut connection = match self.connection.take().filter(Connection::is_reusable) {
-            Some(connection) => connection,
-            None => Connection::open(&self.endpoint, &self.control, deadline)?,
+    fn request(&mut self, request: Request<'_>) -> Result<Bytes, ClientError> {
+        let trouble = match self.exchange(request, SignedDirectory::MAX_BYTES) {
+            Ok(answer) => return Ok(answer.into()),
+            Err(trouble) => trouble,
         };
-        connection.set_deadline(deadline);
-        Ok(connection)
-    }
-
-    fn request(&mut self, path: &str, body: Option<&[u8]>) -> Result<Bytes, ClientError> {
-        self.connection.take_if(|open| open.is_upgraded());
-        let mut connection = self.connect()?;
-        connection.send(path, body).map_err(Trouble::from)?;
-        if let Err(trouble) = connection.receive() {
-            return Err(match read_body(&mut connection, MAX_EXPLANATION_BYTES) {
-                Ok(text) if !text.is_empty() => {
-                    ClientError::Refused(trouble, String::from_utf8_lossy(&text).into())
+        let open = self.open.take();
+        Err(
+            match (open.as_ref().map(|(_, line)| line.explanation()), &trouble) {
+                (Some(text @ [_, ..]), Trouble::Status(_) | Trouble::Busy(_)) => {
+                    ClientError::Refused(trouble, String::from_utf8_lossy(text).into())
                 }
                 _ => trouble.into(),
-            });
+            },
+        )
+    }
+
+    fn exchange(&mut self, request: Request<'_>, max_bytes: usize) -> Result<Vec<u8>, Trouble> {
+        let open = match self.open.take().filter(|(_, line)| line.takes(request)) {
+            Some(open) => open,
+            None => {
+                let (events, endpoint) = (EventLoop::new()?, self.endpoint.clone());
+                let connection =
+                    HttpConnection::open(endpoint, &events.waker(0), &Control::default());
+                (events, Line::new(Box::new(connection)))
+            }
+        };
+        let (events, line) = self.open.insert(open);
+        line.send(request);
+        let mut began = Instant::now();
+        loop {
+            if line.is_excused() {
+                began = Instant::now();
+            }
+            if let Poll::Ready(answer) = line.body(max_bytes, 0) {
+                return answer;
+            }
+            let left = self.timeout.checked_sub(began.elapsed());
+            events.wait(left.ok_or(io::Error::from(ErrorKind::TimedOut))?)?;
         }
-        let answer = read_body(&mut connection, SignedDirectory::MAX_BYTES)?;
-        self.connection = Some(connection);
-        Ok(answer.into())
     }
 }

@@ -1,14 +1,16 @@
 //! The handle by which other threads stop, wake and meter a running phone.
 
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lantern_link::dial::Proxy;
 use lantern_protocol::clock::now_ms;
+use mio::net::TcpStream;
 use parking_lot::{Condvar, Mutex};
 
+use super::event_loop::Waker;
 use crate::clock::uptime_ms;
 
 /// A thread's sleep does not count the time for which the phone is suspended, so it looks at the
@@ -24,7 +26,6 @@ pub struct Control(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     clock: Clock,
-    heard_ms: AtomicU64,
     signals: Mutex<Signals>,
     signalled: Condvar,
     sent_bytes: AtomicU64,
@@ -38,10 +39,15 @@ struct Signals {
     stopped: bool,
     pushed: bool,
     proxy: Option<Proxy>,
+    reader: Option<Waker>,
     sockets: Vec<Weak<TcpStream>>,
 }
 
 impl Signals {
+    fn wake_reader(&self) {
+        self.reader.iter().for_each(Waker::wake);
+    }
+
     fn cut_sockets(&self) {
         for socket in self.sockets.iter().filter_map(Weak::upgrade) {
             // This fails only if the peer has closed the socket already.
@@ -71,6 +77,7 @@ impl Control {
         let mut signals = self.0.signals.lock();
         signals.stopped = true;
         signals.cut_sockets();
+        signals.wake_reader();
         self.0.signalled.notify_all();
     }
 
@@ -84,8 +91,9 @@ impl Control {
     /// The push must go to the whole bucket on a clock: one that depends on real traffic names
     /// the recipient.
     pub fn push(&self) {
-        self.0.signals.lock().pushed = true;
-        self.0.signalled.notify_all();
+        let mut signals = self.0.signals.lock();
+        signals.pushed = true;
+        signals.wake_reader();
     }
 
     /// TCP payload in both directions, TLS included.
@@ -120,14 +128,18 @@ impl Control {
         self.0.clock.began_ms + (uptime_ms() - self.0.clock.began_uptime_ms)
     }
 
-    /// When bytes last came.
-    pub(crate) fn heard_ms(&self) -> u64 {
-        self.0.heard_ms.load(Ordering::Relaxed)
+    /// A stop or a push wakes this reader, until it is taken away again.
+    pub(crate) fn set_reader(&self, reader: Option<Waker>) {
+        self.0.signals.lock().reader = reader;
     }
 
+    pub(crate) fn take_push(&self) -> bool {
+        std::mem::take(&mut self.0.signals.lock().pushed)
+    }
+
+    /// No longer than a thread may sleep at once.
     pub(crate) fn time_until(&self, at_ms: u64) -> Duration {
-        const CENTURY_MS: u64 = 100 * 365 * 86_400_000;
-        Duration::from_millis(at_ms.saturating_sub(self.now_ms()).min(CENTURY_MS))
+        Duration::from_millis(at_ms.saturating_sub(self.now_ms())).min(LONGEST_SLEEP)
     }
 
     pub(crate) fn count_sent(&self, bytes: usize) {
@@ -135,7 +147,6 @@ impl Control {
     }
 
     pub(crate) fn count_received(&self, bytes: usize) {
-        self.0.heard_ms.store(self.now_ms(), Ordering::Relaxed);
         self.count(&self.0.received_bytes, bytes);
     }
 
@@ -156,22 +167,11 @@ impl Control {
         !signals.stopped && signals.proxy == *proxy
     }
 
-    /// Returns false if the run was stopped.
-    pub(crate) fn sleep_until(&self, at_ms: u64) -> bool {
-        self.wait_until(at_ms, |_| false)
-    }
-
-    /// Returns false if the run was stopped.
-    pub(crate) fn doze_until(&self, at_ms: u64) -> bool {
-        self.wait_until(at_ms, |signals| std::mem::take(&mut signals.pushed))
-    }
-
-    fn wait_until(&self, at_ms: u64, woken: impl Fn(&mut Signals) -> bool) -> bool {
+    /// Returns early if the run is stopped.
+    pub(crate) fn sleep_until(&self, at_ms: u64) {
         let mut signals = self.0.signals.lock();
-        while !signals.stopped && !woken(&mut signals) && self.now_ms() < at_ms {
-            let sleep = self.time_until(at_ms).min(LONGEST_SLEEP);
-            self.0.signalled.wait_for(&mut signals, sleep);
+        while !signals.stopped && self.now_ms() < at_ms {
+            (self.0.signalled).wait_for(&mut signals, self.time_until(at_ms));
         }
-        !signals.stopped
     }
 }

@@ -1,5 +1,6 @@
 //! Where to connect, and whom to expect there.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use lantern_link::tls;
@@ -17,6 +18,9 @@ pub(crate) struct Endpoint {
     /// What goes before every path.
     pub prefix: String,
     pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    pub is_cache: bool,
+    /// The address to connect from, if this one is on loopback.
+    pub loopback_source: Option<Ipv4Addr>,
 }
 
 impl Endpoint {
@@ -25,6 +29,8 @@ impl Endpoint {
             address: relay.public_address.clone(),
             host: "lantern".into(),
             prefix: String::new(),
+            is_cache: false,
+            loopback_source: None,
             tls: Some((
                 tls::anonymous_client(relay.card.signing),
                 tls::server_name(),
@@ -45,6 +51,8 @@ impl Endpoint {
             address: format!("{name}:{}", url.port_or_known_default()?),
             host: url[Position::BeforeHost..Position::AfterPort].into(),
             prefix: url.path().trim_end_matches('/').into(),
+            is_cache: true,
+            loopback_source: None,
             tls: match url.scheme() {
                 "http" => None,
                 "https" => Some((web_client(), server)),

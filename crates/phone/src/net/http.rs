@@ -1,209 +1,204 @@
-//! HTTP/1 requests over one kept-alive connection.
+//! HTTP/1 requests and responses on one kept-alive connection, free of I/O.
 //!
-//! General clients were not used because the phone needs to count its bytes below TLS, move a
-//! deadline in the middle of an endless body, and send no header that it does not need.
+//! General clients were not used because the phone needs to count its bytes below TLS, run without
+//! an async runtime, and send no header that it does not need.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use lantern_protocol::Bucket;
-use lantern_protocol::light::{Ask, Frame, Reply, UPGRADE};
+use httparse::Status;
+use lantern_protocol::light::{Frame, Reply, UPGRADE};
 
-use super::control::Control;
-use super::endpoint::Endpoint;
-use super::socket::Socket;
 use crate::error::Trouble;
-use crate::transport::Deadline;
+use crate::transport::{Piece, Request};
 
-const MAX_HEADER_BYTES: u64 = 32 << 10;
+const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 128;
 /// Such as 103 Early Hints, before the final response.
 const MAX_INTERIM_RESPONSES: usize = 8;
-/// Small, because bodies bypass the buffer and a process may hold thousands of connections.
-const BUFFER_BYTES: usize = 512;
+const MAX_FRAME_PREFIX_BYTES: usize = 10;
 
-pub(crate) struct Connection {
-    socket: BufReader<Socket>,
-    host: String,
-    prefix: String,
-    body: Body,
-    closing: bool,
-    /// It carries a light reader's frames, and HTTP no longer.
-    upgraded: bool,
+#[derive(Default)]
+pub(super) struct Http {
+    /// What the server sent and has not been handed on.
+    pub input: Vec<u8>,
+    expects: Expects,
+    interim_responses: usize,
+    /// A light reader's first frame, which waits for the upgrade.
+    frame: Option<Vec<u8>>,
+    is_upgraded: bool,
+    is_closing: bool,
+    is_closed: bool,
 }
 
-/// How the rest of the current response is delimited.
-#[derive(Clone, Copy, PartialEq)]
-enum Body {
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Expects {
+    #[default]
+    Headers,
+    FrameLength,
     Bytes(u64),
-    /// Chunked, with this much left of the current chunk.
+    ChunkSize,
     Chunk(u64),
-    UntilClose,
+    /// The line end after a chunk, or after the empty one that ends a body.
+    LineEnd {
+        is_last: bool,
+    },
+    Close,
 }
 
-impl Connection {
-    pub fn open(endpoint: &Endpoint, control: &Control, deadline: Deadline) -> io::Result<Self> {
-        let socket = Socket::connect(endpoint, control, deadline)?;
-        Ok(Self {
-            socket: BufReader::with_capacity(BUFFER_BYTES, socket),
-            host: endpoint.host.clone(),
-            prefix: endpoint.prefix.clone(),
-            body: Body::Bytes(0),
-            closing: false,
-            upgraded: false,
-        })
-    }
-
-    /// Whether the last response was read to its end and the server will take another request.
-    pub fn is_reusable(&self) -> bool {
-        !self.closing && self.body == Body::Bytes(0)
-    }
-
-    pub fn is_upgraded(&self) -> bool {
-        self.upgraded
-    }
-
-    pub fn set_deadline(&mut self, deadline: Deadline) {
-        self.socket.get_mut().set_deadline(deadline);
-    }
-
-    /// A GET, or a POST if there is a body.
-    pub fn send(&mut self, path: &str, body: Option<&[u8]>) -> io::Result<()> {
-        let target = format!("{}{path} HTTP/1.1\r\nHost: {}\r\n", self.prefix, self.host);
-        let headers = match body {
-            None => format!("GET {target}\r\n"),
-            Some(body) => format!("POST {target}Content-Length: {}\r\n\r\n", body.len()),
-        };
-        self.socket
-            .get_mut()
-            .send(&[headers.as_bytes(), body.unwrap_or_default()].concat())
-    }
-
-    /// Sends a frame, upgrading the connection first if need be. Reading from `self` then yields
-    /// the reply.
-    pub fn exchange(&mut self, bucket: Bucket, ask: &Ask) -> Result<(), Trouble> {
-        if !self.upgraded {
-            let request = format!(
-                "GET /v1/buckets/{bucket}/light HTTP/1.1\r\nHost: {}\r\n\
-                 Connection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n",
-                self.host
-            );
-            self.socket.get_mut().send(request.as_bytes())?;
-            match self.receive() {
-                Err(Trouble::Status(101)) => self.upgraded = true,
-                other => return other.and(Err(Trouble::Malformed)),
+impl Http {
+    /// What to send.
+    pub fn request(&mut self, request: Request<'_>, host: &str, prefix: &str) -> Vec<u8> {
+        (self.expects, self.interim_responses) = (Expects::Headers, 0);
+        let target = |path: &str| format!("{prefix}{path} HTTP/1.1\r\nHost: {host}\r\n");
+        match request {
+            Request::Get(path) => format!("GET {}\r\n", target(path)).into(),
+            Request::Post(path, body) => {
+                let (target, length) = (target(path), body.len());
+                let headers = format!("POST {target}Content-Length: {length}\r\n\r\n");
+                [headers.as_bytes(), body].concat()
+            }
+            Request::Light(_, ask) if self.is_upgraded => {
+                self.expects = Expects::FrameLength;
+                ask.frame()
+            }
+            Request::Light(bucket, ask) => {
+                self.frame = Some(ask.frame());
+                let target = target(&format!("/v1/buckets/{bucket}/light"));
+                format!("GET {target}Connection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n").into()
             }
         }
-        self.closing = true;
-        self.socket.get_mut().send(&ask.frame())?;
-        let mut prefix = Vec::new();
-        while self.closing {
-            let mut byte = [0];
-            self.socket.read_exact(&mut byte)?;
-            prefix.extend(byte);
-            if let Some(bytes) = Reply::length(&prefix).or(Err(Trouble::Malformed))? {
-                (self.body, self.closing) = (Body::Bytes(bytes as u64), false);
-            }
-        }
-        Ok(())
     }
 
-    /// Reads a response's headers. Reading from `self` then yields its body.
-    pub fn receive(&mut self) -> Result<(), Trouble> {
-        for _ in 0..MAX_INTERIM_RESPONSES {
-            match self.receive_one() {
-                Err(Trouble::Status(100 | 102..200)) => {}
-                outcome => return outcome,
-            }
-        }
-        Err(Trouble::Malformed)
+    pub fn frame_to_send(&mut self) -> Option<Vec<u8>> {
+        self.frame.take_if(|_| self.is_upgraded)
     }
 
-    fn receive_one(&mut self) -> Result<(), Trouble> {
-        self.closing = true;
-        let bytes = self.read_header_block()?;
+    /// No more input will come.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.is_closing || self.is_closed
+    }
+
+    /// `None` if that needs more input.
+    pub fn next(&mut self) -> Result<Option<Piece>, Trouble> {
+        loop {
+            let before = self.input.len();
+            match self.advance()? {
+                Some(piece) => return Ok(Some(piece)),
+                None if self.input.len() < before => {}
+                None if self.input.len() > MAX_HEADER_BYTES => return Err(malformed()),
+                None if self.is_closed => Err(io::Error::from(ErrorKind::UnexpectedEof))?,
+                None => return Ok(None),
+            }
+        }
+    }
+
+    fn advance(&mut self) -> Result<Option<Piece>, Trouble> {
+        match self.expects {
+            Expects::Bytes(0) => return Ok(Some(Piece::End)),
+            Expects::Close if self.is_closed && self.input.is_empty() => {
+                return Ok(Some(Piece::End));
+            }
+            _ if self.input.is_empty() => {}
+            Expects::Headers => return self.headers(),
+            Expects::FrameLength => {
+                for end in 1..=self.input.len().min(MAX_FRAME_PREFIX_BYTES) {
+                    let length = Reply::length(&self.input[..end]).or(Err(Trouble::Malformed))?;
+                    if let Some(bytes) = length {
+                        self.go_on(end, Expects::Bytes(bytes as u64));
+                        break;
+                    }
+                }
+            }
+            Expects::Bytes(left) => return Ok(Some(self.body(left, Expects::Bytes))),
+            Expects::Chunk(left) => {
+                let then = |left| match left {
+                    0 => Expects::LineEnd { is_last: false },
+                    _ => Expects::Chunk(left),
+                };
+                return Ok(Some(self.body(left, then)));
+            }
+            Expects::Close => return Ok(Some(self.body(u64::MAX, |_| Expects::Close))),
+            Expects::ChunkSize => match httparse::parse_chunk_size(&self.input) {
+                Ok(Status::Complete((end, 0))) => {
+                    self.go_on(end, Expects::LineEnd { is_last: true })
+                }
+                Ok(Status::Complete((end, bytes))) => self.go_on(end, Expects::Chunk(bytes)),
+                Ok(Status::Partial) => {}
+                Err(_) => return Err(malformed()),
+            },
+            Expects::LineEnd { is_last } => match (self.input.first_chunk(), is_last) {
+                (None, _) => {}
+                (Some(b"\r\n"), false) => self.go_on(2, Expects::ChunkSize),
+                (Some(_), false) => return Err(malformed()),
+                // Trailers are not read, so the connection cannot go on after them.
+                (Some(end), true) => {
+                    self.is_closing |= end != b"\r\n";
+                    self.go_on(2, Expects::Bytes(0));
+                }
+            },
+        }
+        Ok(None)
+    }
+
+    fn go_on(&mut self, used_bytes: usize, expects: Expects) {
+        (self.input, self.expects) = (self.input.split_off(used_bytes), expects);
+    }
+
+    fn body(&mut self, left: u64, then: impl Fn(u64) -> Expects) -> Piece {
+        let bytes = left.min(self.input.len() as u64);
+        self.expects = then(left - bytes);
+        let rest = self.input.split_off(bytes as usize);
+        Piece::Bytes(std::mem::replace(&mut self.input, rest).into())
+    }
+
+    fn headers(&mut self) -> Result<Option<Piece>, Trouble> {
         let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
         let mut response = httparse::Response::new(&mut headers);
-        response.parse(&bytes).map_err(|_| malformed())?;
+        let end = match response.parse(&self.input) {
+            Ok(Status::Complete(end)) if end <= MAX_HEADER_BYTES => end,
+            Ok(Status::Partial) => return Ok(None),
+            _ => return Err(malformed()),
+        };
         let header = |name: &str| {
-            let header = response
-                .headers
-                .iter()
-                .find(|h| h.name.eq_ignore_ascii_case(name))?;
+            let mut headers = response.headers.iter();
+            let header = headers.find(|it| it.name.eq_ignore_ascii_case(name))?;
             std::str::from_utf8(header.value).ok()
         };
         let number = |name| header(name).and_then(|value| value.parse::<u64>().ok());
-        self.body = match (header("transfer-encoding"), number("content-length")) {
-            (Some(_), _) => Body::Chunk(0),
-            (None, Some(bytes)) => Body::Bytes(bytes),
-            (None, None) => Body::UntilClose,
+        let body = match (header("transfer-encoding"), number("content-length")) {
+            (Some(_), _) => Expects::ChunkSize,
+            (None, Some(bytes)) => Expects::Bytes(bytes),
+            (None, None) => Expects::Close,
         };
         let mut options = header("connection").unwrap_or_default().split(',');
-        self.closing = response.version == Some(0)
+        self.is_closing = response.version == Some(0)
             || options.any(|option| option.trim().eq_ignore_ascii_case("close"));
-        match (response.code.ok_or_else(malformed)?, number("retry-after")) {
-            (200, _) => Ok(()),
-            (429 | 503, Some(seconds)) => Err(Trouble::Busy(Duration::from_secs(seconds))),
-            (status, _) => Err(Trouble::Status(status)),
-        }
-    }
-
-    fn read_header_block(&mut self) -> io::Result<Vec<u8>> {
-        let mut block = Vec::new();
-        let mut socket = (&mut self.socket).take(MAX_HEADER_BYTES);
-        while !block.ends_with(b"\n\r\n") && !block.ends_with(b"\n\n") {
-            if socket.read_until(b'\n', &mut block)? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+        let status = response.code.ok_or_else(malformed)?;
+        let (expects, refusal) = match (status, number("retry-after"), self.frame.is_some()) {
+            (101, _, true) => (Expects::FrameLength, None),
+            (100 | 102..200, ..) if self.interim_responses < MAX_INTERIM_RESPONSES => {
+                self.interim_responses += 1;
+                (Expects::Headers, None)
             }
-        }
-        Ok(block)
-    }
-
-    fn read_line(&mut self) -> io::Result<Vec<u8>> {
-        let mut line = Vec::new();
-        (&mut self.socket)
-            .take(MAX_HEADER_BYTES)
-            .read_until(b'\n', &mut line)?;
-        Ok(line)
-    }
-
-    fn start_chunk(&mut self) -> io::Result<Body> {
-        let mut line = self.read_line()?;
-        if line == b"\r\n" {
-            line = self.read_line()?;
-        }
-        match httparse::parse_chunk_size(&line) {
-            Ok(httparse::Status::Complete((_, 0))) => {
-                self.closing |= self.read_line()? != b"\r\n";
-                Ok(Body::Bytes(0))
+            (..200, ..) | (200, _, true) => return Err(Trouble::Malformed),
+            (200, ..) => (body, None),
+            (429 | 503, Some(seconds), _) => {
+                (body, Some(Trouble::Busy(Duration::from_secs(seconds))))
             }
-            Ok(httparse::Status::Complete((_, bytes))) => Ok(Body::Chunk(bytes)),
-            _ => Err(malformed()),
-        }
-    }
-}
-
-impl Read for Connection {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.body == Body::Chunk(0) {
-            self.body = self.start_chunk()?;
-        }
-        let (Body::Bytes(left) | Body::Chunk(left)) = &mut self.body else {
-            return self.socket.read(buffer);
+            _ => (body, Some(Trouble::Status(status))),
         };
-        if *left == 0 || buffer.is_empty() {
-            return Ok(0);
-        }
-        let bytes = (&mut self.socket).take(*left).read(buffer)?;
-        *left -= bytes as u64;
-        if bytes == 0 {
-            Err(io::ErrorKind::UnexpectedEof.into())
-        } else {
-            Ok(bytes)
-        }
+        self.is_upgraded = status == 101;
+        self.frame.take_if(|_| refusal.is_some());
+        self.go_on(end, expects);
+        Ok(refusal.map(Piece::Refused))
     }
 }
 
-fn malformed() -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, "malformed HTTP response")
+fn malformed() -> Trouble {
+    io::Error::new(ErrorKind::InvalidData, "malformed HTTP response").into()
 }

@@ -1,135 +1,186 @@
-//! A metered TCP connection, with or without TLS, in which every read has a deadline.
+//! A metered TCP connection, with or without TLS, that never blocks.
 
-use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
-use lantern_link::dial::tcp_blocking;
-use rustls::{ClientConnection, StreamOwned};
+use lantern_link::dial::{Proxy, sole_address, tcp_blocking};
+use mio::net::TcpStream;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use rustls::ClientConnection;
 
 use super::control::Control;
 use super::endpoint::Endpoint;
-use crate::transport::Deadline;
+use super::event_loop::Waker;
 
-pub(crate) enum Socket {
-    Plain(Tcp),
-    Tls(Box<StreamOwned<ClientConnection, Tcp>>),
+/// For each address of a name.
+const DIAL_LIMIT: Duration = Duration::from_secs(3);
+/// The longest TLS record fits.
+const READ_BYTES: usize = 17 << 10;
+
+pub(super) struct Socket {
+    tcp: Tcp,
+    tls: Option<Box<ClientConnection>>,
+    /// As it goes on the wire.
+    unsent: Vec<u8>,
+    control: Control,
+    pub received_bytes: u64,
+}
+
+enum Tcp {
+    /// On a thread, which gives up when this is dropped.
+    Dialling(Arc<Mutex<Option<io::Result<Arc<TcpStream>>>>>),
+    Open(Arc<TcpStream>),
 }
 
 impl Socket {
-    pub fn connect(endpoint: &Endpoint, control: &Control, deadline: Deadline) -> io::Result<Self> {
-        let tcp = Tcp::connect(&endpoint.address, control, deadline)?;
-        let Some((config, name)) = &endpoint.tls else {
-            return Ok(Self::Plain(tcp));
-        };
-        let tls = ClientConnection::new(config.clone(), name.clone()).map_err(io::Error::other)?;
-        Ok(Self::Tls(Box::new(StreamOwned::new(tls, tcp))))
-    }
-
-    pub fn set_deadline(&mut self, deadline: Deadline) {
-        match self {
-            Self::Plain(tcp) => tcp.set_deadline(deadline),
-            Self::Tls(tls) => tls.sock.set_deadline(deadline),
-        }
-    }
-
-    pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
-        match self {
-            Self::Plain(tcp) => tcp.write_all(bytes),
-            Self::Tls(tls) => tls.write_all(bytes).and_then(|()| tls.flush()),
-        }
-    }
-}
-
-impl Read for Socket {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self {
-            Self::Plain(tcp) => tcp.read(buffer),
-            // Many caches end a body without `close_notify`. Pages and frames say how long they are.
-            Self::Tls(tls) => match tls.read(buffer) {
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(0),
-                outcome => outcome,
-            },
-        }
-    }
-}
-
-/// Bytes put the deadline off only so far, or a server could hold the phone with one now and then.
-pub(crate) struct Tcp {
-    stream: Arc<TcpStream>,
-    control: Control,
-    deadline: Deadline,
-    /// No deadline is sooner. A slow look-up or proxy is not the server's fault.
-    excused_until_ms: u64,
-}
-
-impl Tcp {
-    fn connect(address: &str, control: &Control, deadline: Deadline) -> io::Result<Self> {
-        let began_ms = control.now_ms();
-        let (limit, proxy) = (time_left(control, deadline)?, control.proxy());
-        let stream = tcp_blocking(address, proxy.as_ref(), limit, || control.is_stopped())?;
-        let stream = Arc::new(stream);
-        if !control.watch(&stream, &proxy) {
-            return Err(io::ErrorKind::ConnectionAborted.into());
-        }
-        let excused_until_ms = deadline.at_ms + (control.now_ms() - began_ms);
+    pub fn connect(endpoint: &Endpoint, waker: &Waker, control: &Control) -> io::Result<Self> {
+        let tls = (endpoint.tls.clone()).map(|(config, name)| ClientConnection::new(config, name));
         Ok(Self {
-            stream,
+            tls: tls.transpose().map_err(io::Error::other)?.map(Box::new),
+            tcp: Tcp::dial(endpoint, waker, control)?,
+            unsent: Vec::new(),
             control: control.clone(),
-            deadline: deadline.no_sooner_than(excused_until_ms),
-            excused_until_ms,
+            received_bytes: 0,
         })
     }
 
-    fn set_deadline(&mut self, deadline: Deadline) {
-        self.deadline = deadline.no_sooner_than(self.excused_until_ms);
+    pub fn is_dialling(&self) -> bool {
+        matches!(self.tcp, Tcp::Dialling(_))
     }
-}
 
-impl Read for Tcp {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.stream
-            .set_read_timeout(Some(time_left(&self.control, self.deadline)?))?;
-        let bytes = (&*self.stream).read(buffer).map_err(name_timeout)?;
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match &mut self.tls {
+            Some(tls) => {
+                tls.set_buffer_limit(None);
+                tls.writer().write_all(bytes)?;
+            }
+            None => self.unsent.extend_from_slice(bytes),
+        }
+        self.flush().map(drop)
+    }
+
+    /// Adds what has come to `plain`, and returns false at the end of the connection. Many caches
+    /// end without `close_notify`, and pages and frames say how long they are.
+    pub fn receive(&mut self, plain: &mut Vec<u8>) -> io::Result<bool> {
+        let stream = self.flush()?.ok_or(ErrorKind::WouldBlock)?;
+        let mut buffer = [0; READ_BYTES];
+        let bytes = (&*stream).read(&mut buffer).map_err(still_connecting)?;
         self.control.count_received(bytes);
-        Ok(bytes)
+        self.received_bytes += bytes as u64;
+        let mut wire = &buffer[..bytes];
+        let Some(tls) = &mut self.tls else {
+            plain.extend_from_slice(wire);
+            return Ok(bytes > 0);
+        };
+        while !wire.is_empty() {
+            tls.read_tls(&mut wire)?;
+            let state = tls.process_new_packets().map_err(io::Error::other)?;
+            while let Ok(chunk @ [_, ..]) = tls.reader().into_first_chunk() {
+                plain.extend_from_slice(chunk);
+                let taken = chunk.len();
+                tls.reader().consume(taken);
+            }
+            if state.peer_has_closed() {
+                return Ok(false);
+            }
+        }
+        Ok(bytes > 0)
+    }
+
+    /// Writes what the kernel takes. `None` while a thread is dialling.
+    fn flush(&mut self) -> io::Result<Option<Arc<TcpStream>>> {
+        let stream = match &self.tcp {
+            Tcp::Open(stream) => stream.clone(),
+            Tcp::Dialling(outcome) => {
+                let Some(stream) = outcome.lock().take().transpose()? else {
+                    return Ok(None);
+                };
+                self.tcp = Tcp::Open(stream.clone());
+                stream
+            }
+        };
+        // One packet, without `writev`: on a closed socket that raises SIGPIPE, which an app may not ignore.
+        while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
+            tls.write_tls(&mut self.unsent)?;
+        }
+        while !self.unsent.is_empty() {
+            match (&*stream).write(&self.unsent).map_err(still_connecting) {
+                Ok(bytes) => {
+                    self.control.count_sent(bytes);
+                    self.unsent = self.unsent.split_off(bytes);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some(stream))
     }
 }
 
-impl Write for Tcp {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
-        self.stream
-            .set_write_timeout(Some(time_left(&self.control, self.deadline)?))?;
-        let bytes = (&*self.stream).write(buffer).map_err(name_timeout)?;
-        self.control.count_sent(bytes);
-        Ok(bytes)
-    }
-
-    /// One packet, without `writev`: on a closed socket that raises SIGPIPE, which an app may not ignore.
-    fn write_vectored(&mut self, buffers: &[io::IoSlice<'_>]) -> io::Result<usize> {
-        let parts: Vec<&[u8]> = buffers.iter().map(|buffer| &**buffer).collect();
-        self.write(&parts.concat())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-fn time_left(control: &Control, deadline: Deadline) -> io::Result<Duration> {
-    let left = control.time_until(deadline.given(control.heard_ms()));
-    if left.is_zero() {
-        Err(io::ErrorKind::TimedOut.into())
-    } else {
-        Ok(left)
+impl Tcp {
+    /// A look-up, a race between addresses and a proxy each need a thread.
+    fn dial(endpoint: &Endpoint, waker: &Waker, control: &Control) -> io::Result<Self> {
+        let (address, proxy) = (&endpoint.address, control.proxy());
+        if let Some(address) = proxy.is_none().then(|| sole_address(address)).flatten() {
+            let stream = connect(address, endpoint.loopback_source)?;
+            return adopt(stream, &proxy, waker, control).map(Self::Open);
+        }
+        let outcome = Arc::new(Mutex::new(None));
+        let wanted = Arc::downgrade(&outcome);
+        let (address, waker, control) = (address.to_owned(), waker.clone(), control.clone());
+        thread::Builder::new().spawn(move || {
+            let dropped = || wanted.strong_count() == 0;
+            let dialled = tcp_blocking(&address, proxy.as_ref(), DIAL_LIMIT, dropped);
+            let stream = dialled.and_then(|stream| {
+                stream.set_nonblocking(true)?;
+                adopt(TcpStream::from_std(stream), &proxy, &waker, &control)
+            });
+            if let Some(outcome) = wanted.upgrade() {
+                *outcome.lock() = Some(stream);
+                waker.wake();
+            }
+        })?;
+        Ok(Self::Dialling(outcome))
     }
 }
 
-/// Unix reports a socket timeout as `WouldBlock`, which rustls takes as "try again".
-fn name_timeout(error: io::Error) -> io::Error {
+fn connect(address: SocketAddr, loopback_source: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+    let Some(source) = loopback_source.filter(|_| address.is_ipv4() && address.ip().is_loopback())
+    else {
+        return TcpStream::connect(address);
+    };
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    match socket.connect(&address.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+fn adopt(
+    mut stream: TcpStream,
+    proxy: &Option<Proxy>,
+    waker: &Waker,
+    control: &Control,
+) -> io::Result<Arc<TcpStream>> {
+    stream.set_nodelay(true)?;
+    waker.watch(&mut stream)?;
+    let stream = Arc::new(stream);
+    match control.watch(&stream, proxy) {
+        true => Ok(stream),
+        false => Err(ErrorKind::ConnectionAborted.into()),
+    }
+}
+
+/// Apple systems report a connection that is being made as `NotConnected`.
+fn still_connecting(error: io::Error) -> io::Error {
     match error.kind() {
-        io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),
+        ErrorKind::NotConnected => ErrorKind::WouldBlock.into(),
         _ => error,
     }
 }

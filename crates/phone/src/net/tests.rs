@@ -1,34 +1,63 @@
-//! The HTTP client against a scripted server on loopback.
+//! The HTTP client against scripted servers.
 
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::thread;
+use std::time::Duration;
 
-use lantern_protocol::clock::now_ms;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::client::Client;
 use super::endpoint::Endpoint;
-use super::http::Connection;
-use crate::transport::{Deadline, read_body};
-use crate::{Control, Trouble};
+use super::http::Http;
+use crate::error::Trouble;
+use crate::line::Line;
+use crate::transport::{Connection, Piece, Request};
 
 const CHUNKED: &[u8] =
     b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhe\r\n3;x=y\r\nllo\r\n0\r\n\r\n";
 
-/// The body, and whether the connection could be used again.
+/// A server that sends these parts, and then hangs up.
+struct Scripted(Http, Vec<Vec<u8>>);
+
+impl Connection for Scripted {
+    fn send(&mut self, request: Request<'_>) {
+        self.0.request(request, "cache", "");
+    }
+
+    fn receive(&mut self) -> Result<Option<Piece>, Trouble> {
+        loop {
+            match self.0.next()? {
+                None if self.1.is_empty() => self.0.close(),
+                None => self.0.input.extend(self.1.remove(0)),
+                piece => return Ok(piece),
+            }
+        }
+    }
+
+    fn received_bytes(&self) -> u64 {
+        0
+    }
+
+    fn is_closing(&self) -> bool {
+        self.0.is_closing()
+    }
+}
+
+/// The body, and whether the connection could be used again. Neither may depend on how it is cut up.
 fn receive(response: &[u8]) -> Result<(Vec<u8>, bool), Trouble> {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = Endpoint::cache(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
-    let (control, deadline) = (Control::default(), Deadline::fixed(now_ms() + 30 * 1000));
-    let mut connection = Connection::open(&endpoint, &control, deadline).unwrap();
-    let mut server = listener.accept().unwrap().0;
-    server.write_all(response).unwrap();
-    server.shutdown(Shutdown::Write).unwrap();
-    connection.receive()?;
-    let body = read_body(&mut connection, 100)?;
-    assert!(control.wire_bytes() >= body.len() as u64);
-    Ok((body, connection.is_reusable()))
+    let [whole, cut_up] = [response.len(), 1 + response.len() / 1000].map(|size| {
+        let parts = response.chunks(size).map(Vec::from).collect();
+        let mut line = Line::new(Box::new(Scripted(Http::default(), parts)));
+        line.send(Request::Get("/"));
+        match line.body(100, 0) {
+            std::task::Poll::Ready(body) => Ok((body?, line.takes(Request::Get("/")))),
+            std::task::Poll::Pending => unreachable!(),
+        }
+    });
+    assert_eq!(whole.as_ref().ok(), cut_up.as_ref().ok());
+    whole
 }
 
 #[test]
@@ -86,20 +115,19 @@ fn a_mutated_response_fails_or_yields_no_more_than_was_sent() {
 }
 
 #[test]
-fn stopping_interrupts_a_read_from_a_silent_server() {
+fn a_request_is_made_again_if_a_cache_has_closed_the_kept_connection() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = Endpoint::cache(&format!("http://{}/", listener.local_addr().unwrap())).unwrap();
-    let (control, never) = (
-        Control::default(),
-        Deadline::fixed(now_ms() + 86_400 * 1000),
-    );
-    let mut connection = Connection::open(&endpoint, &control, never).unwrap();
-    let reader =
-        thread::spawn(move || connection.send("/", None).is_ok() && connection.receive().is_err());
-    let mut server = listener.accept().unwrap().0;
-    server.read_exact(&mut [0; 5]).unwrap();
-    control.stop();
-    assert!(reader.join().unwrap());
+    let server = thread::spawn(move || {
+        for mut socket in listener.incoming().take(2).map(Result::unwrap) {
+            let mut lines = BufReader::new(&socket).lines();
+            lines.find(|line| line.as_ref().unwrap().is_empty());
+            socket.write_all(CHUNKED).unwrap();
+        }
+    });
+    let mut client = Client::at(endpoint, Duration::from_secs(30));
+    assert_eq!([(); 2].map(|()| client.get("/").unwrap()), ["hello"; 2]);
+    server.join().unwrap();
 }
 
 #[test]

@@ -2,15 +2,14 @@
 
 use lantern_protocol::{CertifiedPage, PageNumber};
 
-use super::visit::Reader;
+use super::visit::Reading;
 use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
 use crate::options::Reads;
-use crate::transport::{Transport, read_page};
 
-impl<T: Transport> Reader<'_, T> {
+impl Reading {
     /// Fetches `count` pages that chain to each other. Those that came before a failure are kept.
-    pub(super) fn fetch(
+    pub(super) async fn fetch(
         &mut self,
         from: u64,
         count: u64,
@@ -20,30 +19,33 @@ impl<T: Transport> Reader<'_, T> {
         let mut outcome = Ok(());
         while outcome.is_ok() && (pages.len() as u64) < count {
             let mut answer = Vec::new();
-            let received = self.receive(chain.next, count - pages.len() as u64, &mut answer);
-            let verified = answer.into_iter().try_for_each(|page| {
-                let page = self.verify(page)?;
-                chain.advance(page.link())?;
-                pages.push(page);
-                Ok(())
-            });
-            outcome = verified.and(received);
+            let received = self
+                .receive(chain.next, count - pages.len() as u64, &mut answer)
+                .await;
+            for page in answer {
+                let page = self.verify(page).await;
+                match page.and_then(|page| chain.advance(page.link()).map(|()| page)) {
+                    Ok(page) => pages.push(page),
+                    Err(trouble) => return (pages, Err(trouble)),
+                }
+            }
+            outcome = received;
         }
         (pages, outcome)
     }
 
     /// The whole answer is read first, since verifying a page may take other requests.
-    fn receive(
+    async fn receive(
         &mut self,
         from: PageNumber,
         count: u64,
         pages: &mut Vec<CertifiedPage>,
     ) -> Result<(), Trouble> {
         match self.reads {
-            Reads::Poll => self.get(&format!("pages/{from}"))?,
-            _ => self.get(&format!("pages?from={from}&count={count}"))?,
+            Reads::Poll => self.get(&format!("pages/{from}")),
+            _ => self.get(&format!("pages?from={from}&count={count}")),
         }
-        while let Some(page) = read_page(&mut self.transport, None)? {
+        while let Some(page) = self.lines.page(None).await? {
             if pages.len() as u64 == count {
                 return Err(Trouble::WrongPage);
             }
@@ -57,9 +59,9 @@ impl<T: Transport> Reader<'_, T> {
 
     /// Fetches any directories that the page needs, which ends the current response. The page is kept
     /// meanwhile, because all phones get here together and the uplinks have no room to repeat it.
-    pub(super) fn verify(&mut self, page: CertifiedPage) -> Result<VerifiedPage, Trouble> {
-        self.fetch_directories(page.page.header.directory)?;
+    pub(super) async fn verify(&mut self, page: CertifiedPage) -> Result<VerifiedPage, Trouble> {
+        self.fetch_directories(page.page.header.directory).await?;
         self.heed_repair()?;
-        VerifiedPage::new(&self.directories, self.bucket, page)
+        self.pool.page(&self.directories, self.bucket, page)
     }
 }

@@ -4,11 +4,11 @@
 
 use lantern_protocol::{Header, PageNumber};
 
-use super::visit::Reader;
+use super::visit::Reading;
 use crate::chain::Cursor;
 use crate::error::Trouble;
 use crate::report::Report;
-use crate::transport::{Head, Transport};
+use crate::transport::Head;
 
 const PREVIEW_PAGES: u64 = 5;
 /// What a replica gets to show its newest page to a phone that is reading from another.
@@ -16,37 +16,38 @@ const OPINION_MS: u64 = 1500;
 /// Without a majority's opinion the phone may be following a replica that lags, so it asks again.
 const RECHECK_MS: u64 = 6000;
 
-impl<T: Transport> Reader<'_, T> {
+impl Reading {
     /// Once in a run, compares the phone's clock with the source's newest page. If they disagree,
     /// either may be wrong, and the newest page of a majority decides.
-    pub(super) fn check_clock(&mut self, head: Head) -> Result<(), Trouble> {
+    pub(super) async fn check_clock(&mut self, head: Head) -> Result<(), Trouble> {
         let is_checked = self.alive_from.is_some() && !self.must_check_clock_again();
         if is_checked || head.next <= head.first {
             return Ok(());
         }
         let visited = self.source;
-        let mut best = self.newest_page(head)?;
+        let mut best = self.newest_page(head).await?;
         let mut others = self.rotation.sources().into_iter();
         let mut opinions = 1;
+        // On a full link the page is late for that reason, and each opinion would cost a handshake.
         while !self.schedule(&best.0).fits(best.1)
+            && !self.congestion.is_suspected()
             && opinions <= self.rotation.len() / 2
             && let Some(other) = others.find(|other| *other != visited)
         {
             self.source = other;
             self.allow(OPINION_MS);
-            let newest = self
-                .get("head")
-                .and_then(|()| Head::read(&mut self.transport));
-            if let Ok(newest) = newest.and_then(|head| self.newest_page(head)) {
+            if let Ok(head) = self.ask_for_head().await
+                && let Ok(newest) = self.newest_page(head).await
+            {
                 opinions += 1;
                 best = std::cmp::max_by_key(newest, best, |(page, _)| page.round);
             }
-            self.visit_began_ms = self.transport.now_ms();
+            self.visit_began_ms = self.now_ms();
         }
         self.source = visited;
         let (page, seen_ms) = best;
         self.alive_from = Some(page.number.next());
-        let (now_ms, fits) = (self.transport.now_ms(), self.schedule(&page).fits(seen_ms));
+        let (now_ms, fits) = (self.now_ms(), self.schedule(&page).fits(seen_ms));
         let wait_ms = RECHECK_MS.max((now_ms - self.began_ms) / 8);
         self.recheck_ms =
             (!fits && opinions <= self.rotation.len() / 2).then_some(now_ms + wait_ms);
@@ -59,21 +60,21 @@ impl<T: Transport> Reader<'_, T> {
     }
 
     /// With the time at which it came.
-    fn newest_page(&mut self, head: Head) -> Result<(Header, u64), Trouble> {
-        let (pages, outcome) = self.fetch(head.next.saturating_sub(1), 1);
+    async fn newest_page(&mut self, head: Head) -> Result<(Header, u64), Trouble> {
+        let (pages, outcome) = self.fetch(head.next.saturating_sub(1), 1).await;
         outcome?;
-        Ok((*pages[0].header(), self.transport.now_ms()))
+        Ok((*pages[0].header(), self.now_ms()))
     }
 
-    pub(super) fn preview(&mut self, head: Head) -> Result<(), Trouble> {
+    pub(super) async fn preview(&mut self, head: Head) -> Result<(), Trouble> {
         let wanted = self.cursor.map_or(1, |_| PREVIEW_PAGES);
         let unseen = self.newest.map_or(0, |newest| newest.number.next().0);
         let from = head.next.saturating_sub(wanted).max(head.first).max(unseen);
-        let (pages, outcome) = self.fetch(from, head.next.saturating_sub(from));
+        let (pages, outcome) = self.fetch(from, head.next.saturating_sub(from)).await;
         if let Some(last) = pages.last() {
             self.saw(last.header());
             self.renew_deadline();
-            (self.report)(Report::Preview(pages));
+            self.report(Report::Preview(pages));
         }
         outcome
     }
@@ -92,22 +93,22 @@ impl<T: Transport> Reader<'_, T> {
         let newest_ms = settings.round_start_ms(newest.round);
         let keys_ms = (self.first_day_ms).map_or(0, |day_ms| newest_ms.saturating_sub(day_ms));
         let age_ms = keys_ms.clamp(*self.age_ms.start(), *self.age_ms.end());
-        let back_ms = age_ms + (self.transport.now_ms() - self.began_ms);
+        let back_ms = age_ms + (self.now_ms() - self.began_ms);
         let rounds = back_ms.div_ceil(settings.round_ms.into());
         let first = PageNumber(newest.number.0.saturating_sub(rounds + 1));
         self.cursor = Some(Cursor::starting_at(first));
-        (self.report)(Report::Placed(first));
+        self.report(Report::Placed(first));
         Ok(())
     }
 
     /// A source's word is not enough to skip pages: its oldest page must be certified, and so much
     /// older than the newest that the signed retention lets everything before it go.
-    pub(super) fn check_pruning(&mut self, head: Head) -> Result<(), Trouble> {
+    pub(super) async fn check_pruning(&mut self, head: Head) -> Result<(), Trouble> {
         let newest = self.newest.ok_or(Trouble::Withheld)?.round;
         let settings = &self.directories.at(newest).settings;
         let retention = settings.retention_rounds.ok_or(Trouble::Withheld)?;
         let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
-        let (pages, outcome) = self.fetch(head.first, 1);
+        let (pages, outcome) = self.fetch(head.first, 1).await;
         outcome?;
         let age_rounds = newest.0.saturating_sub(pages[0].header().round.0);
         if age_rounds + gap_rounds * (1 + self.edge_pages) < retention {
@@ -116,15 +117,15 @@ impl<T: Transport> Reader<'_, T> {
         Ok(())
     }
 
-    pub(super) fn skip_pruned(&mut self, head: Head) -> Result<(), Trouble> {
+    pub(super) async fn skip_pruned(&mut self, head: Head) -> Result<(), Trouble> {
         if head.first <= self.next() {
             return Ok(());
         }
-        self.check_pruning(head)?;
+        self.check_pruning(head).await?;
         let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..head.first;
         self.cursor = Some(Cursor::starting_at(PageNumber(head.first)));
         if !missed.is_empty() {
-            (self.report)(Report::Pruned(missed));
+            self.report(Report::Pruned(missed));
         }
         Ok(())
     }

@@ -1,31 +1,48 @@
 //! What every way of reading shares: whom to visit, how long to wait, and new directories.
 
+use std::cell::RefCell;
 use std::io;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use lantern_notification::LOOKBACK_PAGES;
-use lantern_protocol::{
-    Bucket, Changes, Directories, Header, PageNumber, Round, Shard, SignedDirectory,
-};
+use lantern_protocol::{Bucket, Directories, Header, PageNumber, Round, Shard, SignedDirectory};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::clock::Clock;
 use super::congestion::Congestion;
+use super::lines::Lines;
 use super::rotation::Rotation;
 use super::timetable::{Schedule, Timetable};
 use crate::chain::{Cursor, Link};
 use crate::error::Trouble;
 use crate::options::Reads;
+use crate::pool::Pool;
 use crate::report::{Report, Start, Wanted};
-use crate::transport::{Head, Source, Transport, read_body};
+use crate::transport::{Head, Network, Request, Source};
 
 /// The time that a source gets to connect and to show a recent page.
 const VISIT_MS: u64 = 3000;
 const MAX_EDGE_PAGES: u64 = 16;
 
-pub(crate) struct Reader<'a, T> {
-    pub(super) transport: T,
-    pub(super) report: &'a mut dyn FnMut(Report),
+pub(super) type Reports = Rc<RefCell<Vec<Report>>>;
+
+/// What a run reads with.
+pub(crate) struct Means {
+    pub reads: Reads,
+    /// Whether it reads from a cache, and from nowhere else.
+    pub cached: bool,
+    pub network: Box<dyn Network>,
+    pub rng: StdRng,
+    pub pool: Pool,
+}
+
+pub(super) struct Reading {
+    pub(super) clock: Rc<Clock>,
+    pub(super) lines: Lines,
+    reports: Reports,
+    pub(super) pool: Pool,
     pub(super) rng: StdRng,
     pub(super) reads: Reads,
     cached: bool,
@@ -62,15 +79,8 @@ pub(crate) struct Reader<'a, T> {
     repaired: u32,
 }
 
-impl<'a, T: Transport> Reader<'a, T> {
-    pub fn new(
-        start: Start,
-        reads: Reads,
-        cached: bool,
-        transport: T,
-        rng: StdRng,
-        report: &'a mut dyn FnMut(Report),
-    ) -> Self {
+impl Reading {
+    pub fn new(start: Start, means: Means, clock: Rc<Clock>, reports: Reports) -> Self {
         let shard = start.directories.latest().settings.shard_of(start.bucket);
         let cursor = start.cursor.map(|cursor| match cursor.previous {
             Some(_) if !start.has_lookback => with_lookback(cursor),
@@ -78,12 +88,14 @@ impl<'a, T: Transport> Reader<'a, T> {
         });
         Self {
             age_ms: start.age_ms,
-            began_ms: transport.now_ms(),
-            transport,
-            report,
-            rng,
-            reads,
-            cached,
+            began_ms: clock.now_ms.get(),
+            lines: Lines::new(means.network, clock.clone()),
+            clock,
+            reports,
+            pool: means.pool,
+            rng: means.rng,
+            reads: means.reads,
+            cached: means.cached,
             shard: shard.expect("a member's bucket exists"),
             repaired: start.directories.latest().version,
             directories: start.directories,
@@ -107,16 +119,23 @@ impl<'a, T: Transport> Reader<'a, T> {
         }
     }
 
-    pub(super) fn begin_visit(&mut self) -> bool {
+    pub(super) fn now_ms(&self) -> u64 {
+        self.clock.now_ms.get()
+    }
+
+    pub(super) fn report(&self, report: Report) {
+        self.reports.borrow_mut().push(report);
+    }
+
+    pub(super) async fn begin_visit(&mut self) {
         self.rotation.set(self.sources(), &mut self.rng);
-        let best = self.rotation.best(self.transport.now_ms(), |_| true);
+        let best = self.rotation.best(self.now_ms(), |_| true);
         let (source, at_ms) = best.expect("a shard has a replica");
-        let running = self.transport.sleep_until(at_ms);
+        self.clock.sleep_until(at_ms).await;
         self.source = source;
         self.announced = None;
-        self.visit_began_ms = self.transport.now_ms();
+        self.visit_began_ms = self.now_ms();
         self.renew_deadline();
-        running
     }
 
     /// The replicas in force, and those that will be. Until a page has shown the time, that is
@@ -126,7 +145,7 @@ impl<'a, T: Transport> Reader<'a, T> {
             return vec![Source::Cache];
         }
         let settings = &self.directories.latest().settings;
-        let now_ms = self.timetable.federation_ms(self.transport.now_ms());
+        let now_ms = self.timetable.federation_ms(self.now_ms());
         let since_ms = match (self.timetable.has_told(), self.anchor) {
             (false, Some(Cursor { round, .. })) if round > Round(0) => {
                 settings.round_start_ms(round)
@@ -141,12 +160,9 @@ impl<'a, T: Transport> Reader<'a, T> {
         replicas.into_iter().copied().map(Source::Relay).collect()
     }
 
-    pub(super) fn leave(&mut self, source: Source, trouble: Trouble) {
-        self.transport.hang_up(None);
-        let now_ms = self.transport.now_ms();
-        if !self.transport.sleep_until(now_ms) {
-            return;
-        }
+    pub(super) async fn leave(&mut self, source: Source, trouble: Trouble) {
+        self.lines.hang_up(None);
+        let now_ms = self.now_ms();
         self.rotation
             .failed(source, &trouble, now_ms, &mut self.rng);
         if self.was_slow(&trouble) {
@@ -157,14 +173,14 @@ impl<'a, T: Transport> Reader<'a, T> {
         }
         let not_held = matches!(trouble, Trouble::Status(404));
         let is_stuck = matches!(trouble, Trouble::Forked | Trouble::Stale);
-        (self.report)(Report::Left(source, trouble));
+        self.report(Report::Left(source, trouble));
         let toured = self.timetable.source_failed(self.rotation.len());
         if not_held || (toured && is_stuck) {
             // The shard may have been handed over or repaired, under a directory that no page will name.
-            let _ = self.fetch_directory(source);
+            let _ = self.fetch_directory(source).await;
         }
         if toured && !self.cached {
-            self.look_for_new_replicas();
+            self.look_for_new_replicas().await;
         }
     }
 
@@ -172,26 +188,26 @@ impl<'a, T: Transport> Reader<'a, T> {
     /// want of pages.
     fn was_slow(&self, trouble: &Trouble) -> bool {
         let timed_out = matches!(trouble, Trouble::Unreachable(error) if error.kind() == io::ErrorKind::TimedOut);
-        let heard_ms = self.transport.heard_ms();
+        let heard_ms = self.lines.heard_ms;
         let fell_behind = self.timetable.failures() == 0 && heard_ms > self.timetable.due_ms();
         timed_out && heard_ms > self.visit_began_ms && (fell_behind || self.is_behind_source())
     }
 
     /// After a long absence all the replicas that the phone knows may be gone. Any relay can say so.
-    fn look_for_new_replicas(&mut self) {
+    async fn look_for_new_replicas(&mut self) {
         // A silent relay costs a whole visit, so short outages do without.
         const TOURS: usize = 8;
         if (self.timetable.failures()).is_multiple_of(TOURS * self.rotation.len())
             && let Some(relay) = self.directories.latest().relays.choose(&mut self.rng)
         {
             // Nearly always there is no newer version.
-            let _ = self.fetch_directory(Source::Relay(relay.id));
+            let _ = self.fetch_directory(Source::Relay(relay.id)).await;
         }
     }
 
-    pub(super) fn fetch_directories(&mut self, up_to: u32) -> Result<(), Trouble> {
+    pub(super) async fn fetch_directories(&mut self, up_to: u32) -> Result<(), Trouble> {
         while self.directories.latest().version < up_to {
-            self.fetch_directory(self.source)?;
+            self.fetch_directory(self.source).await?;
         }
         Ok(())
     }
@@ -225,46 +241,52 @@ impl<'a, T: Transport> Reader<'a, T> {
         });
         self.cursor = self.anchor.map(with_lookback);
         (self.newest, self.column_bytes, self.alive_from) = (None, None, None);
-        self.transport.hang_up(None);
+        self.lines.hang_up(None);
         true
     }
 
     /// Fetches the version after the newest that the phone has.
-    fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
-        let answer = self.get_next_directory(source, "?changes=1")?;
-        let rebuilt = Changes::apply(&answer, self.directories.latest());
-        let directory = match rebuilt.or_else(|_| self.directories.verify(answer.into())) {
+    async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
+        let answer = self.get_next_directory(source, "?changes=1").await?;
+        let directory = match self.pool.next_directory(&self.directories, answer) {
             Ok(directory) => directory,
             // A later release may have signed fields that this one would leave out.
             Err(_) => {
-                let file = self.get_next_directory(source, "")?;
-                self.directories.verify(file.into())?
+                let file = self.get_next_directory(source, "").await?;
+                self.pool.next_directory(&self.directories, file)?
             }
         };
         if !self.directories.add(directory.clone())? {
             return Err(Trouble::Malformed);
         }
-        (self.report)(Report::Directory(directory));
+        self.report(Report::Directory(directory));
         Ok(())
     }
 
-    fn get_next_directory(&mut self, source: Source, query: &str) -> Result<Vec<u8>, Trouble> {
+    async fn get_next_directory(
+        &mut self,
+        source: Source,
+        query: &str,
+    ) -> Result<Vec<u8>, Trouble> {
         let version = self.directories.latest().version + 1;
         self.allow(VISIT_MS);
         let path = format!("/v1/directory/{version}{query}");
-        self.transport.request(&self.directories, source, &path)?;
-        read_body(&mut self.transport, SignedDirectory::MAX_BYTES)
+        (self.lines).send(&self.directories, source, Request::Get(&path));
+        self.lines.body(SignedDirectory::MAX_BYTES).await
     }
 
-    pub(super) fn get(&mut self, path_in_bucket: &str) -> Result<(), Trouble> {
+    pub(super) fn get(&mut self, path_in_bucket: &str) {
         let path = format!("/v1/buckets/{}/{path_in_bucket}", self.bucket);
-        self.transport
-            .request(&self.directories, self.source, &path)
+        (self.lines).send(&self.directories, self.source, Request::Get(&path));
     }
 
-    pub(super) fn head(&mut self) -> Result<Head, Trouble> {
-        self.get("head")?;
-        let mut head = Head::read(&mut self.transport)?;
+    pub(super) async fn ask_for_head(&mut self) -> Result<Head, Trouble> {
+        self.get("head");
+        Head::parse(&self.lines.body(Head::MAX_BYTES).await?)
+    }
+
+    pub(super) async fn head(&mut self) -> Result<Head, Trouble> {
+        let mut head = self.ask_for_head().await?;
         if head.first > 0 {
             head.first = (head.first.saturating_add(self.edge_pages))
                 .min(head.next.saturating_sub(1).max(head.first));
@@ -274,7 +296,7 @@ impl<'a, T: Transport> Reader<'a, T> {
     }
 
     pub(super) fn announce(&mut self, next: u64) {
-        self.announced = Some((next, self.transport.now_ms()));
+        self.announced = Some((next, self.now_ms()));
     }
 
     pub(super) fn next(&self) -> u64 {
@@ -295,7 +317,7 @@ impl<'a, T: Transport> Reader<'a, T> {
             && !self.is_overdue()
         {
             self.has_been_level = true;
-            (self.report)(Report::Level);
+            self.report(Report::Level);
         }
     }
 
@@ -304,7 +326,7 @@ impl<'a, T: Transport> Reader<'a, T> {
             return;
         }
         self.newest = Some(*header);
-        let now_ms = self.transport.now_ms();
+        let now_ms = self.now_ms();
         let on_time = self.timetable.saw_page(self.schedule(header), now_ms);
         if on_time && self.bears_out_the_clock(header) {
             self.tell_the_time();
@@ -322,20 +344,20 @@ impl<'a, T: Transport> Reader<'a, T> {
     fn bears_out_the_clock(&self, page: &Header) -> bool {
         let gap_ms = self.directories.at(page.round).settings.page_gap_ms();
         let is_fresh = self.announced.is_some_and(|(next, at_ms)| {
-            page.number.next().0 >= next && self.transport.now_ms() <= at_ms + VISIT_MS + gap_ms
+            page.number.next().0 >= next && self.now_ms() <= at_ms + VISIT_MS + gap_ms
         });
         self.alive_from.is_none_or(|first| first <= page.number)
             && (is_fresh || !self.timetable.seems_fast())
     }
 
     pub(super) fn must_check_clock_again(&self) -> bool {
-        (self.recheck_ms).is_some_and(|at_ms| at_ms <= self.transport.now_ms())
+        (self.recheck_ms).is_some_and(|at_ms| at_ms <= self.now_ms())
     }
 
     pub(super) fn tell_the_time(&mut self) {
-        if self.timetable.tell(self.transport.now_ms()) {
-            let federation_ms = self.timetable.federation_ms(self.transport.now_ms());
-            (self.report)(Report::Time { federation_ms });
+        if self.timetable.tell(self.now_ms()) {
+            let federation_ms = self.timetable.federation_ms(self.now_ms());
+            self.report(Report::Time { federation_ms });
         }
     }
 
@@ -345,13 +367,13 @@ impl<'a, T: Transport> Reader<'a, T> {
 
     pub(super) fn renew_deadline(&mut self) {
         let at_ms = (self.timetable.overdue_ms()).max(self.visit_began_ms + VISIT_MS);
-        self.transport.set_deadline(self.congestion.deadline(at_ms));
+        self.lines.deadline = self.congestion.deadline(at_ms);
     }
 
     /// Gives the next exchange this long, however late the next page is.
     pub(super) fn allow(&mut self, ms: u64) {
-        let at_ms = self.transport.now_ms() + ms;
-        self.transport.set_deadline(self.congestion.deadline(at_ms));
+        let at_ms = self.now_ms() + ms;
+        self.lines.deadline = self.congestion.deadline(at_ms);
     }
 
     fn is_behind_source(&self) -> bool {
@@ -359,18 +381,19 @@ impl<'a, T: Transport> Reader<'a, T> {
     }
 
     pub(super) fn is_overdue(&self) -> bool {
-        self.transport.now_ms() >= self.timetable.overdue_ms()
+        self.now_ms() >= self.timetable.overdue_ms()
     }
 
-    /// Sleeps until a push, real or simulated. Returns false once the run is stopped.
-    pub(super) fn await_push(&mut self, every_ms: u64) -> bool {
+    /// Sleeps until a push, real or simulated.
+    pub(super) async fn await_push(&mut self, every_ms: u64) {
         // Buckets are woken one after another, so that a relay does not meet all its phones at once.
         let buckets = u64::from(self.directories.latest().settings.buckets);
         let phase_ms = every_ms / buckets * u64::from(self.bucket.0);
-        let now_ms = self.transport.now_ms();
+        let now_ms = self.now_ms();
         let since_ms = now_ms.saturating_sub(phase_ms) % every_ms;
-        self.transport
+        self.clock
             .doze_until(now_ms.saturating_add(every_ms - since_ms))
+            .await
     }
 }
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use lantern_protocol::page;
 
-use super::visit::Reader;
+use super::visit::Reading;
 use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
 use crate::options::Reads;
 use crate::report::Report;
-use crate::transport::{Head, Transport, read_page};
+use crate::transport::Head;
 
 /// A phone further behind than this reads the newest pages before its backlog.
 const NEAR_PAGES: u64 = 16;
@@ -23,21 +23,30 @@ const MAX_BATCH_PAGES: u64 = 56;
 /// Batches grow while they take less than this, so that a slow link still sees the newest pages.
 const QUICK_BATCH_MS: u64 = 500;
 
-impl<T: Transport> Reader<'_, T> {
+impl Reading {
+    pub(super) async fn read_whole(&mut self) -> Result<(), Trouble> {
+        let head = self.catch_up().await?;
+        match self.reads {
+            Reads::Poll => self.poll(head).await,
+            Reads::Doze { every } => self.doze(head, every).await,
+            _ => self.stream(head).await,
+        }
+    }
+
     /// Returns once the cursor is within [`NEAR_PAGES`] of the source's head, or if the link has no
     /// room to spare and a stream would use it better.
-    pub(super) fn catch_up(&mut self) -> Result<Head, Trouble> {
+    pub(super) async fn catch_up(&mut self) -> Result<Head, Trouble> {
         let mut batch_pages = FIRST_BATCH_PAGES;
         // Previewed pages are read twice. On a full link that would stop the backlog altogether.
         let mut has_room = !self.congestion.is_suspected();
         let (mut head, mut head_ms) = (Head { first: 0, next: 0 }, 0);
         loop {
-            let began_ms = self.transport.now_ms();
+            let began_ms = self.now_ms();
             let gap_ms = self.directories.latest().settings.page_gap_ms();
             // Between new pages, asking again would only leave the link idle.
             if head.next <= self.next() + NEAR_PAGES || began_ms >= head_ms + gap_ms {
-                (head, head_ms) = (self.head()?, began_ms);
-                self.check_clock(head)?;
+                (head, head_ms) = (self.head().await?, began_ms);
+                self.check_clock(head).await?;
             }
             let can_go_on = self.cursor.is_some() && head.first <= self.next();
             if can_go_on && head.next.checked_sub(self.next()).ok_or(Trouble::Stale)? <= NEAR_PAGES
@@ -45,13 +54,14 @@ impl<T: Transport> Reader<'_, T> {
                 return Ok(head);
             }
             if has_room || !can_go_on {
-                self.preview(head)?;
+                self.preview(head).await?;
                 self.place()?;
-                self.skip_pruned(head)?;
+                self.skip_pruned(head).await?;
             }
-            let asked_ms = self.transport.now_ms();
-            self.read_in_order(batch_pages.min(head.next.saturating_sub(self.next())))?;
-            let took_ms = self.transport.now_ms() - asked_ms;
+            let asked_ms = self.now_ms();
+            self.read_in_order(batch_pages.min(head.next.saturating_sub(self.next())))
+                .await?;
+            let took_ms = self.now_ms() - asked_ms;
             has_room = self.has_room(batch_pages, took_ms);
             if !has_room && self.reads == Reads::Stream {
                 return Ok(head);
@@ -59,7 +69,7 @@ impl<T: Transport> Reader<'_, T> {
             if took_ms < QUICK_BATCH_MS {
                 batch_pages = MAX_BATCH_PAGES.min(batch_pages * 2);
             }
-            self.transport.sleep_until(began_ms + BATCH_EVERY_MS);
+            self.clock.sleep_until(began_ms + BATCH_EVERY_MS).await;
         }
     }
 
@@ -68,22 +78,27 @@ impl<T: Transport> Reader<'_, T> {
         2 * took_ms < pages * self.directories.latest().settings.page_gap_ms()
     }
 
-    pub(super) fn poll(&mut self, head: Head) -> Result<(), Trouble> {
-        self.at_backlog_pace(head, |reader| reader.read_in_order(1).map(|()| true))
-            .map(drop)
+    pub(super) async fn poll(&mut self, head: Head) -> Result<(), Trouble> {
+        self.at_backlog_pace(head, async |reader| {
+            reader.read_in_order(1).await.map(|()| true)
+        })
+        .await
+        .map(drop)
     }
 
-    pub(super) fn stream(&mut self, head: Head) -> Result<(), Trouble> {
+    pub(super) async fn stream(&mut self, head: Head) -> Result<(), Trouble> {
         if self.context().is_none() {
-            self.await_next()?;
+            self.await_next().await?;
         }
         while !self.must_check_clock_again() {
-            self.get(&format!("stream?from={}&chained=1", self.next()))?;
+            self.get(&format!("stream?from={}&chained=1", self.next()));
             let version = self.directories.latest().version;
-            let can_catch_up = self.at_backlog_pace(head, |reader| {
-                reader.accept_next()?;
-                Ok(reader.directories.latest().version == version)
-            })?;
+            let can_catch_up = self
+                .at_backlog_pace(head, async |reader| {
+                    reader.accept_next().await?;
+                    Ok(reader.directories.latest().version == version)
+                })
+                .await?;
             if can_catch_up {
                 break;
             }
@@ -94,35 +109,37 @@ impl<T: Transport> Reader<'_, T> {
     /// Reads one page after another while `read_page` says so. A source that has more ready than it
     /// admitted to gets no faster a pace than any backlog, or it could fill the keeper's queue.
     /// Returns true if the link has cleared while the phone is still far behind `head`.
-    fn at_backlog_pace(
+    async fn at_backlog_pace(
         &mut self,
         head: Head,
-        read_page: impl Fn(&mut Self) -> Result<bool, Trouble>,
+        read_page: impl AsyncFn(&mut Self) -> Result<bool, Trouble>,
     ) -> Result<bool, Trouble> {
         loop {
-            let began_ms = self.transport.now_ms();
+            let began_ms = self.now_ms();
             for _ in 0..MAX_BATCH_PAGES {
-                if !read_page(self)? || self.must_check_clock_again() {
+                if !read_page(self).await? || self.must_check_clock_again() {
                     return Ok(false);
                 }
             }
-            let took_ms = self.transport.now_ms() - began_ms;
-            self.transport.sleep_until(began_ms + BATCH_EVERY_MS);
+            let took_ms = self.now_ms() - began_ms;
+            self.clock.sleep_until(began_ms + BATCH_EVERY_MS).await;
             if head.next > self.next() + NEAR_PAGES && self.has_room(MAX_BATCH_PAGES, took_ms) {
                 return Ok(true);
             }
         }
     }
 
-    fn await_next(&mut self) -> Result<(), Trouble> {
-        self.get(&format!("pages/{}", self.next()))?;
-        self.accept_next()
+    async fn await_next(&mut self) -> Result<(), Trouble> {
+        self.get(&format!("pages/{}", self.next()));
+        self.accept_next().await
     }
 
-    fn accept_next(&mut self) -> Result<(), Trouble> {
+    async fn accept_next(&mut self) -> Result<(), Trouble> {
         let context = self.context();
-        let page = read_page(&mut self.transport, context)?;
-        let page = self.verify(page.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?)?;
+        let page = self.lines.page(context.as_deref()).await?;
+        let page = self
+            .verify(page.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?)
+            .await?;
         self.accept(vec![page])
     }
 
@@ -134,21 +151,21 @@ impl<T: Transport> Reader<'_, T> {
     }
 
     /// Reads what is left, and sleeps until the next wake-up.
-    pub(super) fn doze(&mut self, head: Head, every: Duration) -> Result<(), Trouble> {
-        self.read_in_order(head.next - self.next())?;
+    pub(super) async fn doze(&mut self, head: Head, every: Duration) -> Result<(), Trouble> {
+        self.read_in_order(head.next - self.next()).await?;
         if !self.timetable.has_told() {
-            self.await_next()?;
+            self.await_next().await?;
         }
         if self.is_overdue() {
             return Err(Trouble::Stale);
         }
-        self.transport.hang_up(None);
-        self.await_push((every.as_millis() as u64).max(1));
+        self.lines.hang_up(None);
+        self.await_push((every.as_millis() as u64).max(1)).await;
         Ok(())
     }
 
-    fn read_in_order(&mut self, count: u64) -> Result<(), Trouble> {
-        let (pages, outcome) = self.fetch(self.next(), count);
+    async fn read_in_order(&mut self, count: u64) -> Result<(), Trouble> {
+        let (pages, outcome) = self.fetch(self.next(), count).await;
         self.accept(pages).and(outcome)
     }
 
@@ -161,7 +178,7 @@ impl<T: Transport> Reader<'_, T> {
         for page in &pages {
             let extended = self.extend(&mut cursor, page.link());
             if let Err(Trouble::Forked) = extended {
-                (self.report)(Report::Contradiction(page.clone()));
+                self.report(Report::Contradiction(page.clone()));
                 // Pages that were read again may be of the other branch.
                 self.cursor = self
                     .anchor
@@ -174,7 +191,7 @@ impl<T: Transport> Reader<'_, T> {
         self.column_bytes = Some(last.certified().page.column_bytes);
         self.saw(last.header());
         self.renew_deadline();
-        (self.report)(Report::Pages(pages));
+        self.report(Report::Pages(pages));
         self.report_if_level();
         Ok(())
     }

@@ -29,6 +29,7 @@ pub enum Fault {
     UnusableChanges,
 }
 
+#[derive(Clone)]
 pub struct Spell {
     pub relay: RelayId,
     pub during: Range<u64>,

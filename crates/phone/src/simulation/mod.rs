@@ -8,13 +8,15 @@ mod enrolments;
 mod faults;
 mod light;
 mod network;
+mod replicas;
 mod scenarios;
 mod schedules;
 mod storage;
 mod world;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use lantern_protocol::{Hash, PageNumber};
 use rand::rngs::StdRng;
@@ -23,10 +25,12 @@ use rand::{RngExt, SeedableRng};
 use crate::chain::Cursor;
 use crate::clock::Moment;
 use crate::keeper::{Record, State};
-use crate::reader::Reader;
+use crate::pool::Pool;
+use crate::reader::{Means, Reader};
 use crate::{AlertId, Event, Reads};
 use faults::Spell;
-use network::{Link, Replicas, Request};
+use network::{Link, Request, Simulated, Wires};
+use replicas::Replicas;
 use world::{BEGINS_MS, World};
 
 /// One phone, and the conditions that it meets.
@@ -75,36 +79,62 @@ impl Trial {
 
     /// Runs the phone until it crashes, which loses the last `unstored_ms` of what it had read.
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
-        let clock = Cell::new(online.start);
-        let replicas = Replicas {
-            world,
-            spells: &self.spells,
+        let (mut true_ms, ahead_ms) = (online.start, self.phone_ahead_ms);
+        let wires = Rc::new(RefCell::new(self.wires(world)));
+        let means = Means {
+            reads: self.reads,
+            cached: false,
+            network: Box::new(Simulated(wires.clone())),
             rng: StdRng::seed_from_u64(self.rng.random()),
-            clock: &clock,
-            requests: &mut self.requests,
-            stop_ms: online.end,
-            phone_ahead_ms: self.phone_ahead_ms,
-            first: self.first_held,
-            link: &mut self.link,
-            deadline: Default::default(),
-            body: Default::default(),
+            pool: Pool::NONE,
         };
-        let start = self
-            .state
-            .begin_run(self.reads, skewed(online.start, self.phone_ahead_ms));
-        let mut keep = |report| {
+        let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
+        let mut reader = Reader::new(start, means, skewed(true_ms, ahead_ms).wall_ms);
+        while true_ms < online.end {
+            let now = skewed(true_ms, ahead_ms);
+            wires.borrow_mut().now_ms = true_ms;
+            let (reports, wake_ms) = reader.step(now.wall_ms);
+            assert!(wake_ms > now.wall_ms, "the reader spins");
             let mut events = Vec::new();
-            if clock.get() + unstored_ms <= online.end {
-                let now = skewed(clock.get(), self.phone_ahead_ms);
+            for report in reports
+                .into_iter()
+                .filter(|_| true_ms + unstored_ms <= online.end)
+            {
                 self.state.apply(report, now, &mut events).unwrap();
             }
-            self.events
-                .extend(events.into_iter().map(|event| (clock.get(), event)));
-        };
-        let rng = StdRng::seed_from_u64(self.rng.random());
-        Reader::new(start, self.reads, false, replicas, rng, &mut keep).run();
+            (self.events).extend(events.into_iter().map(|event| (true_ms, event)));
+            let news_ms = std::mem::replace(&mut wires.borrow_mut().news_ms, u64::MAX);
+            true_ms = news_ms.min(wake_ms.saturating_add_signed(-ahead_ms));
+        }
+        drop(reader);
+        let wires = Rc::into_inner(wires).unwrap().into_inner();
+        (self.link, self.link.made_up) = (wires.link, wires.replicas.made_up);
+        self.requests.extend(wires.requests);
         // The state in memory is what a crash leaves here.
         self.state.record.may_be_ahead = false;
+    }
+
+    fn wires(&mut self, world: &World) -> Wires {
+        let replicas = Replicas {
+            pages: world.pages.clone(),
+            directories: world.directories.clone(),
+            spells: self.spells.clone(),
+            rng: StdRng::seed_from_u64(self.rng.random()),
+            first: self.first_held,
+            prunes: self.link.prunes,
+            made_up: std::mem::take(&mut self.link.made_up),
+            at_ms: 0,
+            answer: Default::default(),
+            introduction: None,
+        };
+        Wires {
+            replicas,
+            link: std::mem::take(&mut self.link),
+            requests: Vec::new(),
+            now_ms: 0,
+            news_ms: u64::MAX,
+            busy_until_ms: 0,
+        }
     }
 
     /// Runs from the world's beginning until well after its last page.

@@ -43,6 +43,7 @@ pub struct World {
     pub sent: HashMap<AlertId, Sent>,
 }
 
+#[derive(Clone)]
 pub struct Published {
     pub bytes: Bytes,
     pub head: Hash,

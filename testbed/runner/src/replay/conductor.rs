@@ -21,12 +21,12 @@ use crate::network::{CONTROL, Host};
 use lantern_mesh::{Mesh, MeshError, ReservedPort};
 use lantern_workload::{Fault, FaultKind, Workload};
 
-/// Open files beyond an agent's links, for each phone, and beyond both in a process.
+/// Open files beyond an agent's links, for four phones of which one is changing relay, and beyond both in a process.
 const FILES_FOR_AGENT: usize = 8;
-const FILES_FOR_PHONE: usize = 4;
+const FILES_FOR_FOUR_PHONES: usize = 5;
 const FILES_SPARE: usize = 700;
 /// A process with more agents or phones than this many files allow is split even if it may have
-/// more: each phone is a thread, and threads run out of memory maps.
+/// more, so that a run is the same on any machine.
 const MAX_FILES: u64 = 20_000;
 
 struct Conductor<'a> {
@@ -117,7 +117,7 @@ fn parts(stage: &Stage) -> impl Iterator<Item = (&'static str, Part)> {
     let directory = stage.directory();
     let agent_files = directory.organizers.len() * (directory.relays.len() + FILES_FOR_AGENT);
     let members = stage.workload.rosters.values().map(Vec::len).sum();
-    let phone_files = stage.shared.phones.min(members) * FILES_FOR_PHONE;
+    let phone_files = stage.shared.phones.min(members) * FILES_FOR_FOUR_PHONES / 4;
     [("organizers", agent_files), ("phones", phone_files)]
         .into_iter()
         .flat_map(move |(role, files)| Part::all(files / room + 1).map(move |part| (role, part)))

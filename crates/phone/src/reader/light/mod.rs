@@ -20,12 +20,12 @@ use lantern_protocol::PageNumber;
 use lantern_protocol::light::{MAX_FOLLOW_PAGES, MAX_RUN_PAGES};
 use rand::RngExt;
 
-use super::visit::Reader;
+use super::visit::Reading;
 use crate::chain::Cursor;
 use crate::error::Trouble;
 use crate::options::Light;
 use crate::report::Track;
-use crate::transport::{Head, Source, Transport};
+use crate::transport::{Head, Source};
 use pairing::{ANSWER_MS, Blame, Pairing};
 use reach::Reach;
 use tick::Plan;
@@ -62,17 +62,17 @@ impl Default for Progress {
     }
 }
 
-impl<T: Transport> Reader<'_, T> {
+impl Reading {
     /// One visit. `Ok` means that any failure has been dealt with.
-    pub(super) fn read_light(
+    pub(super) async fn read_light(
         &mut self,
         light: Light,
         progress: &mut Progress,
     ) -> Result<(), Trouble> {
-        let head = self.find_start(light, progress)?;
+        let head = self.find_start(light, progress).await?;
         progress.reach.iter_mut().for_each(Reach::begin_visit);
-        let mut blamed = match self.meet() {
-            Ok(mut pairing) => self.ticks(light, head, progress, &mut pairing)?,
+        let mut blamed = match self.meet().await {
+            Ok(mut pairing) => self.ticks(light, head, progress, &mut pairing).await?,
             Err(Blame(blamed)) => blamed,
         };
         // A source could otherwise keep the phone for ever by failing every partner.
@@ -82,12 +82,14 @@ impl<T: Transport> Reader<'_, T> {
             progress.blamed_partner = false;
             blamed.push((self.source, Trouble::NoPartner));
         }
-        (blamed.into_iter()).for_each(|(source, trouble)| self.leave(source, trouble));
+        for (source, trouble) in blamed {
+            self.leave(source, trouble).await;
+        }
         Ok(())
     }
 
     /// Returns those to leave, unless that is the source alone.
-    fn ticks(
+    async fn ticks(
         &mut self,
         light: Light,
         head: Head,
@@ -95,22 +97,17 @@ impl<T: Transport> Reader<'_, T> {
         pairing: &mut Pairing,
     ) -> Result<Vec<(Source, Trouble)>, Trouble> {
         let mut in_a_row = light.ticks_in_a_row();
-        while self.transport.now_ms() < pairing.ends_ms {
+        while self.now_ms() < pairing.ends_ms {
             let plan = self.plan(light, head, progress);
-            let (reach, began_ms) = (
-                &mut progress.reach[plan.track as usize],
-                self.transport.now_ms(),
-            );
+            let (reach, began_ms) = (&mut progress.reach[plan.track as usize], self.now_ms());
             progress.step_pages = (plan.pages / 2).max(MAX_RUN_PAGES);
-            let followed = self.follow(&plan, reach, pairing)?;
-            let (took_ms, pages) = (
-                self.transport.now_ms() - began_ms,
-                followed.new.len() as u64,
-            );
+            let followed = self.follow(&plan, reach, pairing).await?;
+            let (took_ms, pages) = (self.now_ms() - began_ms, followed.new.len() as u64);
             if !followed.more {
                 self.announce((plan.from.next.0 + pages).max(head.next));
             }
-            if let Err(Blame(blamed)) = self.finish_tick(&plan, reach, pairing, followed.new) {
+            if let Err(Blame(blamed)) = self.finish_tick(&plan, reach, pairing, followed.new).await
+            {
                 return Ok(blamed);
             }
             let fitting = pages * ANSWER_MS / 2 / took_ms.max(1);
@@ -122,14 +119,14 @@ impl<T: Transport> Reader<'_, T> {
             }
             if !followed.current || self.is_overdue() || plan.from.next.0 + pages < head.next {
                 if self.timetable.failures() >= SUSPECTS {
-                    (self.transport).sleep_until(self.transport.now_ms() + ANSWER_MS);
+                    self.clock.sleep_until(self.now_ms() + ANSWER_MS).await;
                 }
                 return Err(Trouble::Stale);
             }
             self.report_if_level();
             in_a_row = in_a_row.saturating_sub(1);
             if plan.track == Track::InOrder && reach.owed_ticks == 0 && in_a_row == 0 {
-                if !self.await_tick(light, progress) || self.must_check_clock_again() {
+                if !self.await_tick(light, progress).await || self.must_check_clock_again() {
                     break;
                 }
                 in_a_row = light.ticks_in_a_row();
@@ -138,19 +135,19 @@ impl<T: Transport> Reader<'_, T> {
         Ok(Vec::new())
     }
 
-    fn find_start(&mut self, light: Light, progress: &mut Progress) -> Result<Head, Trouble> {
+    async fn find_start(&mut self, light: Light, progress: &mut Progress) -> Result<Head, Trouble> {
         self.allow(ANSWER_MS);
-        let head = self.head()?;
-        self.check_clock(head)?;
+        let head = self.head().await?;
+        self.check_clock(head).await?;
         let [reach, preview] = &mut progress.reach;
         // A query covers pages before the cursor, which are pruned first.
         if self.cursor.is_none() || head.first > reach.first().unwrap_or(self.next()) {
             self.allow(ANSWER_MS);
-            self.preview(head)?;
+            self.preview(head).await?;
             self.place()?;
             match reach.first().is_some() && head.first <= self.next() {
-                true => self.check_pruning(head)?,
-                false => self.skip_pruned(head)?,
+                true => self.check_pruning(head).await?,
+                false => self.skip_pruned(head).await?,
             }
             reach.forget_before(head.first);
         }
@@ -159,10 +156,7 @@ impl<T: Transport> Reader<'_, T> {
             *preview = Reach::default();
         }
         // Phones that start together must not tick together.
-        let (now_ms, phase_ms) = (
-            self.transport.now_ms(),
-            self.rng.random_range(0..light.tick_ms()),
-        );
+        let (now_ms, phase_ms) = (self.now_ms(), self.rng.random_range(0..light.tick_ms()));
         progress
             .next_tick_ms
             .get_or_insert(now_ms.saturating_sub(phase_ms));
@@ -172,7 +166,7 @@ impl<T: Transport> Reader<'_, T> {
     /// A phone that is far behind gives the ticks that are due to the newest pages.
     fn plan(&self, light: Light, head: Head, progress: &mut Progress) -> Plan {
         let far_behind = head.next.saturating_sub(self.next()) > PREVIEW_BEYOND_PAGES;
-        let is_due = progress.pass_ticks(self.transport.now_ms(), light);
+        let is_due = progress.pass_ticks(self.now_ms(), light);
         let preview = &mut progress.reach[Track::Preview as usize];
         if !far_behind {
             *preview = Reach::default();
@@ -199,22 +193,22 @@ impl<T: Transport> Reader<'_, T> {
     }
 
     /// Returns whether the visit can go on.
-    fn await_tick(&mut self, light: Light, progress: &mut Progress) -> bool {
+    async fn await_tick(&mut self, light: Light, progress: &mut Progress) -> bool {
         let keeps_connection = light.tick_ms() <= LONGEST_SILENCE_MS;
         if !keeps_connection {
-            self.transport.hang_up(None);
+            self.lines.hang_up(None);
         }
-        let running = match light.doze && self.timetable.has_told() {
-            true => self.await_push(light.tick_ms()),
+        match light.doze && self.timetable.has_told() {
+            true => self.await_push(light.tick_ms()).await,
             // A dozing phone whose clock is in doubt waits for the page that settles it.
-            false if light.doze => self
-                .transport
-                .sleep_until(self.transport.now_ms() + ANSWER_MS),
-            false => self
-                .transport
-                .sleep_until(progress.next_tick_ms.unwrap_or(0)),
-        };
-        running && keeps_connection
+            false if light.doze => self.clock.sleep_until(self.now_ms() + ANSWER_MS).await,
+            false => {
+                self.clock
+                    .sleep_until(progress.next_tick_ms.unwrap_or(0))
+                    .await
+            }
+        }
+        keeps_connection
     }
 }
 

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use lantern_protocol::RelayId;
-use lantern_protocol::light::{Ask, Introduction, Key, Reply, Share, Ticket};
+use lantern_protocol::light::{Ask, Frame, Introduction, Key, Reply, Share, Ticket};
 use rand::RngExt;
 
 use crate::error::Trouble;
-use crate::reader::visit::Reader;
-use crate::transport::{Source, Transport, read_reply};
+use crate::reader::visit::Reading;
+use crate::transport::{Request, Source, parse_reply};
 
 /// What a replica gets for an answer.
 pub(super) const ANSWER_MS: u64 = 2000;
@@ -45,9 +45,9 @@ impl Pairing {
     }
 }
 
-impl<T: Transport> Reader<'_, T> {
+impl Reading {
     /// Gets a key from the best replica outside the source's cooperative, and hangs up on it.
-    pub(super) fn meet(&mut self) -> Result<Pairing, Blame> {
+    pub(super) async fn meet(&mut self) -> Result<Pairing, Blame> {
         let cooperative = |source| match source {
             Source::Relay(id) => {
                 (self.directories.iter().rev()).find_map(|it| Some(&it.relay(id)?.cooperative))
@@ -55,12 +55,12 @@ impl<T: Transport> Reader<'_, T> {
             Source::Cache => None,
         };
         let outside = |source| cooperative(source) != cooperative(self.source);
-        let best = self.rotation.best(self.transport.now_ms(), outside);
+        let best = self.rotation.best(self.now_ms(), outside);
         let Some((source @ Source::Relay(partner), rested_ms)) = best else {
             return Err(Blame::one(self.source, Trouble::NoPartner));
         };
-        self.transport.sleep_until(rested_ms);
-        let (ticket, key) = match self.ask(source, &Ask::Meet) {
+        self.clock.sleep_until(rested_ms).await;
+        let (ticket, key) = match self.ask(source, &Ask::Meet).await {
             Ok(Reply::Met(ticket, key)) => (ticket, key),
             other => {
                 return Err(Blame::one(
@@ -69,21 +69,21 @@ impl<T: Transport> Reader<'_, T> {
                 ));
             }
         };
-        self.transport.hang_up(Some(self.source));
+        self.lines.hang_up(Some(self.source));
         Ok(Pairing {
             partner,
             ticket,
             keys: [Key(self.rng.random()), key],
             counter: 0,
             introduced: false,
-            ends_ms: self.transport.now_ms() + self.rng.random_range(VISIT_MS),
+            ends_ms: self.now_ms() + self.rng.random_range(VISIT_MS),
         })
     }
 
-    pub(super) fn ask(&mut self, source: Source, ask: &Ask) -> Result<Reply, Trouble> {
+    pub(super) async fn ask(&mut self, source: Source, ask: &Ask) -> Result<Reply, Trouble> {
         self.allow(ANSWER_MS);
-        (self.transport).exchange(&self.directories, source, self.bucket, ask)?;
-        read_reply(&mut self.transport)
+        (self.lines).send(&self.directories, source, Request::Light(self.bucket, ask));
+        parse_reply(&self.lines.body(Reply::MAX_BYTES).await?)
     }
 }
 

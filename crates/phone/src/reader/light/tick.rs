@@ -10,9 +10,9 @@ use super::reach::{Reach, STEPS, Span};
 use crate::chain::{ChainedDigest, ColumnId, Cursor};
 use crate::error::Trouble;
 use crate::options::Light;
-use crate::reader::visit::Reader;
+use crate::reader::visit::Reading;
 use crate::report::{Report, Track};
-use crate::transport::{Source, Transport};
+use crate::transport::Source;
 
 /// What the keeper gets to go through new digests. A tick's take it well under a millisecond.
 const THINK_MS: u64 = 100;
@@ -34,14 +34,14 @@ pub(super) struct Followed {
 
 type Columns = Vec<(ColumnId, Vec<u8>)>;
 
-impl<T: Transport> Reader<'_, T> {
-    pub(super) fn follow(
+impl Reading {
+    pub(super) async fn follow(
         &mut self,
         plan: &Plan,
         reach: &mut Reach,
         pairing: &mut Pairing,
     ) -> Result<Followed, Trouble> {
-        let followed = self.ask_for_digests(plan, reach, pairing);
+        let followed = self.ask_for_digests(plan, reach, pairing).await;
         if let Err(Trouble::Forked) = followed {
             reach.drop_bare_pages();
             if let (Track::InOrder, Some(last)) = (plan.track, reach.digests.last()) {
@@ -51,7 +51,7 @@ impl<T: Transport> Reader<'_, T> {
         followed
     }
 
-    fn ask_for_digests(
+    async fn ask_for_digests(
         &mut self,
         plan: &Plan,
         reach: &Reach,
@@ -67,12 +67,12 @@ impl<T: Transport> Reader<'_, T> {
             digests,
             more,
             current,
-        } = self.ask(self.source, &Ask::Follow(follow))?
+        } = self.ask(self.source, &Ask::Follow(follow)).await?
         else {
             return Err(Trouble::Malformed);
         };
         let new = match (digests, before) {
-            (Digests::Certified(runs), _) => self.verify_runs(plan.from, runs, pairing)?,
+            (Digests::Certified(runs), _) => self.verify_runs(plan.from, runs, pairing).await?,
             (Digests::Bare(run), Some(before)) => before.extend(&self.directories, run)?,
             (Digests::Bare(_), None) => return Err(Trouble::Malformed),
         };
@@ -89,7 +89,7 @@ impl<T: Transport> Reader<'_, T> {
         })
     }
 
-    fn verify_runs(
+    async fn verify_runs(
         &mut self,
         from: Cursor,
         runs: Vec<Run>,
@@ -98,7 +98,7 @@ impl<T: Transport> Reader<'_, T> {
         let version = runs.iter().filter_map(Run::directory).max().unwrap_or(0);
         // Fetching a directory takes a new connection.
         pairing.introduced &= version <= self.directories.latest().version;
-        self.fetch_directories(version)?;
+        self.fetch_directories(version).await?;
         self.heed_repair()?;
         let mut digests: Vec<ChainedDigest> = Vec::new();
         for run in runs {
@@ -116,31 +116,29 @@ impl<T: Transport> Reader<'_, T> {
     }
 
     /// Fetches the columns, and only then takes the new pages into the reach.
-    pub(super) fn finish_tick(
+    pub(super) async fn finish_tick(
         &mut self,
         plan: &Plan,
         reach: &mut Reach,
         pairing: &mut Pairing,
         new: Vec<ChainedDigest>,
     ) -> Result<(), Blame> {
-        let (track, read_ms, new_pages) = (plan.track, self.transport.now_ms(), new.len());
+        let (track, read_ms, new_pages) = (plan.track, self.now_ms(), new.len());
         let pages = [&reach.digests[..], &new].concat();
         let span = Span::new(&pages).ok_or_else(|| Blame::one(self.source, Trouble::Stale))?;
         let repeats = span.repeats(plan.from.next);
-        (self.report)(Report::Digests {
+        self.report(Report::Digests {
             track,
             digests: new,
             repeats: repeats.iter().map(|place| span.columns[*place]).collect(),
         });
-        if !self.transport.sleep_until(read_ms + THINK_MS) {
-            return Err(Blame(Vec::new()));
-        }
+        self.clock.sleep_until(read_ms + THINK_MS).await;
         let round_ms = self.directories.latest().settings.round_ms.into();
         let fetches = |pages| plan.light.fetches(pages, round_ms);
         let chosen = self.choose(track, &span, fetches(reach.most_pages(new_pages)));
-        let mut columns = self.fetch_privately(&span, &chosen, pairing)?;
+        let mut columns = self.fetch_privately(&span, &chosen, pairing).await?;
         for chosen in repeats.chunks(MAX_QUERY_COLUMNS) {
-            let fetched = self.fetch_openly(&span, chosen);
+            let fetched = self.fetch_openly(&span, chosen).await;
             columns.extend(fetched.map_err(|why| Blame::one(self.source, why))?);
         }
         let (first, last) = (span.first(), *span.last().link());
@@ -148,7 +146,7 @@ impl<T: Transport> Reader<'_, T> {
             self.cursor = Some(Cursor::after(&last));
         }
         self.saw(&last.header);
-        (self.report)(Report::Columns {
+        self.report(Report::Columns {
             track,
             columns,
             pages: first..last.header.number.next(),
@@ -171,7 +169,7 @@ impl<T: Transport> Reader<'_, T> {
         chosen
     }
 
-    fn fetch_privately(
+    async fn fetch_privately(
         &mut self,
         span: &Span<'_>,
         chosen: &[usize],
@@ -186,7 +184,10 @@ impl<T: Transport> Reader<'_, T> {
             span.columns.len(),
             chosen,
         );
-        let mut blocks = match self.ask(source, &Ask::Fetch(introduction, fetch.clone())) {
+        let mut blocks = match self
+            .ask(source, &Ask::Fetch(introduction, fetch.clone()))
+            .await
+        {
             Ok(Reply::Sums(sums)) => Vec::from(sums),
             Ok(Reply::PartnerRefused(refused)) => return Err(Blame::one(partner, refused.into())),
             other => {
@@ -202,13 +203,17 @@ impl<T: Transport> Reader<'_, T> {
         span.open(chosen, &blocks).ok_or(Blame(both.into()))
     }
 
-    fn fetch_openly(&mut self, span: &Span<'_>, chosen: &[usize]) -> Result<Columns, Trouble> {
+    async fn fetch_openly(
+        &mut self,
+        span: &Span<'_>,
+        chosen: &[usize],
+    ) -> Result<Columns, Trouble> {
         let read = Read {
             first: span.first().0,
             pages: span.page_count(),
             places: chosen.iter().map(|place| *place as u32).collect(),
         };
-        match self.ask(self.source, &Ask::Read(read))? {
+        match self.ask(self.source, &Ask::Read(read)).await? {
             Reply::Sums(blocks) => span.open(chosen, &blocks).ok_or(Trouble::WrongColumn),
             _ => Err(Trouble::Malformed),
         }

@@ -1,6 +1,7 @@
 //! A part of the phones: its share of the live ones, and its share of the buckets, whose other
 //! members it verifies and whose logs it pulls.
 
+mod crowd;
 mod handset;
 mod logs;
 mod settle;
@@ -8,14 +9,14 @@ mod watcher;
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::{self, Scope};
 use std::time::Duration;
 
 use anyhow::Result;
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::MemberKey;
-use lantern_phone::{Control, Member, Options, Reads};
+use lantern_phone::{Control, Member, Pool, Reads};
 use lantern_protocol::Bucket;
 use rayon::prelude::*;
 
@@ -24,19 +25,25 @@ use super::record::{self, Alert, Received, Record, Seen};
 use super::sample::Sample;
 use super::{Part, Stage, Times};
 use crate::members::device;
+use crowd::{Orders, Seat};
 use handset::Handset;
 use lantern_workload::{Absences, Id, PhoneState};
 use watcher::Watcher;
 
 /// How long phones may wait for a first page before the workload starts without.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A thread takes no fewer phones than this, unless there are no more.
+const LEAST_CROWD: usize = 2000;
 
 struct Phones<'a> {
+    orders: Orders,
     stage: &'a Stage,
     sample: Sample,
     devices: Vec<VerifyingKey>,
     live: HashMap<Id, Handset>,
     watchers: Vec<Watcher>,
+    /// In the order of the watchers.
+    watchers_keys: Vec<MemberKey>,
 }
 
 /// Runs this part's phones. Pages wait in `scratch` until the end.
@@ -45,7 +52,7 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     let mut received = Received::default();
     let clock = thread::scope(|scope| {
         let clock = phones.run(scope, times, &mut received);
-        phones.handsets().for_each(Handset::go_offline);
+        phones.orders.stop.store(true, SeqCst);
         clock
     })?;
     let length = |watcher: &Watcher| (watcher.handset.bucket, watcher.pages.load(Relaxed));
@@ -93,32 +100,33 @@ type Showings = (Id, Bucket, Vec<(u64, Alert)>);
 impl<'a> Phones<'a> {
     fn new(stage: &'a Stage, part: Part, scratch: &Path) -> Result<Self> {
         let mut phones = Self {
+            orders: Orders {
+                directories: stage.directories.clone(),
+                pool: Pool::shared(),
+                changes: 0.into(),
+                stop: false.into(),
+            },
+            watchers_keys: Vec::new(),
             stage,
             sample: Sample::draw(&stage.workload, &stage.shared),
             devices: stage.organizers.iter().map(device).collect(),
             live: HashMap::new(),
             watchers: Vec::new(),
         };
-        let options = Options {
-            reads: stage.shared.light().map_or(Reads::Stream, Reads::Light),
-            ..Options::default()
-        };
-        for (_, &id) in
-            (phones.sample.live.iter().enumerate()).filter(|(place, _)| part.has(*place))
-        {
-            let member = phones.member(id, stage.population.key(id));
-            let handset = Handset::new(&stage.directories, member, options.clone());
-            phones.live.insert(id, handset);
-        }
-        // A bucket cannot be chosen, so draw keys until each has one.
         let settings = &stage.directory().settings;
+        let reads = stage.shared.light().map_or(Reads::Stream, Reads::Light);
+        let mine =
+            (phones.sample.live.par_iter().enumerate()).filter(|(place, _)| part.has(*place));
+        let bucket = |id| settings.bucket_of(&stage.population.key(id).public());
+        phones.live = (mine.map(|(_, &id)| (id, Handset::new(bucket(id), reads)))).collect();
+        // A bucket cannot be chosen, so draw keys until each has one.
         let mut taken: Vec<bool> = (0..settings.buckets).map(|b| !part.has(b.into())).collect();
         while taken.contains(&false) {
             let key = MemberKey::generate(&mut rand::rng());
             let bucket = settings.bucket_of(&key.public());
             if !std::mem::replace(&mut taken[usize::from(bucket.0)], true) {
-                let watcher = Watcher::new(&stage.directories, Member::new(key), scratch)?;
-                phones.watchers.push(watcher);
+                (phones.watchers).push(Watcher::new(&stage.directories, bucket, scratch)?);
+                phones.watchers_keys.push(key);
             }
         }
         Ok(phones)
@@ -141,29 +149,56 @@ impl<'a> Phones<'a> {
         watchers.chain(self.live.values())
     }
 
+    /// Watchers have a thread to themselves, since they write to disk and time everyone else.
+    fn crowds(&self) -> Vec<Vec<Seat<'_>>> {
+        let watchers = (self.watchers.iter().zip(&self.watchers_keys)).map(|(watcher, key)| Seat {
+            handset: &watcher.handset,
+            watcher: Some(watcher),
+            member: Member::new(key.clone()),
+        });
+        let live = self.live.par_iter().map(|(&id, handset)| Seat {
+            handset,
+            watcher: None,
+            member: self.member(id, self.stage.population.key(id)),
+        });
+        let (mut live, mut crowds): (Vec<_>, _) = (live.collect(), vec![watchers.collect()]);
+        let threads = (live.len() / LEAST_CROWD).clamp(1, rayon::current_num_threads());
+        for left in (1..=threads).rev() {
+            crowds.push(live.split_off(live.len() - live.len() / left));
+        }
+        crowds
+    }
+
+    fn set_online(&self, members: &[Id], online: bool) {
+        let phones = members.iter().filter_map(|id| self.live.get(id));
+        phones.for_each(|phone| phone.set_online(online));
+        self.orders.changes.fetch_add(1, SeqCst);
+    }
+
     fn run<'s>(
         &'s self,
         scope: &'s Scope<'s, '_>,
         times: Times,
         received: &mut Received,
     ) -> Result<Clock> {
-        self.watchers
-            .iter()
-            .for_each(|watcher| watcher.go_online(scope));
-        (self.live.values()).for_each(|phone| phone.go_online(scope, |_| Ok(())));
+        for seats in self.crowds() {
+            let run = || crowd::run(seats, &self.orders).expect("an event loop can be made");
+            thread::Builder::new()
+                .name("phones".into())
+                .spawn_scoped(scope, run)?;
+        }
         let reading = |phone: &Handset| phone.connected.load(Relaxed);
         times.await_ready(CONNECT_TIMEOUT, || self.handsets().all(reading));
         let events = self.stage.workload.phone_events.iter();
         for event in events.filter(|event| event.state == PhoneState::Away) {
-            let phones = event.members.iter().filter_map(|id| self.live.get(id));
-            phones.for_each(Handset::go_offline);
+            self.set_online(&event.members, false);
         }
         let clock = times.await_start()?;
         let events = clock.clone();
-        let events = scope.spawn(move || self.play_events(scope, &events));
+        let events = scope.spawn(move || self.play_events(&events));
 
         let total = |count: fn(&Control) -> u64| {
-            (self.live.values().map(|phone| phone.total(count))).sum::<u64>()
+            (self.live.values().map(|phone| count(&phone.control))).sum::<u64>()
         };
         let received_before = total(Control::received_bytes);
         let wake_ups_before = total(Control::radio_wake_ups);
@@ -181,7 +216,7 @@ impl<'a> Phones<'a> {
         Ok(clock)
     }
 
-    fn play_events<'s>(&'s self, scope: &'s Scope<'s, '_>, clock: &Clock) {
+    fn play_events(&self, clock: &Clock) {
         for event in &self.stage.workload.phone_events {
             while !clock.until(event.at_ms).is_zero() {
                 if clock.has_stopped() {
@@ -189,12 +224,7 @@ impl<'a> Phones<'a> {
                 }
                 thread::sleep(clock.until(event.at_ms).min(POLL));
             }
-            for phone in event.members.iter().filter_map(|id| self.live.get(id)) {
-                match event.state {
-                    PhoneState::Online => phone.go_online(scope, |_| Ok(())),
-                    PhoneState::Offline | PhoneState::Away => phone.go_offline(),
-                }
-            }
+            self.set_online(&event.members, event.state == PhoneState::Online);
         }
     }
 

@@ -8,12 +8,12 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::thread::Scope;
 use std::time::Instant;
 
 use anyhow::Result;
-use lantern_phone::{Member, Options, VerifiedPage, Window};
-use lantern_protocol::{CertifiedPage, Directories};
+use lantern_phone::{Event, Member, Reads, VerifiedPage, Window};
+use lantern_protocol::{Bucket, CertifiedPage, Directories};
+use parking_lot::Mutex;
 
 use super::handset::{Handset, as_shown};
 use crate::replay::cues::unix_ms;
@@ -21,34 +21,41 @@ use crate::replay::record::Alert;
 
 pub struct Watcher {
     pub handset: Handset,
+    /// With the versions that came while it ran.
+    directories: Mutex<Directories>,
     /// For each page: the Unix time (8 bytes), the length (8) and the page.
     spool: File,
     pub pages: AtomicU64,
 }
 
 impl Watcher {
-    pub fn new(directories: &Directories, member: Member, scratch: &Path) -> Result<Self> {
+    pub fn new(directories: &Directories, bucket: Bucket, scratch: &Path) -> Result<Self> {
         Ok(Self {
-            handset: Handset::new(directories, member, Options::default()),
+            handset: Handset::new(bucket, Reads::Stream),
+            directories: Mutex::new(directories.clone()),
             spool: tempfile::tempfile_in(scratch)?,
             pages: AtomicU64::default(),
         })
     }
 
-    pub fn go_online<'a>(&'a self, scope: &'a Scope<'a, '_>) {
-        self.handset.go_online(scope, |page| {
-            let page = page.certified().encode();
-            let fields = [unix_ms(), page.len() as u64].map(u64::to_be_bytes);
-            (&self.spool).write_all(&[fields.as_flattened(), &page].concat())?;
-            self.pages.fetch_add(1, Relaxed);
-            Ok(())
-        });
+    pub fn note(&self, event: &Event) -> Result<()> {
+        match event {
+            Event::Directory(next) => _ = self.directories.lock().add(next.clone())?,
+            Event::Page(page) => {
+                let page = page.certified().encode();
+                let fields = [unix_ms(), page.len() as u64].map(u64::to_be_bytes);
+                (&self.spool).write_all(&[fields.as_flattened(), &page].concat())?;
+                self.pages.fetch_add(1, Relaxed);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// What each member's phone shows of the pages, the warm-up's included. The time is the
     /// page's arrival plus what that member's scan of it took, rounded up.
     pub fn sweep(&self, members: &mut [Member]) -> Result<Vec<Vec<(u64, Alert)>>> {
-        let directories = self.handset.directories();
+        let directories = self.directories.lock().clone();
         let mut spool = BufReader::new(&self.spool);
         spool.rewind()?;
         let mut window = Window::default();

@@ -187,6 +187,7 @@ impl<'a> Evidence<'a> {
             agent: Cost::new(&agent_loads, directory.organizers.len()),
             agent_cores: agent_loads.iter().map(Load::cores).sum(),
             relay_mesh_mbit_per_s: Uplink::new(self.relays),
+            phone_memory_bytes: (phone_loads.clone().map(|load| load.peak_memory_bytes)).sum(),
             phone_cores: phone_loads.map(|load| load.cores()).sum(),
             page_bytes: logs.page_bytes,
             offer_bytes: add_up(self.sent.iter().map(|part| &part.offer_bytes)),

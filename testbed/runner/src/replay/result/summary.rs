@@ -51,6 +51,8 @@ pub struct Summary {
     pub agent_cores: f64,
     /// What the simulated phones took from the machine.
     pub phone_cores: f64,
+    /// The sum of their processes' peaks, with the workload that each holds.
+    pub phone_memory_bytes: u64,
     pub page_bytes: BTreeMap<usize, u64>,
     pub offer_bytes: BTreeMap<usize, u64>,
     pub receipt_bytes: BTreeMap<usize, u64>,

@@ -1,0 +1,131 @@
+//! A connection with the part of its answer that has come.
+
+use std::io::ErrorKind;
+use std::task::{Poll, ready};
+
+use lantern_protocol::CertifiedPage;
+
+use crate::error::Trouble;
+use crate::transport::{Connection, Piece, Request, read_page};
+
+const MAX_EXPLANATION_BYTES: usize = 1024;
+
+pub(crate) struct Line<C: ?Sized = dyn Connection> {
+    connection: Box<C>,
+    body: Vec<u8>,
+    refusal: Option<Trouble>,
+    has_ended: bool,
+    has_failed: bool,
+    is_light: bool,
+    received_bytes: u64,
+    /// When bytes last came, or 0.
+    pub heard_ms: u64,
+    /// When it last waited for a name or a proxy, or 0.
+    pub excused_ms: u64,
+}
+
+impl<C: Connection + ?Sized> Line<C> {
+    pub fn new(connection: Box<C>) -> Self {
+        Self {
+            connection,
+            body: Vec::new(),
+            refusal: None,
+            has_ended: true,
+            has_failed: false,
+            is_light: false,
+            received_bytes: 0,
+            heard_ms: 0,
+            excused_ms: 0,
+        }
+    }
+
+    /// Whether the last answer has ended, and the server will take this request.
+    pub fn takes(&self, request: Request<'_>) -> bool {
+        let fits = !self.is_light || matches!(request, Request::Light(..));
+        fits && self.has_ended && !self.has_failed && !self.connection.is_closing()
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.connection.is_excused()
+    }
+
+    pub fn send(&mut self, request: Request<'_>) {
+        (self.body, self.refusal, self.has_ended) = (Vec::new(), None, false);
+        self.is_light = matches!(request, Request::Light(..));
+        self.connection.send(request);
+    }
+
+    /// The whole answer.
+    pub fn body(&mut self, max_bytes: usize, now_ms: u64) -> Poll<Result<Vec<u8>, Trouble>> {
+        while !self.has_ended && self.body.len() <= max_bytes {
+            ready!(self.fill(now_ms))?;
+        }
+        Poll::Ready(match self.body.len() <= max_bytes {
+            true => Ok(std::mem::take(&mut self.body)),
+            false => Err(Trouble::Malformed),
+        })
+    }
+
+    /// What came with a refusal.
+    pub fn explanation(&self) -> &[u8] {
+        &self.body
+    }
+
+    /// The next of a run of pages. `None` at the end of the run.
+    pub fn page(
+        &mut self,
+        context: Option<&[u8]>,
+        now_ms: u64,
+    ) -> Poll<Result<Option<CertifiedPage>, Trouble>> {
+        self.item(now_ms, |bytes| read_page(bytes, context.map(Vec::from)))
+    }
+
+    /// Takes no more from the connection than `read` needs, so a source cannot fill the memory.
+    fn item<T>(
+        &mut self,
+        now_ms: u64,
+        read: impl Fn(&mut &[u8]) -> Result<Option<T>, Trouble>,
+    ) -> Poll<Result<Option<T>, Trouble>> {
+        loop {
+            let mut rest = &self.body[..];
+            match self.refusal.is_none().then(|| read(&mut rest)) {
+                Some(Ok(Some(item))) => {
+                    self.body = rest.to_vec();
+                    return Poll::Ready(Ok(Some(item)));
+                }
+                Some(outcome) if self.has_ended => return Poll::Ready(outcome),
+                Some(Err(trouble)) if !is_cut_short(&trouble) => return Poll::Ready(Err(trouble)),
+                _ => ready!(self.fill(now_ms))?,
+            }
+        }
+    }
+
+    /// Takes one piece. A refusal is an error once its explanation has come.
+    fn fill(&mut self, now_ms: u64) -> Poll<Result<(), Trouble>> {
+        if self.connection.is_excused() {
+            self.excused_ms = now_ms;
+        }
+        let piece = self.connection.receive();
+        let received_bytes = self.connection.received_bytes();
+        if std::mem::replace(&mut self.received_bytes, received_bytes) < received_bytes {
+            self.heard_ms = now_ms;
+        }
+        match piece {
+            Ok(None) => return Poll::Pending,
+            Ok(Some(Piece::Refused(trouble))) => self.refusal = Some(trouble),
+            Ok(Some(Piece::Bytes(bytes))) if self.body.is_empty() => self.body = bytes.into(),
+            Ok(Some(Piece::Bytes(bytes))) => self.body.extend_from_slice(&bytes),
+            Ok(Some(Piece::End)) => self.has_ended = true,
+            Err(trouble) => {
+                self.has_failed = true;
+                return Poll::Ready(Err(self.refusal.take().unwrap_or(trouble)));
+            }
+        }
+        let is_over = self.has_ended || self.body.len() > MAX_EXPLANATION_BYTES;
+        Poll::Ready(self.refusal.take_if(|_| is_over).map_or(Ok(()), Err))
+    }
+}
+
+fn is_cut_short(trouble: &Trouble) -> bool {
+    matches!(trouble, Trouble::Unreachable(error) if error.kind() == ErrorKind::UnexpectedEof)
+}

@@ -1,0 +1,94 @@
+//! Checks that simulated phones in one process share, with the memory of what was checked.
+//!
+//! A phone gets a shared result only for the very bytes that it received, against the same signed
+//! directory, so it accepts exactly what it would by itself.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use lantern_protocol::{
+    Bucket, Certificate, CertifiedPage, Changes, Directories, Hash, PageNumber, SignedDirectory,
+};
+use parking_lot::Mutex;
+
+use crate::chain::{VerifiedPage, WeakPage};
+use crate::error::Trouble;
+
+/// A lying relay could otherwise send the same page under any number of certificates.
+const MAX_CERTIFICATES: usize = 32;
+
+/// Verified pages and directories. Clones share them, across threads too.
+#[derive(Clone)]
+pub struct Pool(Option<Arc<Mutex<Known>>>);
+
+#[derive(Default)]
+struct Known {
+    /// For as long as a phone holds the page, with the certificates that have passed for it.
+    pages: HashMap<(Bucket, PageNumber), (WeakPage, Vec<Certificate>)>,
+    /// How many entries were left when the dead ones were last removed.
+    swept_pages: usize,
+    /// By the version before, and the answer that led on from it.
+    directories: HashMap<(Hash, Vec<u8>), SignedDirectory>,
+}
+
+impl Pool {
+    /// A real phone checks everything itself.
+    pub(crate) const NONE: Self = Self(None);
+
+    pub fn shared() -> Self {
+        Self(Some(Arc::default()))
+    }
+
+    pub(crate) fn page(
+        &self,
+        directories: &Directories,
+        bucket: Bucket,
+        page: CertifiedPage,
+    ) -> Result<VerifiedPage, Trouble> {
+        let Some(known) = &self.0 else {
+            return VerifiedPage::new(directories, bucket, page);
+        };
+        let key = (bucket, page.page.header.number);
+        let held = (known.lock().pages.get(&key))
+            .and_then(|(held, passed)| Some((held.upgrade()?, passed.contains(&page.certificate))));
+        let held = held.filter(|(held, _)| held.stands_for(directories, &page.page));
+        if let Some((held, true)) = held {
+            return Ok(held);
+        }
+        let verified = VerifiedPage::new(directories, bucket, page)?;
+        let certificate = verified.certified().certificate.clone();
+        let mut known = known.lock();
+        if known.pages.len() > 2 * known.swept_pages {
+            known.pages.retain(|_, (page, _)| page.upgrade().is_some());
+            known.swept_pages = known.pages.len();
+        }
+        if let Some((held, passed)) = known.pages.get_mut(&key)
+            && let Some(held) = held.upgrade()
+            && held.stands_for(directories, &verified.certified().page)
+        {
+            passed.extend((passed.len() < MAX_CERTIFICATES).then_some(certificate));
+            return Ok(held);
+        }
+        (known.pages).insert(key, (verified.downgrade(), vec![certificate]));
+        Ok(verified)
+    }
+
+    /// From its changes, or from its whole file.
+    pub(crate) fn next_directory(
+        &self,
+        directories: &Directories,
+        answer: Vec<u8>,
+    ) -> Result<SignedDirectory, Trouble> {
+        let key = (directories.latest().id(), answer);
+        let known = self.0.as_ref();
+        if let Some(next) = known.and_then(|it| it.lock().directories.get(&key).cloned()) {
+            return Ok(next);
+        }
+        let rebuilt = Changes::apply(&key.1, directories.latest());
+        let next = rebuilt.or_else(|_| directories.verify(key.1.clone().into()))?;
+        if let Some(known) = known {
+            known.lock().directories.insert(key, next.clone());
+        }
+        Ok(next)
+    }
+}

@@ -1,0 +1,311 @@
+//! What relays answer about a [`World`], each as well or as badly as it is told. Times are true ones.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lantern_protocol::light::{
+    Ask, Introduction, Key, Prepared, Query, Refused, Reply, Share, Ticket,
+};
+use lantern_protocol::page::CONTEXT_BYTES;
+use lantern_protocol::{Changes, Directories, RelayId};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::faults::{Fault, Spell};
+use super::world::Published;
+use crate::error::Trouble;
+
+pub const ROUND_TRIP_MS: u64 = 60;
+const RESPONSE_HEAD_BYTES: usize = 150;
+/// What a source gives its partner.
+const PARTNER_MS: u64 = 1600;
+
+pub struct Replicas {
+    pub pages: Vec<Published>,
+    pub directories: Directories,
+    pub spells: Vec<Spell>,
+    pub rng: StdRng,
+    /// The oldest page that honest replicas hold.
+    pub first: u64,
+    /// They drop each page as soon as the retention lets them.
+    pub prunes: bool,
+    /// Until they are found out, replicas answer from these pages unless asked for a certificate.
+    pub made_up: Vec<Arc<Prepared>>,
+    /// How far the answer in hand has got, and its parts so far.
+    pub at_ms: u64,
+    pub answer: Answer,
+    /// That of the connection in hand.
+    pub introduction: Option<Introduction>,
+}
+
+/// Each part with the time at which it is sent.
+pub type Answer = VecDeque<(u64, Part)>;
+
+pub enum Part {
+    /// Bytes below the answer.
+    Overhead(usize),
+    Bytes(Bytes),
+    Page(Bytes),
+    Refused(Trouble),
+    End,
+    Fails(io::ErrorKind),
+    Silence,
+}
+
+impl Replicas {
+    /// To a request that arrives at `at_ms`.
+    pub fn answer(&mut self, relay: RelayId, path: &str, ask: Option<&Ask>, at_ms: u64) -> Answer {
+        self.at_ms = at_ms;
+        let outcome = match (self.fault(relay, at_ms), ask) {
+            (Some(Fault::Dead), _) => {
+                return [(at_ms, Part::Fails(io::ErrorKind::ConnectionRefused))].into();
+            }
+            (Some(Fault::Paused), _) => return [(at_ms, Part::Silence)].into(),
+            (Some(Fault::Busy), _) => Err(Trouble::Busy(Duration::from_secs(1))),
+            (_, None) => {
+                (self.answer).push_back((at_ms, Part::Overhead(RESPONSE_HEAD_BYTES)));
+                self.get(relay, path)
+            }
+            (_, Some(ask)) => self.reply(relay, ask).map(|reply| {
+                let reply = postcard::to_stdvec(&reply).unwrap();
+                self.push(relay, self.at_ms, reply.into(), Part::Bytes);
+            }),
+        };
+        let refusal = outcome.err().map(Part::Refused);
+        let end = refusal.into_iter().chain([Part::End]);
+        self.answer.extend(end.map(|part| (self.at_ms, part)));
+        std::mem::take(&mut self.answer)
+    }
+
+    fn spell(&self, relay: RelayId, at_ms: u64) -> Option<&Spell> {
+        self.spells
+            .iter()
+            .find(|spell| spell.relay == relay && spell.during.contains(&at_ms))
+    }
+
+    fn fault(&self, relay: RelayId, at_ms: u64) -> Option<Fault> {
+        self.spell(relay, at_ms).map(|spell| spell.fault)
+    }
+
+    /// When the relay has the page.
+    fn arrival_ms(&self, relay: RelayId, page: u64) -> u64 {
+        let Some(saved_ms) = self.pages.get(page as usize).map(|page| page.saved_ms) else {
+            return u64::MAX;
+        };
+        let Some(Spell { fault, during, .. }) = self.spell(relay, saved_ms) else {
+            return saved_ms;
+        };
+        during.end.min(match fault {
+            Fault::Stale | Fault::Paused => u64::MAX,
+            Fault::Late { ms } => saved_ms + ms,
+            Fault::Trickles => 2 * saved_ms - during.start,
+            _ => saved_ms,
+        })
+    }
+
+    fn held(&self, relay: RelayId) -> Range<u64> {
+        // No fault holds a page back for longer than this.
+        let long_ago_ms = self.at_ms - 120_000;
+        let sure = self
+            .pages
+            .partition_point(|page| page.saved_ms < long_ago_ms) as u64;
+        let missing = (sure..).find(|page| self.arrival_ms(relay, *page) > self.at_ms);
+        let (next, settings) = (missing.unwrap(), &self.directories.latest().settings);
+        let kept = settings.retention_rounds.filter(|_| self.prunes);
+        kept.map_or(self.first, |pages| next.saturating_sub(pages + 1))..next
+    }
+
+    fn push(&mut self, relay: RelayId, at_ms: u64, bytes: Bytes, whole: fn(Bytes) -> Part) {
+        let at = self.rng.random_range(0..bytes.len().max(1));
+        match self.fault(relay, at_ms) {
+            Some(Fault::Dead | Fault::Busy) => self
+                .answer
+                .push_back((at_ms, Part::Fails(io::ErrorKind::ConnectionReset))),
+            Some(Fault::Cuts) if self.rng.random_bool(0.5) => {
+                self.answer
+                    .push_back((at_ms, Part::Bytes(bytes.slice(..at))));
+                let end = if self.rng.random() {
+                    Part::Fails(io::ErrorKind::ConnectionReset)
+                } else {
+                    Part::Silence
+                };
+                self.answer.push_back((at_ms, end));
+            }
+            Some(Fault::FlipsABit) if !bytes.is_empty() && self.rng.random_bool(0.5) => {
+                let mut altered = bytes.to_vec();
+                altered[at] ^= 1 << self.rng.random_range(0..8);
+                self.answer.push_back((at_ms, Part::Bytes(altered.into())));
+            }
+            _ => self.answer.push_back((at_ms, whole(bytes))),
+        }
+    }
+
+    /// Pages that the relay has yet to get lose their first `live_skip` bytes.
+    fn push_pages(&mut self, relay: RelayId, pages: Range<u64>, live_skip: usize) {
+        for number in pages.start..pages.end.min(self.pages.len() as u64) {
+            let at_ms = self.arrival_ms(relay, number).max(self.at_ms);
+            if self.fault(relay, at_ms) != Some(Fault::SkipsAPage) || number % 3 != 0 {
+                let skip = if at_ms > self.at_ms { live_skip } else { 0 };
+                self.push(
+                    relay,
+                    at_ms,
+                    self.pages[number as usize].bytes.slice(skip..),
+                    Part::Page,
+                );
+            }
+        }
+    }
+
+    fn get(&mut self, relay: RelayId, path: &str) -> Result<(), Trouble> {
+        let (now_ms, held) = (self.at_ms, self.held(relay));
+        let words: Vec<&str> = path.split(['/', '?', '&', '=']).skip(2).collect();
+        let number = |word: &str| word.parse::<u64>().unwrap();
+        let kept = |word: &str| match number(word) {
+            page if page < held.start => Err(Trouble::Status(410)),
+            page => Ok(page),
+        };
+        match words[..] {
+            ["directory", version, "changes", "1"] => {
+                let (directories, version) = (&self.directories, number(version) as u32);
+                let next = directories.version(version).ok_or(Trouble::Status(404))?;
+                let changes = Changes::between(directories.version(version - 1).unwrap(), next);
+                let mut json = String::from_utf8(changes.unwrap().encode()).unwrap();
+                if self.fault(relay, now_ms) == Some(Fault::UnusableChanges) {
+                    json = json.replace("\"peak\":", "\"peak\":1");
+                }
+                self.push(relay, now_ms, json.into(), Part::Bytes);
+            }
+            ["directory", version] => {
+                let directory = self.directories.version(number(version) as u32);
+                self.push(
+                    relay,
+                    now_ms,
+                    directory.ok_or(Trouble::Status(404))?.bytes().clone(),
+                    Part::Bytes,
+                );
+            }
+            ["buckets", _, "head"] => {
+                let (first, next) = match self.fault(relay, now_ms) {
+                    Some(Fault::ClaimsPruning) => (held.end.saturating_sub(1), held.end),
+                    Some(Fault::ClaimsMorePages) => (held.start, u64::MAX),
+                    _ => (held.start, held.end),
+                };
+                self.push(
+                    relay,
+                    now_ms,
+                    format!(r#"{{"first":{first},"next":{next}}}"#).into(),
+                    Part::Bytes,
+                );
+            }
+            ["buckets", _, "stream", "from", from, "chained", "1"] => {
+                self.push_pages(relay, kept(from)?..u64::MAX, CONTEXT_BYTES);
+                self.answer.push_back((now_ms, Part::Silence));
+            }
+            ["buckets", _, "pages", page] if number(page) < self.pages.len() as u64 => {
+                self.push_pages(relay, kept(page)?..number(page) + 1, 0);
+            }
+            ["buckets", _, "pages", "from", from, "count", count] if number(from) < held.end => {
+                let count = number(count).min(self.rng.random_range(1..50));
+                self.push_pages(relay, kept(from)?..held.end.min(number(from) + count), 0);
+            }
+            _ => return Err(Trouble::Status(404)),
+        }
+        Ok(())
+    }
+
+    /// What a replica has of these pages, once it has waited a second for them.
+    fn pages_of(
+        &mut self,
+        relay: RelayId,
+        pages: Range<u64>,
+        lies: bool,
+    ) -> Result<Vec<Arc<Prepared>>, Trouble> {
+        if pages.end > self.held(relay).end {
+            let arrival_ms = self.arrival_ms(relay, pages.end - 1);
+            self.at_ms = arrival_ms.min(self.at_ms + 1000);
+        }
+        let held = self.held(relay);
+        match pages {
+            _ if pages.start < held.start => Err(Trouble::Status(410)),
+            _ if pages.end > held.end => Err(Trouble::Busy(Duration::from_secs(1))),
+            _ if lies && !self.made_up.is_empty() => {
+                Ok(self.made_up[pages.start as usize..pages.end as usize].to_vec())
+            }
+            _ => Ok(self.prepared(pages)),
+        }
+    }
+
+    fn sums(&mut self, relay: RelayId, query: Option<Query>) -> Result<Bytes, Trouble> {
+        let query = query.unwrap();
+        let pages = self.pages_of(relay, query.pages(), true)?;
+        query.answer(&pages).ok_or(Trouble::Status(400))
+    }
+
+    fn partners_sums(&mut self, partner: RelayId, query: Option<Query>) -> Result<Bytes, Trouble> {
+        self.at_ms += ROUND_TRIP_MS;
+        match self.fault(partner, self.at_ms) {
+            Some(Fault::Dead | Fault::Busy) => Err(Trouble::Status(502)),
+            Some(Fault::Paused | Fault::Cuts) => {
+                self.at_ms += PARTNER_MS;
+                Err(Trouble::Status(502))
+            }
+            Some(Fault::FlipsABit) => {
+                Ok(self.sums(partner, query)?.iter().map(|it| it ^ 1).collect())
+            }
+            _ => self.sums(partner, query),
+        }
+    }
+
+    /// A ticket is its own key here.
+    fn reply(&mut self, relay: RelayId, ask: &Ask) -> Result<Reply, Trouble> {
+        Ok(match ask.clone() {
+            Ask::Follow(follow) => {
+                let next = self.held(relay).end;
+                let span = follow.span(next).ok_or(Trouble::Status(400))?;
+                let pages = self.pages_of(relay, span, !follow.check)?;
+                if follow.check && follow.from > 40 {
+                    self.made_up.clear();
+                }
+                let (digests, sent) = follow.answer(&pages, usize::MAX);
+                Reply::Digests {
+                    digests,
+                    more: follow.from + (sent as u64) < next,
+                    current: true,
+                }
+            }
+            Ask::Fetch(new, fetch) => {
+                let known = new.or(self.introduction).unwrap();
+                let counter = known.counter + 1;
+                self.introduction = Some(Introduction { counter, ..known });
+                let shares = Share::both(known.key, Key(known.ticket.0), known.counter);
+                let [own, other] = shares.map(|share| Query::private(fetch.clone(), share));
+                let own = self.sums(relay, own)?;
+                match self.partners_sums(known.partner, other) {
+                    Ok(other) if self.fault(relay, self.at_ms) != Some(Fault::BlamesPartners) => {
+                        Reply::Sums(own.iter().zip(other).map(|(a, b)| a ^ b).collect())
+                    }
+                    _ => Reply::PartnerRefused(Refused {
+                        status: 502,
+                        retry_s: 0,
+                    }),
+                }
+            }
+            Ask::Read(read) => Reply::Sums(self.sums(relay, read.query())?),
+            Ask::Meet => {
+                let secret = self.rng.random();
+                Reply::Met(Ticket(secret), Key(secret))
+            }
+            Ask::Pass(_) => panic!("only a replica passes a fetch on"),
+        })
+    }
+
+    fn prepared(&self, pages: Range<u64>) -> Vec<Arc<Prepared>> {
+        pages
+            .map(|page| self.pages[page as usize].prepared.clone())
+            .collect()
+    }
+}
