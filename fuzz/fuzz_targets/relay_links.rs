@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 const PATIENCE: Duration = Duration::from_secs(20);
 /// No version comes after this one, so only a pong answers.
 const PING: Call = Call::Ping {
+    release: lantern_protocol::Release(0, 4, 0),
     directory: u32::MAX,
 };
 

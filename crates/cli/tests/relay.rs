@@ -15,8 +15,8 @@ use lantern_phone::Client;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{
-    Bucket, CertifiedPage, Identity, OrganizerEntry, OrganizerId, Page, PageNumber, RelayId, Round,
-    Shard,
+    Bucket, CertifiedPage, Identity, LastContact, OrganizerEntry, OrganizerId, Page, PageNumber,
+    Pass, PublicKey, RelayId, Release, Round, Shard,
 };
 use lantern_relay::operate::Status;
 use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
@@ -88,6 +88,12 @@ async fn expect<T>(link: &mut Link, wanted: impl Fn(ToAgent) -> Option<T>) -> Op
         }
     };
     timeout(DEADLINE, search).await.expect("it never came")
+}
+
+async fn greet(link: &mut Link) {
+    let (directory, release) = (1, Release::this());
+    let hello = ToRelay::Hello { directory, release };
+    link.sender.send(&hello).await.unwrap();
 }
 
 async fn expect_close(link: &mut Link) {
@@ -351,12 +357,74 @@ fn with_another_name(directory: &[u8]) -> Vec<u8> {
 }
 
 #[tokio::test]
+async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_administrator() {
+    let (mut mesh, _root) = running(Plan::small(1));
+    let keys = mesh.federation().clone();
+    let welcome = |frame| match frame {
+        ToAgent::Welcome { stamp } => Some(stamp),
+        _ => None,
+    };
+    let contacts = |mesh: &Mesh, pass: Pass| {
+        let body = client(mesh, 5)
+            .get(&format!("/v1/organizers/{pass}"))
+            .ok()?;
+        serde_json::from_slice::<Vec<(PublicKey, LastContact)>>(&body).ok()
+    };
+    let (pass, key) = (Pass::new(&keys.federation), keys.organizers[0].public_key());
+    assert_eq!(contacts(&mesh, pass), Some(vec![]));
+
+    let mut agent = link(&mesh, RelayId(5), &keys.organizers[0]).await;
+    greet(&mut agent).await;
+    assert_eq!(expect(&mut agent, welcome).await, Some(None));
+    agent.sender.send(&ToRelay::Stamp([7; 32])).await.unwrap();
+    let round = round_now(&mesh);
+    for round in [round, Round(u64::MAX)] {
+        let (shard, offer) = (Shard(0), Offer::Columns(Bytes::new()));
+        let offer = ToRelay::Offer {
+            shard,
+            round,
+            offer,
+        };
+        agent.sender.send(&offer).await.unwrap();
+        let refused = |frame| {
+            matches!(frame, ToAgent::Refused { round: it, .. } if it == round).then_some(())
+        };
+        expect(&mut agent, refused).await.unwrap();
+    }
+    let saved = || std::fs::read(mesh.relay_dir(5).join("contacts")).ok();
+    eventually(|| saved().filter(|file| file.windows(32).any(|it| it == [7; 32])));
+    mesh.kill(5).unwrap();
+    mesh.start(5).unwrap();
+
+    let [(who, contact)] = eventually(|| contacts(&mesh, pass))[..] else {
+        panic!("there is one organizer");
+    };
+    let known = (who, contact.release, contact.last_offer);
+    assert_eq!(known, (key, Some(Release::this()), Some(round)));
+    assert_eq!(contacts(&mesh, Pass::new(&keys.organizers[0])), None);
+    let public = client(&mesh, 5).get("/v1/status").unwrap();
+    assert!(!String::from_utf8_lossy(&public).contains(&key.to_string()));
+    let all_told = |it: &Status| {
+        it.peers
+            .iter()
+            .filter(|(_, it)| it.release.is_some())
+            .count()
+            == 5
+    };
+    eventually(|| status(&mesh, 5).filter(all_told));
+
+    let mut agent = link(&mesh, RelayId(5), &keys.organizers[0]).await;
+    greet(&mut agent).await;
+    assert_eq!(expect(&mut agent, welcome).await, Some(Some([7; 32])));
+}
+
+#[tokio::test]
 async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() {
     let (mut mesh, _root) = running(Plan::small(1));
     let keys = mesh.federation().clone();
     let helper = RelayId(5);
     let mut revoked = link(&mesh, helper, &keys.organizers[0]).await;
-    (revoked.sender.send(&ToRelay::Hello { directory: 1 }).await).unwrap();
+    greet(&mut revoked).await;
     mesh.kill(1).unwrap();
 
     let newcomer = Identity::generate(&mut rand::rng());

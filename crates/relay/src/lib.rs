@@ -13,6 +13,7 @@
 
 mod budget;
 pub mod command;
+mod contacts;
 mod error;
 mod home;
 mod mesh;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_link::Order;
-use lantern_protocol::Shard;
+use lantern_protocol::{Release, Shard};
 use lantern_round::relay::ToPeer;
 use serde::{Deserialize, Serialize};
 
@@ -24,9 +24,10 @@ pub fn in_shard_order(shard: Shard) -> Order {
 /// From the relay that dialled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
-    /// Names the dialler's newest version of the directory.
+    /// Names the dialler's newest version of the directory, and its release.
     Ping {
         directory: u32,
+        release: Release,
     },
     Raft {
         shard: Shard,

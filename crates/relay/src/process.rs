@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::budget::Pacing;
+use crate::contacts::Contacts;
 use crate::mesh::{self, Mesh};
 use crate::operate::{self, Counters, Monitor};
 use crate::peers::Peers;
@@ -47,6 +48,7 @@ struct Relay {
     home: Home,
     versions: Versions,
     peers: Peers,
+    contacts: Contacts,
     shards: Shards,
     pacing: Pacing,
     counters: Arc<Counters>,
@@ -61,6 +63,7 @@ pub fn run(home: Home, options: Options) -> Result<(), Error> {
         .build()?;
     let outcome = runtime.block_on(relay.run_tasks(options));
     drop(runtime);
+    relay.contacts.save();
     drop(relay.shards.clear());
     outcome
 }
@@ -73,6 +76,7 @@ impl Relay {
         Ok(Self {
             shards: Shards::new(versions.clone(), peers.clone()),
             pacing: Pacing::load(entry.id, &home, versions.clone(), peers.clone()),
+            contacts: Contacts::load(&home, versions.clone()),
             counters: Arc::default(),
             identity: Arc::new(identity),
             entry,
@@ -112,6 +116,7 @@ impl Relay {
         tasks.spawn(rounds::run(self.rounds(&server), inputs));
         tasks.spawn(self.pacing.clone().keep_time());
         tasks.spawn(self.pacing.clone().keep_sums());
+        tasks.spawn(self.contacts.clone().keep_saved());
         tasks.spawn(mesh::listen(mesh.clone(), tcp, acceptor));
         tasks.spawn(mesh::dial_all(mesh, dialler, options.peer_addresses));
         if let Some(address) = options.admin_listen {
@@ -135,6 +140,7 @@ impl Relay {
             peers: self.peers.clone(),
             shards: self.shards.clone(),
             pacing: self.pacing.clone(),
+            contacts: self.contacts.clone(),
             agents: self.counters.agents.clone(),
         })
     }
@@ -155,6 +161,7 @@ impl Relay {
             peers: self.peers.clone(),
             shards: self.shards.clone(),
             pacing: self.pacing.clone(),
+            contacts: self.contacts.clone(),
             rounds,
             server: server.clone(),
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Bucket, Directories, PageNumber, RelayId};
+use lantern_protocol::{Bucket, Directories, PageNumber, Pass, RelayId};
 use lantern_serve::{Source, Unavailable};
 
 use crate::operate::{Monitor, Status};
@@ -33,6 +33,11 @@ impl Source for Public {
 
     fn status(&self) -> serde_json::Value {
         serde_json::to_value(Status::of(&self.monitor)).expect("a status is plain data")
+    }
+
+    fn organizers(&self, pass: &Pass) -> Option<serde_json::Value> {
+        let contacts = self.monitor.organizers(pass)?;
+        Some(serde_json::to_value(contacts).expect("contacts are plain data"))
     }
 
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable> {

@@ -3,14 +3,14 @@
 
 use bytes::Bytes;
 use lantern_protocol::committee::{Duty, Seats};
-use lantern_protocol::{CertifiedReceipt, Directory, PageNumber, Round, Shard};
+use lantern_protocol::{CertifiedReceipt, Directory, PageNumber, Release, Round, Shard};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
     /// The first frame: the newest version of the directory that the agent has. The relay sends any
-    /// later ones.
-    Hello { directory: u32 },
+    /// later ones. No release may change this frame, so that any relay can tell what she runs.
+    Hello { directory: u32, release: Release },
     Offer {
         shard: Shard,
         round: Round,
@@ -27,6 +27,9 @@ pub enum ToRelay {
     Unfollow { shard: Shard },
     /// A message of the privacy budget. There are none at ε = 0.
     Budget(Bytes),
+    /// Sealed by the agent, and sent on the clock. The relay keeps the last one for `Welcome`, by which
+    /// she can tell that her folder is an old copy.
+    Stamp([u8; 32]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +56,10 @@ pub enum ToAgent {
     Directory(Bytes),
     /// A message of the privacy budget. There are none at ε = 0.
     Budget(Bytes),
+    /// The answer to `Hello`: the last `Stamp` that her key left with this relay on an earlier link.
+    Welcome {
+        stamp: Option<[u8; 32]>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -134,6 +134,12 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
             json(&json!({ "version": source.directories().latest().version }))
         }
         (&Method::GET, ["v1", "status"]) => return Ok(Answer::Status(json(&source.status()))),
+        (&Method::GET, ["v1", "organizers", pass]) => {
+            let contacts = pass.parse().ok().and_then(|pass| source.organizers(&pass));
+            let contacts =
+                contacts.ok_or(Refusal::NotFound("that is not the federation's pass"))?;
+            return Ok(Answer::Status(json(&contacts)));
+        }
         _ => return Err(Refusal::NotFound("no such route")),
     };
     Ok(Answer::Response(response))

@@ -13,6 +13,10 @@ pub trait Source: Send + Sync + 'static {
     /// Takes a new version of the directory, or says why not. May block.
     fn accept_directory(&self, file: Bytes) -> Result<(), String>;
     fn status(&self) -> serde_json::Value;
+    /// Each organizer's last contact, if the pass is the federation's.
+    fn organizers(&self, _: &lantern_protocol::Pass) -> Option<serde_json::Value> {
+        None
+    }
     /// The numbers of the bucket's certified pages. Must not block.
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable>;
     /// Whether this replica is in touch with its shard, so that new pages will come. Must not block.

@@ -170,7 +170,7 @@ impl Relay {
                 ToRelay::Follow { shard, from } => self.feed(agent, shard, from, false),
                 ToRelay::Watch { shard } => self.feed(agent, shard, None, true),
                 ToRelay::Unfollow { shard } => drop(self.feeds.remove(&(agent, shard))),
-                ToRelay::Hello { .. } | ToRelay::Budget(_) => {}
+                ToRelay::Hello { .. } | ToRelay::Budget(_) | ToRelay::Stamp(_) => {}
             },
             _ => {}
         }

@@ -146,6 +146,7 @@ impl Links {
                 relay,
                 &ToRelay::Hello {
                     directory: latest.version,
+                    release: lantern_protocol::Release::this(),
                 },
             ),
             LinkEvent::Displaced => {
@@ -183,6 +184,7 @@ impl Links {
                     follower.handle_loss(relay, &self.directories.latest().settings);
                 }
             }
+            ToAgent::Welcome { .. } => {}
             ToAgent::Budget(ready) => {
                 (self.claimant).handle_relay(&self.directories, relay, &ready, now_ms())
             }

@@ -35,6 +35,7 @@ pub async fn read_requests(
     directories.mark_changed();
     let mut feeds = Feeds::default();
     (feeds.tasks).spawn(mesh.pacing.clone().feed_agent(sender.clone()));
+    let stamp = mesh.contacts.stamp(&agent);
     let mut greeted = false;
     loop {
         let request = tokio::select! {
@@ -47,9 +48,13 @@ pub async fn read_requests(
             }
             request = link.receive() => request?,
         };
+        mesh.contacts.note_alive(agent);
         match request {
-            ToRelay::Hello { directory } => {
+            ToRelay::Hello { directory, release } => {
                 if !std::mem::replace(&mut greeted, true) {
+                    mesh.contacts.note_release(agent, release);
+                    let welcome = encode(&ToAgent::Welcome { stamp });
+                    sender.feed(IN_ORDER, welcome).await;
                     (feeds.tasks).spawn(feed_directories(
                         mesh.versions.clone(),
                         directory,
@@ -62,6 +67,7 @@ pub async fn read_requests(
                 round,
                 offer,
             } => {
+                mesh.contacts.note_offer(agent, round);
                 mesh.rounds
                     .send(Input::Offer(agent, shard, round, offer))
                     .await
@@ -72,6 +78,7 @@ pub async fn read_requests(
             }
             ToRelay::Watch { shard } => feeds.follow(mesh, shard, Wanted::Numbers, &sender)?,
             ToRelay::Unfollow { shard } => feeds.unfollow(shard),
+            ToRelay::Stamp(stamp) => mesh.contacts.note_stamp(agent, stamp),
             ToRelay::Budget(message) => mesh.pacing.handle_agent(&agent, &message),
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lantern_link::{Dialler, Link, Order, Receiver, Sender, Traffic, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{PublicKey, RelayId};
+use lantern_protocol::{PublicKey, RelayId, Release};
 use lantern_serve::Share;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{interval, sleep, timeout};
@@ -89,8 +89,8 @@ async fn converse(mesh: &Mesh, relay: RelayId, link: Link) -> io::Error {
 }
 
 fn ping(mesh: &Mesh, sender: &Sender) {
-    let directory = mesh.versions.get().latest().version;
-    sender.push(Order::Any, encode(&Call::Ping { directory }));
+    let (directory, release) = (mesh.versions.get().latest().version, Release::this());
+    sender.push(Order::Any, encode(&Call::Ping { directory, release }));
 }
 
 async fn read_replies(

@@ -99,6 +99,7 @@ impl Listener {
             Caller::Relay(_) => Traffic::Relay,
             Caller::Agent => Traffic::Agent,
         });
+        self.mesh.contacts.note_link(key);
         let sender = link.sender.clone();
         if caller == Caller::Agent {
             let linked = Input::AgentLinked(key, sender.clone());
@@ -107,7 +108,9 @@ impl Listener {
         let mesh = self.mesh.clone();
         let session = self.sessions.spawn(async move {
             let ended = match caller {
-                Caller::Relay(id) => peer::read_calls(&mesh, id, link.receiver, link.sender).await,
+                Caller::Relay(id) => {
+                    peer::read_calls(&mesh, (id, key), link.receiver, link.sender).await
+                }
                 Caller::Agent => agent::read_requests(&mesh, key, link.receiver, link.sender).await,
             };
             if let Err(cause) = ended {

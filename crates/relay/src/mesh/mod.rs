@@ -16,6 +16,7 @@ use lantern_serve::Server;
 use tokio::sync::mpsc;
 
 use crate::budget::Pacing;
+use crate::contacts::Contacts;
 use crate::peers::Peers;
 use crate::rounds::Input;
 use crate::shards::Shards;
@@ -28,6 +29,7 @@ pub struct Mesh {
     pub me: RelayId,
     pub versions: Versions,
     pub peers: Peers,
+    pub contacts: Contacts,
     pub shards: Shards,
     pub pacing: Pacing,
     pub rounds: mpsc::Sender<Input>,

@@ -3,8 +3,8 @@
 use std::io;
 
 use lantern_link::{Order, Receiver, Sender, encode};
-use lantern_protocol::RelayId;
 use lantern_protocol::clock::now_ms;
+use lantern_protocol::{PublicKey, RelayId};
 use tokio::time::timeout;
 
 use super::Mesh;
@@ -13,14 +13,15 @@ use crate::rounds::Input;
 
 pub async fn read_calls(
     mesh: &Mesh,
-    relay: RelayId,
+    (relay, key): (RelayId, PublicKey),
     mut link: Receiver,
     sender: Sender,
 ) -> io::Result<()> {
     mesh.peers.called_by(relay);
     loop {
         match timeout(SILENCE_LIMIT, link.receive()).await?? {
-            Call::Ping { directory } => {
+            Call::Ping { directory, release } => {
+                mesh.contacts.note_release(key, release);
                 sender.push(
                     Order::Any,
                     encode(&Reply::Pong {

@@ -1,13 +1,16 @@
 //! A relay's account of itself. It is public, so that the administrator can see each shard's margin.
+//!
+//! Organizers' contacts are the exception: they go only to the holder of the federation's [`Pass`].
 
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{RelayId, Round, Shard};
+use lantern_protocol::{LastContact, Pass, PublicKey, RelayId, Round, Shard};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 
 use super::vitals::Vitals;
 use crate::Home;
 use crate::budget::Pacing;
+use crate::contacts::Contacts;
 use crate::peers::Peers;
 use crate::shards::{Held, Shards};
 use crate::versions::Versions;
@@ -20,7 +23,20 @@ pub(crate) struct Monitor {
     pub peers: Peers,
     pub shards: Shards,
     pub pacing: Pacing,
+    pub contacts: Contacts,
     pub agents: Gauge,
+}
+
+impl Monitor {
+    /// The contact of each organizer's key that has had one. None if the pass is another key's.
+    pub fn organizers(&self, pass: &Pass) -> Option<Vec<(PublicKey, LastContact)>> {
+        let directories = self.versions.get();
+        let federation = directories.latest().keys().signing;
+        let organizers = directories.at_time(now_ms()).organizers.iter();
+        let known = organizers
+            .filter_map(|it| Some((it.card.signing, self.contacts.get(&it.card.signing)?)));
+        pass.is_from(&federation).then(|| known.collect())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +47,8 @@ pub struct Status {
     /// The newest version held, which may not be in force yet.
     pub directory: u32,
     pub agents: u64,
+    /// The other relays that this one has ever heard from.
+    pub peers: Vec<(RelayId, LastContact)>,
     /// Under a budget, the recent sums that set the pace, by the round that starts their period.
     pub noisy_sums: Vec<(Round, i64)>,
     #[serde(flatten)]
@@ -85,12 +103,15 @@ impl Status {
             shard: *shard,
             replica: held.replica.status(),
         });
+        let peers = (in_force.relays.iter())
+            .filter_map(|it| Some((it.id, monitor.contacts.get(&it.card.signing)?)));
         Self {
             relay: monitor.me,
             release: env!("CARGO_PKG_VERSION").into(),
             clock_ms: now_ms(),
             directory: directories.latest().version,
             agents: monitor.agents.get() as u64,
+            peers: peers.collect(),
             noisy_sums: monitor.pacing.sums().iter().collect(),
             vitals,
             shards: shards.collect(),

@@ -25,8 +25,13 @@ pub async fn play(
     for relay in &federation.directory.relays {
         let address = mesh_listener(relay)?.to_string();
         let mut link = connect(&address, &me, relay.card.signing).await?;
-        let directory = federation.directory.version;
-        link.sender.send(&ToRelay::Hello { directory }).await?;
+        let (directory, release) = (
+            federation.directory.version,
+            lantern_protocol::Release::this(),
+        );
+        link.sender
+            .send(&ToRelay::Hello { directory, release })
+            .await?;
         senders.insert(relay.id, link.sender);
         let invited = invited.clone();
         readers.spawn(async move {
