@@ -38,12 +38,18 @@ fn propose(replica: &mut MemoryReplica, leader: RelayId, round: Round, now_ms: u
     }
     let signatures = [(0, [b, c]), (1, [a, c]), (2, [a, b])].map(|(helper, known): (usize, _)| {
         let identity = &FEDERATION.relays[usize::from(helpers[helper].0)];
-        duty.attest(identity, &offers, &Hash::of(&[&padded]), known)
+        duty.attest(
+            identity,
+            (&offers, &Default::default()),
+            &Hash::of(&[&padded]),
+            known,
+        )
     });
     let attestation = Attestation {
         seats,
         offers,
         pads,
+        absent: Some(Default::default()),
         signatures,
     };
     let _ = replica.propose(round, pages, Some(attestation), now_ms);

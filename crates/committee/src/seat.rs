@@ -5,7 +5,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use lantern_protocol::committee::{self, Attestation, Duty, SEATS};
+use lantern_protocol::committee::{self, Absent, Attestation, Duty, SEATS};
 use lantern_protocol::{Hash, Identity, OrganizerId, RelayId, Signature, SignedDirectory};
 use rand::{CryptoRng, RngExt};
 
@@ -67,12 +67,13 @@ impl Seat {
             let tables = Tables::make(&party, &its_shape).await?;
             let counted = gather::count(&party, &its_shape).await?;
             let offers = gather::hash(&counted);
+            let absent = Absent::of(&directory, |agent| counted.contains_key(&agent));
             match Choice::new(&party, &its_shape, &tables, &counted)
                 .make(offers)
                 .await?
             {
-                Some(padded) => Ok(attest(&party, &duty, &identity, &offers, padded)),
-                None => unpad(&party, &directory, &duty, offers).await,
+                Some(padded) => Ok(attest(&party, &duty, &identity, (&offers, &absent), padded)),
+                None => unpad(&party, &directory, &duty, (offers, absent)).await,
             }
         };
         Self {
@@ -191,12 +192,12 @@ fn attest(
     party: &Party,
     duty: &Duty,
     identity: &Identity,
-    offers: &Hash,
+    counted: (&Hash, &Absent),
     padded: Vec<u8>,
 ) -> Output {
     let mut others = others(party.me).skip(1);
     let known = [(); 2].map(|()| pad(party, others.next().expect("two other helpers")));
-    let signature = duty.attest(identity, offers, &Hash::of(&[&padded]), known);
+    let signature = duty.attest(identity, counted, &Hash::of(&[&padded]), known);
     let padded = Bytes::from(if party.me == 1 { padded } else { Vec::new() });
     party.mailbox.send(Step::Attest, 0, &(signature, padded));
     Output::Helped
@@ -206,7 +207,7 @@ async fn unpad(
     party: &Party,
     directory: &SignedDirectory,
     duty: &Duty,
-    offers: Hash,
+    (offers, absent): (Hash, Absent),
 ) -> Result<Output, Abort> {
     let receive = |seat| {
         party
@@ -219,6 +220,7 @@ async fn unpad(
         offers,
         pads: [1, 2, 3].map(|seat| pad(party, seat)),
         signatures: [first, receive(2).await?.0, receive(3).await?.0],
+        absent: Some(absent),
     };
     let mut all = padded.to_vec();
     (attestation.pads.iter()).for_each(|pad| committee::apply(pad, &mut all));

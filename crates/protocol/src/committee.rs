@@ -9,7 +9,7 @@ use ctr::cipher::{KeyIvInit, StreamCipher};
 use serde::{Deserialize, Serialize};
 
 use crate::planted::Flaw;
-use crate::{Directory, Hash, Identity, RelayId, Round, Selection, Shard, Signature};
+use crate::{Directory, Hash, Identity, OrganizerId, RelayId, Round, Selection, Shard, Signature};
 
 /// A leader and three helpers.
 pub const SEATS: usize = 4;
@@ -25,6 +25,7 @@ const MAX_ENTRIES: usize = 32_550;
 /// The bytes that a seat goes through to fill a shard's pages, which at the limit take it 0.1 s.
 const MAX_WORK_BYTES: usize = 1 << 29;
 const PURPOSE: &str = "lantern chosen";
+const DUTY_PURPOSE: &str = "lantern seated";
 
 /// The leader, and then the helpers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,8 +43,21 @@ pub struct Duty {
     pub columns: u16,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedDuty {
+    pub duty: Duty,
+    pub signature: Signature,
+}
+
 /// The key of a stream that hides the pages from one helper until they are published.
 pub type Pad = [u8; 16];
+
+/// The organizers whose offers did not count in a round.
+///
+/// It has a bit for each, in the directory's order, up to the last that is set. So it takes one byte
+/// when all counted, and an eighth of a byte for each organizer at most.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absent(Bytes);
 
 /// The helpers' word that these pages are what the committee chose.
 ///
@@ -57,6 +71,8 @@ pub struct Attestation {
     /// Pad `i` is the one that helper `i` lacks.
     pub pads: [Pad; HELPERS],
     pub signatures: [Signature; HELPERS],
+    /// `None` only in rounds of release 0.3.0, whose helpers did not sign it.
+    pub absent: Option<Absent>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,7 +83,7 @@ pub enum DutyError {
     WrongSeats,
     #[error("the pages have a size that the directory does not allow")]
     WrongSize,
-    #[error("helper {0} did not sign these pages")]
+    #[error("relay {0} did not sign it")]
     Unsigned(RelayId),
 }
 
@@ -78,6 +94,31 @@ pub enum DutyError {
 pub struct TooManyLanes {
     lanes: usize,
     most: usize,
+}
+
+impl Absent {
+    pub fn of(directory: &Directory, counted: impl Fn(OrganizerId) -> bool) -> Self {
+        let mut bits = Vec::new();
+        for (place, entry) in directory.organizers.iter().enumerate() {
+            if !counted(entry.id) {
+                bits.resize(place / 8 + 1, 0);
+                bits[place / 8] |= 1 << (place % 8);
+            }
+        }
+        Self(bits.into())
+    }
+
+    /// `None` if the directory does not list her.
+    pub fn includes(&self, directory: &Directory, organizer: OrganizerId) -> Option<bool> {
+        let place = (directory.organizers.iter()).position(|it| it.id == organizer)?;
+        let byte = self.0.get(place / 8).unwrap_or(&0);
+        Some(byte >> (place % 8) & 1 == 1)
+    }
+
+    /// What a signature covers. `None` adds nothing, so that earlier signatures hold.
+    pub(crate) fn signed(absent: Option<&Self>) -> Vec<u8> {
+        absent.map_or(Vec::new(), |it| [&b"absent"[..], &it.0].concat())
+    }
 }
 
 impl Seats {
@@ -188,20 +229,53 @@ impl Duty {
         Hash::of(&[b"lantern duty\0", &encoded])
     }
 
+    /// The leader's signature, by which any relay can show another that it seated this committee.
+    pub fn sign(self, leader: &Identity) -> SignedDuty {
+        SignedDuty {
+            duty: self,
+            signature: leader.sign(DUTY_PURPOSE, &self.hash().0),
+        }
+    }
+
     /// A helper's signature. `padded` is the hash of the pages under all three pads, and `known` the
     /// other helpers' pads, in order.
     pub fn attest(
         &self,
         helper: &Identity,
-        offers: &Hash,
+        (offers, absent): (&Hash, &Absent),
         padded: &Hash,
         known: [Pad; 2],
     ) -> Signature {
-        helper.sign(PURPOSE, &self.statement(offers, padded, known))
+        let statement = self.statement((offers, Some(absent)), padded, known);
+        helper.sign(PURPOSE, &statement)
     }
 
-    fn statement(&self, offers: &Hash, padded: &Hash, known: [Pad; 2]) -> Vec<u8> {
-        [&self.hash().0, &offers.0, &padded.0, known.as_flattened()].concat()
+    fn statement(
+        &self,
+        (offers, absent): (&Hash, Option<&Absent>),
+        padded: &Hash,
+        known: [Pad; 2],
+    ) -> Vec<u8> {
+        let absent = Absent::signed(absent);
+        [
+            &self.hash().0,
+            &offers.0,
+            &padded.0,
+            known.as_flattened(),
+            &absent,
+        ]
+        .concat()
+    }
+}
+
+impl SignedDuty {
+    /// `directory` is the version in force in the duty's round.
+    pub fn verify(&self, directory: &Directory) -> Result<(), DutyError> {
+        self.duty.check(directory)?;
+        let (leader, hash) = (self.duty.seats.leader(), self.duty.hash());
+        let key = directory.relay(leader).map(|relay| relay.card.signing);
+        let signed = key.is_some_and(|key| key.verifies(DUTY_PURPOSE, &hash.0, &self.signature));
+        signed.then_some(()).ok_or(DutyError::Unsigned(leader))
     }
 }
 
@@ -235,7 +309,7 @@ impl Attestation {
         let [a, b, c] = self.pads;
         let helpers = self.seats.helpers().iter().zip([[b, c], [a, c], [a, b]]);
         (helpers.zip(&self.signatures)).try_for_each(|((helper, known), signature)| {
-            let statement = duty.statement(&self.offers, &padded, known);
+            let statement = duty.statement((&self.offers, self.absent.as_ref()), &padded, known);
             let key = directory.relay(*helper).map(|relay| relay.card.signing);
             let signed = key.is_some_and(|key| key.verifies(PURPOSE, &statement, signature));
             signed.then_some(()).ok_or(DutyError::Unsigned(*helper))

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::committee::Seats;
+use crate::committee::{Absent, Attestation, Seats};
 use crate::{
-    Certificate, CertificateError, Directory, Hash, Page, PageNumber, Round, Shard, fixed_bytes,
-    merkle,
+    Certificate, CertificateError, Directory, Hash, OrganizerId, Page, PageNumber, Round, Shard,
+    fixed_bytes, merkle,
 };
 
 /// The first half of a column's Merkle leaf. An agent compares it with columns of its own making,
@@ -26,6 +26,8 @@ pub struct Receipt {
     pub buckets: Vec<Vec<ColumnHash>>,
     /// The committee whose attestation the replicas checked. `None` if no committee chose the pages.
     pub seats: Option<Seats>,
+    /// Whose offers that committee did not count. Read it through [`Self::counted`].
+    pub absent: Option<Absent>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +51,7 @@ impl Receipt {
     pub fn of<'a>(
         shard: Shard,
         previous_round: Round,
-        seats: Option<Seats>,
+        attestation: Option<&Attestation>,
         pages: impl IntoIterator<Item = &'a Page>,
     ) -> Self {
         let mut pages = pages.into_iter().peekable();
@@ -63,8 +65,15 @@ impl Receipt {
             buckets: pages
                 .map(|page| page.columns().map(ColumnHash::of).collect())
                 .collect(),
-            seats,
+            seats: attestation.map(|it| it.seats),
+            absent: attestation.and_then(|it| it.absent.clone()),
         }
+    }
+
+    /// Whether the organizer's offer competed for these pages. `directory` is the version that the
+    /// receipt names. `None` if that does not list her, or no committee has said.
+    pub fn counted(&self, directory: &Directory, organizer: OrganizerId) -> Option<bool> {
+        Some(!self.absent.as_ref()?.includes(directory, organizer)?)
     }
 
     /// The hash that replicas sign.
@@ -89,6 +98,7 @@ impl Receipt {
             &self.previous_round.0.to_be_bytes(),
             &self.directory.to_be_bytes(),
             &columns,
+            &Absent::signed(self.absent.as_ref()),
         ])
     }
 }

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lantern_protocol::committee::{Attestation, Duty, DutyError, Seats, apply};
+use lantern_protocol::committee::{Absent, Attestation, Duty, DutyError, Seats, apply};
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{Hash, RelayId, Round, Settings, Shard};
 use rand::SeedableRng;
@@ -92,17 +92,31 @@ fn an_attestation_fits_only_its_own_pages_round_and_pads() {
     pads.iter().for_each(|pad| apply(pad, &mut padded));
     let sign = |(seat, known): (usize, _)| {
         let helper = &keys.relays[usize::from(duty.seats.0[seat].0)];
-        duty.attest(helper, &offers, &Hash::of(&[&padded]), known)
+        duty.attest(
+            helper,
+            (&offers, &Default::default()),
+            &Hash::of(&[&padded]),
+            known,
+        )
     };
     let mut attestation = Attestation {
         seats: duty.seats,
         offers,
         pads,
+        absent: Some(Default::default()),
         signatures: [(1, [b, c]), (2, [a, c]), (3, [a, b])].map(sign),
     };
     let (shard, round) = (duty.shard, duty.round);
     assert_eq!(attestation.verify(directory, shard, round, &pages), Ok(()));
     assert!((attestation.verify(directory, shard, round.next(), &pages)).is_err());
+
+    for absent in [None, Some(Absent::of(directory, |_| false))] {
+        let other = Attestation {
+            absent,
+            ..attestation.clone()
+        };
+        assert!(other.verify(directory, shard, round, &pages).is_err());
+    }
 
     // A leader that changes a pad can keep the padded bytes as they were signed.
     attestation.pads[0] = [4; 16];

@@ -139,10 +139,15 @@ impl Chain {
                 body: body.clone(),
             })
             .collect();
-        let seats = proposal.attestation.as_ref().map(|it| it.seats);
-        let receipt = Receipt::of(shard, self.last_round.unwrap_or_default(), seats, &pages);
+        let attestation = proposal.attestation.as_deref();
+        let receipt = Receipt::of(
+            shard,
+            self.last_round.unwrap_or_default(),
+            attestation,
+            &pages,
+        );
         self.directory = directory.version;
-        self.predates_committees &= seats.is_none();
+        self.predates_committees &= attestation.is_none();
         self.heads = pages.iter().map(|page| page.head(directory)).collect();
         self.last_round = Some(proposal.round);
         self.next_page += 1;

@@ -33,6 +33,7 @@ mod scrub;
 mod simulation;
 mod status;
 mod store;
+mod watch;
 mod witness;
 
 pub use certified::Certified;

@@ -15,7 +15,7 @@ use crate::membership::raft_id;
 use crate::position::{MAX_COUNTER, Position};
 use crate::recovery::{Incarnations, Report};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// Takes the place of the version in a message to a witness.
 const PETITION: u8 = 0x80 | VERSION;
 /// The largest round, with room for its receipt and certificates.
@@ -24,6 +24,8 @@ pub const MAX_MESSAGE_BYTES: usize = lantern_protocol::Settings::MAX_ROUND_BYTES
 pub(crate) const CATCH_UP_BYTES: usize = 256 << 10;
 /// The most pages that one request asks for.
 pub(crate) const FETCH_PAGES: usize = 32;
+/// A minority of the largest group.
+const MAX_PASSED_OVER: usize = 3;
 /// Raft's mark on a vote request that the leader itself asked for.
 const HANDOVER: &[u8] = b"CampaignTransfer";
 
@@ -144,7 +146,9 @@ impl Body {
                 (1..MAX_COUNTER).contains(term) && message.is_well_formed(*term)
             }
             Self::Report { report, .. } => {
-                report.term < MAX_COUNTER && report.membership.is_bounded()
+                report.term < MAX_COUNTER
+                    && report.membership.is_bounded()
+                    && report.passed_over.len() <= MAX_PASSED_OVER
             }
             Self::Fetch(numbers) => numbers.len() <= FETCH_PAGES,
             Self::Pages(rounds) => rounds.len() <= FETCH_PAGES,

@@ -100,6 +100,8 @@ pub(crate) struct Report {
     pub complete: bool,
     /// Its clock is off or it has resigned, so it leads only if nobody else can.
     pub reluctant: bool,
+    /// The leaders under which it has lately seen no page for too long.
+    pub passed_over: Vec<RelayId>,
     /// Drawn afresh whenever the sender starts or falls out of touch.
     pub challenge: u64,
     /// The receiver's challenge, which shows it that this report is not an old one.
@@ -180,6 +182,7 @@ mod tests {
             swept: true,
             complete: true,
             reluctant: false,
+            passed_over: Vec::new(),
             leading: false,
             challenge: 0,
             echo: None,

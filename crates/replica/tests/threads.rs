@@ -32,6 +32,7 @@ impl Group {
             shards: 1,
             replicas,
             pace: 2,
+            round_ms: 200,
             selection: Some(Selection::Rota),
             ..Settings::sized_for(6, 1_000)
         };
@@ -39,7 +40,7 @@ impl Group {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         let local = founding::local(settings, &addresses, &[1], &mut rng).unwrap();
         let mut group = Self {
-            round: Round(local.directory.settings.round_at(now_ms()).0 - 1_000),
+            round: Round(0),
             replicas: addresses.iter().map(|_| None).collect(),
             local,
             root: TempDir::new().unwrap(),
@@ -109,7 +110,9 @@ impl Group {
             if proposed.elapsed() > Duration::from_millis(20)
                 && running().all(|r| r.status().next_page.0 < pages)
             {
-                (proposed, group.round) = (Instant::now(), group.round.next());
+                let now = group.local.directory.settings.round_at(now_ms());
+                let round = (group.round.next()).clamp(Round(now.0 - 5), Round(now.0 + 8));
+                (proposed, group.round) = (Instant::now(), round);
                 running()
                     .for_each(|replica| _ = replica.propose(group.round, group.columns(), None));
             }

@@ -87,6 +87,7 @@ impl Relays {
             directory: 1,
             buckets: vec![Vec::new()],
             seats: None,
+            absent: None,
         };
         let mut replicas = directory.replicas(SHARD)[..signers].to_vec();
         replicas.sort();

@@ -217,6 +217,7 @@ impl Agent {
                         directory: duty.directory,
                         buckets: buckets.map(|_| Vec::new()).collect(),
                         seats: Some(duty.seats),
+                        absent: None,
                     };
                     self.settle(&receipt, now_ms, true_ms);
                     self.invites.handle_shared(shard, round);

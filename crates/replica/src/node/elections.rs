@@ -40,6 +40,9 @@ impl<S: Store> Node<S> {
 
     pub(super) fn handle_raft(&mut self, from: RelayId, term: u64, mut message: RaftMessage) {
         let Some(floor) = self.gate.floor else { return };
+        if self.shuns(from, term, &message) {
+            return;
+        }
         let last_index = self.raft.raft.raft_log.last_index();
         // Raft asserts that a new leader has flushed its whole log.
         let flushed = self.raft.raft.raft_log.persisted == last_index;
@@ -136,6 +139,13 @@ impl<S: Store> Node<S> {
                 let releases = *index <= held_until + 1 && self.would_release(proposal);
                 // Twice the leader's own limit, so that small clock errors do not matter.
                 (held <= self.max_logged_rounds() || releases)
+                    && !self.is_held_back(
+                        proposal,
+                        Position {
+                            term: entry.term,
+                            index: *index,
+                        },
+                    )
                     && (*index <= commit || !self.is_ahead(proposal.round, 2, now_ms))
             });
             timely && self.is_plausible(&entry.command)

@@ -79,6 +79,7 @@ impl<S: Store> Node<S> {
         }
         self.clock.tick(now, self.clock_tolerance_ms());
         self.tick_gate();
+        self.tick_watch();
         self.tick_elections();
         self.tick_leadership();
         self.tick_signing();

@@ -57,6 +57,7 @@ impl<S: Store> Node<S> {
         if !proposal.fits(&directory.settings, self.setup.shard) {
             Err(Refusal::Malformed)
         } else if Some(round) <= newest
+            || self.has_expired(&proposal, 1)
             || !self.chain.admits(&proposal, directory, self.setup.shard)
         {
             Err(Refusal::StaleRound)
@@ -85,6 +86,7 @@ impl<S: Store> Node<S> {
             self.setup.directories.latest().version < self.chain.membership.version;
         lacks_directory
             || self.clock.is_off(self.now)
+            || self.watch.passed_over().any(|it| it == self.setup.me)
             || self.now.steady_ms < self.leadership.resigned_until_ms
     }
 
@@ -134,7 +136,7 @@ impl<S: Store> Node<S> {
                 self.resign();
             }
             (self.leadership.since_ms, self.leadership.proposed) = (self.now.steady_ms, None);
-        } else if self.is_blocked_by_future_round() {
+        } else if self.is_blocked_by_future_round() || self.is_blocked_by_held_round() {
             // A handover would need the round copied first. Another leader will overwrite it.
             self.resign();
             self.raft
@@ -164,6 +166,7 @@ impl<S: Store> Node<S> {
         let fit = |id: &RelayId| {
             voters.contains(id)
                 && self.is_caught_up(*id)
+                && self.watch.passed_over().all(|it| it != *id)
                 && !self
                     .clock
                     .looks_off(*id, self.now, self.clock_tolerance_ms())

@@ -13,6 +13,7 @@ mod parts;
 mod reports;
 mod screen;
 mod signing;
+mod stalls;
 mod state;
 mod status;
 mod timing;

@@ -165,6 +165,7 @@ impl<S: Store> Node<S> {
             swept: is_settled && self.backfill.is_swept(),
             complete: is_settled && self.missing_pages() == 0,
             reluctant: self.is_reluctant(),
+            passed_over: self.watch.passed_over().collect(),
             challenge: self.challenge,
             echo: None,
         }

@@ -24,6 +24,7 @@ use crate::position::Position;
 use crate::repair;
 use crate::scrub::Scrub;
 use crate::store::{Image, Store};
+use crate::watch::Watch;
 
 #[derive(Clone)]
 pub(crate) struct Setup {
@@ -58,6 +59,7 @@ pub(crate) struct Node<S> {
     pub(super) page_directory: Option<u32>,
     pub(super) proof: Proof,
     pub(super) leadership: Leadership,
+    pub(super) watch: Watch,
     /// When `chain.last_round` became known here.
     pub(super) last_commit_ms: u64,
     /// When this replica was last following a leader, or leading.
@@ -130,6 +132,7 @@ impl<S: Store> Node<S> {
             scrub: Scrub::default(),
             proof: Proof::default(),
             leadership: Leadership::default(),
+            watch: Watch::default(),
             last_commit_ms: now.steady_ms,
             following_ms: None,
             challenge: rng.random(),

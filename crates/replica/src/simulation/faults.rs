@@ -9,11 +9,12 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::checker::Violation;
-use super::world::{DAY_MS, World};
+use super::world::{DAY_MS, ROUND_MS, World};
 use crate::Role;
 use crate::memory::disk::Contents;
 use crate::recovery::Trust;
 use crate::store::Image;
+use crate::watch::PASSED_OVER_MS;
 
 const FAULTS_MS: u64 = 30_000;
 /// Longer than a resignation and a tenure together, after which the first replica must lead.
@@ -98,6 +99,11 @@ impl World {
         self.start_all();
         self.proposing = true;
         self.publish(2, SETTLE_MS)?;
+        let first = lantern_protocol::RelayId(self.listed()[0] as u16);
+        let mut nodes = self.machines.iter().filter_map(|it| it.node.as_ref());
+        if nodes.any(|node| node.report().passed_over.contains(&first)) {
+            self.publish(PASSED_OVER_MS / ROUND_MS, 2 * PASSED_OVER_MS)?;
+        }
         self.run_until(
             SETTLE_MS,
             "the directory's replicas under their first",

@@ -1,6 +1,7 @@
 //! Scripted faults: the known ways to lose a round, and what must keep working under each fault.
 
 use bytes::Bytes;
+use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{RelayId, Round};
 use rand::RngExt;
 
@@ -449,7 +450,7 @@ fn a_page_is_served_four_trips_after_its_proposal_and_six_with_two_replicas_down
         let mut world = running(1);
         (up..5).for_each(|index| world.kill(index));
         (world.proposing, world.network.trip_ms) = (false, Some(TRIP_MS));
-        world.run_for(5_000)?;
+        planted::with(&[Flaw::KeepsIdleLeader], || world.run_for(5_000))?;
         let next = world.checker.pages() + 1;
         world.propose_now(0)?;
         let served =

@@ -27,8 +27,8 @@ use crate::error::Error;
 use crate::message::{FETCH_PAGES, MAX_MESSAGE_BYTES};
 
 const HEADER: &[u8; 8] = &header(b"LNTPGS", 1);
-/// Records of releases up to 0.2.0 end without it, and one segment may hold both kinds.
-const RECORD_FORMAT: u8 = 2;
+/// Records of release 0.3.0 end in 2 and earlier ones in nothing. One segment may hold all three kinds.
+const RECORD_FORMAT: u8 = 3;
 pub(super) const SEGMENT_PAGES: u64 = 1024;
 /// The header takes the room of one slot, so that no slot straddles two sectors.
 const SLOT_BYTES: u64 = 16;
@@ -150,7 +150,7 @@ impl Archive {
         let (mut certified, format): (Certified, _) =
             intact.then(|| postcard::take_from_bytes(&record).ok())??;
         if format != [RECORD_FORMAT] {
-            certified.receipt = upgrade::receipt(&certified.receipt)?;
+            certified.receipt = upgrade::receipt(format, &certified.receipt)?;
         }
         (certified.number.0 == number).then_some(certified)
     }

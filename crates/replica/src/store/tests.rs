@@ -180,7 +180,7 @@ fn only_a_log_that_reaches_its_bookmark_stays_sound() {
 fn files_of_a_later_release_are_refused() {
     for (name, magic) in [("log", b"LNTLOG"), ("0.pages", b"LNTPGS")] {
         let dir = TempDir::new().unwrap();
-        fs::write(dir.path().join(name), header(magic, 3)).unwrap();
+        fs::write(dir.path().join(name), header(magic, 4)).unwrap();
         assert!(matches!(
             open(dir.path(), None),
             Err(Error::UnknownFormat(_))

@@ -1,10 +1,13 @@
-//! Reading what releases up to 0.2.0 stored. Their rounds have no attestation.
+//! Reading what earlier releases stored. Up to 0.2.0 rounds have no attestation, and in 0.3.0 it does
+//! not say whose offers counted.
 
 use bytes::Bytes;
+use lantern_protocol::committee::{Attestation, HELPERS, Pad, Seats};
 use lantern_protocol::{
-    Certificate, CertifiedReceipt, ColumnHash, Hash, PageNumber, Receipt, Round, Shard,
+    Certificate, CertifiedReceipt, ColumnHash, Hash, PageNumber, Receipt, Round, Shard, Signature,
 };
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::image::{Image, Promises, Update};
 use crate::chain::{Chain, Command, Proposal};
@@ -13,54 +16,89 @@ use crate::log::{Entry, Log};
 use crate::membership::{Change, Membership};
 use crate::position::Position;
 
+/// A field that releases up to 0.2.0 did not write, and so takes no bytes.
 #[derive(Deserialize)]
-pub(super) struct OldImage {
+struct Missing;
+
+#[derive(Deserialize)]
+struct OldImage<Base, Attested> {
     promises: Promises,
     commit: u64,
+    base: Base,
+    entries: Vec<OldEntry<Attested>>,
+}
+
+#[derive(Deserialize)]
+struct OldChain {
     applied: Position,
     membership: Membership,
     first_page: u64,
     next_page: u64,
     last_round: Option<Round>,
     heads: Vec<Hash>,
-    entries: Vec<OldEntry>,
 }
 
 #[derive(Deserialize)]
-pub(super) struct OldUpdate {
+struct OldUpdate<Attested> {
     promises: Promises,
     commit: u64,
     after: u64,
-    entries: Vec<OldEntry>,
+    entries: Vec<OldEntry<Attested>>,
 }
 
 #[derive(Deserialize)]
-struct OldEntry {
+struct OldEntry<Attested> {
     term: u64,
-    command: OldCommand,
+    command: OldCommand<Attested>,
 }
 
 #[derive(Deserialize)]
-enum OldCommand {
+enum OldCommand<Attested> {
     Nothing,
-    Publish(Round, u32, Vec<Bytes>),
+    Publish(Round, u32, Vec<Bytes>, Attested),
     Membership(Change),
 }
 
 #[derive(Deserialize)]
-struct OldReceipt {
+struct OldAttestation {
+    seats: Seats,
+    offers: Hash,
+    pads: [Pad; HELPERS],
+    signatures: [Signature; HELPERS],
+}
+
+#[derive(Deserialize)]
+struct OldReceipt<Seated> {
     shard: Shard,
     number: PageNumber,
     round: Round,
     previous_round: Round,
     directory: u32,
     buckets: Vec<Vec<ColumnHash>>,
+    seats: Seated,
     certificate: Certificate,
 }
 
-impl From<OldImage> for Image {
-    fn from(old: OldImage) -> Self {
-        let mut log = Log::starting_at(Chain {
+/// A field that is optional now.
+trait Optional<T>: DeserializeOwned {
+    fn get(self) -> Option<T>;
+}
+
+impl<T> Optional<T> for Missing {
+    fn get(self) -> Option<T> {
+        None
+    }
+}
+
+impl<T: DeserializeOwned> Optional<T> for Option<T> {
+    fn get(self) -> Option<T> {
+        self
+    }
+}
+
+impl From<OldChain> for Chain {
+    fn from(old: OldChain) -> Self {
+        Self {
             applied: old.applied,
             membership: old.membership,
             first_page: old.first_page,
@@ -68,63 +106,106 @@ impl From<OldImage> for Image {
             last_round: old.last_round,
             heads: old.heads,
             predates_committees: true,
-            ..Chain::default()
-        });
-        log.replace_after(old.applied.index, entries(old.entries));
-        Self {
-            promises: old.promises,
-            commit: old.commit,
+            ..Self::default()
+        }
+    }
+}
+
+impl<Base: Into<Chain>, Attested: Optional<OldAttestation>> OldImage<Base, Attested> {
+    fn upgrade(self) -> Image {
+        let mut log = Log::starting_at(self.base.into());
+        log.replace_after(log.base.applied.index, entries(self.entries));
+        Image {
+            promises: self.promises,
+            commit: self.commit,
             log,
         }
     }
 }
 
-impl From<OldUpdate> for Update {
-    fn from(old: OldUpdate) -> Self {
-        Self {
+/// The first frame of a log of this version: its federation, if it names one, and its image.
+pub(super) fn image(version: u8, body: &[u8]) -> Option<(Option<Hash>, Image)> {
+    Some(match version {
+        1 => (None, read::<OldImage<OldChain, Missing>>(body)?.upgrade()),
+        2 => {
+            let (id, old) = read::<(Hash, OldImage<Chain, Option<OldAttestation>>)>(body)?;
+            (Some(id), old.upgrade())
+        }
+        _ => read(body).map(|(id, image)| (Some(id), image))?,
+    })
+}
+
+/// A later frame of a log of this version.
+pub(super) fn update(version: u8, body: &[u8]) -> Option<Update> {
+    fn upgrade(old: OldUpdate<impl Optional<OldAttestation>>) -> Update {
+        Update {
             promises: old.promises,
             commit: old.commit,
             after: old.after,
             entries: entries(old.entries),
         }
     }
+    match version {
+        1 => read::<OldUpdate<Missing>>(body).map(upgrade),
+        2 => read::<OldUpdate<Option<OldAttestation>>>(body).map(upgrade),
+        _ => read(body),
+    }
 }
 
-fn entries(old: Vec<OldEntry>) -> Vec<Entry> {
-    let entry = |OldEntry { term, command }| {
-        let command = match command {
-            OldCommand::Nothing => Command::Nothing,
-            OldCommand::Publish(round, directory, columns) => Command::Publish(Proposal {
-                round,
-                directory,
-                columns,
-                attestation: None,
-            }),
-            OldCommand::Membership(change) => Command::Membership(change),
+/// The receipt of a record that ends in `format`. It has the hash that it always had, so its
+/// signatures hold.
+pub(super) fn receipt(format: &[u8], old: &[u8]) -> Option<Bytes> {
+    fn upgrade(old: OldReceipt<impl Optional<Seats>>) -> Bytes {
+        let receipt = Receipt {
+            shard: old.shard,
+            number: old.number,
+            round: old.round,
+            previous_round: old.previous_round,
+            directory: old.directory,
+            buckets: old.buckets,
+            seats: old.seats.get(),
+            absent: None,
         };
-        Entry { term, command }
-    };
-    old.into_iter().map(entry).collect()
-}
-
-/// A receipt without seats has the hash that it always had, so its signatures hold.
-pub(super) fn receipt(old: &[u8]) -> Option<Bytes> {
-    let old: OldReceipt = postcard::from_bytes(old).ok()?;
-    let receipt = Receipt {
-        shard: old.shard,
-        number: old.number,
-        round: old.round,
-        previous_round: old.previous_round,
-        directory: old.directory,
-        buckets: old.buckets,
-        seats: None,
-    };
-    let certificate = old.certificate;
-    Some(
+        let certificate = old.certificate;
         encode(&CertifiedReceipt {
             receipt,
             certificate,
         })
-        .into(),
-    )
+        .into()
+    }
+    match format {
+        [] => read::<OldReceipt<Missing>>(old).map(upgrade),
+        [2] => read::<OldReceipt<Option<Seats>>>(old).map(upgrade),
+        _ => None,
+    }
+}
+
+fn entries(old: Vec<OldEntry<impl Optional<OldAttestation>>>) -> Vec<Entry> {
+    let attestation = |old: OldAttestation| Attestation {
+        seats: old.seats,
+        offers: old.offers,
+        pads: old.pads,
+        signatures: old.signatures,
+        absent: None,
+    };
+    let entries = old.into_iter().map(|OldEntry { term, command }| {
+        let command = match command {
+            OldCommand::Nothing => Command::Nothing,
+            OldCommand::Publish(round, directory, columns, attested) => {
+                Command::Publish(Proposal {
+                    round,
+                    directory,
+                    columns,
+                    attestation: attested.get().map(attestation).map(Box::new),
+                })
+            }
+            OldCommand::Membership(change) => Command::Membership(change),
+        };
+        Entry { term, command }
+    });
+    entries.collect()
+}
+
+fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
 }

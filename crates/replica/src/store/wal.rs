@@ -16,13 +16,13 @@ use super::bookmark::{Bookmark, LogEnd};
 use super::file::{check_version, header, sync};
 use super::image::{Image, Update};
 use super::interface::StoreError;
-use super::upgrade::{OldImage, OldUpdate};
+use super::upgrade;
 use crate::encoding::encode;
 use crate::error::Error;
 use crate::recovery::Trust;
 
-const HEADER: &[u8; 8] = &header(b"LNTLOG", 2);
-const OLD_HEADER: &[u8; 8] = &header(b"LNTLOG", 1);
+const VERSION: u8 = 3;
+const HEADER: &[u8; 8] = &header(b"LNTLOG", VERSION);
 const FRAME_HEAD_BYTES: usize = 12;
 const LOG: &str = "log";
 const NEXT_LOG: &str = "log.next";
@@ -183,23 +183,14 @@ fn next_frame<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Unreadable> {
 
 /// Returns the longest readable prefix, marked as lost if anything flushed may be missing from it.
 fn replay(file: &[u8], anchor: Option<Stamp>, bookmark: Option<&Bookmark>) -> Option<Found> {
-    let is_old = file.starts_with(OLD_HEADER);
-    let mut bytes = file.strip_prefix(if is_old { OLD_HEADER } else { HEADER })?;
+    let (found, mut bytes) = file.split_first_chunk()?;
+    let version = (1..=VERSION).find(|version| header(b"LNTLOG", *version) == *found)?;
     let ((stamp, generation), first) =
         postcard::take_from_bytes::<(Stamp, u64)>(next_frame(&mut bytes).ok()?).ok()?;
-    let (federation, mut image) = match is_old {
-        true => (None, postcard::from_bytes::<OldImage>(first).ok()?.into()),
-        false => postcard::from_bytes::<(Hash, Image)>(first)
-            .map(|(id, image)| (Some(id), image))
-            .ok()?,
-    };
-    let update = |body| match is_old {
-        true => postcard::from_bytes::<OldUpdate>(body).map(Update::from),
-        false => postcard::from_bytes(body),
-    };
+    let (federation, mut image) = upgrade::image(version, first)?;
     let intact = loop {
-        match next_frame(&mut bytes).map(update) {
-            Ok(Ok(update)) if image.accepts(&update) => image.apply(update),
+        match next_frame(&mut bytes).map(|body| upgrade::update(version, body)) {
+            Ok(Some(update)) if image.accepts(&update) => image.apply(update),
             Err(Unreadable::Torn) => break true,
             _ => break false,
         }

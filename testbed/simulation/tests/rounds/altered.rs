@@ -126,18 +126,6 @@ fn a_leader_cannot_lose_just_the_rounds_that_have_real_columns() {
     }
 }
 
-/// Rule 4.
-#[test]
-fn a_leader_that_publishes_nothing_gets_three_offers_and_then_one_in_ten() {
-    catches(Flaw::BelievesAborts, |flaw| {
-        let mut world = one_shard(3, flaw);
-        discarding(&mut world, u64::MAX);
-        world.agents[0].offered.clear();
-        world.run(30 * ROUND_MS);
-        (3..=6).contains(&world.agents[0].offered.len())
-    });
-}
-
 /// Rule 4. A helper cannot read a page and then lose it, because it is never shown one.
 #[test]
 fn no_column_reaches_a_helper_before_it_is_published() {

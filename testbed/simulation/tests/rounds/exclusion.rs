@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lantern_protocol::Round;
-use lantern_round::relay::{Body, Output, ToPeer};
+use lantern_round::relay::{Body, ToPeer};
 use lantern_round::{Refusal, ToAgent, ToRelay};
 use lantern_simulation::{Alteration, Frame};
 
@@ -72,37 +72,6 @@ fn a_leader_cannot_get_a_page_by_making_every_offer_late() {
     assert!(world.drains_within(0), "{pages} pages left her out");
 }
 
-/// Rule 4. It loses every page that has offers in it, and publishes the others.
-#[test]
-fn an_empty_page_buys_a_leader_no_more_offers() {
-    struct Damming(BTreeSet<Round>);
-    impl Alteration for Damming {
-        fn receive(&mut self, _: Party, frame: Frame) -> Option<Frame> {
-            if let Frame::ToRelay(ToRelay::Offer { round, .. }) = frame {
-                self.0.insert(round);
-            }
-            Some(frame)
-        }
-
-        fn decide(&mut self, output: Output) -> Vec<Output> {
-            match output {
-                Output::Propose { round, .. } if self.0.contains(&round) => Vec::new(),
-                Output::Resign(_) => Vec::new(),
-                output => vec![output],
-            }
-        }
-    }
-    let mut world = one_shard(28, None);
-    world.alter(first_leader(&world), Damming(BTreeSet::new()));
-    world.run(ROUND_MS);
-    world.agents[0].offered.clear();
-    world.agents[0].send("Bailiffs at six", Priority::Express, [0], world.now_ms);
-    let before = published(&world).len();
-    assert!(!world.drains_within(40 * ROUND_MS));
-    let (pages, offers) = (published(&world).len() - before, offered(&world, 0).len());
-    assert!(offers <= 3 + 4, "{offers} offers for {pages} empty pages");
-}
-
 /// An agent halves her lanes if two relays call her offers late, and the liar is one.
 #[test]
 fn a_seat_that_stops_a_round_cannot_make_honest_seats_call_offers_late() {
@@ -160,7 +129,7 @@ fn a_leader_cannot_keep_certified_receipts_from_one_agent() {
 fn raft_kind(message: &[u8]) -> Option<(u8, u8)> {
     type Header = (u32, BTreeMap<RelayId, (u64, u64)>, u64, u8);
     let ((.., kind), rest) =
-        postcard::take_from_bytes::<Header>(message.strip_prefix(&[2])?).ok()?;
+        postcard::take_from_bytes::<Header>(message.strip_prefix(&[3])?).ok()?;
     let (_term, inner) = postcard::from_bytes::<(u64, u8)>(rest).unwrap_or_default();
     Some((kind, inner))
 }

@@ -258,6 +258,7 @@ impl Bench {
         };
         let receipt = |shard| Receipt {
             seats: None,
+            absent: None,
             shard,
             number: PageNumber(number as u64),
             round: self.round,

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use lantern_protocol::committee::{self, Attestation, Duty, Seats};
+use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{CertifiedReceipt, Hash, RelayId, Round, Selection, Shard};
 
 use super::leader::Liar;
@@ -44,7 +45,12 @@ impl Liar {
             .for_each(|pad| committee::apply(pad, &mut padded));
         let sign = |(helper, known): (usize, _)| {
             let identity = &self.world.local.relays[usize::from(helpers[helper].0)];
-            duty.attest(identity, &offers, &Hash::of(&[&padded]), known)
+            duty.attest(
+                identity,
+                (&offers, &Default::default()),
+                &Hash::of(&[&padded]),
+                known,
+            )
         };
         let signatures = [(0, [b, c]), (1, [a, c]), (2, [a, b])].map(sign);
         Proposal {
@@ -52,6 +58,7 @@ impl Liar {
                 seats,
                 offers,
                 pads,
+                absent: Some(Default::default()),
                 signatures,
             })),
             ..proposal
@@ -125,7 +132,9 @@ fn a_leader_cannot_go_back_to_a_directory_that_needed_no_attestation() {
         directory: 1,
         ..liar.attested(2)
     };
-    assert_eq!(liar.outcome_of(older), Ok(None));
+    // Even if it gets into the log.
+    let outcome = planted::with(&[Flaw::TakesHeldRounds], || liar.outcome_of(older));
+    assert_eq!(outcome, Ok(None));
     let proposal = liar.attested(3);
     assert!(liar.outcome_of(proposal).unwrap().flatten().is_some());
 }

@@ -70,12 +70,16 @@ impl Liar {
 
     /// Appends an entry and calls it committed.
     pub fn commit(&mut self, command: Command) -> Outcome {
+        self.append(command, self.report.last.index + 1)
+    }
+
+    pub fn append(&mut self, command: Command, commit: u64) -> Outcome {
         let Report { term, last, .. } = self.report;
         self.report.last.index += 1;
         self.say(RaftMessage::Append {
             previous: last,
             entries: vec![Entry { term, command }],
-            commit: last.index + 1,
+            commit,
         })
     }
 

@@ -6,3 +6,4 @@ mod forks;
 mod leader;
 mod random;
 mod screened;
+mod stalls;

@@ -1,5 +1,6 @@
 //! Lies that are implausible in themselves. Once the liar is replaced, the shard is whole.
 
+use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{Hash, RelayId, Round};
 
 use super::leader::{DAY_ROUNDS, Liar};
@@ -132,15 +133,18 @@ fn starts_can_be_neither_used_up_nor_crowded_out() -> Outcome {
 }
 
 /// The liar fills the logs, so the round that ends the wait must pass every limit on their length.
+/// The flaws stand for followers that do not hear each other's reports.
 #[test]
 fn pages_that_hide_a_directory_are_not_certified_until_a_page_names_it() -> Outcome {
     let mut liar = Liar::new();
     liar.denounce(0);
     let (before, Position { index, .. }) = (liar.world.checker.pages(), liar.report.last);
-    while liar.report.last.index < index + 200 {
-        liar.publish(1, 1)?;
-        liar.world.run_for(ROUND_MS - 20)?;
-    }
+    planted::with(&[Flaw::TakesHeldRounds, Flaw::KeepsIdleLeader], || {
+        while liar.report.last.index < index + 200 {
+            liar.publish(1, 1).unwrap();
+            liar.world.run_for(ROUND_MS - 20).unwrap();
+        }
+    });
     assert_eq!(liar.world.checker.pages(), before);
     liar.world.settle()
 }
@@ -151,7 +155,7 @@ fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down
     (3..5).for_each(|index| world.kill(index));
     world.replace(4, 0);
     (1..3).for_each(|index| world.spread_directories(index));
-    world.run_for(20_000)?;
+    planted::with(&[Flaw::KeepsIdleLeader], || world.run_for(20_000))?;
     world.spread_directories(0);
     world.publish(17, 3 * ROUND_MS)?;
     world.settle()

@@ -380,6 +380,7 @@ impl Impostors {
                     .collect(),
             ],
             seats: Some(duty.seats),
+            absent: None,
         }
     }
 

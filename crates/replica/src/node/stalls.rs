@@ -1,0 +1,92 @@
+//! What replicas do about a leader that publishes nothing, or holds rounds back to publish them later.
+//!
+//! Both measures wait for a majority's reports. That majority can elect another leader, so neither
+//! stops a shard that only this leader could serve, and one replica's own trouble moves nothing.
+
+use lantern_protocol::RelayId;
+use lantern_protocol::planted::Flaw;
+
+use super::state::Node;
+use super::timing::TICK_MS;
+use crate::chain::Proposal;
+use crate::membership::majority;
+use crate::message::RaftMessage;
+use crate::position::Position;
+use crate::recovery::{Report, Trust};
+use crate::store::Store;
+
+/// Relays give a round up this many rounds after its offer time.
+const EXPIRY_ROUNDS: u64 = 2;
+
+impl<S: Store> Node<S> {
+    pub(super) fn tick_watch(&mut self) {
+        if self.gate.trust != Trust::Sound || Flaw::KeepsIdleLeader.is_planted() {
+            return;
+        }
+        let seen = (self.leader(), self.store.pages().end);
+        let settings = &self.setup.directories.latest().settings;
+        if (self.watch).step(seen, settings, (self.now.steady_ms, TICK_MS)) {
+            let (shard, leader) = (self.setup.shard, seen.0.map(|it| it.0));
+            tracing::warn!(%shard, leader, "the leader has published nothing; passing it over");
+            self.gate.report_due_ms = 0;
+        }
+    }
+
+    /// Whether `relay` is passed over by a majority, and this would let it lead or unseat another.
+    pub(super) fn shuns(&self, relay: RelayId, term: u64, message: &RaftMessage) -> bool {
+        use RaftMessage::{Append, Canvass, Heartbeat, Snapshot};
+        let would_lead = matches!(
+            message,
+            Append { .. } | Heartbeat { .. } | Snapshot(_) | Canvass { .. }
+        );
+        // A vote in a trial names the term that its candidate would have.
+        let unseats = term > self.raft.raft.term && !matches!(message, RaftMessage::Vote { .. });
+        let own = self.watch.passed_over().any(|it| it == relay);
+        (would_lead || unseats)
+            && self.is_majority(own, |peer, it| {
+                peer != relay && it.passed_over.contains(&relay)
+            })
+    }
+
+    /// Whether the round ended over `half_allowances` ago, by the shard's time.
+    pub(super) fn has_expired(&self, proposal: &Proposal, half_allowances: u64) -> bool {
+        let directory = self.setup.directories.latest();
+        let round_ms = u64::from(directory.settings.round_ms);
+        let grace_ms = EXPIRY_ROUNDS * round_ms + half_allowances * round_ms.max(2_000) / 2;
+        let offer_ms = directory.offer_time_ms(self.setup.shard, proposal.round);
+        self.clock.wall_ms(self.now) > offer_ms.saturating_add(grace_ms)
+            && !Flaw::TakesHeldRounds.is_planted()
+    }
+
+    /// Whether the round comes too late, or under a directory that had been replaced, to a majority
+    /// that lacks it. It cannot have been committed then, whatever its leader says.
+    pub(super) fn is_held_back(&self, proposal: &Proposal, at: Position) -> bool {
+        let hides = proposal.directory < self.setup.directories.at(proposal.round).version
+            && !Flaw::TakesHeldRounds.is_planted();
+        let lacks =
+            |trust, last: Position| trust == Trust::Sound && (last < at || last.index < at.index);
+        (hides || self.has_expired(proposal, 2))
+            && self.is_majority(lacks(self.gate.trust, self.log().last()), |_, it| {
+                lacks(it.trust, it.last)
+            })
+    }
+
+    /// Whether this leader's log has a round that its followers will never take.
+    pub(super) fn is_blocked_by_held_round(&self) -> bool {
+        let committed = self.raft.raft.raft_log.committed;
+        let mut uncommitted = self.log().after(committed).iter().zip(committed + 1..);
+        uncommitted.any(|(entry, index)| {
+            let term = entry.term;
+            (entry.proposal()).is_some_and(|it| self.is_held_back(it, Position { term, index }))
+        })
+    }
+
+    fn is_majority(&self, own: bool, agrees: impl Fn(RelayId, &Report) -> bool) -> bool {
+        let voters = &self.chain.membership.voters;
+        let counts = |voter: &&RelayId| match self.gate.report_of(**voter) {
+            _ if **voter == self.setup.me => own,
+            report => report.is_some_and(|it| agrees(**voter, it)),
+        };
+        voters.iter().filter(counts).count() >= majority(voters.len())
+    }
+}

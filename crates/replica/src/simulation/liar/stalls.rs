@@ -1,0 +1,127 @@
+//! A leader that keeps its heartbeats going, and publishes nothing or publishes late.
+
+use bytes::Bytes;
+use lantern_protocol::planted::{self, Flaw};
+
+use super::leader::Liar;
+use crate::chain::Command;
+use crate::message::RaftMessage;
+use crate::position::Position;
+use crate::simulation::scenarios::{Outcome, running};
+use crate::simulation::world::ROUND_MS;
+
+fn idle(liar: &mut Liar, for_ms: u64) {
+    for _ in 0..for_ms / 100 {
+        liar.say(RaftMessage::Heartbeat { commit: 0 }).unwrap();
+        liar.world.run_for(80).unwrap();
+    }
+}
+
+/// Of 16 rounds from before a new directory, how many are published after it. `early` of the
+/// followers were given them in time.
+fn held_rounds_published(flaws: &[Flaw], early: usize) -> u64 {
+    planted::with(flaws, || {
+        let mut liar = Liar::new();
+        let (before, last) = (liar.world.checker.pages(), liar.report.last);
+        let mut held = Vec::new();
+        for _ in 0..16 {
+            let proposal = liar.proposal(0, 1, Bytes::new());
+            held.push(Command::Publish(proposal));
+            liar.audience = (1..=early).collect();
+            liar.append(held.last().unwrap().clone(), 0).unwrap();
+            liar.audience = (1..5).collect();
+            idle(&mut liar, ROUND_MS);
+        }
+        liar.denounce(0);
+        idle(&mut liar, 3_500);
+        liar.report.last = last;
+        held.into_iter().for_each(|it| liar.commit(it).unwrap());
+        idle(&mut liar, 3_000);
+        let published = liar.world.checker.pages() - before;
+        // A follower that was told of a false commit needs a repair, which `forks` has.
+        if early == 0 {
+            liar.world.settle().unwrap();
+        }
+        published
+    })
+}
+
+#[test]
+fn rounds_that_were_held_past_a_revocation_are_not_published() {
+    let as_released = [Flaw::KeepsIdleLeader, Flaw::TakesHeldRounds];
+    assert_eq!(held_rounds_published(&as_released, 0), 16);
+    for early in [0, 1] {
+        assert_eq!(held_rounds_published(&as_released[..1], early), 0);
+    }
+}
+
+#[test]
+fn rounds_that_hide_a_revocation_are_never_published() {
+    let committed = |flaws: &[Flaw]| {
+        planted::with(flaws, || {
+            let mut liar = Liar::new();
+            liar.denounce(0);
+            let before = liar.chain_of(1).next_page;
+            for _ in 0..4 {
+                liar.publish(1, 1).unwrap();
+                idle(&mut liar, ROUND_MS);
+            }
+            liar.chain_of(1).next_page - before
+        })
+    };
+    assert_eq!(committed(&[Flaw::TakesHeldRounds]), 4);
+    assert_eq!(committed(&[]), 0);
+}
+
+#[test]
+fn an_honest_leader_drops_a_round_that_went_stale_while_it_was_cut_off() -> Outcome {
+    let mut world = running(1);
+    (0..5).for_each(|index| world.network.isolate(&[index], 10));
+    world.run_for(20_000)?;
+    world.network.heal();
+    world.publish(3, 5_000)?;
+    world.settle()
+}
+
+#[test]
+fn a_leader_that_publishes_nothing_is_replaced_and_cannot_take_the_lead_back() {
+    let pages = |flaws: &[Flaw]| {
+        planted::with(flaws, || {
+            let mut liar = Liar::new();
+            liar.world.proposing = true;
+            idle(&mut liar, 7_000);
+            let before = liar.world.checker.pages();
+            for _ in 0..10 {
+                liar.report.term += 5;
+                let last = Position {
+                    index: u32::MAX.into(),
+                    term: liar.report.term - 1,
+                };
+                let (trial, handover, commit) = (false, true, Position::default());
+                liar.say(RaftMessage::Canvass {
+                    trial,
+                    handover,
+                    last,
+                    commit,
+                })
+                .unwrap();
+                idle(&mut liar, 2 * ROUND_MS);
+            }
+            liar.world.checker.pages() - before
+        })
+    };
+    assert_eq!(pages(&[Flaw::KeepsIdleLeader]), 0);
+    assert!(pages(&[]) >= 20);
+}
+
+#[test]
+fn replicas_that_were_passed_over_lead_again_when_no_other_can() -> Outcome {
+    let mut world = running(1);
+    world.proposing = false;
+    world.run_for(16_000)?;
+    assert_eq!(world.leader(), Some(2));
+    world.proposing = true;
+    (2..4).for_each(|index| world.kill(index));
+    world.publish(3, 8_000)?;
+    world.settle()
+}
