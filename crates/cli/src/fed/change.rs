@@ -2,30 +2,28 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use lantern_federation::change::{Fit, Recovery, Tuning};
+use lantern_federation::request::read;
+use lantern_federation::{Change, Folder};
 use lantern_protocol::{OrganizerId, RelayId};
 
-use super::folder::Folder;
-use super::signing::{Confirm, ORDINARY_DELAY_S, SHORT_DELAY_S, Signing, When};
-use super::status::ids;
-use super::tuning::{Fit, Tuning};
-use super::{keys, organizers, relays};
+use super::describe;
+use super::signing::{self, How};
 
 #[derive(clap::Subcommand)]
-pub enum Change {
+pub enum Command {
     /// List a new organizer.
     AddOrganizer {
         request: PathBuf,
         #[command(flatten)]
-        confirm: Confirm,
-        #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Shut out an organizer's device, such as a stolen laptop. It waits for no planned change.
     Revoke {
         organizer: OrganizerId,
         #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Give an organizer, revoked or not, the device or the roster size of a new request. Her members
     /// stay enrolled.
@@ -33,154 +31,130 @@ pub enum Change {
         organizer: OrganizerId,
         request: PathBuf,
         #[command(flatten)]
-        confirm: Confirm,
-        #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// List new relays. Once they run, `rebalance` gives them shards.
     AddRelay {
         #[arg(required = true)]
         requests: Vec<PathBuf>,
         #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Mark relays as leaving. `rebalance` then moves their shards, and takes them off the list.
     RetireRelay {
         #[arg(required = true)]
         relays: Vec<RelayId>,
         #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Move a relay's shards to a new relay, or with a request under its own key, change its addresses.
     ReplaceRelay {
         relay: RelayId,
         request: PathBuf,
         #[command(flatten)]
-        confirm: Confirm,
-        #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Change the pace, the selection, the budget or retention.
     Set {
         #[command(flatten)]
         tuning: Tuning,
         #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Move a federation of release 0.2.0 to the new records. Upgrade phones, relays and agents first.
     Upgrade {
         #[command(flatten)]
         fit: Fit,
         #[command(flatten)]
-        confirm: Confirm,
-        #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Take back a planned version. Other plans stay.
     Withdraw {
         version: u32,
         #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Replace the signing key with a new one.
     RotateKey {
         #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Make a key in FILE that can replace the signing key if that is lost or stolen.
     RecoveryKey {
         file: PathBuf,
         /// The present recovery key, if there is one.
-        #[arg(long, value_name = "FILE")]
-        replace: Option<PathBuf>,
+        #[arg(long = "replace", value_name = "FILE")]
+        present: Option<PathBuf>,
         #[command(flatten)]
-        when: When,
+        how: How,
     },
     /// Replace a lost or stolen signing key, with the recovery key in FILE. Plans are dropped.
     Recover {
-        file: PathBuf,
-        /// Undo all that was signed after this version.
-        #[arg(long, value_name = "VERSION")]
-        back_to: Option<u32>,
         #[command(flatten)]
-        when: When,
+        recovery: Recovery,
+        #[command(flatten)]
+        how: How,
     },
 }
 
-impl Change {
-    fn delay_s(&self) -> u32 {
-        match self {
-            Self::Revoke { when, .. }
-            | Self::Withdraw { when, .. }
-            | Self::Recover { when, .. } => when.delay_s.unwrap_or(SHORT_DELAY_S),
-            Self::AddOrganizer { when, .. }
-            | Self::ReplaceOrganizer { when, .. }
-            | Self::AddRelay { when, .. }
-            | Self::RetireRelay { when, .. }
-            | Self::ReplaceRelay { when, .. }
-            | Self::Upgrade { when, .. }
-            | Self::Set { when, .. }
-            | Self::RotateKey { when }
-            | Self::RecoveryKey { when, .. } => when.delay_s.unwrap_or(ORDINARY_DELAY_S),
-        }
+impl Command {
+    fn read(self) -> Result<(Change, How)> {
+        Ok(match self {
+            Self::AddOrganizer { request, how } => (Change::AddOrganizer(read(&request)?), how),
+            Self::Revoke { organizer, how } => (Change::Revoke(organizer), how),
+            Self::ReplaceOrganizer {
+                organizer,
+                request,
+                how,
+            } => (Change::ReplaceOrganizer(organizer, read(&request)?), how),
+            Self::AddRelay { requests, how } => {
+                let requests = requests.iter().map(|path| read(path));
+                (Change::AddRelays(requests.collect::<Result<_, _>>()?), how)
+            }
+            Self::RetireRelay { relays, how } => (Change::RetireRelays(relays), how),
+            Self::ReplaceRelay {
+                relay,
+                request,
+                how,
+            } => (Change::ReplaceRelay(relay, read(&request)?), how),
+            Self::Set { tuning, how } => (Change::Set(tuning), how),
+            Self::Upgrade { fit, how } => (Change::Upgrade(fit), how),
+            Self::Withdraw { version, how } => (Change::Withdraw(version), how),
+            Self::RotateKey { how } => (Change::RotateKey, how),
+            Self::RecoveryKey { file, present, how } => {
+                (Change::NameRecoveryKey { file, present }, how)
+            }
+            Self::Recover { recovery, how } => (Change::Recover(recovery), how),
+        })
     }
 }
 
-pub fn run(folder: &Folder, offline: bool, change: Change) -> Result<()> {
-    let signing = &Signing::begin(folder, offline, change.delay_s())?;
+pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
+    let (change, how) = command.read()?;
+    let session = signing::begin(folder, offline)?;
+    let signed = signing::make(folder, &session, change.clone(), &how)?;
     match change {
-        Change::AddOrganizer {
-            request, confirm, ..
-        } => organizers::add(signing, &request, &confirm),
-        Change::Revoke { organizer, .. } => organizers::revoke(signing, organizer),
-        Change::ReplaceOrganizer {
-            organizer,
-            request,
-            confirm,
-            ..
-        } => organizers::replace(signing, organizer, &request, &confirm),
-        Change::AddRelay { requests, .. } => relays::add(signing, &requests),
-        Change::RetireRelay { relays, .. } => relays::retire(signing, &relays),
-        Change::ReplaceRelay {
-            relay,
-            request,
-            confirm,
-            ..
-        } => relays::replace(signing, relay, &request, &confirm),
-        Change::Set { tuning, .. } => {
-            ensure!(tuning != Tuning::default(), "name a setting to change");
-            signing.change(|next| tuning.retune(next)).map(drop)
+        Change::AddRelays(_) => println!(
+            "Give each volunteer the directories folder, for `lantern relay run` without `found`.\n\
+             Then run `lantern fed rebalance`."
+        ),
+        Change::RetireRelays(_) => println!(
+            "Run `lantern fed rebalance`, and keep the relays running until it has finished."
+        ),
+        Change::Withdraw(version) => {
+            println!("Version {version} is withdrawn, so this will not happen:");
+            describe::print_version(&signed, version);
         }
-        Change::Upgrade { fit, confirm, .. } => upgrade(signing, &fit, &confirm),
-        Change::Withdraw { version, .. } => signing.withdraw(version).map(drop),
-        Change::RotateKey { .. } => keys::rotate(signing),
-        Change::RecoveryKey { file, replace, .. } => {
-            keys::name_recovery(signing, &file, replace.as_deref())
-        }
-        Change::Recover { file, back_to, .. } => keys::recover(signing, &file, back_to),
-    }?;
+        Change::RotateKey | Change::Recover(_) => println!(
+            "{} is the new key: back it up. The old one can sign nothing once this is published.",
+            folder.key_path().display()
+        ),
+        Change::NameRecoveryKey { file, .. } => println!(
+            "Keep {} offline, and apart from the signing key.",
+            file.display()
+        ),
+        _ => {}
+    }
     println!("Nothing changes until you run `lantern fed publish`.");
     Ok(())
-}
-
-fn upgrade(signing: &Signing, fit: &Fit, confirm: &Confirm) -> Result<()> {
-    let mut planned = signing
-        .directories()
-        .current_and_coming(signing.survey.now_ms());
-    let last = planned.next_back().expect("a version is in force");
-    ensure!(
-        last.activation <= signing.from,
-        "version {} is planned, and was sized for the old records; withdraw it first",
-        last.version
-    );
-    let answers = signing.survey.answers.iter();
-    let old =
-        answers.filter(|(_, it)| it.as_ref().is_ok_and(|it| it.report.is_of_an_old_release()));
-    let old = ids(old.map(|(relay, _)| *relay));
-    if !old.is_empty() {
-        confirm.despite(&format!(
-            "relays {old} run an earlier release, which cannot take this version"
-        ))?;
-    }
-    signing.change(|next| fit.upgrade(next)).map(drop)
 }

@@ -1,123 +1,33 @@
-//! `lantern fed found`: the first directory.
+//! `lantern fed init` and `found`.
 
-use std::collections::HashSet;
-use std::path::PathBuf;
+use anyhow::Result;
+use lantern_federation::Folder;
+use lantern_federation::found::{Founding, found};
 
-use anyhow::{Result, ensure};
-use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{
-    Directories, Directory, Keys, OrganizerId, RelayEntry, RelayId, Settings, sizing,
-};
+use super::{cost, show};
 
-use super::folder::{Folder, new_key};
-use super::tuning::Tuning;
-use super::{cost, request, show};
-
-/// The default peak reaches every member, up to what 256 buckets carry on gigabit relays.
-const MAX_DEFAULT_PEAK: u64 = 600_000;
-/// A relay sees each phone's bucket, so by default a member shares hers with this many.
-const CROWD: u64 = 1000;
-/// That leaves room to grow this many times over before a bucket is as full as in a city of 2,000,000.
-const GROWTH: u64 = 8;
-const MAX_DEFAULT_BUCKETS: u64 = 256;
-/// Shards never split, so a small federation starts with enough to spread over 60 relays.
-const LEAST_SHARDS: u16 = 12;
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// The federation's name, as members will see it.
-    #[arg(long)]
-    name: String,
-    /// Files from `lantern relay init` and `lantern org init`. Ids follow this order.
-    #[arg(required = true)]
-    requests: Vec<PathBuf>,
-    /// Fewer buckets hide each member in a larger crowd, and cost each phone more. Permanent, so
-    /// allow for growth [default: one for each 1000 members, up to 256].
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    buckets: Option<u16>,
-    /// The length of a round. Permanent.
-    #[arg(long, value_parser = clap::value_parser!(u32).range(200..=60_000))]
-    round_ms: Option<u32>,
-    /// Make a second key in this file, which can replace the first if that is lost or stolen. Keep
-    /// it somewhere else.
-    #[arg(long, value_name = "FILE")]
-    recovery_key: Option<PathBuf>,
-    #[command(flatten)]
-    tuning: Tuning,
+pub fn init(folder: &Folder) -> Result<()> {
+    println!("Federation key: {}", folder.init()?);
+    println!(
+        "Keep {} offline, with a backup.",
+        folder.key_path().display()
+    );
+    println!("Next: collect everyone's requests and run `lantern fed found`.");
+    Ok(())
 }
 
-pub fn run(folder: &Folder, args: Args) -> Result<()> {
-    let (key, _lock) = (folder.key()?, folder.lock()?);
-    folder.check_unfounded()?;
-    request::check_name(&args.name)?;
-    let requests = args.requests.iter().map(|path| request::read(path));
-    let (relays, organizers): (Vec<Request>, Vec<Request>) = requests
-        .collect::<Result<Vec<_>>>()?
-        .into_iter()
-        .partition(|request| matches!(request.role, Role::Relay { .. }));
-    ensure!(
-        relays.len() >= 2 && !organizers.is_empty(),
-        "a federation needs at least two relays (six for five replicas) and one organizer"
-    );
-    let members = organizers.iter().map(|request| match request.role {
-        Role::Organizer { roster, .. } => u64::from(roster),
-        Role::Relay { .. } => 0,
-    });
-    let members = members.sum();
-    let mut listed = Vec::new();
-    for (id, asking) in (0..u16::try_from(relays.len())?).zip(relays) {
-        listed.push(request::relay(RelayId(id), asking, &listed)?);
-    }
-    let settings = args.settings(&listed, members)?;
-    let lanes = |roster| sizing::lanes_among(&settings, roster, members);
-    let organizers = (0..).zip(organizers);
-    let organizers =
-        organizers.map(|(id, asking)| request::organizer(OrganizerId(id), asking, lanes));
-    let organizers = organizers.collect::<Result<_>>()?;
-    let mut first = Directory::first(args.name, &key, settings.clone(), listed, organizers);
-    // Nothing is written until the directory is known to be sound.
-    first.sign(&key)?;
-    request::check_addresses(&first, &[])?;
-    first.check_lanes()?;
-    if let Some(path) = &args.recovery_key {
-        let recovery = Some(new_key(path)?.public_key());
-        first.keys = Some(Keys {
-            recovery,
-            ..first.keys()
-        });
-    }
-    let directory = first.sign(&key)?;
-    folder.store_from(1, &Directories::new(directory.clone())?)?;
+pub fn run(folder: &Folder, founding: &Founding) -> Result<()> {
+    let directory = found(folder, founding)?;
     println!("Signed {}.", folder.path(1).display());
     show::list(&directory);
     cost::print(&directory, None);
-    if args.buckets.is_none() && u64::from(settings.buckets) < MAX_DEFAULT_BUCKETS {
+    if let Some(members) = founding.room(&directory.settings) {
         println!(
-            "The number of buckets is permanent, and {} will do for up to {} members. For more, \
+            "The number of buckets is permanent, and {} will do for up to {members} members. For more, \
              delete the directories folder now and found again with --buckets.",
-            settings.buckets,
-            u64::from(settings.buckets) * CROWD * GROWTH
+            directory.settings.buckets,
         );
     }
     println!("\nNext: give a copy of the directories folder to every relay and organizer.");
     Ok(())
-}
-
-impl Args {
-    fn settings(&self, relays: &[RelayEntry], members: u64) -> Result<Settings> {
-        let members = self.tuning.fit.members.unwrap_or(members);
-        let peak = (self.tuning.peak).unwrap_or(members.min(MAX_DEFAULT_PEAK) as u32);
-        let crowds = (members.max(peak.into()) / CROWD).clamp(1, MAX_DEFAULT_BUCKETS);
-        let count = u16::try_from(relays.len())?;
-        let cooperatives = HashSet::<&String>::from_iter(relays.iter().map(|it| &it.cooperative));
-        let mut settings = Settings::sized_for(count, peak);
-        settings.buckets = self.buckets.unwrap_or(crowds as u16);
-        settings.shards = LEAST_SHARDS.next_multiple_of(count).min(settings.buckets);
-        settings.replicas = sizing::replicas(cooperatives.len());
-        settings.round_ms = self.round_ms.unwrap_or(settings.round_ms);
-        settings.members = Some(members);
-        self.tuning.size(&mut settings, relays.len());
-        self.tuning.apply(&mut settings)?;
-        Ok(settings)
-    }
 }

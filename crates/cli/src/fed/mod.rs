@@ -1,4 +1,4 @@
-//! `lantern fed`: the administrator's commands.
+//! `lantern fed`: the administrator's commands. The `federation` crate decides, and these ask and print.
 //!
 //! Signing needs the federation's key and no network. `publish`, `fetch` and `status` need the network
 //! and no key, so the key can stay on a machine that is never online.
@@ -6,29 +6,22 @@
 mod change;
 mod cost;
 mod describe;
-mod folder;
 mod found;
-mod keys;
-mod organizers;
-mod plan;
+mod http;
 mod rebalance;
-mod relays;
 mod repair;
-mod request;
 mod show;
 mod signing;
 mod status;
-mod survey;
 mod sync;
-mod tuning;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use folder::Folder;
+use http::Http;
+use lantern_federation::Folder;
+use lantern_federation::found::Founding;
 use lantern_protocol::clock::now_ms;
-
-const NO_SUCH_ID: &str = "the directory has no such id; `lantern fed show` lists them";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,12 +45,12 @@ enum Command {
     /// Make the federation's signing key.
     Init,
     /// Sign the first directory, from the relays' and organizers' requests.
-    Found(found::Args),
+    Found(Founding),
     #[command(flatten)]
-    Change(change::Change),
+    Change(change::Command),
     /// Move shards, a step at a time, until they fit the relays. It signs and publishes each step,
     /// and can be stopped and run again.
-    Rebalance(signing::When),
+    Rebalance(signing::How),
     /// Bring a shard whose replicas differ back to one log, and name the liar. It signs and publishes.
     Repair(repair::Args),
     /// Send the signed directories to the relays, which pass them on.
@@ -86,12 +79,15 @@ enum Command {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = Folder::new(args.dir);
     match args.command {
-        Command::Init => folder.init()?,
-        Command::Found(args) => found::run(&folder, args)?,
+        Command::Init => found::init(&folder)?,
+        Command::Found(args) => found::run(&folder, &args)?,
         Command::Change(change) => change::run(&folder, args.offline, change)?,
-        Command::Rebalance(when) => rebalance::run(&folder, args.offline, &when)?,
+        Command::Rebalance(how) => rebalance::run(&folder, args.offline, &how)?,
         Command::Repair(repair) => repair::run(&folder, args.offline, repair)?,
-        Command::Publish => sync::publish(&sync::survey(&folder.directories()?)?)?,
+        Command::Publish => sync::publish(&lantern_federation::sync::survey(
+            &folder.directories()?,
+            &Http,
+        )?)?,
         Command::Fetch(fetch) => sync::fetch(&folder, fetch)?,
         Command::Status { json } => return status::run(&folder, json),
         Command::Show { json: true, .. } => {

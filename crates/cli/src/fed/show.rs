@@ -1,19 +1,18 @@
 //! `lantern fed show` and `waves`: what the directory says.
 
 use anyhow::Result;
+use lantern_federation::{Folder, Network, Survey, ids, sync};
 use lantern_protocol::{Directory, RelayId, sizing};
 
-use super::folder::Folder;
-use super::status::ids;
-use super::survey::Survey;
-use super::{cost, describe, sync};
+use super::http::Http;
+use super::{cost, describe};
 use crate::terminal::{plain, time};
 
 pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     let held = folder.directories()?;
     let survey = match offline {
-        true => Survey::offline(held.clone()),
-        false => Survey::take(held.clone()),
+        true => Survey::offline(held.clone(), Http.now_ms()),
+        false => Survey::take(held.clone(), &Http),
     };
     let directories = &survey.directories;
     // A version that no relay holds is not in force, whatever its time.

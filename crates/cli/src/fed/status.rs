@@ -1,329 +1,47 @@
-//! `lantern fed status`: how near each shard is to stopping, or to losing pages.
+//! `lantern fed status`.
 
-use std::collections::HashSet;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use lantern_protocol::committee::SEATS;
-use lantern_protocol::{Directory, RelayId, Selection, Shard};
-use serde::Serialize;
+use lantern_federation::health::Health;
+use lantern_federation::{Folder, Survey, ids};
 
-use super::folder::Folder;
-use super::survey::{self, ReplicaReport, Survey};
-use super::sync;
-use crate::terminal::plain;
-
-/// 1 is for a mesh that needs attention, and 2 for a mistake in the arguments.
-const EXIT_STOPPED: u8 = 3;
-/// A shard has stopped once it has missed this many pages in a row, over at least this long. An
-/// election costs less.
-const STOPPED_PAGES: u64 = 5;
-const STOPPED_MS: u64 = 10_000;
-
-#[derive(Serialize)]
-pub struct Health {
-    /// Those of no one relay or shard.
-    pub problems: Vec<String>,
-    pub relays: Vec<RelayHealth>,
-    pub shards: Vec<ShardHealth>,
-}
-
-#[derive(Serialize)]
-pub struct RelayHealth {
-    pub relay: RelayId,
-    release: Option<String>,
-    pub problem: Option<String>,
-    /// Of all its shards together.
-    pub missing_pages: u64,
-    /// What the relay tells its own volunteer.
-    warnings: Vec<String>,
-}
-
-#[derive(Serialize)]
-pub struct ShardHealth {
-    pub shard: Shard,
-    leader: Option<RelayId>,
-    pages: u64,
-    /// Replicas that are down, lack pages or do not yet vote.
-    pub missing: Vec<RelayId>,
-    /// How many more relays can fail before the shard stops. Negative if it has.
-    margin: i32,
-    /// Why it makes no pages.
-    pub stopped: Option<&'static str>,
-}
+use super::http::Http;
 
 pub fn run(folder: &Folder, json: bool) -> Result<ExitCode> {
     let held = folder.directories()?;
-    let survey = Survey::take(held.clone());
-    let mut health = Health::of(&survey);
-    let stale = sync::staleness(&held, &survey.directories);
-    health.problems.extend(stale.map(|stale| stale.to_string()));
+    let survey = Survey::take(held.clone(), &Http);
+    let health = Health::with_folder(&survey, &held);
     match json {
         true => println!("{:#}", serde_json::to_value(&health)?),
         false => {
-            health.print();
+            print(&health);
             super::show::print_upgrade_notice(survey.in_force());
         }
     }
     Ok(health.exit_code().into())
 }
 
-impl Health {
-    pub fn of(survey: &Survey) -> Self {
-        let mut relays = Vec::from_iter(survey.relays().iter().map(|relay| relay.id));
-        relays.dedup();
-        let shards = survey.in_force().settings.all_shards();
-        Self {
-            problems: Vec::new(),
-            relays: Vec::from_iter(relays.into_iter().map(|relay| relay_health(survey, relay))),
-            shards: Vec::from_iter(shards.map(|shard| shard_health(survey, shard))),
+fn print(health: &Health) {
+    println!("shard  margin  leader  pages       missing");
+    for shard in &health.shards {
+        let (leader, missing) = (ids(shard.leader), ids(&shard.missing));
+        let (number, margin, pages) = (shard.shard, shard.margin, shard.pages);
+        let stopped = shard
+            .stopped
+            .map_or(String::new(), |why| format!("  STOPPED: {why}"));
+        println!("{number:<6} {margin:<7} {leader:<7} {pages:<11} {missing}{stopped}");
+    }
+    println!();
+    for relay in &health.relays {
+        let release = relay.release.as_deref().unwrap_or("-");
+        let problem = relay.problem.as_deref().unwrap_or("up");
+        println!("relay {:<4} {release:<8} {problem}", relay.relay);
+        for warning in &relay.warnings {
+            println!("{:19} it says: {warning}", "");
         }
     }
-
-    fn exit_code(&self) -> u8 {
-        let degraded = !self.problems.is_empty()
-            || self.relays.iter().any(|relay| relay.problem.is_some())
-            || self.shards.iter().any(|shard| !shard.missing.is_empty());
-        match self.shards.iter().any(|shard| shard.stopped.is_some()) {
-            true => EXIT_STOPPED,
-            false => degraded.into(),
-        }
-    }
-
-    fn print(&self) {
-        println!("shard  margin  leader  pages       missing");
-        for shard in &self.shards {
-            let (leader, missing) = (ids(shard.leader), ids(shard.missing.iter().copied()));
-            let (number, margin, pages) = (shard.shard, shard.margin, shard.pages);
-            let stopped = shard
-                .stopped
-                .map_or(String::new(), |why| format!("  STOPPED: {why}"));
-            println!("{number:<6} {margin:<7} {leader:<7} {pages:<11} {missing}{stopped}");
-        }
-        println!();
-        for relay in &self.relays {
-            let release = relay.release.as_deref().unwrap_or("-");
-            let problem = relay.problem.as_deref().unwrap_or("up");
-            println!("relay {:<4} {release:<8} {problem}", relay.relay);
-            for warning in &relay.warnings {
-                println!("{:19} it says: {warning}", "");
-            }
-        }
-        for problem in &self.problems {
-            println!("\nCareful: {problem}.");
-        }
-    }
-}
-
-fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
-    let report = survey.answer(relay).map(|answer| &answer.report);
-    let replicas = report.iter().flat_map(|report| &report.shards);
-    let missing_pages = replicas
-        .filter_map(|it| it.missing_pages)
-        .fold(0, u64::saturating_add);
-    let warnings = report.iter().flat_map(|report| &report.problems);
-    RelayHealth {
-        relay,
-        release: report.map(|report| plain(&report.release)),
-        problem: problem(survey, relay).or_else(|| {
-            (missing_pages > 0)
-                .then(|| format!("it lacks {missing_pages} pages, and is copying them"))
-        }),
-        missing_pages,
-        warnings: Vec::from_iter(warnings.map(|warning| plain(warning))),
-    }
-}
-
-fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
-    let answer = match survey.answers.get(&relay)? {
-        Ok(answer) => answer,
-        Err(error) if survey.in_force().relay(relay).is_some_and(|it| !it.joining) => {
-            return Some(survey::quoted(error));
-        }
-        Err(error) => {
-            return Some(format!(
-                "it is about to join, and must be started: {}",
-                survey::quoted(error)
-            ));
-        }
-    };
-    let (held, newest) = (answer.newest.0, survey.directories.latest().version);
-    if let Some(replica) = answer
-        .report
-        .shards
-        .iter()
-        .find(|it| !it.dissenters.is_empty())
-    {
-        Some(format!(
-            "in shard {}, relay {} has committed other pages than this one, so a replica has lied; \
-             run `lantern fed repair`",
-            replica.shard, replica.dissenters[0]
-        ))
-    } else if !answer.agrees(&survey.directories) {
-        Some(format!(
-            "it holds another version {held} than the other relays; its volunteer must stop it and \
-             replace its directories folder with theirs"
-        ))
-    } else {
-        (held < newest)
-            .then(|| format!("it lacks directory version {newest}; run `lantern fed publish`"))
-    }
-}
-
-pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
-    let directory: &Directory = survey.in_force();
-    let (replicas, majority) = (directory.replicas(shard), directory.settings.majority());
-    let current = |relay: &RelayId| survey.replica(*relay, shard).filter(|it| it.current);
-    let is_whole = |relay: &RelayId| {
-        current(relay).is_some_and(|it| {
-            let is_swapping_in = !it.outgoing.is_empty() && !it.outgoing.contains(relay);
-            it.voters.contains(relay) && !is_swapping_in && it.missing_pages.unwrap_or(0) == 0
-        })
-    };
-    let following: Vec<&ReplicaReport> = replicas.iter().filter_map(current).collect();
-    let missing = Vec::from_iter(replicas.iter().copied().filter(|relay| !is_whole(relay)));
-
-    let spare_helpers = spare_helpers(survey);
-    let stopped = if following.len() < majority {
-        Some("no majority of its replicas is current")
-    } else if spare_helpers < 0 {
-        Some("a committee needs live relays of four cooperatives")
-    } else {
-        has_stalled(survey, &following).then_some("it makes no pages; see its leader's log")
-    };
-    let spare_replicas = (replicas.len() - missing.len()) as i32 - majority as i32;
-    let margin = spare_replicas.min(spare_helpers);
-    ShardHealth {
-        shard,
-        leader: following.iter().find_map(|replica| replica.leader),
-        pages: following.iter().map(|it| it.next_page).max().unwrap_or(0),
-        missing,
-        margin: stopped.map_or(margin.max(0), |_| margin.min(-1)),
-        stopped,
-    }
-}
-
-/// Live cooperatives beyond those that a round needs. A rota needs only the leader.
-fn spare_helpers(survey: &Survey) -> i32 {
-    let directory = survey.in_force();
-    let live = directory
-        .working_relays()
-        .filter(|relay| survey.answer(relay.id).is_some());
-    let cooperatives: HashSet<&str> = live.map(|relay| relay.cooperative.as_str()).collect();
-    match directory.selection() {
-        Selection::Committee => cooperatives.len() as i32 - SEATS as i32,
-        Selection::Rota => i32::MAX,
-    }
-}
-
-/// Whether no majority of `following`, which is one itself, has seen a round lately.
-fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
-    let settings = &survey.in_force().settings;
-    let allowed_ms = STOPPED_MS.max(STOPPED_PAGES * settings.page_gap_ms());
-    let oldest = settings.round_at(survey.began_ms().saturating_sub(allowed_ms));
-    let fresh = following.iter().filter(|it| it.last_round >= Some(oldest));
-    fresh.count() < settings.majority()
-}
-
-pub fn ids(relays: impl IntoIterator<Item = RelayId>) -> String {
-    let ids: Vec<String> = relays.into_iter().map(|id| id.to_string()).collect();
-    ids.join(" ")
-}
-
-#[cfg(test)]
-mod tests {
-    use lantern_protocol::clock::now_ms;
-    use lantern_protocol::{Directories, Round, Settings, founding};
-    use serde_json::json;
-
-    use super::super::survey::Answer;
-    use super::*;
-
-    /// What sound relays would answer. Relays 0 to 2 hold the one shard.
-    fn sound(relays: u16) -> Survey {
-        let addresses = Vec::from_iter((0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
-        let settings = Settings {
-            shards: 1,
-            replicas: 3,
-            ..Settings::sized_for(relays, 1000)
-        };
-        let local = founding::local(settings, &addresses, &[2], &mut rand::rng()).unwrap();
-        let mut first = Directory::clone(&local.directory);
-        first.shards = vec![(0..3).map(RelayId).collect()];
-        let first = first.sign(&local.federation).unwrap();
-        let mut survey = Survey::offline(Directories::new(first.clone()).unwrap());
-        for relay in 0..relays {
-            let replica = json!({
-                "shard": 0, "current": true, "next_page": 9, "voters": [0, 1, 2],
-                "last_round": first.settings.round_at(now_ms()),
-            });
-            let shards = Vec::from_iter((relay < 3).then_some(replica));
-            let report = json!({"release": "", "clock_ms": 0, "shards": shards, "problems": []});
-            let answer = Answer {
-                report: serde_json::from_value(report).unwrap(),
-                ahead_ms: 0,
-                newest: (1, first.id()),
-            };
-            survey.answers.insert(RelayId(relay), Ok(answer));
-        }
-        survey
-    }
-
-    fn replica(survey: &mut Survey, relay: u16) -> &mut ReplicaReport {
-        let answer = survey.answers.get_mut(&RelayId(relay)).unwrap();
-        &mut answer.as_mut().unwrap().report.shards[0]
-    }
-
-    fn verdict(survey: &Survey) -> (u8, i32) {
-        let health = Health::of(survey);
-        (health.exit_code(), health.shards[0].margin)
-    }
-
-    #[test]
-    fn a_replica_that_lacks_old_pages_is_no_margin() {
-        let mut survey = sound(6);
-        assert_eq!(verdict(&survey), (0, 1));
-        replica(&mut survey, 1).missing_pages = Some(800);
-        assert_eq!(verdict(&survey), (1, 0));
-        let problem = Health::of(&survey).relays.remove(1).problem;
-        assert!(problem.unwrap().contains("lacks 800 pages"));
-    }
-
-    #[test]
-    fn helpers_count_towards_the_margin_only_with_a_committee() {
-        let down = |relays: u16, down: &[u16]| {
-            let mut survey = sound(relays);
-            for relay in down {
-                survey
-                    .answers
-                    .insert(RelayId(*relay), Err(anyhow::anyhow!("down")));
-            }
-            verdict(&survey)
-        };
-        assert_eq!(down(5, &[4]), (1, 0));
-        assert_eq!(down(5, &[3, 4]), (3, -1));
-        assert_eq!(down(4, &[3]), (1, 1));
-    }
-
-    #[test]
-    fn a_shard_whose_replicas_are_all_well_but_make_no_pages_has_stopped() {
-        let mut survey = sound(6);
-        for relay in 0..2 {
-            let last = &mut replica(&mut survey, relay).last_round;
-            *last = last.map(|round| Round(round.0 - 10));
-        }
-        assert_eq!(verdict(&survey), (3, -1));
-    }
-
-    #[test]
-    fn a_replica_that_names_a_dissenter_is_a_problem() {
-        let mut survey = sound(6);
-        replica(&mut survey, 0).dissenters = vec![RelayId(2)];
-        assert!(
-            problem(&survey, RelayId(0))
-                .unwrap()
-                .starts_with("in shard 0, relay 2 ")
-        );
-        assert_eq!(verdict(&survey).0, 1);
+    for problem in &health.problems {
+        println!("\nCareful: {problem}.");
     }
 }

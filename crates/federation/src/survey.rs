@@ -3,56 +3,16 @@
 //! A relay is believed about itself. Directories are believed only for their signatures.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use lantern_phone::Client;
-use lantern_protocol::clock::now_ms;
 use lantern_protocol::{
     Directories, Directory, Hash, RelayEntry, RelayId, Round, Shard, SignedDirectory,
 };
-use serde::Deserialize;
 
-/// A revocation waits this long for a relay that is silent.
-const TIMEOUT: Duration = Duration::from_secs(4);
+use crate::error::Error;
+use crate::network::{self, Connection, Network, ReplicaReport, Report, Unheard};
+
 /// Less than this between the clocks may be the time that the survey took.
 const CLOCK_TOLERANCE_MS: u64 = 5000;
-
-/// The part of a relay's `/v1/status` that matters here.
-#[derive(Debug, Deserialize)]
-pub struct Report {
-    pub release: String,
-    pub clock_ms: u64,
-    pub shards: Vec<ReplicaReport>,
-    pub problems: Vec<String>,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct ReplicaReport {
-    pub shard: Shard,
-    pub current: bool,
-    pub leader: Option<RelayId>,
-    pub next_page: u64,
-    pub last_round: Option<Round>,
-    pub voters: Vec<RelayId>,
-    #[serde(default)]
-    pub dissenters: Vec<RelayId>,
-    /// The voters before, until a swap is finished.
-    #[serde(default)]
-    pub outgoing: Vec<RelayId>,
-    pub missing_pages: Option<u64>,
-    pub dispute: Option<Dispute>,
-    /// The version that its newest page names.
-    pub page_directory: Option<u32>,
-}
-
-/// What a replica says that it committed where others differ, and who sent it that.
-#[derive(Clone, Copy, Debug, Deserialize)]
-pub struct Dispute {
-    pub page: u64,
-    pub hash: Hash,
-    pub sent_by: Option<RelayId>,
-}
 
 #[derive(Debug)]
 pub struct Answer {
@@ -67,22 +27,25 @@ pub struct Survey {
     /// The folder's versions, or the relays' if those go further or more relays hold them.
     pub directories: Directories,
     /// From every relay that is listed now or will be.
-    pub answers: BTreeMap<RelayId, Result<Answer>>,
+    pub answers: BTreeMap<RelayId, Result<Answer, Unheard>>,
+    /// By this machine's clock.
     began_ms: u64,
+    ended_ms: u64,
 }
 
 impl Survey {
     /// Asks nobody.
-    pub fn offline(directories: Directories) -> Self {
+    pub fn offline(directories: Directories, now_ms: u64) -> Self {
         Self {
             directories,
             answers: BTreeMap::new(),
-            began_ms: now_ms(),
+            began_ms: now_ms,
+            ended_ms: now_ms,
         }
     }
 
-    pub fn take(directories: Directories) -> Self {
-        let mut survey = Self::offline(directories);
+    pub fn take(directories: Directories, network: &dyn Network) -> Self {
+        let mut survey = Self::offline(directories, network.now_ms());
         let mut asked: Vec<RelayEntry> = Vec::new();
         // Versions that the folder lacks may list relays that it does not know.
         loop {
@@ -91,13 +54,15 @@ impl Survey {
             if relays.is_empty() {
                 return survey;
             }
-            for (relay, answer) in relays.iter().zip(each(&relays, ask)) {
+            let answers = network::each(network, &relays, |relay| ask(relay, network));
+            for (relay, answer) in relays.iter().zip(answers) {
                 if answer.is_ok() || survey.answer(relay.id).is_none() {
                     survey.answers.insert(relay.id, answer);
                 }
             }
             asked.extend(relays);
-            survey.follow_relays(&asked);
+            survey.follow_relays(&asked, network);
+            survey.ended_ms = network.now_ms();
         }
     }
 
@@ -108,6 +73,10 @@ impl Survey {
         relays.sort_by_key(|relay| relay.id);
         relays.dedup_by(|a, b| (a.id, &a.public_address) == (b.id, &b.public_address));
         relays
+    }
+
+    pub fn is_online(&self) -> bool {
+        !self.answers.is_empty()
     }
 
     pub fn answer(&self, relay: RelayId) -> Option<&Answer> {
@@ -132,9 +101,10 @@ impl Survey {
         (offsets.len() >= 3 && median.unsigned_abs() > CLOCK_TOLERANCE_MS).then_some(median)
     }
 
-    /// The relays' time, which is the one by which versions take effect.
+    /// The relays' time when the survey ended, which is the one by which versions take effect.
     pub fn now_ms(&self) -> u64 {
-        now_ms().saturating_add_signed(self.clock_error_ms().unwrap_or(0))
+        self.ended_ms
+            .saturating_add_signed(self.clock_error_ms().unwrap_or(0))
     }
 
     /// The relays' time before any of them was asked.
@@ -143,13 +113,23 @@ impl Survey {
             .saturating_add_signed(self.clock_error_ms().unwrap_or(0))
     }
 
+    pub fn round(&self) -> Round {
+        self.directories.latest().settings.round_at(self.now_ms())
+    }
+
+    /// The first round that starts more than `delay_s` from now.
+    pub fn round_in(&self, delay_s: u32) -> Round {
+        let then_ms = self.now_ms() + u64::from(delay_s) * 1000;
+        self.directories.latest().settings.round_at(then_ms).next()
+    }
+
     pub fn in_force(&self) -> &SignedDirectory {
         self.directories.at_time(self.now_ms())
     }
 
     /// The newest version that every shard's pages have reached, on the word of a majority of its
     /// replicas. No later page names an older one.
-    pub fn version_of_pages(&self) -> Option<u32> {
+    fn version_of_pages(&self) -> Option<u32> {
         let directory: &Directory = self.in_force();
         let reached = |shard| {
             let replicas = directory.replicas(shard).iter();
@@ -164,29 +144,36 @@ impl Survey {
         oldest.filter(|version| *version <= directory.version)
     }
 
+    /// The version from which to close older ones, if one of those has a replica that `next` does not
+    /// list, and the pages are known to have left it behind.
+    pub(crate) fn closable(&self, next: &Directory) -> Option<u32> {
+        let reached = self.version_of_pages()?;
+        let open = next.oldest_named.unwrap_or(1)..reached;
+        let open = open.filter_map(|version| self.directories.version(version));
+        let mut replicas = open.flat_map(|it| it.shards.iter().flatten());
+        replicas
+            .any(|relay| next.relay(*relay).is_none())
+            .then_some(reached)
+    }
+
     /// How many relays hold `version` as `directories` has it.
     pub fn holders(&self, directories: &Directories, version: u32) -> usize {
         let holds = |answer: &&Answer| answer.newest.0 >= version && answer.agrees(directories);
         self.answered().filter(holds).count()
     }
 
-    fn follow_relays(&mut self, relays: &[RelayEntry]) {
+    fn follow_relays(&mut self, relays: &[RelayEntry], network: &dyn Network) {
         for relay in relays {
             let unknown = (self.answer(relay.id)).is_some_and(|it| !it.agrees(&self.directories));
-            if unknown && let Ok(theirs) = history(relay, Some(&self.directories)) {
+            if unknown
+                && let Ok(theirs) = history(&mut *network.dial(relay), Some(&self.directories))
+            {
                 let parted = common(&theirs, &self.directories) + 1;
                 if self.holders(&theirs, parted) > self.holders(&self.directories, parted) {
                     self.directories = theirs;
                 }
             }
         }
-    }
-}
-
-impl Report {
-    /// Releases up to 0.2.0 know only long records, and do not count the pages that they lack.
-    pub fn is_of_an_old_release(&self) -> bool {
-        self.shards.iter().any(|it| it.missing_pages.is_none())
     }
 }
 
@@ -206,13 +193,14 @@ pub fn common(one: &Directories, other: &Directories) -> u32 {
 
 /// Every version that the relay holds. With `known`, it must start as that does, and only what
 /// differs is fetched.
-pub fn history(relay: &RelayEntry, known: Option<&Directories>) -> Result<Directories> {
-    let mut client = Client::new(relay, TIMEOUT);
-    let newest = SignedDirectory::parse(client.get("/v1/directory")?)?.version;
-    let mut fetch = |version: u32| -> Result<SignedDirectory> {
-        let directory = SignedDirectory::parse(client.get(&format!("/v1/directory/{version}"))?)?;
-        ensure!(directory.version == version, "it sent the wrong version");
-        Ok(directory)
+pub fn history(
+    relay: &mut dyn Connection,
+    known: Option<&Directories>,
+) -> Result<Directories, Error> {
+    let newest = relay.directory(None)?.version;
+    let mut fetch = |version: u32| match relay.directory(Some(version))? {
+        directory if directory.version == version => Ok(directory),
+        _ => Err(Unheard("it sent the wrong version".into())),
     };
     let mut history = match known {
         None => Directories::new(fetch(1)?)?,
@@ -232,32 +220,13 @@ pub fn history(relay: &RelayEntry, known: Option<&Directories>) -> Result<Direct
     Ok(history)
 }
 
-fn ask(client: &mut Client) -> Result<Answer> {
-    let status = client.get("/v1/status")?;
-    let report: Report = serde_json::from_slice(&status).context("its status is malformed")?;
-    let ahead_ms = report.clock_ms.checked_signed_diff(now_ms());
-    let newest = SignedDirectory::parse(client.get("/v1/directory")?)?;
+fn ask(relay: &mut dyn Connection, network: &dyn Network) -> Result<Answer, Unheard> {
+    let report = relay.report()?;
+    let ahead_ms = report.clock_ms.checked_signed_diff(network.now_ms());
+    let newest = relay.directory(None)?;
     Ok(Answer {
         report,
-        ahead_ms: ahead_ms.ok_or(anyhow!("its clock is absurd"))?,
+        ahead_ms: ahead_ms.ok_or(Unheard("its clock is absurd".into()))?,
         newest: (newest.version, newest.id()),
     })
-}
-
-/// Asks them all at once, so that dead relays cost one wait between them. Answers keep their order.
-pub fn each<T: Send>(relays: &[RelayEntry], ask: impl Fn(&mut Client) -> T + Sync) -> Vec<T> {
-    std::thread::scope(|scope| {
-        let ask = &ask;
-        let start = |relay| scope.spawn(move || ask(&mut Client::new(relay, TIMEOUT)));
-        let threads: Vec<_> = relays.iter().map(start).collect();
-        let answers = threads.into_iter().map(|thread| thread.join());
-        answers
-            .map(|answer| answer.expect("asking does not panic"))
-            .collect()
-    })
-}
-
-/// A relay's words may hold anything.
-pub fn quoted(error: &anyhow::Error) -> String {
-    crate::terminal::plain(&format!("{error:#}"))
 }

@@ -1,12 +1,15 @@
 //! The settings that any version of the directory may change.
 
-use anyhow::{Result, ensure};
 use lantern_protocol::committee::MIN_COLUMNS;
-use lantern_protocol::{Budget, Directory, RecordFormat, Selection, Settings, sizing};
+use lantern_protocol::{Budget, Directory, RecordFormat, RelayId, Selection, Settings, sizing};
+
+use crate::doubt::{Doubt, Remark};
+use crate::error::Error;
+use crate::outline::Outline;
 
 const DAY_MS: u64 = 86_400_000;
 
-#[derive(clap::Args, Default, PartialEq)]
+#[derive(Clone, Debug, clap::Args, Default, PartialEq)]
 pub struct Tuning {
     /// Notifications in two minutes to size the pace for [at founding: the members, up to 600000].
     #[arg(long)]
@@ -15,30 +18,30 @@ pub struct Tuning {
     pub fit: Fit,
     /// Columns in a page, in place of what the peak and the uplink give.
     #[arg(long)]
-    pace: Option<u16>,
+    pub pace: Option<u16>,
     /// How a page's columns are chosen [at founding: auto, which is a committee from five cooperatives up].
     #[arg(long)]
-    selection: Option<Chosen>,
+    pub selection: Option<Chosen>,
     /// The privacy budget. Above 0, quiet days are cheaper and surges show [at founding: 0].
     #[arg(long)]
-    epsilon: Option<f64>,
+    pub epsilon: Option<f64>,
     /// Days for which relays keep pages; 0 is for ever [at founding: 0].
     #[arg(long)]
-    retention_days: Option<u16>,
+    pub retention_days: Option<u16>,
 }
 
-#[derive(clap::Args, Default, PartialEq)]
+#[derive(Clone, Debug, clap::Args, Default, PartialEq)]
 pub struct Fit {
     /// A relay's uplink. The pace fills at most 83% of it [at founding: 1000].
     #[arg(long, value_name = "MBIT_PER_S", value_parser = clap::value_parser!(u32).range(1..))]
-    fit_mbit: Option<u32>,
+    pub fit_mbit: Option<u32>,
     /// The phones that the uplinks must carry [at founding: the rosters' total].
     #[arg(long)]
     pub members: Option<u64>,
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Chosen {
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Chosen {
     Auto,
     Committee,
     Rota,
@@ -54,21 +57,34 @@ impl Fit {
             members: settings.members.or(Some(settings.peak.into())),
             ..settings.clone()
         };
-        if settings.members.is_none() {
-            println!(
-                "The uplink is taken to carry {} phones, as many as the peak. If there are more, pass --members.",
-                settings.peak
-            );
-        }
         settings.pace = sizing::fitting_pace(&assumed, relays, wanted);
     }
 
     /// Moves a federation of an earlier release to short records.
-    pub fn upgrade(&self, directory: &mut Directory) -> Result<()> {
-        ensure!(
-            directory.settings.record_format == RecordFormat::Long,
-            "the federation is already upgraded"
-        );
+    pub(super) fn upgrade(
+        &self,
+        directory: &mut Directory,
+        outline: &mut Outline,
+    ) -> Result<(), Error> {
+        if let Some(plan) = outline.effective().rfind(|it| it.activation > outline.from) {
+            return Err(Error::PlannedBeforeUpgrade(plan.version));
+        }
+        if directory.settings.record_format != RecordFormat::Long {
+            return Err(Error::Upgraded);
+        }
+        let is_old = |relay: &RelayId| {
+            (outline.survey.answer(*relay)).is_some_and(|it| it.report.is_of_an_old_release())
+        };
+        let old = Vec::from_iter(outline.survey.answers.keys().copied().filter(is_old));
+        outline
+            .doubts
+            .extend((!old.is_empty()).then_some(Doubt::OldRelays(old)));
+        self.shorten(directory)?;
+        outline.remarks.extend(assumed_members(&directory.settings));
+        Ok(())
+    }
+
+    pub(super) fn shorten(&self, directory: &mut Directory) -> Result<(), Error> {
         keeping_shares(directory, |settings, relays| {
             settings.shorten_records();
             self.apply(settings, relays, settings.pace);
@@ -78,8 +94,12 @@ impl Fit {
     }
 }
 
+fn assumed_members(settings: &Settings) -> Option<Remark> {
+    (settings.members.is_none()).then_some(Remark::AssumedMembers(settings.peak))
+}
+
 /// Lowers the pace if it no longer fits the relays that stay.
-pub fn refit(directory: &mut Directory) -> Result<()> {
+pub fn refit(directory: &mut Directory) -> Result<(), Error> {
     keeping_shares(directory, |settings, relays| {
         settings.pace = sizing::fitting_pace(settings, relays, settings.pace).min(settings.pace);
         Ok(())
@@ -89,8 +109,8 @@ pub fn refit(directory: &mut Directory) -> Result<()> {
 /// Each organizer keeps her share of the pace, since the directory does not hold roster sizes.
 fn keeping_shares(
     directory: &mut Directory,
-    edit: impl FnOnce(&mut Settings, usize) -> Result<()>,
-) -> Result<()> {
+    edit: impl FnOnce(&mut Settings, usize) -> Result<(), Error>,
+) -> Result<(), Error> {
     let was = u32::from(directory.settings.pace);
     let staying = directory.relays.iter().filter(|relay| !relay.retiring);
     edit(&mut directory.settings, staying.count())?;
@@ -103,27 +123,34 @@ fn keeping_shares(
 }
 
 impl Tuning {
-    pub fn retune(&self, directory: &mut Directory) -> Result<()> {
+    pub(super) fn retune(
+        &self,
+        directory: &mut Directory,
+        outline: &mut Outline,
+    ) -> Result<(), Error> {
+        if *self == Self::default() {
+            return Err(Error::NoSetting);
+        }
         keeping_shares(directory, |settings, relays| {
             if self.peak.is_some() || self.fit != Fit::default() {
                 self.size(settings, relays);
+                outline.remarks.extend(assumed_members(settings));
             }
             self.apply(settings)
         })
     }
 
     /// Takes the pace that the peak needs, or the largest that fits.
-    pub fn size(&self, settings: &mut Settings, relays: usize) {
+    pub(crate) fn size(&self, settings: &mut Settings, relays: usize) {
         settings.peak = self.peak.unwrap_or(settings.peak);
         self.fit.apply(settings, relays, sizing::pace(settings));
     }
 
-    pub fn apply(&self, settings: &mut Settings) -> Result<()> {
+    pub(crate) fn apply(&self, settings: &mut Settings) -> Result<(), Error> {
         if let Some(pace) = self.pace {
-            ensure!(
-                pace >= MIN_COLUMNS,
-                "the pace is at least {MIN_COLUMNS} columns"
-            );
+            if pace < MIN_COLUMNS {
+                return Err(Error::Pace);
+            }
             settings.pace = pace;
         }
         settings.selection = match self.selection {
@@ -133,10 +160,9 @@ impl Tuning {
             Some(Chosen::Rota) => Some(Selection::Rota),
         };
         if let Some(epsilon) = self.epsilon {
-            ensure!(
-                epsilon == 0.0 || (0.001..=100.0).contains(&epsilon),
-                "--epsilon is 0, or from 0.001 to 100"
-            );
+            if epsilon != 0.0 && !(0.001..=100.0).contains(&epsilon) {
+                return Err(Error::Epsilon);
+            }
             settings.budget =
                 (epsilon > 0.0).then(|| Budget::new((epsilon * 1000.0).round() as u32));
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::{Hash, RelayId, Round};
 
-use crate::fed::survey::Dispute;
+use crate::network::Dispute;
 
 /// One round of the shard as a replica serves it, verified.
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub struct Account {
     pub dispute: Option<Dispute>,
 }
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Finding {
     /// The first page on which the replicas may differ.
     pub first_void: u64,

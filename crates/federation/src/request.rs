@@ -4,57 +4,59 @@ use std::collections::HashMap;
 use std::io::Read;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
 use lantern_protocol::founding::{Request, Role, address};
 use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, RelayEntry, RelayId};
+
+use crate::error::Error;
 
 /// Many times the longest request.
 const MAX_BYTES: u64 = 1 << 16;
 
-pub fn read(path: &Path) -> Result<Request> {
-    let read = || {
-        let mut file = String::new();
-        std::fs::File::open(path)?
-            .take(MAX_BYTES)
-            .read_to_string(&mut file)?;
-        let request = Request::parse(&file)?;
-        match &request.role {
-            Role::Organizer { name, .. } => check_name(name)?,
-            Role::Relay {
-                cooperative,
-                mesh_address,
-                public_address,
-            } => {
-                check_name(cooperative)?;
-                for text in [mesh_address, public_address] {
-                    address::check(text).with_context(|| format!("{text:?} is no address"))?;
-                }
+pub fn read(path: &Path) -> Result<Request, Error> {
+    let mut file = String::new();
+    let read =
+        std::fs::File::open(path).and_then(|it| it.take(MAX_BYTES).read_to_string(&mut file));
+    read.map_err(|error| Error::File(path.into(), error))?;
+    parse(&file).map_err(|error| Error::InRequest(path.into(), error.into()))
+}
+
+fn parse(file: &str) -> Result<Request, Error> {
+    let request = Request::parse(file)?;
+    match &request.role {
+        Role::Organizer { name, .. } => check_name(name)?,
+        Role::Relay {
+            cooperative,
+            mesh_address,
+            public_address,
+        } => {
+            check_name(cooperative)?;
+            for text in [mesh_address, public_address] {
+                address::check(text).map_err(|error| Error::Address(text.clone(), error))?;
             }
         }
-        anyhow::Ok(request)
-    };
-    read().with_context(|| format!("cannot use {}", path.display()))
+    }
+    Ok(request)
 }
 
 /// A name must be fit to show on every terminal and phone of the federation.
-pub fn check_name(name: &str) -> Result<()> {
+pub(crate) fn check_name(name: &str) -> Result<(), Error> {
     let fits = !name.trim().is_empty() && name.len() <= 255 && !name.contains(char::is_control);
-    ensure!(
-        fits,
-        "a name needs 1 to 255 bytes and no control characters"
-    );
-    Ok(())
+    fits.then_some(()).ok_or(Error::Name)
 }
 
 /// Whether a person would take the two for one name.
-pub fn is_same_name(one: &str, other: &str) -> bool {
+pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
     let [one, other] = [one, other].map(str::to_lowercase);
     one.split_whitespace().eq(other.split_whitespace())
 }
 
 /// A cooperative keeps the spelling that it has among `others`, or it could hold two replicas of a shard.
-pub fn relay(id: RelayId, request: Request, others: &[RelayEntry]) -> Result<RelayEntry> {
-    match request.role {
+pub(crate) fn relay(
+    id: RelayId,
+    request: &Request,
+    others: &[RelayEntry],
+) -> Result<RelayEntry, Error> {
+    match request.role.clone() {
         Role::Relay {
             cooperative,
             mesh_address: mesh,
@@ -65,26 +67,26 @@ pub fn relay(id: RelayId, request: Request, others: &[RelayEntry]) -> Result<Rel
             let cooperative = known.cloned().unwrap_or(cooperative);
             Ok(RelayEntry::new(id, cooperative, request.card, mesh, public))
         }
-        Role::Organizer { name, .. } => bail!("the request is from organizer {name}, not a relay"),
+        Role::Organizer { name, .. } => Err(Error::NotARelay(name)),
     }
 }
 
 /// `lanes` gives the lanes for a roster of that size.
-pub fn organizer(
+pub(crate) fn organizer(
     id: OrganizerId,
-    request: Request,
+    request: &Request,
     lanes: impl Fn(u32) -> u16,
-) -> Result<OrganizerEntry> {
-    match request.role {
+) -> Result<OrganizerEntry, Error> {
+    match request.role.clone() {
         Role::Organizer { name, roster } => {
             Ok(OrganizerEntry::new(id, name, request.card, lanes(roster)))
         }
-        Role::Relay { .. } => bail!("the request is from a relay, not an organizer"),
+        Role::Relay { .. } => Err(Error::NotAnOrganizer),
     }
 }
 
 /// Refuses an address that is listed twice, unless `before` had that fault: it must not stop a revocation.
-pub fn check_addresses(directory: &Directory, before: &[RelayEntry]) -> Result<()> {
+pub(crate) fn check_addresses(directory: &Directory, before: &[RelayEntry]) -> Result<(), Error> {
     let mut owners = HashMap::new();
     let is_new = |is: &RelayEntry| {
         !before.iter().any(|was| {
@@ -98,13 +100,11 @@ pub fn check_addresses(directory: &Directory, before: &[RelayEntry]) -> Result<(
             if let Some(owner) = owners.insert(spelling, relay)
                 && (is_new(owner) || is_new(relay))
             {
-                bail!(
-                    "the address {text} is listed twice, for relay {} of {} and relay {} of {}",
-                    owner.id,
-                    owner.cooperative,
-                    relay.id,
-                    relay.cooperative
-                );
+                return Err(Error::AddressTwice {
+                    address: text.clone(),
+                    one: (owner.id, owner.cooperative.clone()),
+                    other: (relay.id, relay.cooperative.clone()),
+                });
             }
         }
     }

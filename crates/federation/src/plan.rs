@@ -3,19 +3,15 @@
 //! A version that takes effect before a planned one makes that void. So whatever should still happen
 //! is signed again, on top of the change.
 
-use anyhow::{Context, Result, anyhow};
-use lantern_protocol::{Directories, Directory, Round};
-use serde_json::{Map, Value};
+use std::collections::{BTreeMap, BTreeSet};
 
-/// What the next versions are to say, in order, for `edit` to take effect in round `from`.
-pub fn change(
-    directories: &Directories,
-    from: Round,
-    edit: impl FnOnce(&mut Directory) -> Result<()>,
-) -> Result<Vec<Directory>> {
-    let timeline = timeline(directories, from);
-    let mut changed = timeline[0].taking_effect(from);
-    edit(&mut changed)?;
+use lantern_protocol::{Directories, Directory, OrganizerEntry, RelayEntry, Round, Settings};
+
+use crate::error::Error;
+
+/// What the next versions are to say, in order: `changed`, and the plans that come after it.
+pub fn followed_by_plans(directories: &Directories, changed: Directory) -> Vec<Directory> {
+    let timeline = timeline(directories, changed.activation);
     carry_over(changed, timeline.array_windows().copied())
 }
 
@@ -26,21 +22,16 @@ pub fn withdraw(
     now: Round,
     from: Round,
     version: u32,
-) -> Result<Vec<Directory>> {
+) -> Result<Vec<Directory>, Error> {
     let timeline = timeline(directories, now);
     let planned = &timeline[1..];
-    planned
-        .iter()
-        .find(|it| it.version == version)
-        .with_context(|| {
-            format!("version {version} is not planned; `lantern fed show` lists those that are")
-        })?;
+    if planned.iter().all(|it| it.version != version) {
+        return Err(Error::NotPlanned(version));
+    }
     let unchanged = timeline[0].taking_effect(from.min(planned[0].activation));
     let steps = timeline.array_windows().copied();
-    carry_over(
-        unchanged,
-        steps.filter(|[_, after]| after.version != version),
-    )
+    let kept = steps.filter(|[_, after]| after.version != version);
+    Ok(carry_over(unchanged, kept))
 }
 
 /// The version in force in `round`, and those planned after it.
@@ -53,80 +44,112 @@ fn timeline(directories: &Directories, round: Round) -> Vec<&Directory> {
 fn carry_over<'a>(
     first: Directory,
     steps: impl Iterator<Item = [&'a Directory; 2]>,
-) -> Result<Vec<Directory>> {
-    let mut last = first.clone();
+) -> Vec<Directory> {
     let mut versions = vec![first];
-    for [before, after] in steps {
-        let now = fields(&last);
-        let merged = merge(Some(&fields(before)), Some(&fields(after)), Some(&now));
-        if let Some(merged) = merged.filter(|merged| *merged != now) {
-            last = directory(merged, after).map_err(|error| {
-                anyhow!(
-                    "version {} cannot follow this change ({error}); withdraw it first",
-                    after.version
-                )
-            })?;
-            versions.push(last.clone());
-        }
+    for step in steps {
+        let activation = step[1].activation;
+        let [before, after] = step.map(|it| it.taking_effect(activation));
+        let now = versions[versions.len() - 1].taking_effect(activation);
+        let mut next = now.clone();
+        next.redo(&before, &after);
+        versions.extend((next != now).then_some(next));
     }
-    Ok(versions)
+    versions
 }
 
-/// What places a version in the history, and is no part of what it changes.
-const PLACE: [&str; 4] = ["version", "activation", "previous", "keys"];
-const LISTS: [&str; 3] = ["relays", "organizers", "shards"];
-
-/// A directory's contents, with each list keyed so that entries merge one by one.
-fn fields(directory: &Directory) -> Value {
-    let mut fields =
-        serde_json::to_value(directory.taking_effect(Round(0))).expect("a directory is plain data");
-    for name in LISTS {
-        let entries = fields[name].as_array().into_iter().flatten().enumerate();
-        let keyed = entries.map(|(index, entry)| {
-            let id = entry["id"].as_u64().unwrap_or(index as u64);
-            (format!("{id:010}"), entry.clone())
-        });
-        fields[name] = Map::from_iter(keyed).into();
-    }
-    PLACE.iter().for_each(|name| fields[name] = Value::Null);
-    fields
+/// Makes the change from `before` to `after` again, in something that has changed meanwhile. Where
+/// both changes set one value, the plan has the last word.
+trait Redo {
+    fn redo(&mut self, before: &Self, after: &Self);
 }
 
-fn directory(mut fields: Value, place: &Directory) -> serde_json::Result<Directory> {
-    for name in LISTS {
-        let mut entries = Vec::from_iter(fields[name].as_object().into_iter().flatten());
-        entries.sort_by_key(|(id, _)| *id);
-        fields[name] = entries
-            .into_iter()
-            .map(|(_, entry)| entry.clone())
-            .collect();
-    }
-    let place = serde_json::to_value(place)?;
-    PLACE
-        .iter()
-        .for_each(|name| fields[name] = place[name].clone());
-    serde_json::from_value(fields)
+/// Redoes the named fields, each as one value.
+macro_rules! redo {
+    ($now:ident, $before:ident, $after:ident: $($field:ident),+) => {
+        $(if $before.$field != $after.$field {
+            $now.$field = $after.$field.clone();
+        })+
+    };
 }
 
-/// Makes the change from `before` to `after` in `now`. Where both change one value, the plan has the
-/// last word, except that it brings back no key that has been removed.
-fn merge(before: Option<&Value>, after: Option<&Value>, now: Option<&Value>) -> Option<Value> {
-    match (before, after, now) {
-        _ if before == after => now.cloned(),
-        (Some(Value::Object(before)), Some(Value::Object(after)), Some(Value::Object(now))) => {
-            let merged = after.keys().chain(now.keys()).filter_map(|name| {
-                Some((
-                    name.clone(),
-                    merge(before.get(name), after.get(name), now.get(name))?,
-                ))
-            });
-            Some(Map::from_iter(merged).into())
+impl Redo for Directory {
+    fn redo(&mut self, before: &Self, after: &Self) {
+        redo!(self, before, after: name, oldest_named);
+        self.settings.redo(&before.settings, &after.settings);
+        let relays = [&before.relays[..], &after.relays];
+        redo_list(&mut self.relays, relays, |it| (it.id, it.card));
+        let organizers = [&before.organizers[..], &after.organizers];
+        redo_list(&mut self.organizers, organizers, |it| (it.id, it.card));
+        for (now, (before, after)) in
+            (self.shards.iter_mut()).zip(before.shards.iter().zip(&after.shards))
+        {
+            if before != after {
+                now.clone_from(after);
+            }
         }
-        (Some(before), Some(after), None) if before["card"].is_object() => {
-            (before["card"] != after["card"]).then(|| after.clone())
-        }
-        _ => after.cloned(),
     }
+}
+
+impl Redo for Settings {
+    fn redo(&mut self, before: &Self, after: &Self) {
+        // Without `..`, so that a new setting does not compile until it is carried over too.
+        let Self {
+            buckets: _,
+            shards: _,
+            round_ms: _,
+            parcel_buckets: _,
+            ticket_format: _,
+            replicas: _,
+            column_bytes: _,
+            digest_bytes: _,
+            peak: _,
+            pace: _,
+            express_per_minute: _,
+            retention_rounds: _,
+            budget: _,
+            record_format: _,
+            selection: _,
+            uplink_mbit: _,
+            members: _,
+            page_lag_ms: _,
+        } = after;
+        redo!(self, before, after: replicas, column_bytes, digest_bytes, peak, pace, express_per_minute);
+        redo!(self, before, after: retention_rounds, budget, record_format, selection);
+        redo!(self, before, after: uplink_mbit, members, page_lag_ms);
+    }
+}
+
+impl Redo for RelayEntry {
+    fn redo(&mut self, before: &Self, after: &Self) {
+        redo!(self, before, after: cooperative, mesh_address, public_address);
+        redo!(self, before, after: retiring, joining, uplink_kbit);
+    }
+}
+
+impl Redo for OrganizerEntry {
+    fn redo(&mut self, before: &Self, after: &Self) {
+        redo!(self, before, after: name, card, lanes);
+    }
+}
+
+/// Entries merge one by one. One that has been removed comes back only if the plan gives it a new key.
+fn redo_list<Entry: Redo + Clone, Id: Ord + Copy, Key: PartialEq>(
+    now: &mut Vec<Entry>,
+    step: [&[Entry]; 2],
+    name: impl Fn(&Entry) -> (Id, Key),
+) {
+    let [before, after] =
+        step.map(|list| BTreeMap::from_iter(list.iter().map(|it| (name(it).0, it))));
+    let mut entries = BTreeMap::from_iter(now.drain(..).map(|it| (name(&it).0, it)));
+    for id in BTreeSet::from_iter(before.keys().chain(after.keys())) {
+        match (before.get(id), after.get(id), entries.get_mut(id)) {
+            (_, None, _) => drop(entries.remove(id)),
+            (Some(before), Some(after), Some(entry)) => entry.redo(before, after),
+            (Some(before), Some(after), None) if name(before).1 == name(after).1 => {}
+            (_, Some(&after), _) => drop(entries.insert(*id, after.clone())),
+        }
+    }
+    now.extend(entries.into_values());
 }
 
 #[cfg(test)]
@@ -166,11 +189,9 @@ mod tests {
         }
 
         fn change(&mut self, round: u64, edit: impl FnOnce(&mut Directory)) {
-            let edit = |next: &mut Directory| {
-                edit(next);
-                Ok(())
-            };
-            self.sign(change(&self.directories, Round(round), edit).unwrap());
+            let mut next = self.at(round).taking_effect(Round(round));
+            edit(&mut next);
+            self.sign(followed_by_plans(&self.directories, next));
         }
 
         fn revoke(&mut self, round: u64, id: u32) {

@@ -1,0 +1,70 @@
+//! The relays' public ports. Whatever a relay says is made safe to print here.
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::time::Duration;
+
+use lantern_federation::network::{Connection, Network, Report, Unheard};
+use lantern_phone::Client;
+use lantern_protocol::{Bucket, CertifiedPage, PageNumber, RelayEntry, SignedDirectory, clock};
+
+use crate::terminal::plain;
+
+/// A revocation waits this long for a relay that is silent.
+const TIMEOUT: Duration = Duration::from_secs(4);
+
+pub struct Http;
+
+struct Relay(Client);
+
+impl Network for Http {
+    fn now_ms(&self) -> u64 {
+        clock::now_ms()
+    }
+
+    fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_> {
+        Box::new(Relay(Client::new(relay, TIMEOUT)))
+    }
+}
+
+impl Relay {
+    fn json<T: serde::de::DeserializeOwned>(&mut self, path: &str) -> Result<T, Unheard> {
+        let body = self.0.get(path).map_err(unheard)?;
+        let malformed = |error| unheard(format!("its status is malformed: {error}"));
+        serde_json::from_slice(&body).map_err(malformed)
+    }
+}
+
+impl Connection for Relay {
+    fn report(&mut self) -> Result<Report, Unheard> {
+        let mut report: Report = self.json("/v1/status")?;
+        for text in report.problems.iter_mut().chain([&mut report.release]) {
+            *text = plain(text);
+        }
+        Ok(report)
+    }
+
+    fn directory(&mut self, version: Option<u32>) -> Result<SignedDirectory, Unheard> {
+        let version = version.map_or(String::new(), |version| format!("/{version}"));
+        let file = self.0.get(&format!("/v1/directory{version}"));
+        SignedDirectory::parse(file.map_err(unheard)?).map_err(unheard)
+    }
+
+    fn publish(&mut self, directory: &SignedDirectory) -> Result<(), Unheard> {
+        let taken = self.0.post("/v1/directory", directory.bytes());
+        taken.map(drop).map_err(unheard)
+    }
+
+    fn held(&mut self, bucket: Bucket) -> Result<Range<u64>, Unheard> {
+        let head = self.0.head(bucket).map_err(unheard)?;
+        Ok(head.first..head.next)
+    }
+
+    fn page(&mut self, bucket: Bucket, number: PageNumber) -> Option<CertifiedPage> {
+        self.0.pages(bucket, number, 1).ok()?.pop()
+    }
+}
+
+fn unheard(error: impl Display) -> Unheard {
+    Unheard(plain(&error.to_string()))
+}

@@ -1,0 +1,111 @@
+//! Listing, retiring and replacing relays.
+
+use lantern_protocol::founding::Request;
+use lantern_protocol::{Directory, RelayEntry, RelayId};
+
+use super::tuning;
+use crate::doubt::{Doubt, Remark};
+use crate::error::Error;
+use crate::outline::Outline;
+use crate::{health, request};
+
+pub fn add(next: &mut Directory, requests: &[Request], outline: &Outline) -> Result<(), Error> {
+    for request in requests {
+        list(next, request, outline)?.joining = true;
+    }
+    Ok(())
+}
+
+pub fn retire(next: &mut Directory, relays: &[RelayId]) -> Result<(), Error> {
+    for id in relays {
+        entry(next, *id)?.retiring = true;
+    }
+    if next.relays.iter().filter(|relay| !relay.retiring).count() < 2 {
+        return Err(Error::TooFewRelays);
+    }
+    tuning::refit(next)
+}
+
+pub fn replace(
+    next: &mut Directory,
+    old: RelayId,
+    request: &Request,
+    outline: &mut Outline,
+) -> Result<(), Error> {
+    let was = entry(next, old)?.clone();
+    let asking = request::relay(old, request, &next.relays)?;
+    if asking.card == was.card {
+        let moved = entry(next, old)?;
+        moved.cooperative = asking.cooperative;
+        (moved.mesh_address, moved.public_address) = (asking.mesh_address, asking.public_address);
+        outline.remarks.push(Remark::RestartRelay(old));
+        return Ok(());
+    }
+    let sibling = (next.relays.iter()).find(|it| it.cooperative == asking.cooperative);
+    if let Some(sibling) = sibling.filter(|it| it.cooperative != was.cooperative) {
+        outline.doubts.push(Doubt::OtherCooperative {
+            relay: old,
+            run_by: was.cooperative,
+            asking: asking.cooperative,
+            sibling: sibling.id,
+        });
+    }
+    let new = list(next, request, outline)?;
+    new.joining = was.joining;
+    let new = new.id;
+    outline.doubts.extend(last_copies(old, outline));
+    let replicas = next.shards.iter_mut().flatten();
+    replicas
+        .filter(|replica| **replica == old)
+        .for_each(|replica| *replica = new);
+    // A shard's only replica must stay in reach until its successor has every page.
+    if next.settings.replicas == 1 {
+        entry(next, old)?.retiring = true;
+        outline.remarks.push(Remark::KeepRunning(old));
+    } else {
+        next.relays.retain(|relay| relay.id != old);
+    }
+    Ok(())
+}
+
+pub(super) fn entry(next: &mut Directory, id: RelayId) -> Result<&mut RelayEntry, Error> {
+    let relay = next.relays.iter_mut().find(|relay| relay.id == id);
+    relay.ok_or(Error::NoSuchId)
+}
+
+/// Replacing a sound replica while others still lack pages could replace every copy away.
+fn last_copies(relay: RelayId, outline: &Outline) -> Option<Doubt> {
+    let survey = outline.survey;
+    survey.in_force().shards_held_by(relay).find_map(|shard| {
+        let missing = health::shard_health(survey, shard).missing;
+        (!missing.is_empty() && !missing.contains(&relay)).then_some(Doubt::LastCopies {
+            relay,
+            shard,
+            missing,
+        })
+    })
+}
+
+/// Adds a relay that holds no shard.
+fn list<'a>(
+    next: &'a mut Directory,
+    request: &Request,
+    outline: &Outline,
+) -> Result<&'a mut RelayEntry, Error> {
+    let key = request.card.signing;
+    if (outline.effective()).any(|past| past.relay_with_key(&key).is_some()) {
+        return Err(Error::OldRelayKey);
+    }
+    let past = outline.directories().iter().flat_map(|past| &past.relays);
+    let mut used = past.chain(&next.relays);
+    let highest = used.clone().map(|relay| relay.id.0).max().unwrap_or(0);
+    // A relay whose listing was withdrawn may be running under the id that it had.
+    let id = match used.find(|relay| relay.card.signing == key) {
+        Some(withdrawn) => withdrawn.id,
+        None => RelayId(highest.checked_add(1).ok_or(Error::NoIdLeft)?),
+    };
+    let entry = request::relay(id, request, &next.relays)?;
+    let place = next.relays.partition_point(|relay| relay.id < id);
+    next.relays.insert(place, entry);
+    Ok(&mut next.relays[place])
+}

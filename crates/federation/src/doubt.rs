@@ -1,0 +1,66 @@
+//! What the administrator is asked before a change is signed, and told after it.
+
+use std::fmt::Display;
+
+use lantern_protocol::{OrganizerId, RelayId, Shard};
+
+/// Why a change looks like a slip. Nothing is signed unless she says that she means it.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Doubt {
+    #[error(
+        "{name} is already organizer {id}, and her members' phones follow only that id: for her new \
+         device, run `lantern fed replace-organizer {id}`"
+    )]
+    Namesake { id: OrganizerId, name: String },
+    #[error(
+        "organizer {id} is {name}, but the request is from {asking}, who would take her place on her \
+         members' phones"
+    )]
+    OtherName {
+        id: OrganizerId,
+        name: String,
+        asking: String,
+    },
+    #[error("this key has been listed as organizer {id}, {name}")]
+    AnothersKey { id: OrganizerId, name: String },
+    #[error(
+        "relay {relay} is run by {run_by}, but the request is from {asking}, which runs relay {sibling}"
+    )]
+    OtherCooperative {
+        relay: RelayId,
+        run_by: String,
+        asking: String,
+        sibling: RelayId,
+    },
+    #[error(
+        "relay {relay} has all of shard {shard}, and relays {} are down or lack pages: wait for \
+         `lantern fed status` to exit 0", ids(.missing)
+    )]
+    LastCopies {
+        relay: RelayId,
+        shard: Shard,
+        missing: Vec<RelayId>,
+    },
+    #[error("relays {} run an earlier release, which cannot take this version", ids(.0))]
+    OldRelays(Vec<RelayId>),
+    #[error("relays {} do not answer, and may hold a branch that parted earlier", ids(.0))]
+    SilentReplicas(Vec<RelayId>),
+    #[error("a repair cannot be withdrawn, and agents must send again what the void pages held")]
+    RepairIsFinal,
+}
+
+/// What follows from a change that its versions do not show.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Remark {
+    /// The relay's volunteer must restart it at its new addresses.
+    RestartRelay(RelayId),
+    /// It has the only copy of a shard, until a rebalance has moved that.
+    KeepRunning(RelayId),
+    /// The directory does not say how many phones there are, so the pace was fitted to this many.
+    AssumedMembers(u32),
+}
+
+/// A list as commands take it.
+pub fn ids(ids: impl IntoIterator<Item: Display>) -> String {
+    Vec::from_iter(ids.into_iter().map(|id| id.to_string())).join(" ")
+}

@@ -1,0 +1,115 @@
+//! Why a command does nothing.
+
+use std::io;
+use std::path::PathBuf;
+
+use lantern_protocol::committee::{MIN_COLUMNS, TooManyLanes};
+use lantern_protocol::founding::RequestError;
+use lantern_protocol::founding::address::AddressError;
+use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Shard};
+
+use crate::doubt::ids;
+use crate::network::Unheard;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use {0}: {1}")]
+    File(PathBuf, io::Error),
+    #[error("cannot read the directories; pass --dir, or run `lantern fed found` first: {0}")]
+    NoDirectories(DirectoryError),
+    #[error(
+        "{0} is already a federation's key; go on with `lantern fed found`, or pass another --dir"
+    )]
+    HasKey(PathBuf),
+    #[error("{0} is already signed")]
+    Founded(PathBuf),
+    #[error("cannot read {0}; pass --dir, or run `lantern fed init` first: {1}")]
+    NoKey(PathBuf, io::Error),
+    #[error("cannot read {0}; if the key is lost, run `lantern fed recover`: {1}")]
+    KeyLost(PathBuf, io::Error),
+    #[error(
+        "{0} has been replaced by the key {1}; use the folder that has it, or `lantern fed recover`"
+    )]
+    KeyReplaced(PathBuf, PublicKey),
+    #[error("this federation has no recovery key")]
+    NoRecoveryKey,
+    #[error("there is a recovery key, and only it can replace itself; pass --replace")]
+    HasRecoveryKey,
+    #[error("{0} is not the recovery key, which is {1}")]
+    NotTheRecoveryKey(PathBuf, PublicKey),
+
+    #[error("cannot use {0}: {1}")]
+    InRequest(PathBuf, Box<Self>),
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error("{0:?} is no address: {1}")]
+    Address(String, AddressError),
+    #[error("a name needs 1 to 255 bytes and no control characters")]
+    Name,
+    #[error("the request is from organizer {0}, not a relay")]
+    NotARelay(String),
+    #[error("the request is from a relay, not an organizer")]
+    NotAnOrganizer,
+    #[error("the address {address} is listed twice, for relay {} of {} and relay {} of {}", .one.0, .one.1, .other.0, .other.1)]
+    AddressTwice {
+        address: String,
+        one: (RelayId, String),
+        other: (RelayId, String),
+    },
+
+    #[error("a federation needs at least two relays (six for five replicas) and one organizer")]
+    TooFewFounders,
+    #[error("a federation needs at least two relays")]
+    TooFewRelays,
+    #[error("no relay id is left")]
+    NoIdLeft,
+    #[error("the directory has no such id; `lantern fed show` lists them")]
+    NoSuchId,
+    #[error("this key has been listed before, as organizer {0}; a new device needs new keys")]
+    OldOrganizerKey(OrganizerId),
+    #[error("this key has been listed before; the new relay needs new keys")]
+    OldRelayKey,
+    #[error("organizer {0} is only planned; run `lantern fed withdraw {1}`")]
+    OnlyPlanned(OrganizerId, u32),
+    #[error("organizer {0} is already revoked by then")]
+    Revoked(OrganizerId),
+    #[error("name a setting to change")]
+    NoSetting,
+    #[error("the pace is at least {MIN_COLUMNS} columns")]
+    Pace,
+    #[error("--epsilon is 0, or from 0.001 to 100")]
+    Epsilon,
+    #[error("the federation is already upgraded")]
+    Upgraded,
+    #[error("version {0} is planned, and was sized for the old records; withdraw it first")]
+    PlannedBeforeUpgrade(u32),
+    #[error("there is no such version")]
+    NoSuchVersion,
+    #[error("version {0} is not planned; `lantern fed show` lists those that are")]
+    NotPlanned(u32),
+    #[error("planned version {0} cannot follow this change; withdraw it first: {1}")]
+    InPlan(u32, Box<Self>),
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
+    #[error(transparent)]
+    Lanes(#[from] TooManyLanes),
+
+    #[error(
+        "the relays hold another version {0} than this folder, so what was signed here from that \
+         version on will NEVER take effect; run `lantern fed fetch`, and make those changes again"
+    )]
+    Rival(u32),
+    #[error("no relay answered; name one with --from and --relay-key")]
+    NoRelayAnswered,
+    #[error("name a relay with --from and --relay-key: {0}")]
+    NoRelayKnown(Box<Self>),
+    #[error(transparent)]
+    Unheard(#[from] Unheard),
+
+    #[error("there is no such shard")]
+    NoSuchShard,
+    #[error("shard {0} has no majority that answers; start relays {relays} first", relays = ids(.1))]
+    NoMajority(Shard, Vec<RelayId>),
+    #[error("no replica of shard {0} serves page {1}")]
+    PageUnserved(Shard, u64),
+}

@@ -1,0 +1,134 @@
+//! The administrator's files: the signing key and the signed directories.
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use lantern_protocol::{Directories, DirectoryStore, Identity, PublicKey, files};
+
+use crate::error::Error;
+
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn new(path: PathBuf) -> Self {
+        Self(path)
+    }
+
+    /// Makes the signing key.
+    pub fn init(&self) -> Result<PublicKey, Error> {
+        match self.key_path().exists() {
+            true => Err(Error::HasKey(self.key_path())),
+            false => Ok(new_key(&self.key_path())?.public_key()),
+        }
+    }
+
+    /// Held from reading the versions to writing the next, so that two commands sign no rivals.
+    pub(crate) fn lock(&self) -> Result<File, Error> {
+        let lock = || {
+            fs::create_dir_all(&self.0)?;
+            let folder = File::open(&self.0)?;
+            folder.lock().map(|()| folder)
+        };
+        lock().map_err(self.failed())
+    }
+
+    pub(crate) fn key(&self) -> Result<Identity, Error> {
+        Identity::load(&self.key_path()).map_err(|error| Error::NoKey(self.key_path(), error))
+    }
+
+    /// The key that the directory asks for. A rotation that was cut short, or that the relays never
+    /// took, has left it under its own name.
+    pub(crate) fn signing_key(&self, wanted: PublicKey) -> Result<Identity, Error> {
+        if let Ok(key) = Identity::load(&self.spare_path(wanted)) {
+            self.make_current(&key).map_err(self.failed())?;
+        }
+        match Identity::load(&self.key_path()) {
+            Ok(key) if key.public_key() == wanted => Ok(key),
+            Ok(_) => Err(Error::KeyReplaced(self.key_path(), wanted)),
+            Err(error) => Err(Error::KeyLost(self.key_path(), error)),
+        }
+    }
+
+    /// A key that becomes `federation.key` once a version names it.
+    pub(crate) fn spare_key(&self) -> Result<Identity, Error> {
+        let key = Identity::generate(&mut rand::rng());
+        (key.save(&self.spare_path(key.public_key()))).map_err(self.failed())?;
+        Ok(key)
+    }
+
+    fn make_current(&self, key: &Identity) -> io::Result<()> {
+        if let Ok(old) = self.key() {
+            fs::rename(self.key_path(), self.spare_path(old.public_key()))?;
+        }
+        fs::rename(self.spare_path(key.public_key()), self.key_path())?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    pub fn directories(&self) -> Result<Directories, Error> {
+        self.store().load().map_err(Error::NoDirectories)
+    }
+
+    /// Makes the files from version `first` on those of `directories`, and sets others aside.
+    ///
+    /// Loading stops at the first gap, so `first` goes last: after a crash there are all or none.
+    pub(crate) fn store_from(&self, first: u32, directories: &Directories) -> Result<(), Error> {
+        self.set_aside_from(first).map_err(self.failed())?;
+        for directory in directories.iter().skip(first as usize - 1).rev() {
+            self.store().save(directory)?;
+            // It is public, and a copy made with sudo must still be readable by the relay's user.
+            let readable = Permissions::from_mode(0o644);
+            fs::set_permissions(self.path(directory.version), readable).map_err(self.failed())?;
+        }
+        Ok(())
+    }
+
+    fn set_aside_from(&self, first: u32) -> io::Result<()> {
+        let mut present = Vec::new();
+        for file in fs::read_dir(self.0.join("directories"))
+            .into_iter()
+            .flatten()
+        {
+            let name = file?.file_name();
+            let number = name
+                .to_str()
+                .and_then(|name| name.strip_suffix(".directory"));
+            present.extend(number.and_then(|number| number.parse::<u32>().ok()));
+        }
+        present.sort_unstable();
+        for version in present.into_iter().filter(|version| *version >= first) {
+            let aside = self.0.join(format!("set-aside/{version}.directory"));
+            files::replace(&aside, &fs::read(self.path(version))?)?;
+            fs::remove_file(self.path(version))?;
+        }
+        Ok(())
+    }
+
+    fn failed(&self) -> impl Fn(io::Error) -> Error {
+        |error| Error::File(self.0.clone(), error)
+    }
+
+    pub fn path(&self, version: u32) -> PathBuf {
+        self.store().path(version)
+    }
+
+    pub fn key_path(&self) -> PathBuf {
+        self.0.join("federation.key")
+    }
+
+    fn spare_path(&self, key: PublicKey) -> PathBuf {
+        self.0.join(format!("{key}.key"))
+    }
+
+    fn store(&self) -> DirectoryStore {
+        DirectoryStore::new(self.0.join("directories"))
+    }
+}
+
+/// Makes a key in a file that must not exist.
+pub fn new_key(path: &Path) -> Result<Identity, Error> {
+    let key = Identity::generate(&mut rand::rng());
+    let saved = key.save(path).map(|()| key);
+    saved.map_err(|error| Error::File(path.into(), error))
+}

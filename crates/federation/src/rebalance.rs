@@ -1,0 +1,85 @@
+//! Moving shards until they fit the relays, a version for each step.
+//!
+//! It keeps no state of its own. Each step follows from the directory in force, and is signed only
+//! when the one before is complete, so it can be stopped and run again at any point.
+
+use lantern_protocol::founding::placement;
+use lantern_protocol::{Directory, RelayId};
+
+use crate::health::Health;
+use crate::survey::Survey;
+
+#[derive(Debug, PartialEq)]
+pub enum Next {
+    /// No relay holds the newest version.
+    Publish,
+    /// For this to pass.
+    Wait(String),
+    /// Sign [`crate::Change::Step`], the first of this many.
+    Step(usize),
+    Done,
+}
+
+/// What to do now, if a step would take effect `delay_s` later.
+pub fn next(survey: &Survey, delay_s: u32) -> Next {
+    let newest = survey.directories.latest().version;
+    if survey.is_online() {
+        if survey.answered().count() > 0 && survey.holders(&survey.directories, newest) == 0 {
+            return Next::Publish;
+        } else if let Some(reason) = unfinished(survey) {
+            return Next::Wait(reason);
+        }
+    }
+    let current: &Directory = survey.directories.at(survey.round_in(delay_s));
+    match std::iter::successors(placement::step(current), placement::step).count() {
+        0 if survey.closable(current).is_none() => Next::Done,
+        steps => Next::Step(steps.max(1)),
+    }
+}
+
+/// What must happen before shards may move again.
+fn unfinished(survey: &Survey) -> Option<String> {
+    let directory = survey.in_force();
+    let mut coming = survey.directories.current_and_coming(survey.now_ms());
+    let relays = |it: &Directory| {
+        Vec::from_iter(
+            it.relays
+                .iter()
+                .map(|relay| (relay.id, relay.retiring, relay.joining)),
+        )
+    };
+    let placement = |it: &Directory| (relays(it), it.shards.clone(), it.oldest_named);
+    if let Some(planned) = coming.find(|it| placement(it) != placement(directory)) {
+        return Some(format!("version {} is not yet in force", planned.version));
+    }
+    // A relay may be retired because it is gone.
+    let is_gone = |relay: RelayId| {
+        survey.answer(relay).is_none() && directory.relay(relay).is_some_and(|it| it.retiring)
+    };
+    let health = Health::of(survey);
+    let lacking = health
+        .relays
+        .iter()
+        .map(|relay| relay.missing_pages)
+        .fold(0, u64::saturating_add);
+    if lacking > 0 {
+        return Some(format!("{lacking} pages are still to be copied"));
+    }
+    for relay in health.relays.iter().filter(|it| !is_gone(it.relay)) {
+        let (id, held) = (relay.relay, survey.answer(relay.relay).into_iter());
+        if let Some(problem) = &relay.problem {
+            return Some(format!("relay {id}: {problem}"));
+        }
+        let mut held = held.flat_map(|answer| &answer.report.shards);
+        if let Some(left) = held.find(|it| !directory.replicas(it.shard).contains(&id)) {
+            return Some(format!("relay {id} is handing over shard {}", left.shard));
+        }
+    }
+    health.shards.iter().find_map(|shard| {
+        let missing = shard.missing.iter().find(|relay| !is_gone(**relay));
+        match (missing, shard.stopped) {
+            (Some(relay), _) => Some(format!("relay {relay} is joining shard {}", shard.shard)),
+            (None, stopped) => Some(format!("shard {}: {}", shard.shard, stopped?)),
+        }
+    })
+}

@@ -1,0 +1,97 @@
+//! One command's hold on the folder, from hearing the relays to storing what it signed.
+
+use std::fs::File;
+use std::path::Path;
+
+use lantern_protocol::{Directories, Identity, Keys};
+
+use crate::change::Change;
+use crate::draft::{Draft, Signers};
+use crate::error::Error;
+use crate::folder::{Folder, new_key};
+use crate::network::Network;
+use crate::survey::Survey;
+use crate::sync;
+
+/// The folder, locked and level with the relays that answer.
+pub struct Session<'a> {
+    folder: &'a Folder,
+    pub survey: Survey,
+    /// What the folder held before it caught up.
+    pub held: Directories,
+    _lock: File,
+}
+
+impl<'a> Session<'a> {
+    /// Stores the versions that the relays hold and the folder lacks. Offline, it asks nobody.
+    pub fn begin(folder: &'a Folder, network: &dyn Network, offline: bool) -> Result<Self, Error> {
+        let _lock = folder.directories().and_then(|_| folder.lock())?;
+        let held = folder.directories()?;
+        let survey = match offline {
+            true => Survey::offline(held.clone(), network.now_ms()),
+            false => sync::survey(&held, network)?,
+        };
+        if sync::staleness(&held, &survey.directories).is_some() {
+            folder.store_from(held.latest().version + 1, &survey.directories)?;
+        }
+        Ok(Self {
+            folder,
+            survey,
+            held,
+            _lock,
+        })
+    }
+
+    /// Signs and stores all of the draft's versions or none. Its doubts must have been answered.
+    pub fn sign(&self, draft: &Draft) -> Result<Directories, Error> {
+        let before = &self.survey.directories;
+        let signers = self.signers(&draft.change)?;
+        let directories = draft.sign(before, &signers)?;
+        (self.folder).store_from(before.latest().version + 1, &directories)?;
+        self.folder.signing_key(signers.signing.public_key())?;
+        Ok(directories)
+    }
+
+    /// Reads the keys that the change needs, and makes those that it names.
+    fn signers(&self, change: &Change) -> Result<Signers, Error> {
+        let was = self.survey.directories.latest().keys();
+        let current = || self.folder.signing_key(was.signing);
+        let (first, signing, recovery) = match change {
+            Change::RotateKey => (current()?, self.folder.spare_key()?, was.recovery),
+            Change::Recover(recovery) => {
+                let first = recovery_key(&recovery.file, &was)?;
+                (first, self.folder.spare_key()?, was.recovery)
+            }
+            Change::NameRecoveryKey { file, present } => {
+                let signing = current()?;
+                let first = match (present, was.recovery) {
+                    (Some(present), _) => recovery_key(present, &was)?,
+                    (None, None) => signing.clone(),
+                    (None, Some(_)) => return Err(Error::HasRecoveryKey),
+                };
+                (first, signing, Some(new_key(file)?.public_key()))
+            }
+            _ => (current()?, current()?, was.recovery),
+        };
+        let keys = Keys {
+            signed_by: first.public_key(),
+            signing: signing.public_key(),
+            recovery,
+        };
+        let differ = (keys.signing, keys.recovery) != (was.signing, was.recovery);
+        Ok(Signers {
+            first,
+            signing,
+            keys: differ.then_some(keys),
+        })
+    }
+}
+
+fn recovery_key(file: &Path, keys: &Keys) -> Result<Identity, Error> {
+    let wanted = keys.recovery.ok_or(Error::NoRecoveryKey)?;
+    let key = Identity::load(file).map_err(|error| Error::File(file.into(), error))?;
+    match key.public_key() == wanted {
+        true => Ok(key),
+        false => Err(Error::NotTheRecoveryKey(file.into(), wanted)),
+    }
+}
