@@ -85,6 +85,10 @@ impl World {
     fn start(&self, arguments: &str) -> Running {
         let mut command = command(&self.root, &format!("member run --json --dir {arguments}"));
         command.env("SSL_CERT_FILE", "authority.pem");
+        self.follow(command)
+    }
+
+    fn follow(&self, mut command: Command) -> Running {
         let mut process = self.mesh.spawn(command.stdout(Stdio::piped())).unwrap();
         let lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let (sender, events) = mpsc::channel();
@@ -365,6 +369,37 @@ fn a_proxy_that_is_set_during_a_run_is_never_gone_round() {
     assert!(world.texts("phone").is_empty());
     serve_as_proxy(proxy);
     assert_eq!(phone.next("alert")["text"], "Hello");
+}
+
+#[test]
+fn a_run_outlasts_a_disk_that_takes_nothing_and_stores_its_alerts_afterwards() {
+    let world = World::new(1);
+    world.enrol("org0", "ada", "phone");
+    // With that signal ignored, a write past the limit on a file's size fails.
+    let mut shell = Command::new("sh");
+    let script = r#"trap "" XFSZ; exec "$0" member run --json --dir phone"#;
+    (shell.args(["-c", script, LANTERN])).current_dir(&world.root);
+    let phone = world.follow(shell);
+    let limit = |bytes: &str| {
+        let options = [
+            format!("--pid={}", phone.process.id()),
+            format!("--fsize={bytes}:"),
+        ];
+        printed(Command::new("prlimit").args(options).output().unwrap())
+    };
+    phone.next("current");
+    limit("0");
+    for text in ["First", "Second"] {
+        world.run(&format!("org send --dir org0 --to ada {text}"));
+        assert_eq!(phone.next("alert")["text"], text);
+    }
+    assert!(world.texts("phone").is_empty());
+    world.run("member set --dir phone --mute vote");
+    phone.next("page");
+    limit("unlimited");
+    phone.next("stored");
+    assert_eq!(world.texts("phone"), ["First", "Second"]);
+    assert!(world.run("member set --dir phone").contains("vote"));
 }
 
 #[test]

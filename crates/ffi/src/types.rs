@@ -94,6 +94,8 @@ pub struct InboxEntry {
     pub alert: Alert,
     pub expired: bool,
     pub corrected_by: Option<u64>,
+    /// It is a correction, and the inbox has nothing that it corrects. Say so before its text.
+    pub lacks_original: bool,
     /// The phone has other enrolments with the organizer, so say whom this is for.
     pub shared: bool,
 }
@@ -130,6 +132,7 @@ pub enum Event {
         alert: Alert,
         expired: bool,
         corrected_by: Option<u64>,
+        lacks_original: bool,
         shared: bool,
         /// It is muted, or these are quiet hours: make no sound.
         silent: bool,
@@ -139,6 +142,16 @@ pub enum Event {
         organizer_name: String,
         enrolment: EnrolmentStatus,
     },
+    /// The federation no longer lists her, so none of her alerts can come.
+    Revoked {
+        organizer: u32,
+        organizer_name: String,
+    },
+    /// The storage is full or failing. Alerts still come, and are stored when there is room.
+    CannotStore {
+        cause: String,
+    },
+    Stored,
     WrongClock {
         ahead_ms: i64,
     },
@@ -165,6 +178,7 @@ impl Event {
                 alert: entry.alert.into(),
                 expired: entry.expired,
                 corrected_by: entry.corrected_by.map(|id| id.0),
+                lacks_original: entry.lacks_original,
                 shared: entry.shared,
                 silent,
             },
@@ -177,6 +191,15 @@ impl Event {
                 organizer_name,
                 enrolment,
             },
+            Revoked {
+                organizer,
+                organizer_name,
+            } => Self::Revoked {
+                organizer: organizer.0,
+                organizer_name,
+            },
+            CannotStore { cause } => Self::CannotStore { cause },
+            Stored => Self::Stored,
             WrongClock { ahead_ms } => Self::WrongClock { ahead_ms },
             Current => Self::Current,
             CutOff => Self::CutOff,
@@ -234,6 +257,7 @@ impl From<phone::InboxEntry> for InboxEntry {
             alert: entry.alert.into(),
             expired: entry.expired,
             corrected_by: entry.corrected_by.map(|id| id.0),
+            lacks_original: entry.lacks_original,
             shared: entry.shared,
         }
     }

@@ -134,7 +134,8 @@ impl Phone {
     }
 
     /// Reads the bucket until `control` is stopped, calling `on_event` on this thread after each
-    /// alert is stored. Only storage can make it fail: the network is retried for ever.
+    /// alert is stored. Only storage that is gone or damaged can make it fail: the network and a full
+    /// disk are retried for ever.
     pub fn run(
         &mut self,
         options: &Options,
@@ -198,7 +199,8 @@ impl Phone {
             };
             let level = batch.iter().find(|it| matches!(it, (Report::Level, _)));
             level_ms = level_ms.or(level.map(|(_, at)| at.uptime_ms));
-            let events = self.apply(batch, control)?;
+            let mut events = self.apply(batch, control)?;
+            events.extend(self.state.storage_event());
             if let Some((lock, pulse)) = lock.zip(self.state.own_pulse()) {
                 lock.publish(pulse)?;
             }
@@ -225,7 +227,7 @@ impl Phone {
 
     fn end_run(&mut self) -> Result<(), Error> {
         if let Some(store) = self.store.as_ref().filter(|_| self.state.has_lookback()) {
-            store.save_lookback(&self.state.window)?;
+            store.save_lookback(&self.state.window);
         }
         self.update(true, |state| {
             state.end_run();

@@ -83,13 +83,16 @@ impl Run {
                     .map_err(io::Error::other);
                 printed = printed.and_then(|()| show::warnings(&mut io::stdout(), &status?));
             }
-            match (printed, event) {
-                (Err(error), _) => {
-                    outcome = Err(error);
+            if self.once && matches!(event, Event::CutOff) {
+                outcome = Ok(NOT_CURRENT.into());
+            }
+            if let Err(error) = printed {
+                // Relays see a run end, so neither an alert nor a log that one has filled may end it.
+                let is_public = is_verdict || matches!(event, Event::Page(_));
+                if is_public && error.kind() == io::ErrorKind::BrokenPipe {
                     control.stop();
                 }
-                (_, Event::CutOff) if self.once => outcome = Ok(NOT_CURRENT.into()),
-                _ => {}
+                outcome = Err(error);
             }
         })?;
         Ok(outcome?)

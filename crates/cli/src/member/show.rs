@@ -50,6 +50,16 @@ fn event_json(event: &Event) -> Value {
             "person": enrolment.person,
             "state": enrolment.state,
         }),
+        Event::Revoked {
+            organizer,
+            organizer_name,
+        } => json!({
+            "event": "revoked",
+            "organizer": organizer,
+            "organizer_name": organizer_name,
+        }),
+        Event::CannotStore { cause } => json!({ "event": "cannot_store", "cause": cause }),
+        Event::Stored => json!({ "event": "stored" }),
         Event::WrongClock { ahead_ms } => json!({ "event": "wrong_clock", "ahead_ms": ahead_ms }),
         Event::Page(page) => json!({
             "event": "page",
@@ -93,6 +103,12 @@ impl Events {
                 enrolment,
                 ..
             } => writeln!(out, "{}", enrolled(organizer_name, enrolment)),
+            Event::Revoked { organizer_name, .. } => revoked(out, organizer_name),
+            Event::CannotStore { cause } => writeln!(
+                out,
+                "CANNOT STORE: {cause}. Alerts still come, and go to the inbox once there is room."
+            ),
+            Event::Stored => writeln!(out, "Everything is stored again."),
             Event::CutOff => {
                 let cause = self.cause.take().unwrap_or_default();
                 writeln!(out, "{CUT_OFF}. Still trying.{cause}")
@@ -256,7 +272,16 @@ pub fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
             writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;
         }
     }
-    Ok(())
+    let mut removed = (status.organizers.iter()).filter(|it| it.standing == Standing::Removed);
+    removed.try_for_each(|it| revoked(out, &it.name))
+}
+
+fn revoked(out: &mut impl Write, organizer: &str) -> io::Result<()> {
+    writeln!(
+        out,
+        "REVOKED: the federation no longer lists {}, so no alert from her can come.",
+        plain(organizer)
+    )
 }
 
 fn enrolled(organizer: &str, enrolment: &EnrolmentStatus) -> String {
@@ -323,6 +348,7 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
     let alert = &entry.alert;
     let marks = [
         (entry.corrected_by.is_some(), "[CORRECTED LATER] "),
+        (entry.lacks_original, "[ORIGINAL MISSING] "),
         (entry.expired, "[EXPIRED] "),
         (alert.urgent, "[URGENT] "),
     ];
@@ -332,7 +358,7 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
         Kind::Eviction => "Eviction",
         Kind::Safety => "Safety",
     };
-    let what = entry.original_sent_ms.map_or("alert", |_| "correction");
+    let what = alert.corrects.map_or("alert", |_| "correction");
     let (name, sent) = (plain(&alert.organizer_name), time(alert.sent_ms));
     let whom = match &alert.person {
         None if entry.shared && alert.enrolment > 0 => {
@@ -353,6 +379,12 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
         "\n{marks}{kind} {what} from {name} (verified){whom}, sent {sent}{times}, id {}",
         alert.id
     )?;
+    if entry.lacks_original {
+        writeln!(
+            out,
+            "This corrects an alert that this phone does not have. It is about no other alert here."
+        )?;
+    }
     alert
         .text
         .lines()

@@ -24,6 +24,18 @@ pub enum Event {
         organizer_name: String,
         enrolment: EnrolmentStatus,
     },
+    /// The federation no longer lists this organizer, so none of her alerts can come.
+    Revoked {
+        organizer: OrganizerId,
+        organizer_name: String,
+    },
+    /// The storage is full or failing. The run goes on from memory and keeps trying. If it ends
+    /// first, the next run reads the same pages and shows their alerts again.
+    CannotStore {
+        cause: String,
+    },
+    /// All that [`Event::CannotStore`] held up is stored.
+    Stored,
     /// The cursor passed this page. These come in order, each after the alerts that it completed.
     /// None comes twice, so a run after a crash leaves out those that the last may have had.
     Page(VerifiedPage),

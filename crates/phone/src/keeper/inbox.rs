@@ -1,6 +1,9 @@
 //! The alerts that a phone holds, and what it remembers of those that were deleted.
+//!
+//! An alert and its corrections are a *thread*, in which each is corrected by all the later ones. How
+//! an alert stands follows from what is held, and not from the order in which it came.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_notification::{AlertId, Kind, Verified};
 use lantern_protocol::{OrganizerId, PageNumber};
@@ -32,7 +35,7 @@ pub struct Alert {
     /// The certified time of the page that completed it, which is when it really went.
     pub published_ms: Option<u64>,
     pub expires_ms: Option<u64>,
-    /// An alert from the same organizer that this one replaces.
+    /// An earlier alert from the same organizer. This one replaces it, and its corrections so far.
     pub corrects: Option<AlertId>,
     pub text: String,
     /// The page that completed it.
@@ -47,8 +50,11 @@ pub struct InboxEntry {
     pub expired: bool,
     /// The latest alert from the same organizer, for the same person, that corrects this one.
     pub corrected_by: Option<AlertId>,
-    /// When the alert that this one corrects was sent, if that is in the inbox.
+    /// When the last of the alerts that this one corrects was sent, if any is in the inbox.
     pub original_sent_ms: Option<u64>,
+    /// This is a correction, and the inbox has nothing that it corrects. Say so before its text, or
+    /// "ignore my last message" will be taken for another alert.
+    pub lacks_original: bool,
     /// The phone has other enrolments with the organizer, so say whom this is for.
     pub shared: bool,
 }
@@ -57,8 +63,8 @@ pub struct InboxEntry {
 pub(crate) struct Inbox {
     /// Each with when the phone got it, on the federation's clock.
     alerts: BTreeMap<Identity, (Alert, u64)>,
-    /// For each alert that is corrected, when its latest correction was sent and which that is.
-    corrections: HashMap<Identity, (u64, AlertId)>,
+    /// Each alert under its own id, and under the one that it corrects.
+    mentions: BTreeSet<(AlertId, Identity)>,
     /// So that pages which are read again bring nothing back.
     pub deleted: Vec<(Identity, u64)>,
 }
@@ -89,19 +95,32 @@ impl Alert {
     pub(crate) fn identity(&self) -> Identity {
         (self.organizer, self.enrolment, self.id)
     }
+
+    fn mentions(&self) -> impl Iterator<Item = (AlertId, Identity)> + use<> {
+        let identity = self.identity();
+        (self.corrects.into_iter().chain([self.id])).map(move |id| (id, identity))
+    }
+
+    /// She may have enrolled again between the two.
+    fn has_same_reader(&self, other: &Self) -> bool {
+        self.organizer == other.organizer
+            && (self.enrolment == other.enrolment
+                || [self.enrolment, other.enrolment].contains(&NO_ENROLMENT)
+                || (self.person.is_some() && self.person == other.person))
+    }
+
+    /// For two alerts of one thread. What either says of the other outweighs the organizer's clock.
+    fn is_before(&self, other: &Self) -> bool {
+        let place = |it: &Self| (it.corrects.is_some(), it.sent_ms, it.id);
+        self.id != other.id
+            && self.corrects != Some(other.id)
+            && (other.corrects == Some(self.id) || place(self) < place(other))
+    }
 }
 
 impl Inbox {
     pub fn add(&mut self, alert: Alert, got_ms: u64) {
-        if let Some(original) = alert.corrects {
-            for enrolment in [alert.enrolment, NO_ENROLMENT] {
-                let this = (alert.sent_ms, alert.id);
-                let latest = self
-                    .corrections
-                    .entry((alert.organizer, enrolment, original));
-                latest.and_modify(|it| *it = this.max(*it)).or_insert(this);
-            }
-        }
+        self.mentions.extend(alert.mentions());
         self.alerts.insert(alert.identity(), (alert, got_ms));
     }
 
@@ -123,18 +142,23 @@ impl Inbox {
     }
 
     /// Deletes the alerts that `chosen` picks by what they are and when they came, and counts them.
-    /// What they correct goes too, or it would pass for right again.
+    /// What they correct goes too, or it would pass for right again, even if it has yet to come.
     pub fn delete(&mut self, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
         let picked = self.iter().filter(|(alert, got_ms)| chosen(alert, *got_ms));
         let mut picked: Vec<_> = picked.map(|(alert, _)| alert.identity()).collect();
-        let before = self.deleted.len();
+        let before = self.alerts.len();
         while let Some(identity) = picked.pop() {
             if let Some((alert, got_ms)) = self.alerts.remove(&identity) {
-                picked.extend(self.original(&alert).map(Alert::identity));
-                self.deleted.push((identity, got_ms));
+                (alert.mentions()).for_each(|it| _ = self.mentions.remove(&it));
+                picked.extend(self.corrected(&alert).map(Alert::identity));
+                let original = alert
+                    .corrects
+                    .map(|id| (alert.organizer, alert.enrolment, id));
+                let to_come = original.filter(|it| !self.alerts.contains_key(it));
+                (self.deleted).extend(to_come.into_iter().chain([identity]).map(|it| (it, got_ms)));
             }
         }
-        self.deleted.len() - before
+        before - self.alerts.len()
     }
 
     pub fn forget_deleted(&mut self, cursor_ms: u64) {
@@ -142,18 +166,44 @@ impl Inbox {
     }
 
     pub fn entry(&self, alert: &Alert, now_ms: u64, shared: bool) -> InboxEntry {
+        let original_sent_ms = self.corrected(alert).map(|it| it.sent_ms).max();
+        let later = self
+            .thread(alert)
+            .into_iter()
+            .filter(|it| alert.is_before(it));
         InboxEntry {
             alert: alert.clone(),
             expired: alert.expires_ms.is_some_and(|ms| ms <= now_ms),
-            corrected_by: self.corrections.get(&alert.identity()).map(|(_, id)| *id),
-            original_sent_ms: self.original(alert).map(|original| original.sent_ms),
+            corrected_by: later.max_by_key(|it| (it.sent_ms, it.id)).map(|it| it.id),
+            original_sent_ms,
+            lacks_original: alert.corrects.is_some() && original_sent_ms.is_none(),
             shared,
         }
     }
 
-    fn original(&self, alert: &Alert) -> Option<&Alert> {
-        let id = alert.corrects?;
-        let held = |enrolment| self.alerts.get(&(alert.organizer, enrolment, id));
-        Some(&held(alert.enrolment).or(held(NO_ENROLMENT))?.0)
+    /// The alerts in the inbox that `alert` corrects.
+    pub fn corrected<'a>(&'a self, alert: &'a Alert) -> impl Iterator<Item = &'a Alert> {
+        (self.thread(alert).into_iter()).filter(|it| it.is_before(alert))
+    }
+
+    /// A correction may name the thread's first alert or any later one.
+    fn thread(&self, alert: &Alert) -> Vec<&Alert> {
+        let mut ids = Vec::from_iter(alert.mentions().map(|(id, _)| id));
+        let (mut seen, mut thread) = (BTreeSet::new(), BTreeMap::new());
+        while let Some(id) = ids.pop() {
+            if !seen.insert(id) {
+                continue;
+            }
+            let from = (id, (alert.organizer, NO_ENROLMENT, AlertId(0)));
+            for (_, identity) in self.mentions.range(from..).take_while(|it| it.0 == id) {
+                if let Some((other, _)) = self.alerts.get(identity)
+                    && other.has_same_reader(alert)
+                {
+                    ids.extend(other.mentions().map(|(id, _)| id));
+                    thread.insert(identity, other);
+                }
+            }
+        }
+        thread.into_values().collect()
     }
 }

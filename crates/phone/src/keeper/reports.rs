@@ -35,6 +35,7 @@ impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
         (self.run, self.pulse, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
+        self.note_revocations(now, &mut Vec::new());
         self.follow_repairs(self.directories.latest().version);
         if std::mem::replace(&mut self.record.may_be_ahead, true) {
             let stored = self.record.checkpoint.cursor.map_or(0, |it| it.next.0);
@@ -146,6 +147,7 @@ impl State {
             }
             Report::Left(from, trouble) => events.push(Event::Switched { from, trouble }),
         }
+        self.note_revocations(now, events);
         Ok(())
     }
 
@@ -264,9 +266,10 @@ impl State {
             self.unsaved = true;
             events.push(match found {
                 Found::Alert(alert) => {
-                    let silent =
-                        self.preferences
-                            .silences(&alert, self.time_ms(now), TimeZone::system);
+                    // A correction is announced if what it corrects would be.
+                    let silences =
+                        |it| (self.preferences).silences(it, self.time_ms(now), TimeZone::system);
+                    let silent = silences(&alert) && self.inbox.corrected(&alert).all(silences);
                     let got_ms = self.sure_time_ms(now).max(alert.published_ms.unwrap_or(0));
                     let entry = self.entry(&alert, now);
                     self.inbox.add(alert, got_ms);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::digests::Digests;
 use super::enrolment::Enrolment;
-use super::event::Fork;
+use super::event::{Event, Fork};
 use super::inbox::{Alert, Inbox, InboxEntry};
 use super::member::{Joined, Member};
 use super::preferences::Preferences;
@@ -38,6 +38,8 @@ pub(crate) struct State {
     pub pulse: Option<Pulse>,
     /// Whether something must be stored before the app is told of it.
     pub unsaved: bool,
+    /// Why a run's last try at that failed, if it did.
+    pub unstored: Option<String>,
     pub(super) run: Run,
 }
 
@@ -53,6 +55,11 @@ pub(super) struct Run {
     pub heard: Moment,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
+    /// The versions of the directory, in force and latest, by which `revoked` are so.
+    pub versions: (u32, u32),
+    pub revoked: Vec<OrganizerId>,
+    /// The app has been told that the storage fails.
+    pub told_unstored: bool,
 }
 
 /// What the phone has noted about its reading.
@@ -127,6 +134,7 @@ impl State {
             window: Window::default(),
             pulse: None,
             unsaved: false,
+            unstored: None,
             run: Run::default(),
         }
     }
@@ -136,12 +144,40 @@ impl State {
     pub fn adopt(&mut self, stored: Self) {
         let mine = std::mem::replace(self, stored);
         (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
+        if mine.unsaved {
+            (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
+            self.record = Record {
+                repairs: self.record.repairs,
+                damaged: self.record.damaged,
+                ..mine.record
+            };
+            if mine.directories.latest().version > self.directories.latest().version {
+                self.directories = mine.directories;
+            }
+            for (alert, got_ms) in mine.inbox.iter() {
+                if self.member.shown.insert(alert.identity()) {
+                    self.inbox.add(alert.clone(), *got_ms);
+                }
+            }
+        }
         for scanned in mine.member.enrolments {
             let mut enrolments = self.member.enrolments.iter_mut();
             if let Some(stored) = enrolments.find(|it| it.number == scanned.number) {
-                stored.contact = scanned.contact;
+                // A block is all that another handle can change.
+                let shown_from = stored.shown_from;
+                *stored = scanned;
+                stored.shown_from = shown_from;
+                self.inbox.name(stored.number, &stored.person);
             }
         }
+    }
+
+    /// Whether the storage has begun or ceased to fail since the last call.
+    pub fn storage_event(&mut self) -> Option<Event> {
+        let fails = self.unstored.is_some();
+        let is_news = std::mem::replace(&mut self.run.told_unstored, fails) != fails;
+        let failure = |cause| Event::CannotStore { cause };
+        is_news.then(|| self.unstored.clone().map_or(Event::Stored, failure))
     }
 
     pub fn bucket(&self) -> Bucket {
@@ -214,7 +250,7 @@ impl State {
             return Err(Error::NoSuchAlert(*id));
         }
         let ids: HashSet<_> = ids.iter().collect();
-        Ok(self.inbox.delete(|alert, _| ids.contains(&alert.id)))
+        Ok(self.delete_where(|alert, _| ids.contains(&alert.id)))
     }
 
     /// Deletes the alerts that have been kept for as long as the member wants.
@@ -222,8 +258,16 @@ impl State {
         if let Some(keep_ms) = self.preferences.keep_ms {
             let now_ms = self.sure_time_ms(now);
             let is_old = |_: &_, got_ms: u64| got_ms.saturating_add(keep_ms) <= now_ms;
-            self.unsaved |= self.inbox.delete(is_old) > 0;
+            self.unsaved |= self.delete_where(is_old) > 0;
         }
+    }
+
+    fn delete_where(&mut self, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
+        let count = self.inbox.delete(chosen);
+        if count > 0 {
+            self.member.shown.extend(self.inbox.identities());
+        }
+        count
     }
 
     pub fn entry(&self, alert: &Alert, now: Moment) -> InboxEntry {

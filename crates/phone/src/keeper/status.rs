@@ -6,6 +6,7 @@ use lantern_protocol::{Bucket, OrganizerId, PageNumber};
 use serde::Serialize;
 
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
+use super::event::Event;
 use super::member::Left;
 use super::state::State;
 use crate::clock::Moment;
@@ -71,16 +72,13 @@ pub enum Standing {
 impl Status {
     /// Whether no alert means that none was sent.
     pub fn is_healthy(&self) -> bool {
-        let is_silenced =
-            |it: &OrganizerStatus| matches!(it.standing, Standing::Waiting | Standing::Unenrolled);
         let is_reached = |it: &OrganizerStatus| it.standing == Standing::Active;
         let is_chosen =
             |it: &OrganizerStatus| matches!(it.standing, Standing::Blocked | Standing::Left);
         !self.cut_off
             && !self.overflowed
             && self.forked_pages.is_empty()
-            && !self.organizers.iter().any(is_silenced)
-            && (self.organizers.iter().any(is_reached) || self.organizers.iter().all(is_chosen))
+            && (self.organizers.iter()).all(|it| is_reached(it) || is_chosen(it))
     }
 }
 
@@ -118,6 +116,27 @@ impl State {
         let gap_ms = self.directories.at_time(as_of_ms).settings.page_gap_ms();
         let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
         allowed_ms.saturating_sub(unmoved_ms.max(self.time_ms(now).saturating_sub(as_of_ms)))
+    }
+
+    /// Tells of each organizer who has left the directory since the last call. A version can come
+    /// long before it is in force.
+    pub(super) fn note_revocations(&mut self, now: Moment, events: &mut Vec<Event>) {
+        let in_force = self.directories.at_time(self.time_ms(now)).version;
+        let versions = (in_force, self.directories.latest().version);
+        if std::mem::replace(&mut self.run.versions, versions) == versions {
+            return;
+        }
+        let mut revoked = self.status(now).organizers;
+        revoked.retain(|it| it.standing == Standing::Removed);
+        let known = std::mem::replace(
+            &mut self.run.revoked,
+            revoked.iter().map(|it| it.id).collect(),
+        );
+        let new = revoked.into_iter().filter(|it| !known.contains(&it.id));
+        events.extend(new.map(|it| Event::Revoked {
+            organizer: it.id,
+            organizer_name: it.name,
+        }));
     }
 
     /// With the time since that last changed, if it is known.

@@ -109,6 +109,35 @@ fn a_member_who_has_left_asks_for_what_she_did_before_and_shows_nothing() {
 }
 
 #[test]
+fn a_phone_with_two_organizers_says_so_once_when_one_is_revoked() {
+    let mut world = World::new(1, |_| {});
+    let other = lantern_protocol::OrganizerId(1);
+    let card = lantern_protocol::Identity::generate(&mut world.rng).card();
+    world.amend(|directory| {
+        let mut entry = directory.organizers[0].clone();
+        (entry.id, entry.name, entry.card) = (other, "Other".into(), card);
+        directory.organizers.push(entry);
+    });
+    world.first_directory = world.directories.clone();
+    world.member.add_contact(other, world.pair.clone());
+    world.publish(5);
+    world.amend(|directory| directory.organizers.truncate(1));
+    world.publish(5);
+    world.amend(|directory| directory.name.push('!'));
+    world.publish(5);
+    let mut trial = Trial::new(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    let revoked = trial.events.iter().filter_map(|(_, event)| match event {
+        Event::Revoked { organizer_name, .. } => Some(organizer_name),
+        _ => None,
+    });
+    assert!(revoked.eq(["Other"]));
+    assert!(!trial.state.status(at(world.now_ms())).is_healthy());
+    trial.state.member.leave(other, None).unwrap();
+    assert!(trial.state.status(at(world.now_ms())).is_healthy());
+}
+
+#[test]
 fn urgent_alerts_pass_a_mute_and_quiet_hours() {
     let mut world = World::new(1, |_| {});
     let urgent = Content {

@@ -4,6 +4,7 @@
 
 mod clocks;
 mod congestion;
+mod corrections;
 mod enrolments;
 mod faults;
 mod light;

@@ -151,6 +151,52 @@ fn a_run_obeys_a_block_from_elsewhere_and_keeps_a_text_that_is_half_read() {
 }
 
 #[test]
+fn a_run_keeps_what_it_cannot_store_and_adds_it_to_what_others_stored_meanwhile() {
+    for failing in ["phone.db-journal", "mirror.db-journal"] {
+        let mut world = World::new(1, |_| {});
+        let ids = [(); 3].map(|()| {
+            let id = world.send(100);
+            world.publish(2);
+            id
+        });
+        let folder = stored_phone(&world);
+        let journal = folder.path().join(failing);
+        let (mut store, mut state) = Store::open(folder.path()).unwrap();
+        let mut told = Vec::new();
+        for (number, page) in world.pages.iter().enumerate() {
+            if number == 2 {
+                fs::remove_file(&journal).unwrap();
+                fs::create_dir(&journal).unwrap();
+            } else if number == 5 {
+                fs::remove_dir(&journal).unwrap();
+                let mut other = Phone::open(folder.path()).unwrap();
+                assert_eq!(other.delete(&ids[..1]).unwrap(), 1);
+            }
+            let report = Report::Pages(vec![verified(&world, &page.bytes)]);
+            let apply = |state: &mut State| state.apply(report, at(page.saved_ms), &mut Vec::new());
+            store.update(&mut state, true, apply).unwrap();
+            told.extend(state.storage_event().map(|event| (number, event)));
+        }
+        assert!(
+            matches!(
+                told[..],
+                [(2, Event::CannotStore { .. }), (5, Event::Stored)]
+            ),
+            "{told:?}"
+        );
+        let phone = Phone::open(folder.path()).unwrap();
+        assert!(
+            phone
+                .inbox()
+                .iter()
+                .map(|it| it.alert.id)
+                .eq([ids[2], ids[1]])
+        );
+        assert_eq!(phone.status().repairs, 0);
+    }
+}
+
+#[test]
 fn other_handles_see_how_far_a_run_has_got_until_it_ends() {
     let folder = stored_phone(&World::new(1, |_| {}));
     let lock = Store::open(folder.path())

@@ -4,6 +4,9 @@
 //! can be fetched again. A damaged copy is written anew from the other when the phone is next opened.
 //! Other processes may join or block while the phone runs, so each change takes the folder's lock and
 //! first checks whether the state in memory is still the stored one.
+//!
+//! A run outlasts a full disk. An alert is what fills it, so a run that ended then would show the
+//! relays when one came.
 
 mod database;
 mod format_1;
@@ -34,6 +37,8 @@ pub(crate) struct Store {
     copies: [Database; 2],
     /// What both copies held when this handle last read or wrote them.
     rows: Rows,
+    /// A write has failed since, so either copy may hold something else.
+    in_doubt: bool,
 }
 
 impl Store {
@@ -66,6 +71,7 @@ impl Store {
             folder: folder.into(),
             copies: COPIES.map(|name| Database(folder.join(name))),
             rows: Rows::default(),
+            in_doubt: false,
         }
     }
 
@@ -80,7 +86,8 @@ impl Store {
     }
 
     /// Brings `state` up to date and changes it. It is stored only if the change says that it must be.
-    /// `running` is whether this handle has read pages past the stored cursor.
+    /// `running` is whether this handle has read pages past the stored cursor. If so, a failure of
+    /// the disk is only noted in `state`, and the next call tries again.
     pub fn update<T>(
         &mut self,
         state: &mut State,
@@ -88,33 +95,49 @@ impl Store {
         change: impl FnOnce(&mut State) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let _lock = self.lock()?;
-        if self.copies[0].generation() != self.rows.generation() {
+        let carry_on = |outcome| match outcome {
+            Err(Error::Database(cause)) if running => Ok(Some(cause.to_string())),
+            Err(Error::Io(cause)) if running => Ok(Some(cause.to_string())),
+            outcome => outcome.map(|()| None),
+        };
+        let mut failure = carry_on(self.refresh(state, running))?;
+        if !running {
+            state.pulse = RunLock::pulse(&self.folder);
+        }
+        let value = change(state)?;
+        if state.unsaved && failure.is_none() {
+            failure = carry_on(self.save(state))?;
+            state.unsaved = failure.is_some();
+        }
+        state.unstored = failure;
+        Ok(value)
+    }
+
+    fn refresh(&mut self, state: &mut State, running: bool) -> Result<(), Error> {
+        if self.in_doubt || self.copies[0].generation() != self.rows.generation() {
             match (self.load()?, running) {
                 (stored, true) => state.adopt(stored),
                 (stored, false) => *state = stored,
             }
         }
-        if !running {
-            state.pulse = RunLock::pulse(&self.folder);
-        }
-        let value = change(state)?;
-        if std::mem::take(&mut state.unsaved) {
-            self.save(state)?;
-        }
-        Ok(value)
-    }
-
-    fn save(&mut self, state: &State) -> Result<(), Error> {
-        let old = std::mem::take(&mut self.rows);
-        let new = Rows::of(state, old.generation().map_or(0, |it| it + 1));
-        let erases = old.0.get(&MEMBER) != new.0.get(&MEMBER)
-            || old.0.keys().any(|key| !new.0.contains_key(key));
-        (self.copies.iter()).try_for_each(|copy| copy.write(&old, &new, erases))?;
-        self.rows = new;
         Ok(())
     }
 
-    /// Leaves both copies whole and equal.
+    fn save(&mut self, state: &State) -> Result<(), Error> {
+        let new = Rows::of(state, self.rows.generation().map_or(0, |it| it + 1));
+        let was_in_doubt = std::mem::replace(&mut self.in_doubt, true);
+        for copy in &self.copies {
+            let read = was_in_doubt.then(|| copy.read()).transpose()?;
+            let old = read.as_ref().map_or(&self.rows, |it| &it.rows);
+            let erases = old.0.get(&MEMBER) != new.0.get(&MEMBER)
+                || old.0.keys().any(|key| !new.0.contains_key(key));
+            copy.write(old, &new, erases)?;
+        }
+        (self.rows, self.in_doubt) = (new, false);
+        Ok(())
+    }
+
+    /// Leaves both copies whole and equal, if the disk allows.
     fn load(&mut self) -> Result<State, Error> {
         let found = [self.copies[0].read()?, self.copies[1].read()?];
         let whole = found
@@ -145,12 +168,16 @@ impl Store {
         // The damaged go first, so that a crash always leaves one copy.
         let mut copies: Vec<_> = self.copies.iter().zip(&found).zip(damaged).collect();
         copies.sort_by_key(|((_, held), damaged)| (!damaged, held.rows.0.len()));
-        for ((copy, held), damaged) in copies {
-            if damaged {
-                copy.rewrite(&self.rows)?;
-            } else if held.rows != self.rows {
-                copy.write(&held.rows, &self.rows, true)?;
-            }
+        let mend = |((copy, held), damaged): ((&Database, &Contents), bool)| match damaged {
+            true => copy.rewrite(&self.rows),
+            false if held.rows != self.rows => copy.write(&held.rows, &self.rows, true),
+            false => Ok(()),
+        };
+        let mended = copies.into_iter().try_for_each(mend);
+        self.in_doubt = mended.is_err();
+        // With no whole copy on the disk, what was salvaged is here alone.
+        if !found.iter().any(|it| it.rows.is_whole()) {
+            mended?;
         }
         Ok(state)
     }
@@ -167,16 +194,14 @@ impl Store {
         Ok(Rows(copies.into_iter().flat_map(|rows| rows.0).collect()))
     }
 
-    pub fn save_lookback(&self, window: &Window) -> Result<(), Error> {
+    /// It only saves data, so a full disk is no failure.
+    pub fn save_lookback(&self, window: &Window) {
         let pages: Vec<_> = window
             .pages
             .iter()
             .map(|it| it.certified().encode())
             .collect();
-        Ok(files::replace(
-            &self.folder.join(LOOKBACK_FILE),
-            &pages.concat(),
-        )?)
+        _ = files::replace(&self.folder.join(LOOKBACK_FILE), &pages.concat());
     }
 
     /// `None` if the file is missing or damaged. The reader then fetches the pages again.

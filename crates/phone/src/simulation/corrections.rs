@@ -1,0 +1,129 @@
+//! Alerts and their corrections, of which a phone may get any, in any order.
+
+use lantern_notification::Content;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::scenarios::verified;
+use super::world::{BEGINS_MS, World};
+use super::{Trial, at};
+use crate::keeper::State;
+use crate::report::Report;
+use crate::{AlertId, Event, Kind};
+
+/// Later alerts have smaller ids, so that no order by id can pass.
+fn id(nth: u64) -> AlertId {
+    AlertId(100 - nth)
+}
+
+fn nth(nth: u64, corrects: Option<u64>) -> Content {
+    Content {
+        corrects: corrects.map(id),
+        ..Content::new(id(nth), Kind::Vote, BEGINS_MS + nth, "text")
+    }
+}
+
+fn phone() -> (World, State) {
+    let world = World::new(1, |_| {});
+    let state = Trial::new(&world, 0).state;
+    (world, state)
+}
+
+/// What the app is told of `content`.
+fn deliver((world, state): &mut (World, State), content: Content) -> Option<Event> {
+    world.send_content(content);
+    world.publish(1);
+    let (page, mut events) = (world.pages.last().unwrap(), Vec::new());
+    let report = Report::Pages(vec![verified(world, &page.bytes)]);
+    state.apply(report, at(page.saved_ms), &mut events).unwrap();
+    (events.into_iter()).find(|it| matches!(it, Event::Shown(_) | Event::Silent(_)))
+}
+
+#[test]
+fn all_but_the_latest_are_marked_and_a_correction_of_nothing_held_says_so() {
+    for seed in 0..60 {
+        let (phone, rng) = (&mut phone(), &mut StdRng::seed_from_u64(seed));
+        // Agents of release 0.3.0 named any earlier alert of the thread.
+        let names_any = seed % 3 == 0;
+        let mut coming = Vec::from_iter((0..4).filter(|_| names_any || rng.random_bool(0.7)));
+        coming.shuffle(rng);
+        deliver(phone, nth(50, None));
+        for (count, &next) in (1..).zip(&coming) {
+            let named = (next > 0).then(|| rng.random_range(0..next) * u64::from(names_any));
+            let Some(Event::Shown(told)) = deliver(phone, nth(next, named)) else {
+                panic!("seed {seed}: {next} was not shown");
+            };
+            let (entries, held) = (phone.1.entries(at(BEGINS_MS)), &coming[..count]);
+            assert!(entries.contains(&told), "seed {seed}");
+            if names_any && count < 4 {
+                continue;
+            }
+            let stands = |nth| {
+                let entry = entries.iter().find(|it| it.alert.id == id(nth)).unwrap();
+                (entry.corrected_by, entry.lacks_original)
+            };
+            assert_eq!(stands(50), (None, false));
+            for &it in held {
+                let latest = held.iter().copied().max().filter(|latest| *latest > it);
+                let is_first_held = held.iter().all(|other| *other >= it);
+                let right = (latest.map(id), it > 0 && is_first_held);
+                assert_eq!(stands(it), right, "seed {seed}: {it} of {held:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_correction_is_announced_if_anything_that_it_corrects_would_be() {
+    let urgent = Content {
+        urgent: true,
+        ..nth(0, None)
+    };
+    let of_another_kind = Content {
+        kind: Kind::Safety,
+        ..nth(0, None)
+    };
+    for (original, announced) in [
+        (urgent, true),
+        (of_another_kind, true),
+        (nth(0, None), false),
+    ] {
+        let phone = &mut phone();
+        phone.1.preferences.muted = vec![Kind::Vote];
+        for content in [original, nth(1, Some(0)), nth(2, Some(1))] {
+            let event = deliver(phone, content).unwrap();
+            assert_eq!(matches!(event, Event::Shown(_)), announced);
+        }
+    }
+}
+
+#[test]
+fn deleting_a_correction_leaves_nothing_that_it_corrects_even_if_that_comes_later() {
+    let phone = &mut phone();
+    deliver(phone, nth(1, Some(0)));
+    deliver(phone, nth(2, Some(0)));
+    assert_eq!(phone.1.delete(&[id(2)]).unwrap(), 2);
+    assert!(deliver(phone, nth(0, None)).is_none());
+    let event = deliver(phone, nth(3, Some(0)));
+    assert!(matches!(event, Some(Event::Shown(entry)) if entry.lacks_original));
+}
+
+#[test]
+fn a_correction_finds_the_original_of_her_earlier_enrolment_and_not_another_persons() {
+    for (name, is_hers) in [("Ada", true), ("Ben", false)] {
+        let phone = &mut phone();
+        phone.1.member.enrolments[0].person = Some("Ada".into());
+        deliver(phone, nth(0, None));
+        phone.0.pair = phone.0.enrol_again();
+        let mut again = phone.0.member.enrolments[1].clone();
+        again.person = Some(name.into());
+        phone.1.member.enrolments.push(again);
+        deliver(phone, nth(1, Some(0)));
+        let [correction, original] = &phone.1.entries(at(BEGINS_MS))[..] else {
+            panic!("both are held");
+        };
+        assert_eq!(original.corrected_by.is_some(), is_hers);
+        assert_eq!(correction.lacks_original, !is_hers);
+    }
+}
