@@ -1,7 +1,7 @@
 //! Following one shard's receipts from three replicas at a time, so that no one can hold them back.
 //!
 //! One sends the receipts, and the others only their numbers. When a number comes and its receipt does
-//! not, the replica that sent the number takes over.
+//! not, the replica that sent the number takes over, as far as the [`Downlink`] allows.
 //!
 //! Every new receipt is checked, and every choice here rests on public events alone. An agent that
 //! checked only while it had real columns out would give itself away by refusing a forged one.
@@ -15,6 +15,8 @@ use lantern_round::ToRelay;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::Downlink;
+
 /// Two are honest, and so the one that lies cannot keep a receipt from counting as shared.
 const SOURCES: usize = 3;
 /// The place of the one that sends receipts.
@@ -25,9 +27,9 @@ const SHARERS: usize = 2;
 const GRACE_SHARE: u32 = 10;
 /// Receipts whose rounds are remembered. A source that is further behind is left.
 const KEPT_RECEIPTS: usize = 8;
-/// After this long with no receipt, the next one may have been pruned or be hours back, so the
-/// agent starts again from the newest. Columns of the rounds that it skips are made again.
-const LOST_PLACE_MS: u64 = 120_000;
+/// An agent that is further behind starts again from the newest receipt. She has offered in few of
+/// the rounds that she skips, if any, and their columns are made again.
+const MOST_BACKLOG: u64 = 8;
 /// The next two offers can go before a round's receipt comes.
 const MOST_LAG_ROUNDS: u64 = 2;
 
@@ -156,16 +158,50 @@ impl Follower {
     /// The newest round whose receipt two replicas have, so that an honest one has it for every agent.
     /// A leader can be the only one to hold a certificate, and show it to whom it likes.
     pub fn shared_round(&self, settings: &Settings) -> Option<Round> {
+        let shared = self.shared_number(settings)?;
+        Some(*self.rounds.range(..=shared).next_back()?.1)
+    }
+
+    fn shared_number(&self, settings: &Settings) -> Option<PageNumber> {
         let mut numbers = Vec::from_iter(self.reached.values().copied());
         numbers.sort_unstable();
-        let shared = (numbers.into_iter()).nth_back(SHARERS.min(settings.replicas.into()) - 1)?;
-        Some(*self.rounds.range(..=shared).next_back()?.1)
+        (numbers.into_iter()).nth_back(SHARERS.min(settings.replicas.into()) - 1)
+    }
+
+    /// How many receipts she lacks, by what two replicas say or by the time since the last.
+    fn backlog(&self, settings: &Settings, now_ms: u64) -> u64 {
+        let told = self.shared_number(settings).zip(self.next);
+        let told = told.map_or(0, |(last, next)| {
+            last.0.saturating_add(1).saturating_sub(next.0)
+        });
+        told.max(now_ms.saturating_sub(self.heard_ms) / settings.page_gap_ms())
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.sources[FOLLOWED].relay.is_none()
+    }
+
+    pub(crate) fn heard_ms(&self) -> u64 {
+        self.heard_ms
+    }
+
+    /// The replica that is followed, if it is silent or lacks a receipt that both others have told of.
+    /// One liar's false numbers cannot make it so.
+    pub(crate) fn late_source(&self, now_ms: u64) -> Option<RelayId> {
+        let [followed, watched @ ..] = &self.sources;
+        let is_overdue = |it: &Source| it.announced.is_some_and(|(due_ms, _)| due_ms <= now_ms);
+        let is_late = followed.expires_ms <= now_ms || watched.iter().all(is_overdue);
+        followed.relay.filter(|_| is_late)
     }
 
     /// The federation has voided the end of the shard's log, whose page numbers will come again.
     pub fn handle_repair(&mut self) {
-        self.lose_place();
-        self.sources.iter_mut().for_each(|it| it.expires_ms = 0);
+        (self.next, self.offered, self.is_anchored) = (None, None, false);
+        self.reached.clear();
+        self.rounds.clear();
+        for source in &mut self.sources {
+            (source.announced, source.expires_ms) = (None, 0);
+        }
     }
 
     /// `relay` has refused, or its link has ended.
@@ -181,18 +217,30 @@ impl Follower {
     pub fn poll_switch(
         &mut self,
         linked: impl Iterator<Item = RelayId> + Clone,
+        downlink: &mut Downlink,
         settings: &Settings,
         now_ms: u64,
         rng: &mut impl Rng,
     ) -> Vec<(RelayId, ToRelay)> {
-        let (shard, mut frames) = (self.shard, self.poll_takeover(settings, now_ms));
+        let (shard, patience_ms) = (self.shard, downlink.patience_ms(settings));
+        // Any advance is progress. A replica that only drips falls behind, until it is too far.
+        let is_advancing = now_ms < self.heard_ms + grace_ms(settings) + patience_ms
+            && !self.is_idle()
+            && self.next.is_some()
+            && self.backlog(settings, now_ms) <= MOST_BACKLOG;
+        let mut frames = match is_advancing {
+            true => Vec::new(),
+            false => self.poll_takeover(downlink, settings, now_ms),
+        };
         for nth in 0..SOURCES {
             let Source {
                 relay: old,
                 expires_ms,
                 ..
             } = self.sources[nth];
-            if now_ms < expires_ms {
+            if now_ms < expires_ms + old.map_or(0, |_| patience_ms)
+                || (nth == FOLLOWED && is_advancing)
+            {
                 continue;
             }
             self.tried
@@ -210,9 +258,13 @@ impl Follower {
             let Some(&chosen) = choices.choose(rng) else {
                 continue;
             };
-            if now_ms > self.heard_ms + LOST_PLACE_MS.max(4 * silence_ms(settings)) {
-                self.lose_place();
-            }
+            let request = match nth {
+                FOLLOWED => self.follow(self.next, downlink, settings, now_ms),
+                _ => Some(ToRelay::Watch { shard }),
+            };
+            let Some(request) = request else {
+                continue;
+            };
             self.sources[nth] = Source {
                 relay: Some(chosen),
                 asked_ms: now_ms,
@@ -220,13 +272,6 @@ impl Follower {
                 announced: None,
             };
             frames.extend(old.map(|old| (old, ToRelay::Unfollow { shard })));
-            let request = match nth {
-                FOLLOWED => ToRelay::Follow {
-                    shard,
-                    from: self.next,
-                },
-                _ => ToRelay::Watch { shard },
-            };
             frames.push((chosen, request));
         }
         frames
@@ -234,34 +279,50 @@ impl Follower {
 
     /// The frames with which the source whose receipt has been overdue longest changes places with the
     /// one that is followed.
-    fn poll_takeover(&mut self, settings: &Settings, now_ms: u64) -> Vec<(RelayId, ToRelay)> {
+    fn poll_takeover(
+        &mut self,
+        downlink: &mut Downlink,
+        settings: &Settings,
+        now_ms: u64,
+    ) -> Vec<(RelayId, ToRelay)> {
         let announcements = (self.sources.iter().enumerate())
             .filter_map(|(nth, it)| Some((it.announced?, it.relay?, nth)));
-        let overdue = (announcements.min())
-            .filter(|((due_ms, _), ..)| now_ms >= self.taken_over_until_ms.max(*due_ms));
+        let patience_ms = downlink.patience_ms(settings);
+        let overdue = (announcements.min()).filter(|((due_ms, _), ..)| {
+            now_ms >= self.taken_over_until_ms.max(*due_ms) + patience_ms
+        });
         let Some(((_, number), prompt, nth)) = overdue else {
+            return Vec::new();
+        };
+        let from = self.next.filter(|_| self.is_anchored).or(Some(number));
+        let Some(request) = self.follow(from, downlink, settings, now_ms) else {
             return Vec::new();
         };
         self.sources[nth].announced = None;
         self.sources.swap(FOLLOWED, nth);
         self.taken_over_until_ms = now_ms + grace_ms(settings);
-        let (shard, from) = (
-            self.shard,
-            self.next.filter(|_| self.is_anchored).or(Some(number)),
-        );
-        let late = (self.sources[nth].relay).map(|late| (late, ToRelay::Watch { shard }));
-        Vec::from_iter(
-            [(prompt, ToRelay::Follow { shard, from })]
-                .into_iter()
-                .chain(late),
-        )
+        let watch = ToRelay::Watch { shard: self.shard };
+        let late = (self.sources[nth].relay).map(|late| (late, watch));
+        Vec::from_iter([(prompt, request)].into_iter().chain(late))
     }
 
-    fn lose_place(&mut self) {
-        (self.next, self.offered, self.is_anchored) = (None, None, false);
-        self.reached.clear();
-        self.rounds.clear();
-        self.sources.iter_mut().for_each(|it| it.announced = None);
+    /// The request for receipts, unless it must wait for the budget.
+    fn follow(
+        &mut self,
+        from: Option<PageNumber>,
+        downlink: &mut Downlink,
+        settings: &Settings,
+        now_ms: u64,
+    ) -> Option<ToRelay> {
+        let (shard, backlog) = (self.shard, self.backlog(settings, now_ms));
+        let from = from.filter(|_| backlog <= MOST_BACKLOG);
+        // The newest receipt is extra only if another replica is sending it too.
+        let receipts = from.map_or((!self.is_idle()).into(), |_| backlog.max(1));
+        downlink.spend(receipts, settings, now_ms).then_some(())?;
+        if backlog > MOST_BACKLOG {
+            (self.offered, self.is_anchored) = (None, false);
+        }
+        Some(ToRelay::Follow { shard, from })
     }
 }
 

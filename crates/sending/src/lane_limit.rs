@@ -1,6 +1,6 @@
 //! Using fewer lanes on a link that is too thin for them all.
 //!
-//! The rule sees only which offers came late. Offers have one size, real or not, so it never follows
+//! The rule sees only which offers and receipts came late. Offers have one size, real or not, so it never follows
 //! the alerts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,8 @@ use lantern_protocol::{RelayId, Round, Shard};
 const WINDOW_ROUNDS: u64 = 4;
 /// The link is too thin if more than one offer in this many is late.
 const LATE_SHARE: usize = 4;
+/// An offer that sat in a queue is called late only when it arrives, so it is kept for this many windows.
+const KEPT_WINDOWS: u64 = 4;
 /// Windows without trouble before one more lane is tried. Each failed try doubles it, up to the most.
 const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
@@ -20,8 +22,15 @@ pub struct LaneLimit {
     /// `None` while all lanes are in use.
     limit: Option<u16>,
     window: u64,
-    /// For each offer of this window, how many more relays must call it late, and those that may.
-    offers: BTreeMap<(Shard, Round), (usize, BTreeSet<RelayId>)>,
+    /// For each recent offer, its window, how many more relays must call it late, and those that may.
+    offers: BTreeMap<(Shard, Round), (u64, usize, BTreeSet<RelayId>)>,
+    /// Of this window's offers, how many there are and how many are late.
+    made: usize,
+    late: usize,
+    /// Earlier windows' offers that were called late in this one.
+    overdue: usize,
+    /// Receipts were late in this window, so complaints may be too.
+    was_crowded: bool,
     calm_windows: u32,
     failed_tries: u32,
     is_trying: bool,
@@ -34,9 +43,7 @@ impl LaneLimit {
     pub fn lanes(&mut self, round: Round, listed: u16) -> u16 {
         if std::mem::replace(&mut self.window, round.0 / WINDOW_ROUNDS) < self.window {
             self.judge(listed);
-        } else if self.is_trying
-            && self.late() * LATE_SHARE > self.offers.len() / WINDOW_ROUNDS as usize
-        {
+        } else if self.is_trying && self.is_troubled() {
             self.end_try(listed);
         }
         self.limit.unwrap_or(listed).min(listed)
@@ -55,23 +62,34 @@ impl LaneLimit {
         relays: impl Iterator<Item = RelayId>,
     ) {
         let relays = BTreeSet::from_iter(relays);
-        self.offers
-            .insert((shard, round), (relays.len().clamp(1, 2), relays));
+        let offer = (self.window, relays.len().clamp(1, 2), relays);
+        self.offers.insert((shard, round), offer);
+        self.made += 1;
     }
 
     /// A relay has called the offer late, or its link would not take it. Only those that were to get
     /// it count, once each.
     pub fn handle_late(&mut self, relay: RelayId, shard: Shard, round: Round) {
-        if let Some((needed, relays)) = self.offers.get_mut(&(shard, round)) {
-            *needed = needed.saturating_sub(relays.remove(&relay).into());
+        if let Some((window, needed, relays)) = self.offers.get_mut(&(shard, round))
+            && *needed > 0
+            && relays.remove(&relay)
+        {
+            *needed -= 1;
+            match *window == self.window {
+                true => self.late += usize::from(*needed == 0),
+                false => self.overdue += usize::from(*needed == 0),
+            }
         }
     }
 
-    fn late(&self) -> usize {
-        self.offers
-            .values()
-            .filter(|(needed, _)| *needed == 0)
-            .count()
+    /// Many replicas' receipts are late together. That takes no lanes, but none come back meanwhile.
+    pub fn handle_crowded(&mut self) {
+        self.was_crowded = true;
+    }
+
+    /// Whether as many offers are late as would make one round thin.
+    fn is_troubled(&self) -> bool {
+        (self.late + self.overdue) * LATE_SHARE > self.made / WINDOW_ROUNDS as usize
     }
 
     /// At the first signs, before a queue has built up.
@@ -82,17 +100,24 @@ impl LaneLimit {
     }
 
     fn judge(&mut self, listed: u16) {
-        let is_thin = self.late() * LATE_SHARE > self.offers.len();
-        self.offers.clear();
+        let is_thin = self.late * LATE_SHARE > self.made;
+        // A want of complaints means nothing if no offer went, or no complaint could come.
+        let is_calm = self.made > 0 && !self.was_crowded && !self.is_troubled();
+        (self.made, self.late, self.overdue, self.was_crowded) = (0, 0, 0, false);
+        (self.offers).retain(|_, (window, ..)| *window + KEPT_WINDOWS > self.window);
         let lanes = self.limit.unwrap_or(listed);
         if std::mem::take(&mut self.is_draining) {
             return;
         }
-        if is_thin && self.is_trying {
+        if !is_calm && self.is_trying {
             return self.end_try(listed);
         }
         if is_thin {
             (self.calm_windows, self.limit) = (0, Some((lanes / 2).max(1)));
+            return;
+        }
+        if !is_calm {
+            self.calm_windows = 0;
             return;
         }
         let was_trying = std::mem::take(&mut self.is_trying);
@@ -138,6 +163,25 @@ mod tests {
         assert_eq!(limit.limit(), Some(3));
         assert_eq!(run(limit, 1000..4000, |_| 0).last(), Some(&8));
         assert_eq!(limit.limit(), None);
+    }
+
+    #[test]
+    fn no_lane_comes_back_while_complaints_or_receipts_are_held_up() {
+        let troubles: [fn(&mut LaneLimit, Round); 2] = [
+            |limit, _| limit.handle_crowded(),
+            |limit, round| {
+                (0..4).for_each(|it| limit.handle_late(RelayId(it), Shard(0), Round(round.0 - 5)))
+            },
+        ];
+        for trouble in troubles {
+            let limit = &mut LaneLimit::default();
+            run(limit, 0..16, |_| 4);
+            for round in 16..200 {
+                assert_eq!(run(limit, round..round + 1, |_| 0), [1]);
+                trouble(limit, Round(round));
+            }
+            assert_eq!(run(limit, 200..300, |_| 0).last(), Some(&8));
+        }
     }
 
     #[test]

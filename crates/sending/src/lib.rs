@@ -4,9 +4,10 @@
 //! columns for each bucket, and leaves those for the next offer in the [`Handoff`]. The other half does
 //! all that a relay can see, and never waits for the first: [`Invites`] says which rounds to answer
 //! and when, [`LaneLimit`] with how many lanes, and [`Assignment::offers`] takes whatever is in the
-//! handoff and makes up the rest with cover. A [`Follower`] gets each shard's receipts.
+//! handoff and makes up the rest with cover. [`Followers`] get each shard's receipts.
 
 mod class;
+mod downlink;
 mod follow;
 mod handoff;
 mod invites;
@@ -16,6 +17,7 @@ mod queue;
 mod sender;
 mod table;
 
+pub use downlink::{Downlink, Followers};
 pub use follow::Follower;
 pub use handoff::{Handoff, Lane, Plan};
 pub use invites::{CLOCK_TOLERANCE_MS, Invites, Rejection};

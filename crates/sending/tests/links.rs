@@ -7,7 +7,7 @@ use lantern_protocol::{
     Settings, Shard,
 };
 use lantern_round::{Invite, Task, ToRelay};
-use lantern_sending::{Follower, Invites, Rejection};
+use lantern_sending::{Downlink, Follower, Invites, Rejection};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -111,7 +111,13 @@ impl Relays {
     fn asked(&mut self, follower: &mut Follower, now_ms: u64) -> Vec<(RelayId, Option<u64>)> {
         let directory = &self.keys.directory;
         let linked = directory.replicas(SHARD).iter().copied();
-        let frames = follower.poll_switch(linked, &directory.settings, now_ms, &mut self.rng);
+        let frames = follower.poll_switch(
+            linked,
+            &mut Downlink::default(),
+            &directory.settings,
+            now_ms,
+            &mut self.rng,
+        );
         Vec::from_iter(frames.into_iter().filter_map(|(relay, frame)| match frame {
             ToRelay::Follow { from, .. } => Some((relay, from.map(|page| page.0))),
             ToRelay::Watch { .. } => Some((relay, None)),
@@ -245,8 +251,9 @@ fn a_receipt_that_does_not_follow_its_number_is_asked_of_the_other_replica() {
     // A lie takes the place back, and skips nothing.
     follower.handle_published(PageNumber(u64::MAX), first, &relays.directories, 2200);
     assert!(follower.handle_receipt(&relays.receipt(3, 3), second, &relays.directories, 2300));
+    assert_eq!(relays.asked(follower, 2499), [], "a receipt has just come");
     assert_eq!(
-        relays.asked(follower, 2400),
+        relays.asked(follower, 2500),
         [(first, Some(4)), (second, None)]
     );
 }

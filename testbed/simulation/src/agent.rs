@@ -9,7 +9,7 @@ use lantern_notification::{Alert, AlertId, Content, Kind, Pair, Priority};
 use lantern_protocol::founding::Local;
 use lantern_protocol::{Bucket, Directories, OrganizerId, Receipt, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
-use lantern_sending::{Batch, Follower, Handoff, Invites, Notification, Sender, Source};
+use lantern_sending::{Batch, Followers, Handoff, Invites, Notification, Sender, Source};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -43,7 +43,7 @@ pub struct Agent {
     handoff: Arc<Handoff>,
     sender: Sender,
     invites: Invites,
-    followers: Vec<Follower>,
+    followers: Followers,
     /// One for each half, so that real work moves no draw that a relay could see.
     visible_rng: StdRng,
     secret_rng: StdRng,
@@ -102,7 +102,7 @@ impl Agent {
             device,
             handoff,
             invites: Invites::new(identity.public_key(), directory.settings.shards, Round(0)),
-            followers: directory.settings.all_shards().map(Follower::new).collect(),
+            followers: Followers::new(&directory.settings),
             visible_rng: StdRng::from_rng(rng),
             secret_rng: StdRng::from_rng(rng),
         }
@@ -142,7 +142,7 @@ impl Agent {
         self.sender = Sender::new(directory.clone(), &self.device, self.handoff.clone(), rng);
         let key = lantern_protocol::PublicKey(self.device.verifying_key().to_bytes());
         self.invites = Invites::new(key, directory.settings.shards, self.invites.last_answered());
-        self.followers = directory.settings.all_shards().map(Follower::new).collect();
+        self.followers = Followers::new(&directory.settings);
         let unsaved = self.fates.iter().filter(|(_, fate)| fate.1.is_none());
         Vec::from_iter(unsaved.map(|(it, _)| *it))
             .into_iter()
@@ -151,9 +151,7 @@ impl Agent {
 
     pub(crate) fn handle_unlinked(&mut self, relay: RelayId) {
         let settings = &self.directories.latest().settings;
-        self.followers
-            .iter_mut()
-            .for_each(|it| it.handle_loss(relay, settings));
+        self.followers.handle_loss(relay, settings);
     }
 
     pub(crate) fn handle(
@@ -185,12 +183,12 @@ impl Agent {
             ToAgent::Receipt(_) if matches!(self.flaw, Some(Flaw::HearsOneReplica(it)) if it != from) =>
                 {}
             ToAgent::Published { shard, number } => {
-                let follower = &mut self.followers[usize::from(shard.0)];
+                let follower = self.followers.of(shard).expect("a shard");
                 follower.handle_published(number, from, &directories, true_ms);
                 self.restore_credit(shard);
             }
             ToAgent::Receipt(certified) => {
-                let follower = &mut self.followers[usize::from(certified.receipt.shard.0)];
+                let follower = self.followers.of(certified.receipt.shard).expect("a shard");
                 if follower.handle_receipt(&certified, from, &directories, true_ms) {
                     self.settle(&certified.receipt, now_ms, true_ms);
                 }
@@ -251,25 +249,25 @@ impl Agent {
             let task = *assignment.task();
             self.outgoing
                 .extend(assignment.offers(u16::MAX, &self.handoff, &mut self.visible_rng));
-            self.followers[usize::from(task.shard().0)].handle_offer(task.round());
+            self.followers
+                .of(task.shard())
+                .expect("a shard")
+                .handle_offer(task.round());
             self.sender.handle_offer(task.shard(), now_ms);
             self.offered.push(task);
         }
-        for (shard, follower) in directory.settings.all_shards().zip(&mut self.followers) {
-            let replicas = directory.replicas(shard).iter().copied();
-            let linked = replicas.filter(|relay| linked.contains(relay));
-            self.outgoing.extend(follower.poll_switch(
-                linked,
-                &directory.settings,
-                true_ms,
-                &mut self.visible_rng,
-            ));
-        }
+        let (is_linked, rng) = (|relay| linked.contains(&relay), &mut self.visible_rng);
+        (self.outgoing).extend(self.followers.poll(directory, is_linked, true_ms, rng));
     }
 
     fn restore_credit(&mut self, shard: Shard) {
         let settings = &self.directories.latest().settings;
-        if let Some(round) = self.followers[usize::from(shard.0)].shared_round(settings) {
+        if let Some(round) = self
+            .followers
+            .of(shard)
+            .expect("a shard")
+            .shared_round(settings)
+        {
             self.invites.handle_shared(shard, round);
         }
     }

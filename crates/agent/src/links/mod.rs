@@ -17,9 +17,11 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use lantern_budget::Claimant;
 use lantern_link::dial::Proxy;
-use lantern_protocol::{CertifiedReceipt, Directories, Identity, PageNumber, RelayId, Shard};
+use lantern_protocol::{
+    CertifiedReceipt, Directories, Identity, PageNumber, RelayId, Shard, fresh,
+};
 use lantern_round::{ToAgent, ToRelay};
-use lantern_sending::{Follower, Handoff};
+use lantern_sending::{Follower, Followers, Handoff};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Duration, Instant, sleep_until};
 
@@ -41,7 +43,7 @@ pub struct Links {
     told_version: u32,
     offers: Offers,
     claimant: Claimant,
-    followers: Vec<Follower>,
+    followers: Followers,
     peers: Peers,
     started: Instant,
 }
@@ -73,7 +75,7 @@ impl Links {
             offers: Offers::new(dir, key, settings.shards, shared.clone()),
             shared,
             claimant: Claimant::new(key),
-            followers: settings.all_shards().map(Follower::new).collect(),
+            followers: Followers::new(settings),
             peers: Peers::new(
                 identity,
                 Duration::from_millis(2 * outage_ms(directory)),
@@ -100,7 +102,9 @@ impl Links {
                 _ = &mut stop => break,
                 () = &mut timer => {
                     for task in self.offers.poll(&self.directories, &self.peers) {
-                        self.followers[usize::from(task.shard().0)].handle_offer(task.round());
+                        if let Some(follower) = self.followers.of(task.shard()) {
+                            follower.handle_offer(task.round());
+                        }
                     }
                     if Instant::now() >= tick_due {
                         tick_due = Instant::now() + period;
@@ -121,13 +125,13 @@ impl Links {
         self.tell_directories();
         let directory = self.directories.at_time(now_ms());
         self.peers.dial(&self.directories, directory.version);
-        let (steady_ms, rng, settings) = (self.steady_ms(), &mut rand::rng(), &directory.settings);
-        for (shard, follower) in settings.all_shards().zip(&mut self.followers) {
-            let replicas = directory.replicas(shard).iter().copied();
-            let linked = replicas.filter(|relay| self.peers.is_linked(*relay));
-            for (relay, frame) in follower.poll_switch(linked, settings, steady_ms, rng) {
-                self.peers.send(relay, &frame);
-            }
+        let (steady_ms, rng) = (self.steady_ms(), &mut fresh::rng());
+        let is_linked = |relay| self.peers.is_linked(relay);
+        for (relay, frame) in self.followers.poll(directory, is_linked, steady_ms, rng) {
+            self.peers.send(relay, &frame);
+        }
+        if self.followers.is_crowded() {
+            self.offers.handle_crowded();
         }
         (self.claimant).add(self.shared.claims.swap(0, Ordering::Relaxed));
         let shares = self.claimant.poll_shares(&self.directories, now_ms(), rng);
@@ -152,11 +156,7 @@ impl Links {
             LinkEvent::Displaced => {
                 _ = self.shared.traffic.lock().displaced.insert(relay, now_ms())
             }
-            LinkEvent::Down => {
-                for follower in &mut self.followers {
-                    follower.handle_loss(relay, &latest.settings);
-                }
-            }
+            LinkEvent::Down => self.followers.handle_loss(relay, &latest.settings),
             LinkEvent::Frame(frame) => self.handle_frame(relay, frame),
         }
     }
@@ -180,7 +180,7 @@ impl Links {
                     &mut self.shared.traffic.lock().receipts_refused,
                     refusal.to_string(),
                 );
-                if let Some(follower) = self.followers.get_mut(usize::from(shard.0)) {
+                if let Some(follower) = self.followers.of(shard) {
                     follower.handle_loss(relay, &self.directories.latest().settings);
                 }
             }
@@ -193,7 +193,7 @@ impl Links {
 
     fn handle_receipt(&mut self, relay: RelayId, certified: CertifiedReceipt) {
         let (shard, steady_ms) = (certified.receipt.shard, self.steady_ms());
-        let Some(follower) = self.followers.get_mut(usize::from(shard.0)) else {
+        let Some(follower) = self.followers.of(shard) else {
             return;
         };
         if follower.handle_receipt(&certified, relay, &self.directories, steady_ms) {
@@ -212,7 +212,7 @@ impl Links {
 
     fn handle_published(&mut self, relay: RelayId, shard: Shard, number: PageNumber) {
         let steady_ms = self.steady_ms();
-        if let Some(follower) = self.followers.get_mut(usize::from(shard.0)) {
+        if let Some(follower) = self.followers.of(shard) {
             follower.handle_published(number, relay, &self.directories, steady_ms);
             self.restore_credit(shard);
         }
@@ -220,7 +220,11 @@ impl Links {
 
     fn restore_credit(&mut self, shard: Shard) {
         let settings = &self.directories.at_time(now_ms()).settings;
-        if let Some(round) = self.followers[usize::from(shard.0)].shared_round(settings) {
+        if let Some(round) = self
+            .followers
+            .of(shard)
+            .and_then(|it| it.shared_round(settings))
+        {
             self.offers.handle_shared(shard, round);
         }
     }
@@ -229,7 +233,7 @@ impl Links {
         match (self.directories.verify(file)).and_then(|next| self.directories.add(next)) {
             Ok(true) => {
                 for repair in &self.directories.latest().repairs {
-                    let follower = self.followers.get_mut(usize::from(repair.shard.0));
+                    let follower = self.followers.of(repair.shard);
                     follower.map(Follower::handle_repair);
                 }
                 self.tell_directories();

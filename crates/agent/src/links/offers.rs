@@ -93,6 +93,10 @@ impl Offers {
         self.invites.handle_shared(shard, round);
     }
 
+    pub fn handle_crowded(&mut self) {
+        self.lanes.handle_crowded();
+    }
+
     pub fn handle_refusal(&mut self, from: RelayId, shard: Shard, round: Round, refusal: Refusal) {
         if refusal == Refusal::Late {
             self.lanes.handle_late(from, shard, round);

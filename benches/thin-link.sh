@@ -1,0 +1,102 @@
+#!/usr/bin/env bash
+# Plays 41 lone alerts from each of several organizers, each behind a thin link of her own, to one
+# federation of the city's size. Prints how many were saved, and how soon. Needs root and iproute2.
+#
+#     benches/thin-link.sh LANTERN CASE...
+#
+# A CASE is KBIT:OUTAGE_S:ROSTER, and :LANTERN after it gives that organizer another build. The roster,
+# of 41 or more, sets her lanes. The link has that rate each way, packet headers included, and no delay.
+# Alerts go every 1.5 s, and the
+# outage, in which nothing answers, starts 10 s after the first.
+#
+# QUEUE_MS         What a link queues before it drops packets.
+# SECONDS_TO_RUN   From the first alert to the end.
+# KEEP             A folder for the agents' logs and the result.
+set -euo pipefail
+
+lantern=$(realpath "$1")
+shift
+cases=("$@") count=$# duration=${SECONDS_TO_RUN:-100}
+scratch=$(mktemp -d)
+# shellcheck source=benches/namespaces.sh
+source "$(dirname "$0")/namespaces.sh"
+
+mkdir "$scratch/load"
+for who in "${!cases[@]}"; do
+    IFS=: read -r _ _ roster _ <<<"${cases[who]}"
+    seq -f "$who,%.0f" $((1000000 * who)) $((1000000 * who + roster - 1)) >>"$scratch/load/roster.csv"
+    for nth in $(seq 0 40); do
+        member=$((1000000 * who + nth))
+        printf '{"at_ms":%d,"organizer":%d,"to":[%d],"kind":"safety","urgent":true,"text":"%s"}\n' \
+            $((1500 * nth)) "$who" "$member" "The water is off on floor $nth." >>"$scratch/load/sends.jsonl"
+    done
+done
+
+new_host hub
+# A bridge with no address of its own would change it when a port leaves.
+inside hub ip link add street up address 02:00:00:00:00:01 type bridge
+inside hub ip address add 10.1.0.1/16 dev street
+hosts=$(for relay in $(seq 0 47); do echo "10.1.0.1:$((7000 + relay)):$((8000 + relay))"; done)
+"$lantern" replay prepare "$scratch/load" --stage "$scratch/stage" --cold --buckets 256 \
+    --phones 0 --bystanders 0 --hosts "$(paste -sd, <<<"$hosts")"
+for relay in $(seq 0 47); do
+    "$lantern" relay found --dir "$scratch/stage/relay-$relay" >/dev/null
+    inside hub setsid -f "$lantern" relay run --dir "$scratch/stage/relay-$relay" >/dev/null 2>&1
+done
+
+start=$(($(date +%s) + 45))
+clients=()
+for who in "${!cases[@]}"; do
+    IFS=: read -r kbit outage _ build <<<"${cases[who]}"
+    new_host "o$who"
+    plug "o$who" street "10.1.1.$((who + 1))"
+    shape=(root tbf rate "${kbit}kbit" burst 4kb latency "${QUEUE_MS:-200}ms")
+    inside "o$who" tc qdisc add dev street "${shape[@]}"
+    inside hub tc qdisc add dev "o$who-street" "${shape[@]}"
+    inside "o$who" "${build:-$lantern}" replay organizers "$scratch/load" --stage "$scratch/stage" \
+        --part "$who/$count" --start "$start" --duration "$duration" \
+        --out "$scratch/record-$who" >"$scratch/agent-$who.log" 2>&1 &
+    clients+=($!)
+    if ((outage > 0)); then
+        (
+            sleep $((start + 10 - $(date +%s)))
+            inside hub ip link set "o$who-street" nomaster
+            sleep "$outage"
+            inside hub ip link set "o$who-street" master street
+        ) &
+    fi
+done
+inside hub "$lantern" replay phones "$scratch/load" --stage "$scratch/stage" --start "$start" \
+    --duration "$duration" --out "$scratch/record-phones" >"$scratch/phones.log" 2>&1 &
+clients+=($!)
+
+# Every 10 s: the kbit/s that each link carried down and up, and the packets that it dropped.
+sent() { inside "$1" tc -s qdisc show dev "$2" | awk '/Sent/ { print $2, $7 + 0 }'; }
+while (($(date +%s) < start + duration)); do
+    for who in "${!cases[@]}"; do
+        echo "$(($(date +%s) - start)) $who $(sent hub "o$who-street") $(sent "o$who" street)"
+    done
+    sleep 10
+done | awk '{
+    if ($2 in at) {
+        kbit = 0.008 / ($1 - at[$2])
+        printf "%s%5d %4d /%5d %4d |", $2 ? "" : sprintf("\n%4d s |", $1),
+            ($3 - down[$2]) * kbit, $4 - lost_down[$2], ($5 - up[$2]) * kbit, $6 - lost_up[$2]
+        fflush()
+    }
+    at[$2] = $1; down[$2] = $3; lost_down[$2] = $4; up[$2] = $5; lost_up[$2] = $6
+} END { print "" }'
+
+for client in "${clients[@]}"; do wait "$client"; done
+"$lantern" replay merge "$scratch/load" --stage "$scratch/stage" --out "$scratch/result" \
+    "$scratch"/record-* >"$scratch/merge.log"
+echo "Lanes: $(tr -d ' \n' <"$scratch/result/summary.json" | grep -o '"lanes":{[^}]*}' | cut -d: -f2-)"
+if [[ -n ${KEEP:-} ]]; then mkdir -p "$KEEP" && cp -R "$scratch"/{*.log,result} "$KEEP"; fi
+for who in "${!cases[@]}"; do
+    awk -F, -v who="$who" 'NR > 1 && int($1 / 41) == who && $3 == "saved" {
+        print ($4 - 1500 * ($1 % 41)) / 1000, $4 / 1000
+    }' "$scratch/result/deliveries.csv" | sort -n | awk -v name="${cases[who]}" '
+        { wait[NR] = $1; if ($2 > last) last = $2 }
+        END { printf "%s: %d of 41 saved; waits: median %.1f s, longest %.1f s; the last at %.0f s\n",
+            name, NR, wait[int((NR + 1) / 2)], wait[NR], last }'
+done
