@@ -6,79 +6,14 @@ mod support;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::{Command, Stdio};
-use std::time::Duration;
 
-use lantern_agent::http::{Client, Endpoint};
-use lantern_agent::{Listed, Stage, Status};
+use lantern_agent::{Listed, Stage};
 use lantern_console::import::Report;
-use lantern_mesh::{Mesh, Plan};
-use tempfile::TempDir;
 
-use support::{LANTERN, PASSPHRASE, command, create_agent, printed, within};
-
-struct Organizer {
-    client: Client,
-    endpoint: Endpoint,
-    /// Stops the agent when dropped.
-    _mesh: Mesh,
-    root: TempDir,
-}
-
-fn org(root: &TempDir, line: &str) -> Command {
-    command(root, &format!("org {line}"))
-}
+use support::PASSPHRASE;
+use support::organizer::{Organizer, org};
 
 impl Organizer {
-    fn start() -> Self {
-        let root = TempDir::new().unwrap();
-        let mesh = Mesh::found(LANTERN, root.path(), Plan::small(1)).unwrap();
-        let dir = root.path().join("lantern-org");
-        create_agent(&mesh, 0, &dir);
-        let mut run = org(&root, "run --listen 127.0.0.1:0");
-        mesh.spawn(run.stdout(Stdio::null())).map(drop).unwrap();
-        let client = within(Duration::from_secs(90), || Client::open(&dir).ok());
-        let client = client.expect("the agent never started");
-        let endpoint = std::fs::read(dir.join("endpoint.json")).unwrap();
-        Self {
-            client,
-            endpoint: serde_json::from_slice(&endpoint).unwrap(),
-            _mesh: mesh,
-            root,
-        }
-    }
-
-    /// What the command prints, or its complaint.
-    fn import(&self, text: &str, options: &str) -> Result<String, String> {
-        std::fs::write(self.root.path().join("list.csv"), text).unwrap();
-        let output = org(&self.root, &format!("import list.csv {options}"))
-            .output()
-            .unwrap();
-        match output.status.success() {
-            true => Ok(String::from_utf8(output.stdout).unwrap()),
-            false => Err(String::from_utf8(output.stderr).unwrap()),
-        }
-    }
-
-    fn person(&self, id: &str) -> Listed {
-        self.client.get(&format!("people/{id}"), &()).unwrap()
-    }
-
-    fn run(&self, line: &str) -> String {
-        printed(org(&self.root, line).output().unwrap())
-    }
-
-    fn enrol(&self, id: &str) {
-        let invitation = self.run(&format!("invite {id}"));
-        let join = format!("member join --dir {id} --federation directories {invitation}");
-        let reply = printed(command(&self.root, &join).output().unwrap());
-        self.run(&format!("accept {reply}"));
-    }
-
-    fn count(&self) -> u64 {
-        self.client.get::<Status>("status", &()).unwrap().people
-    }
-
     /// The status and the whole answer. `headers` may replace the host or the length.
     fn ask(&self, request: &str, headers: &[&str], body: &str) -> (u16, String) {
         let address = self.endpoint.url.strip_prefix("http://").unwrap();

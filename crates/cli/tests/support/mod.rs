@@ -2,6 +2,8 @@
 
 #![allow(dead_code, unused_imports, reason = "each test file uses a part")]
 
+pub mod organizer;
+
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 

@@ -2,7 +2,7 @@ use lantern_notification::RATCHET_MS;
 
 use super::*;
 use crate::roster::rows::pair;
-use crate::{Person, Stage, State, Upserted};
+use crate::{Person, Stage, State, Upsert, Upserted};
 
 fn person(id: &str, name: &str, group: &str) -> Person {
     Person {
@@ -242,4 +242,33 @@ fn a_receipt_from_the_far_future_erases_nothing_that_is_needed() {
     bench.send(to("0", "hall")).unwrap();
     bench.drain();
     assert_eq!(bench.texts("0"), ["hall"]);
+}
+
+#[test]
+fn a_uid_from_after_a_backup_never_leads_to_whoever_gets_its_number() {
+    let [mut one, mut other] = [(); 2].map(|()| Bench::new(1));
+    let uid = one.worker().person("0").unwrap().uid;
+    one.restart();
+    assert_eq!(one.worker().person(&uid).unwrap().person.id, "0");
+    assert!(matches!(
+        other.send(to(&uid, "yours")),
+        Err(Error::UnknownPerson(_))
+    ));
+}
+
+#[test]
+fn an_alert_follows_its_person_to_a_new_id_and_not_to_the_old_ids_next_holder() {
+    let mut bench = Bench::new(1);
+    let alert = bench.sent(steps::later(to("0", "your hearing"), steps::SOON_MS));
+    let moved = Upsert {
+        uid: Some(bench.worker().person("0").unwrap().uid),
+        ..person("7C", "Garcia", "north").into()
+    };
+    bench.worker().upsert(vec![moved]).unwrap();
+    bench.put("0", "Lopez", &[]);
+    bench.enrol("0", "lopez");
+    bench.restart();
+    bench.drain_after(alert);
+    assert_eq!(["0", "lopez"].map(|it| bench.texts(it).len()), [1, 0]);
+    assert_eq!(bench.alert(alert).to, Audience::People(vec!["7C".into()]));
 }
