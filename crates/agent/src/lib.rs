@@ -30,7 +30,7 @@ mod worker;
 use lantern_protocol::clock::now_ms;
 
 pub use error::{Affected, Error, Flagged, Refusal};
-pub use interface::{Agent, Import, Login, Restored, http};
+pub use interface::{Agent, EXPORT_HEADINGS, Import, Login, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
 pub use options::Options;
 pub use outbox::alert::{

@@ -332,3 +332,37 @@ fn damaged_files_never_panic() {
     }
     assert!(refused > seeds / 2, "the damage was too gentle");
 }
+
+#[test]
+fn a_wide_sheet_stops_only_its_own_import() {
+    let mut book = workbook();
+    let days = book.add_worksheet().set_name("Days").unwrap();
+    days.write_row(0, 0, 1..=366).unwrap();
+    let days = r#"<table:table table:name="Days"><table:table-row>
+        <table:table-cell table:number-columns-repeated="366" office:value="1"/>
+        </table:table-row></table:table>"#;
+    let files = [
+        (book.save_to_buffer().unwrap(), "sheet=Sheet2"),
+        (ods(&format!("{days}{ODS_SHEETS}")), "sheet=List"),
+    ];
+    for (file, chosen) in files {
+        assert_eq!(people(&file, "").len(), 3);
+        assert_eq!(people(&file, chosen).len(), 3);
+        assert_stops(&file, "sheet=Days", "256 columns");
+    }
+}
+
+#[test]
+fn an_error_in_an_edited_export_is_no_text() {
+    let mut book = Workbook::new();
+    let sheet = book.add_worksheet();
+    sheet
+        .write_row(0, 0, ["id", "Lantern status", "A", "B"])
+        .unwrap();
+    sheet.write_row(1, 0, ["1", "invited", "#N/A"]).unwrap();
+    let failed = rust_xlsxwriter::Formula::new("NA()").set_result("#N/A");
+    sheet.write(1, 3, failed).unwrap();
+    let file = book.save_to_buffer().unwrap();
+    assert_eq!(people(&file, ""), ["1//A=#N/A"]);
+    assert!(report(&file, "").unread.first[0].ends_with("error “#N/A”"));
+}

@@ -3,6 +3,8 @@
 //! Every cell that a person wrote is typed as text, so no spreadsheet takes it for a formula, a
 //! date or a number. A CSV file cannot say that without changing the text.
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Seek;
 
@@ -12,12 +14,23 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 
 use super::{Agent, aside};
-use crate::{AlertStatus, AlertsQuery, Audience, Error, Listed, PeopleQuery};
+use crate::{AlertStatus, AlertsQuery, Audience, Error, Listed, PeoplePage, PeopleQuery};
 
 const PAGE: usize = 2_000;
 /// As many as a sheet holds below its headings. More go on to another.
 const SHEET_ROWS: u32 = (1 << 20) - 1;
-const PEOPLE_HEADINGS: [&str; 5] = ["id", "name", "groups", "opted out", "Lantern status"];
+/// The columns of the roster that are not fields. An import knows an export by them. The last is
+/// there only if some fields have no column, and holds those as a JSON object.
+pub const EXPORT_HEADINGS: [&str; 6] = [
+    "id",
+    "name",
+    "groups",
+    "opted out",
+    "Lantern status",
+    "Lantern other fields",
+];
+/// An import reads 256 columns.
+const FIELD_COLUMNS: usize = 250;
 const ALERT_HEADINGS: [&str; 13] = [
     "alert",
     "due",
@@ -34,27 +47,52 @@ const ALERT_HEADINGS: [&str; 13] = [
     "text",
 ];
 
-type Row = Vec<String>;
+/// Cells, each with its column.
+type Row = Vec<(u16, String)>;
+
+/// Where a person's details go.
+struct Columns {
+    headings: Vec<String>,
+    of_fields: HashMap<String, u16>,
+    of_other_fields: Option<u16>,
+}
 
 impl Agent {
     /// An xlsx file that has no name.
     pub async fn export_people(&self) -> Result<File, Error> {
-        let fields = self.fields().await?;
-        let headings = PEOPLE_HEADINGS
-            .map(String::from)
-            .into_iter()
-            .chain(fields.clone());
-        let page = async |from: Option<u32>| {
-            let query = PeopleQuery {
-                from: from.unwrap_or(0),
-                limit: PAGE,
-                ..PeopleQuery::default()
-            };
-            let page = self.people(query).await?;
-            let rows = page.people.into_iter().map(|it| person(it, &fields));
+        let mut fields = self.fields().await?;
+        if fields.len() > FIELD_COLUMNS {
+            let holders = self.holders_of_fields().await?;
+            fields.sort_by_cached_key(|it| Reverse(holders.get(it).copied()));
+        }
+        let columns = Columns::new(fields);
+        let page = async |from| {
+            let page = self.people_from(from).await?;
+            let rows = page.people.into_iter().map(|it| columns.row(it));
             Ok((rows.collect(), page.next))
         };
-        export(headings.collect(), page).await
+        export(columns.headings.clone(), page).await
+    }
+
+    async fn people_from(&self, from: Option<u32>) -> Result<PeoplePage, Error> {
+        let query = PeopleQuery {
+            from: from.unwrap_or(0),
+            limit: PAGE,
+            ..PeopleQuery::default()
+        };
+        self.people(query).await
+    }
+
+    async fn holders_of_fields(&self) -> Result<HashMap<String, u32>, Error> {
+        let (mut holders, mut next) = (HashMap::new(), Some(0));
+        while next.is_some() {
+            let page = self.people_from(next).await?;
+            next = page.next;
+            for (field, _) in page.people.into_iter().flat_map(|it| it.person.fields) {
+                *holders.entry(field).or_default() += 1;
+            }
+        }
+        Ok(holders)
     }
 
     /// An xlsx file that has no name, with the newest alert first.
@@ -76,7 +114,7 @@ impl Agent {
 
 /// Holds a page or two in memory, however many there are.
 async fn export<P: Future<Output = Result<(Vec<Row>, Option<u32>), Error>>>(
-    headings: Row,
+    headings: Vec<String>,
     page: impl Fn(Option<u32>) -> P,
 ) -> Result<File, Error> {
     let (sender, mut pages) = mpsc::channel(1);
@@ -100,7 +138,7 @@ async fn export<P: Future<Output = Result<(Vec<Row>, Option<u32>), Error>>>(
 }
 
 fn write(
-    headings: &Row,
+    headings: &[String],
     rows: impl Iterator<Item = Row>,
     file: &mut File,
 ) -> Result<(), XlsxError> {
@@ -111,7 +149,7 @@ fn write(
         sheet.write_row_with_format(0, 0, headings, &text.clone().set_bold())?;
         sheet.set_freeze_panes(1, 0)?;
         for (number, row) in (1..=SHEET_ROWS).zip(&mut rows) {
-            for (column, cell) in (0..).zip(row).filter(|(_, cell)| !cell.is_empty()) {
+            for (column, cell) in row.into_iter().filter(|(_, cell)| !cell.is_empty()) {
                 sheet.write_string_with_format(number, column, cell, &text)?;
             }
         }
@@ -121,22 +159,50 @@ fn write(
     }
 }
 
-fn person(listed: Listed, fields: &[String]) -> Row {
-    let mut person = listed.person;
-    let quoted = |name: &String| match name.contains([',', ';', '|', '"']) {
-        true => format!("\"{}\"", name.replace('"', "\"\"")),
-        false => name.clone(),
-    };
-    let groups = Vec::from_iter(person.groups.iter().map(quoted)).join(", ");
-    let fixed = [
-        person.id,
-        person.name,
-        groups,
-        yes(listed.opted_out),
-        word(listed.stage),
-    ];
-    let value = |name| person.fields.remove(name).unwrap_or_default();
-    fixed.into_iter().chain(fields.iter().map(value)).collect()
+impl Columns {
+    /// The first of `fields` get columns.
+    fn new(fields: Vec<String>) -> Self {
+        let [usual @ .., others] = EXPORT_HEADINGS;
+        let mut headings = Vec::from(usual.map(String::from));
+        // An import takes the first column under each of those headings for ours.
+        let has_others = fields.len() > FIELD_COLUMNS || fields.iter().any(|it| it == others);
+        let of_other_fields = has_others.then_some(usual.len() as u16);
+        headings.extend(has_others.then(|| others.into()));
+        let fields = fields.into_iter().take(FIELD_COLUMNS);
+        let of_fields = fields.clone().zip(headings.len() as u16..).collect();
+        headings.extend(fields);
+        Self {
+            headings,
+            of_fields,
+            of_other_fields,
+        }
+    }
+
+    fn row(&self, listed: Listed) -> Row {
+        let mut person = listed.person;
+        let groups = Vec::from_iter(person.groups.iter().map(|it| group(it))).join(", ");
+        let (opted_out, stage) = (yes(listed.opted_out), word(listed.stage));
+        let mut row = cells([person.id, person.name, groups, opted_out, stage]);
+        let in_columns = (person.fields).extract_if(.., |it, _| self.of_fields.contains_key(it));
+        row.extend(in_columns.map(|(field, value)| (self.of_fields[&field], value)));
+        if let Some(column) = self.of_other_fields.filter(|_| !person.fields.is_empty()) {
+            row.push((column, serde_json::json!(person.fields).to_string()));
+        }
+        row
+    }
+}
+
+/// In quotes, unless it is plain words that no import would split or drop.
+fn group(name: &str) -> String {
+    let is_plain = |it: char| it.is_alphanumeric() || " -_'./&()".contains(it);
+    match name.chars().all(is_plain) && name.contains(char::is_alphanumeric) {
+        true => name.into(),
+        false => format!("\"{}\"", name.replace('"', "\"\"")),
+    }
+}
+
+fn cells(texts: impl IntoIterator<Item = String>) -> Row {
+    (0..).zip(texts).collect()
 }
 
 fn alert(alert: AlertStatus) -> Row {
@@ -149,7 +215,7 @@ fn alert(alert: AlertStatus) -> Row {
         Audience::People(ids) => ids.join(", "),
         Audience::RecipientsOf(earlier) => format!("the recipients of {earlier}"),
     };
-    vec![
+    cells([
         alert.alert.to_string(),
         time(Some(alert.send_ms)),
         time(alert.first_saved_ms),
@@ -163,7 +229,7 @@ fn alert(alert: AlertStatus) -> Row {
         time(alert.expires_ms),
         alert.corrects.map(|id| id.to_string()).unwrap_or_default(),
         alert.text,
-    ]
+    ])
 }
 
 fn time(unix_ms: Option<u64>) -> String {
@@ -198,8 +264,8 @@ mod tests {
             "TRUE",
         ];
         let mut file = tempfile::tempfile().unwrap();
-        let rows = texts.iter().map(|text| vec![text.to_string()]);
-        write(&vec!["=heading".into()], rows, &mut file).unwrap();
+        let rows = texts.iter().map(|text| cells([text.to_string()]));
+        write(&["=heading".into()], rows, &mut file).unwrap();
         let mut workbook = Xlsx::new(std::io::BufReader::new(file)).unwrap();
         assert!(workbook.worksheet_formula("Sheet1").unwrap().is_empty());
         let sheet = workbook.worksheet_range("Sheet1").unwrap();

@@ -23,6 +23,7 @@ use crate::profile::{Credential, Profile};
 use crate::store::Store;
 use crate::worker::{self, Job, Queues, Worker};
 use crate::{Error, Lock, Options, Status, device, threads};
+pub use export::EXPORT_HEADINGS;
 pub use import::Import;
 pub use logins::Login;
 pub use setup::Restored;

@@ -14,6 +14,7 @@ use super::{LANTERN, command, create_agent, printed, within};
 pub struct Organizer {
     pub client: Client,
     pub endpoint: Endpoint,
+    pub pid: u32,
     /// Stops the agent when dropped.
     _mesh: Mesh,
     pub root: TempDir,
@@ -38,12 +39,14 @@ impl Organizer {
         let dir = root.path().join("lantern-org");
         create(&root, &mesh);
         let mut run = org(&root, "run --listen 127.0.0.1:0");
-        mesh.spawn(run.stdout(Stdio::null())).map(drop).unwrap();
+        let agent = mesh.spawn(run.stdout(Stdio::null()));
+        let pid = agent.map(|it| it.id()).unwrap();
         let client = within(Duration::from_secs(90), || Client::open(&dir).ok());
         let client = client.expect("the agent never started");
         let endpoint = std::fs::read(dir.join("endpoint.json")).unwrap();
         Self {
             client,
+            pid,
             endpoint: serde_json::from_slice(&endpoint).unwrap(),
             _mesh: mesh,
             root,

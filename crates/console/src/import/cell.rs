@@ -1,19 +1,27 @@
-//! What one cell holds: a value, an id, a yes or a no, or a spreadsheet's failure to give any.
+//! What one cell holds: a value, an id, a placeholder, or a spreadsheet's failure to give any.
 
-use super::headings::{Consent, is_among, simplify};
+use super::headings::{is_among, simplify};
 use super::quote;
 
+/// A noncharacter, put before what a workbook gives as an error.
+pub const FAULT_MARK: char = '\u{fdd0}';
 /// Stands for a formula that has no result in the file.
-pub const UNCALCULATED: &str = "#UNCALCULATED!";
+pub const UNCALCULATED: &str = "\u{fdd0}#UNCALCULATED!";
 
 /// The errors, in the usual languages, that end in neither `!` nor `?`.
 const BARE_ERRORS: &str = "#N/A #N/D #N/B #NV #N/V #Н/Д #SAKNAS #YOK #GETTING_DATA";
-// These are as `simplify` leaves a value.
+/// As `simplify` leaves a value.
 const NO_ID: &str = "tbc tbd na none null new pending unknown";
-const YES: &str = "yes y true t 1 x on si sí sim oui ja vrai wahr verdadero";
-const NO: &str = "no n false f 0 off non não nein nee faux falsch falso";
-const OUT: &str = "unsubscribed unsubscribe optedout optout donotcontact spamcomplaint";
-const IN: &str = "subscribed optedin optin active";
+/// What databases and typists put where there is no value. "None" and "NA" may be values, and "Null" a name.
+const PLACEHOLDERS: &str = r"NULL null (null) <null> \N undefined NaT <NA> nan N/A n/a (blank)";
+/// How the day before any other, or after, is written. A date of nothing but zeros is one too.
+const NO_DATES: &str = "0001-01-01 01/01/0001 1/1/0001 1899-12-30 30/12/1899 12/30/1899 \
+    1900-01-00 00/01/1900 01/00/1900 1/0/1900 00.01.1900 9999-12-31 31/12/9999 12/31/9999";
+
+/// A workbook said that this cell is an error or has no result, whatever its text.
+pub fn is_marked_fault(cell: &str) -> bool {
+    cell.starts_with(FAULT_MARK)
+}
 
 /// An error such as `#REF!`, a formula in place of its result, or a column too narrow for its number.
 pub fn is_fault(cell: &str) -> bool {
@@ -27,7 +35,7 @@ pub fn is_fault(cell: &str) -> bool {
     } else if let Some(rest) = cell.strip_prefix('=') {
         rest.starts_with(|it: char| it.is_ascii_alphanumeric() || "($'".contains(it))
     } else {
-        cell == "NaN" || cell.strip_prefix("Err:").is_some_and(is_number)
+        is_marked_fault(cell) || cell == "NaN" || cell.strip_prefix("Err:").is_some_and(is_number)
     }
 }
 
@@ -42,6 +50,17 @@ pub fn value(cell: &str) -> &str {
         .unwrap_or(cell)
 }
 
+/// Stands where there is no value, and so is read as a blank.
+pub fn is_placeholder(value: &str) -> bool {
+    let date = value.split([' ', 'T']).next().unwrap_or_default();
+    let parts = || date.split(['-', '/', '.']);
+    let is_zeros = |part: &str| part.len() > 1 && part.bytes().all(|it| it == b'0');
+    is_among(value, PLACEHOLDERS)
+        || value.chars().all(|it| "-\u{2013}\u{2014}".contains(it))
+        || (date.starts_with(|it: char| it.is_ascii_digit())
+            && ((parts().all(is_zeros) && parts().count() == 3) || is_among(date, NO_DATES)))
+}
+
 /// The id in a cell that is not blank, or what is wrong with it.
 pub fn id(cell: &str, digits: Option<u8>) -> Result<String, String> {
     let id = value(cell);
@@ -53,7 +72,7 @@ pub fn id(cell: &str, digits: Option<u8>) -> Result<String, String> {
             "a spreadsheet has rounded its id to {}, as it does unless the column is text",
             quote(&id)
         )),
-        _ if word.is_empty() || is_among(&word, NO_ID) => {
+        _ if word.is_empty() || is_among(&word, NO_ID) || is_placeholder(&id) => {
             Err(format!("it has {} in place of an id", quote(&id)))
         }
         Some(digits) if is_number(&id) => Ok(with_digits(&id, digits.into())),
@@ -64,27 +83,15 @@ pub fn id(cell: &str, digits: Option<u8>) -> Result<String, String> {
 pub fn fault(cell: &str) -> String {
     match cell == UNCALCULATED || cell.starts_with('=') {
         true => "a formula that was never calculated".into(),
-        false => format!("the spreadsheet error {}", quote(cell)),
-    }
-}
-
-/// `None` if the cell says neither.
-pub fn has_opted_out(cell: &str, consent: Consent) -> Option<bool> {
-    let word = simplify(cell);
-    match consent {
-        _ if is_among(&word, OUT) => Some(true),
-        _ if cell.is_empty() || is_among(&word, IN) => Some(false),
-        Consent::Status => Some(false),
-        _ if is_among(&word, NO) => Some(consent == Consent::OptIn),
-        _ if is_among(&word, YES) || word.contains(|it: char| it.is_ascii_digit()) => {
-            Some(consent == Consent::OptOut)
-        }
-        _ => None,
+        false => format!(
+            "the spreadsheet error {}",
+            quote(cell.trim_start_matches(FAULT_MARK))
+        ),
     }
 }
 
 /// The digits of `7.0` or `1,234`, which a cell's format makes of a number.
-fn whole_number(text: &str) -> Option<String> {
+pub fn whole_number(text: &str) -> Option<String> {
     let whole = text.strip_suffix(".0").or(text.strip_suffix(".00"));
     let mut thousands = whole.unwrap_or(text).split(',');
     let is_whole =

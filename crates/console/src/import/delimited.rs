@@ -5,9 +5,8 @@ use std::io::Read;
 
 use encoding_rs::Encoding;
 
-use super::layout::{self, TOP_ROWS};
 use super::table::Table;
-use super::{Error, MAX_COLUMNS, MAX_ROW_BYTES, Options, quote};
+use super::{Error, MAX_COLUMNS, MAX_ROW_BYTES, Options, TOP_ROWS, layout, quote};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 /// Appended to the text. It comes out as a row of its own unless a quote was left open.

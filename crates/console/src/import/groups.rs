@@ -33,15 +33,26 @@ pub fn split(cell: &str) -> impl Iterator<Item = String> {
         rest = rest.trim_start_matches(|it: char| it.is_whitespace() || SEPARATORS.contains(&it));
         let text = Some(rest).filter(|it| !it.is_empty())?;
         let name;
-        (name, rest) = (quoted(text).or(text.split_once(SEPARATORS))).unwrap_or((text, ""));
-        Some(name)
+        if let Some(found) = quoted(text) {
+            (name, rest) = found;
+            return Some(Some(name.trim().replace("\"\"", "\"")));
+        }
+        let (short, after) = text.split_once(SEPARATORS).unwrap_or((text, ""));
+        (name, rest) = match short.find(LONG_SEPARATOR) {
+            Some(end) => (&text[..end], &text[end + LONG_SEPARATOR.len()..]),
+            None => (short, after),
+        };
+        Some(unquoted(name.trim()))
     });
-    let names = names.flat_map(|it| it.split(LONG_SEPARATOR)).map(str::trim);
-    let tidy = names.map(|it| match it.matches('"').count() {
-        1 => it.trim_matches('"').into(),
-        _ => it.replace("\"\"", "\""),
-    });
-    tidy.filter(|name: &String| name.contains(|it: char| !it.is_ascii_punctuation()))
+    names.flatten().filter(|it| !group_key(it).is_empty())
+}
+
+fn unquoted(name: &str) -> Option<String> {
+    let name = match name.matches('"').count() {
+        1 => name.trim_matches('"').into(),
+        _ => name.replace("\"\"", "\""),
+    };
+    Some(name).filter(|it: &String| it.contains(|it: char| !it.is_ascii_punctuation()))
 }
 
 /// What is between the quotes at the start of `text`, if they hold a whole name, and what follows.

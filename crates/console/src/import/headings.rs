@@ -9,6 +9,9 @@ const IDS_OF_SUBJECTS: &str = "id no nr num number # ref reference";
 const IDS_OF_PROGRAMS: &str = "uuid contactid recordid userid nationbuilderid vanid";
 const EMAILS: &str = "email emailaddress";
 const NAMES: &str = "name fullname displayname contactname nombre nom nome naam الاسم שם 姓名";
+/// What a contact that is not one person is called, where it has no first or last name.
+const COLLECTIVE_NAMES: &str = "householdname household organizationname organisationname \
+    organization organisation companyname company sortname fileas";
 const NAME_PARTS: [&str; 2] = [
     "firstname givenname forename fname first prénom vorname nombre",
     "lastname surname familyname lname last nom nachname apellido apellidos",
@@ -56,6 +59,13 @@ pub fn names<'a>(headings: impl Iterator<Item = &'a str>) -> Vec<usize> {
         [Some(first), Some(last)] => vec![first, last],
         parts => Vec::from_iter(find(NAMES).or(parts[0]).or(parts[1])),
     }
+}
+
+/// For a heading whose column can name someone who has nothing in the usual ones: the lower, the better.
+pub fn spare_name_rank(heading: &str) -> Option<usize> {
+    let heading = simplify(heading);
+    let mut all = NAMES.split(' ').chain(COLLECTIVE_NAMES.split(' '));
+    all.position(|it| it == heading || after_subject(&heading, it))
 }
 
 pub fn is_name_part(heading: &str) -> bool {

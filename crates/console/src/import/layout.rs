@@ -1,23 +1,24 @@
 //! Which row has the headings, and what each column means.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashSet};
 
+use lantern_agent::{EXPORT_HEADINGS, group_key};
 use serde::{Deserialize, Serialize};
 
+use super::cell::{self, FAULT_MARK};
 use super::headings::{self, Consent, id_rank, same};
-use super::table::{Row, Table};
-use super::{Error, Options, Report, quote};
+use super::table::{Row, STATUS_HEADING, Table};
+use super::{Error, Options, Report, TOP_ROWS, quote};
 
-/// Headings are looked for in this many rows that are not blank.
-pub const TOP_ROWS: usize = 50;
-
-/// The headings of the agent's own export. Its other columns are fields, whatever they are called.
-const EXPORTED: [(&str, Role); 5] = [
-    ("id", Role::Id),
-    ("name", Role::Name),
-    ("groups", Role::Groups),
-    ("opted out", Role::OptOut),
-    ("Lantern status", Role::Skip),
+/// The roles of the [`EXPORT_HEADINGS`]. An export's other columns are fields, whatever they are called.
+const EXPORTED: [Role; 6] = [
+    Role::Id,
+    Role::Name,
+    Role::Groups,
+    Role::OptOut,
+    Role::Skip,
+    Role::Field,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +35,7 @@ pub enum Role {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
-    /// Unique in the file. A field takes it as its name.
+    /// Unique in the file. A field takes it as its name, unless the file is the agent's own export.
     pub heading: String,
     pub role: Role,
     pub example: String,
@@ -50,6 +51,14 @@ pub struct Layout {
     pub id: usize,
     /// In the order in which they are joined.
     pub names: Vec<usize>,
+    /// For a row that has nothing in those, such as a household's. The first that is filled counts.
+    pub spare_names: Vec<usize>,
+    /// The file is the agent's own export, whose headings are exactly the names of fields.
+    pub is_export: bool,
+    /// Each column's name as a field.
+    pub field_names: Vec<String>,
+    /// An export's column of the fields that have none of their own.
+    pub other_fields: Option<usize>,
     /// The columns that can say that someone has opted out.
     pub consents: Vec<(usize, Consent)>,
 }
@@ -71,8 +80,13 @@ impl Layout {
         let above = |row: &Row| row.number <= report.header_row;
         let first = table.rows().take_while(above).count();
         report.columns = columns(table, header, first);
-        let names = guess(&mut report.columns, options);
         let columns = &mut report.columns;
+        let export = header.filter(|row| row.filled().any(|it| it == STATUS_HEADING));
+        let mut field_names = Vec::from_iter(columns.iter().map(|it| it.heading.clone()));
+        let (names, other_fields) = match export {
+            Some(header) => read_export(header, columns, &mut field_names),
+            None => (guess(columns, options), None),
+        };
         let names = assign(columns, names, options)?;
         let ids = Vec::from_iter((0..columns.len()).filter(|it| columns[*it].role == Role::Id));
         let [id] = ids[..] else {
@@ -86,11 +100,16 @@ impl Layout {
             headings::consent(&column.heading),
         ) {
             (Role::OptOut, consent) => Some((index, consent.unwrap_or(Consent::OptOut))),
-            (Role::Field, Some(Consent::Status)) => Some((index, Consent::Status)),
+            (Role::Field, Some(Consent::Status)) if export.is_none() => {
+                Some((index, Consent::Status))
+            }
             _ => None,
         };
         let headed =
             header.and_then(|row| (0..row.width()).rposition(|it| !row.cell(it).is_empty()));
+        let is_spare = |it: &usize| columns[*it].role == Role::Field && export.is_none();
+        let rank = |it: usize| Some((headings::spare_name_rank(&columns[it].heading)?, it));
+        let spare_names = BTreeSet::from_iter((0..columns.len()).filter(is_spare).filter_map(rank));
         Ok(Self {
             first,
             header_row: report.header_row,
@@ -98,8 +117,21 @@ impl Layout {
             headed: headed.map_or(columns.len(), |it| it + 1),
             id,
             names,
+            spare_names: spare_names.into_iter().map(|it| it.1).collect(),
+            is_export: export.is_some(),
+            field_names,
+            other_fields: other_fields.filter(|it| columns[*it].role == Role::Field),
             consents: columns.iter().enumerate().filter_map(consent).collect(),
         })
+    }
+
+    /// The columns that give this row's name.
+    pub fn names_in(&self, row: Row) -> &[usize] {
+        let is_filled = |it: &usize| !cell::is_placeholder(row.cell(*it));
+        match self.spare_names.iter().find(|it| is_filled(it)) {
+            Some(spare) if !self.names.iter().any(is_filled) => std::slice::from_ref(spare),
+            _ => &self.names,
+        }
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = usize> {
@@ -130,7 +162,7 @@ fn columns(table: &Table, header: Option<Row>, first: usize) -> Vec<Column> {
         (Some(header), Some(_)) => header.width(),
         _ => table.rows().map(Row::width).max().unwrap_or(0),
     };
-    let mut columns = Vec::<Column>::new();
+    let (mut columns, mut taken) = (Vec::new(), HashSet::new());
     for index in 0..width {
         let words = header.map_or("", |row| row.cell(index)).split_whitespace();
         let given = Vec::from_iter(words).join(" ");
@@ -140,7 +172,7 @@ fn columns(table: &Table, header: Option<Row>, first: usize) -> Vec<Column> {
             "" => format!("Column {}", letters(index)),
             given => given[..given.floor_char_boundary(100)].into(),
         };
-        while columns.iter().any(|it| same(&it.heading, &heading)) {
+        while !taken.insert(group_key(&heading)) {
             heading += &format!(" ({})", letters(index));
         }
         let role = match &given {
@@ -150,7 +182,7 @@ fn columns(table: &Table, header: Option<Row>, first: usize) -> Vec<Column> {
             it if it.is_empty() && example.is_empty() => Role::Skip,
             _ => Role::Field,
         };
-        let example = format!("{example:.60}");
+        let example = format!("{:.60}", example.trim_start_matches(FAULT_MARK));
         columns.push(Column {
             heading,
             role,
@@ -160,16 +192,28 @@ fn columns(table: &Table, header: Option<Row>, first: usize) -> Vec<Column> {
     columns
 }
 
+/// Returns the columns of the name, and that of the other fields.
+fn read_export(
+    header: Row,
+    columns: &mut [Column],
+    field_names: &mut [String],
+) -> (Vec<usize>, Option<usize>) {
+    for (index, (column, name)) in columns.iter_mut().zip(field_names).enumerate() {
+        if !header.cell(index).is_empty() {
+            (column.role, *name) = (Role::Field, header.cell(index).into());
+        }
+    }
+    let own = EXPORT_HEADINGS.map(|own| (0..columns.len()).find(|it| header.cell(*it) == own));
+    for (index, role) in own.into_iter().zip(EXPORTED) {
+        index.inspect(|it| columns[*it].role = role);
+    }
+    let [_, name, .., other_fields] = own;
+    (Vec::from_iter(name), other_fields)
+}
+
 /// Marks the likeliest columns for ids, of which she must choose if there are several, and returns
 /// the columns of the name.
 fn guess(columns: &mut [Column], options: &Options) -> Vec<usize> {
-    if columns.iter().any(|it| same(&it.heading, EXPORTED[4].0)) {
-        for column in columns.iter_mut() {
-            let own = EXPORTED.iter().find(|it| same(it.0, &column.heading));
-            column.role = own.map_or(Role::Field, |it| it.1);
-        }
-        return Vec::from_iter(columns.iter().position(|it| it.role == Role::Name));
-    }
     let rank = |column: &Column| id_rank(&column.heading, options);
     if let Some(best) = columns.iter().filter_map(rank).min() {
         let likeliest = columns.iter_mut().filter(|it| rank(it) == Some(best));

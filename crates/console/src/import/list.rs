@@ -11,7 +11,7 @@ use super::layout::{Layout, Role};
 use super::report::LISTED;
 use super::rows::{Kind, Survey};
 use super::table::{Row, Table};
-use super::{Error, MAX_GROUPS, Options, Repeats, Report, cell, headings, quote};
+use super::{Error, MAX_GROUPS, Options, Repeats, Report, cell, consent, headings, quote};
 
 const SAMPLE: usize = 5;
 
@@ -20,7 +20,7 @@ pub struct List {
     table: Table,
     pub(super) layout: Layout,
     pub(super) options: Options,
-    /// The columns that are kept as merge fields, by the keys of their headings.
+    /// The columns that are kept as merge fields, by [`field_key`].
     fields: HashMap<String, usize>,
     index: Index,
 }
@@ -45,6 +45,8 @@ pub struct Entry {
     pub opted_out: bool,
     /// The columns whose cells hold a spreadsheet's fault, and so say nothing.
     unread: Vec<usize>,
+    /// The columns of the name, or of what stands in for it, are among them.
+    is_name_unread: bool,
 }
 
 impl List {
@@ -95,29 +97,30 @@ impl List {
 
     /// What becomes of someone on the roster. What the file does not say is kept.
     pub fn update(&self, mut known: Person, entry: Entry) -> Person {
-        let (Entry { person, unread, .. }, layout) = (entry, &self.layout);
+        let (person, unread, layout) = (entry.person, entry.unread, &self.layout);
         let is_read = |column: usize| !unread.contains(&column);
-        let has_name = layout.names.iter().all(|it| is_read(*it)) || known.name.is_empty();
+        let has_name = !entry.is_name_unread || known.name.is_empty();
         let is_part = |it: &usize| headings::is_name_part(&layout.columns[*it].heading);
         let is_shortened = matches!(&layout.names[..], [only] if is_part(only))
             && is_part_of_name(&person.name, &known.name);
-        if !layout.names.is_empty() && has_name && !is_shortened {
+        if (!layout.names.is_empty() || known.name.is_empty()) && has_name && !is_shortened {
             known.name = person.name;
         }
-        // A heading that changed case is still the same field.
-        let mut fields = person.fields;
-        known
-            .fields
-            .retain(|field, value| match self.fields.get(&group_key(field)) {
-                Some(column) if is_read(*column) => {
-                    *value = fields
-                        .remove(&layout.columns[*column].heading)
-                        .unwrap_or_default();
-                    !value.is_empty()
-                }
-                _ => true,
-            });
-        known.fields.extend(fields);
+        let mut added = person.fields.clone();
+        known.fields.retain(|field, value| {
+            let column = self.fields.get(&field_key(layout, field));
+            let Some(name) = column
+                .filter(|it| is_read(**it))
+                .map(|it| &layout.field_names[*it])
+            else {
+                return true;
+            };
+            added.remove(name);
+            let new = person.fields.get(name).cloned().unwrap_or_default();
+            let was_blank = std::mem::replace(value, new).is_empty();
+            was_blank || !value.is_empty()
+        });
+        known.fields.extend(added);
         let mut groups = layout.with_role(Role::Groups).peekable();
         if !self.options.keep_groups && groups.peek().is_some() && groups.all(is_read) {
             known.groups.clear();
@@ -160,17 +163,25 @@ impl List {
     }
 
     fn describe(&self, row: Row, spellings: &Spellings) -> Result<Entry, String> {
-        let Layout {
-            columns, names, id, ..
-        } = &self.layout;
-        let is_unread =
-            |it: &usize| columns[*it].role != Role::Skip && cell::is_fault(row.cell(*it));
-        let unread = Vec::from_iter((0..columns.len()).filter(is_unread));
-        let value = |column: usize| match unread.binary_search(&column).is_ok() {
-            true => "",
-            false => cell::value(row.cell(column)),
+        let (layout, is_exported) = (&self.layout, row.is_exported());
+        let (columns, names) = (&layout.columns, layout.names_in(row));
+        let is_fault = match is_exported {
+            true => cell::is_marked_fault,
+            false => cell::is_fault,
         };
-        let id = cell::id(row.cell(*id), self.options.id_digits)?;
+        let is_unread = |it: &usize| columns[*it].role != Role::Skip && is_fault(row.cell(*it));
+        let unread = Vec::from_iter((0..columns.len()).filter(is_unread));
+        let value = |column: usize| match cell::value(row.cell(column)) {
+            _ if unread.binary_search(&column).is_ok() => "",
+            _ if is_exported => row.cell(column),
+            value if cell::is_placeholder(value) => "",
+            value if columns[column].role == Role::Groups && headings::same(value, "none") => "",
+            value => value,
+        };
+        let id = match (value(layout.id), self.options.id_digits) {
+            (id, None) if is_exported && !id.is_empty() => id.into(),
+            (_, digits) => cell::id(row.cell(layout.id), digits)?,
+        };
         let groups_in = |column| groups::split(value(column)).map(|it| spellings.of(&it));
         let field = |column: &usize| {
             let value = match columns[*column].role {
@@ -178,7 +189,7 @@ impl List {
                 Role::Groups => Vec::from_iter(groups_in(*column)).join(", "),
                 _ => value(*column).into(),
             };
-            (!value.is_empty()).then(|| (columns[*column].heading.clone(), value))
+            (!value.is_empty()).then(|| (layout.field_names[*column].clone(), value))
         };
         let add_to = self.options.add_to.as_deref().map(str::trim);
         let add_to = add_to
@@ -186,9 +197,18 @@ impl List {
             .map(|it| spellings.of(it));
         let groups = self.layout.with_role(Role::Groups).flat_map(groups_in);
         let words = names.iter().flat_map(|it| value(*it).split_whitespace());
+        let mut fields: BTreeMap<String, String> = match layout.other_fields.map_or("", value) {
+            "" => BTreeMap::new(),
+            json => serde_json::from_str(json)
+                .map_err(|_| format!("{} is not a JSON object of texts", quote(json)))?,
+        };
+        fields.extend(self.fields.values().filter_map(field));
         let person = Person {
-            name: Vec::from_iter(words).join(" "),
-            fields: self.fields.values().filter_map(field).collect(),
+            name: match names {
+                [only] if is_exported => value(*only).into(),
+                _ => Vec::from_iter(words).join(" "),
+            },
+            fields,
             groups: groups.chain(add_to).collect(),
             id,
         };
@@ -196,7 +216,7 @@ impl List {
         let mut opted_out = false;
         for (column, consent) in &self.layout.consents {
             let (heading, value) = (&columns[*column].heading, value(*column));
-            opted_out |= cell::has_opted_out(value, *consent).ok_or_else(|| {
+            opted_out |= consent::has_opted_out(value, *consent).ok_or_else(|| {
                 format!(
                     "{} is neither yes nor no, under {}",
                     quote(value),
@@ -207,6 +227,7 @@ impl List {
         Ok(Entry {
             person,
             opted_out,
+            is_name_unread: names.iter().any(|it| unread.contains(it)),
             unread,
         })
     }
@@ -227,7 +248,7 @@ impl List {
         for row in [first].into_iter().chain(repeats.iter().map(row)) {
             let mut more = describe(row)?;
             for column in self.layout.with_role(Role::Groups) {
-                let heading = &self.layout.columns[column].heading;
+                let heading = &self.layout.field_names[column];
                 let list = joined.entry(heading).or_default();
                 let value = more.person.fields.remove(heading);
                 list.extend(value.filter(|it| list.len() < SAMPLE && !list.contains(it)));
@@ -255,16 +276,27 @@ impl List {
 
 /// Every column that is not left out, unless `{{id}}`, `{{name}}` or `{{groups}}` gives it already.
 fn fields(layout: &Layout) -> HashMap<String, usize> {
-    let keyed = layout.columns.iter().enumerate();
-    let keyed = keyed.map(|(index, column)| (group_key(&column.heading), index));
+    let keyed = layout
+        .field_names
+        .iter()
+        .map(|it| field_key(layout, it))
+        .zip(0..);
     let is_field = |(key, index): &(String, usize)| match layout.columns[*index].role {
         Role::Id => key != "id" && key != "name",
         Role::Name => key != "name",
         Role::Groups => key != "groups",
-        Role::Field => true,
+        Role::Field => layout.other_fields != Some(*index),
         Role::OptOut | Role::Skip => false,
     };
     keyed.filter(is_field).collect()
+}
+
+/// A heading that changed case is still the same field, but an export tells such fields apart.
+fn field_key(layout: &Layout, name: &str) -> String {
+    match layout.is_export {
+        true => name.into(),
+        false => group_key(name),
+    }
 }
 
 impl Index {
@@ -310,6 +342,7 @@ impl Entry {
             Ok(())
         };
         self.opted_out |= more.opted_out;
+        self.is_name_unread &= more.is_name_unread;
         self.unread.retain(|it| more.unread.contains(it));
         self.person.groups.extend(more.person.groups);
         settle(&mut self.person.name, more.person.name)?;

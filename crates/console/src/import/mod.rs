@@ -6,6 +6,7 @@
 //! value and the option that settles it.
 
 mod cell;
+mod consent;
 mod containment;
 mod delimited;
 mod differences;
@@ -14,6 +15,7 @@ mod headings;
 mod identity;
 mod layout;
 mod list;
+mod notes;
 mod options;
 mod report;
 mod roster;
@@ -35,6 +37,8 @@ pub const MAX_FILE_BYTES: usize = 128 << 20;
 /// As many as a sheet holds in Excel.
 pub const MAX_ROWS: usize = 1 << 20;
 pub const MAX_COLUMNS: usize = 256;
+/// Headings are looked for in this many rows that are not blank.
+const TOP_ROWS: usize = 50;
 /// Of a row of CSV, or of one tag or text in a workbook's XML.
 const MAX_ROW_BYTES: usize = 1 << 20;
 /// A column of phone numbers, taken for groups, would otherwise make a group for each person.

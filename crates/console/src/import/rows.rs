@@ -3,11 +3,11 @@
 //!
 //! A row is judged by the ids of the other rows. Where that leaves doubt, it is a bad row.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use super::layout::Layout;
 use super::table::{Row, Table};
-use super::{Error, cell, quote};
+use super::{Error, cell, notes, quote};
 
 /// How rows that sum up a list begin.
 const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "count"];
@@ -32,6 +32,7 @@ pub struct Survey<'a> {
     is_bare: bool,
     /// The number of the first blank row after the last full one.
     footer: u32,
+    notes: HashMap<u32, bool>,
 }
 
 /// Whether a text has digits, letters, spaces, an `@`, and anything else.
@@ -40,7 +41,9 @@ type Shape = [bool; 5];
 impl<'a> Survey<'a> {
     pub fn of(table: &'a Table, layout: &'a Layout) -> Self {
         let body = table.rows().skip(layout.first);
-        let with_id = body.clone().filter(|row| !row.cell(layout.id).is_empty());
+        let notes = notes::find(table, layout);
+        let has_id = |row: &Row| !row.cell(layout.id).is_empty();
+        let with_id = (body.clone()).filter(|row| has_id(row) && !notes.contains_key(&row.number));
         let is_bare = with_id.clone().all(is_lone);
         let full = with_id.filter(|row| is_bare || !is_lone(*row));
         let ids = full.clone().map(|row| cell::value(row.cell(layout.id)));
@@ -57,11 +60,15 @@ impl<'a> Survey<'a> {
             is_coded,
             is_bare,
             footer,
+            notes,
         }
     }
 
     pub fn kind(&self, row: Row) -> Result<Kind, Error> {
         self.check_quotes(row)?;
+        if row.is_exported() {
+            return Ok(Kind::Person);
+        }
         let label = row.filled().next().unwrap_or_default();
         if self.is_heading_or_total(row, label) {
             return Ok(Kind::Aside(format!(
@@ -106,12 +113,15 @@ impl<'a> Survey<'a> {
 
     /// `None` if it could be either.
     fn is_note(&self, row: Row, label: &str) -> Option<bool> {
+        if let Some(is_plain) = self.notes.get(&row.number) {
+            return is_plain.then_some(true);
+        }
         let id = cell::value(row.cell(self.layout.id));
         let (in_footer, is_usual) = (row.number > self.footer, self.shapes.contains(&shape(id)));
         let is_marked =
             label.ends_with(':') || label.starts_with(['*', '†']) || label.starts_with("# ");
         if id.is_empty() {
-            let names = &self.layout.names;
+            let names = self.layout.names_in(row);
             let is_nameless = names.iter().all(|it| row.cell(*it).is_empty());
             let is_nobody = match is_lone(row) {
                 true => is_nameless || is_marked || in_footer,

@@ -1,10 +1,14 @@
 //! A sheet's rows, packed into one string: as separate strings they take ten times the memory.
 
+use lantern_agent::EXPORT_HEADINGS;
 use unicode_normalization::UnicodeNormalization;
 
-use super::{Error, MAX_COLUMNS, MAX_FILE_BYTES, MAX_ROWS};
+use super::{Error, MAX_COLUMNS, MAX_FILE_BYTES, MAX_ROWS, TOP_ROWS};
 
 const MAX_CELLS: usize = 32_000_000;
+/// The heading by which the agent's own export is known, and what it writes below.
+pub const STATUS_HEADING: &str = EXPORT_HEADINGS[4];
+const STATUSES: [&str; 3] = ["not invited", "invited", "enrolled"];
 
 /// Strings, end to end.
 #[derive(Default)]
@@ -14,6 +18,7 @@ pub struct Texts {
 }
 
 /// Cells are trimmed, their accents composed as a keyboard types them, and blank rows are left out.
+/// Only the rows that the agent itself exported stay exactly as they are.
 #[derive(Default)]
 pub struct Table {
     cells: Texts,
@@ -21,6 +26,8 @@ pub struct Table {
     rows: Vec<(u32, u32)>,
     /// Set for CSV, where a stray separator shifts a row's cells. In a workbook they stay put.
     pub separator: Option<char>,
+    /// In an export, the column of the status.
+    status: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -30,13 +37,19 @@ pub struct Row<'a> {
     cells: &'a Texts,
     first: usize,
     width: usize,
+    status: Option<usize>,
 }
 
 impl Texts {
     pub fn push(&mut self, text: &str) {
-        match text.is_ascii() {
-            true => self.text.push_str(text),
-            false => self.text.extend(text.nfc()),
+        self.text.push_str(text);
+        self.ends.push(self.text.len() as u32);
+    }
+
+    fn push_tidied(&mut self, text: &str) {
+        match trim(text) {
+            text if text.is_ascii() => self.text.push_str(text),
+            text => self.text.extend(text.nfc()),
         }
         self.ends.push(self.text.len() as u32);
     }
@@ -60,22 +73,38 @@ impl Table {
     pub fn push<'a>(
         &mut self,
         number: u32,
-        cells: impl Iterator<Item = &'a str> + Clone,
+        mut cells: impl Iterator<Item = &'a str> + Clone,
     ) -> Result<(), Error> {
-        let mut cells = cells.map(trim);
-        if cells.clone().all(str::is_empty) {
+        if cells.clone().all(is_blank) {
             return Ok(());
         }
-        (cells.by_ref().take(MAX_COLUMNS)).for_each(|cell| self.cells.push(cell));
+        let is_exported = match self.status {
+            Some(column) => cells.clone().nth(column).is_some_and(is_status),
+            None if self.rows.len() < TOP_ROWS => {
+                self.status = cells.clone().position(|it| it == STATUS_HEADING);
+                self.status.is_some()
+            }
+            None => false,
+        };
+        for cell in cells.by_ref().take(MAX_COLUMNS) {
+            match is_exported {
+                true => self.cells.push(cell),
+                false => self.cells.push_tidied(cell),
+            }
+        }
         self.rows.push((number, self.cells.len() as u32));
         let limit = match () {
-            () if cells.any(|cell| !cell.is_empty()) => return Err(Error::too_many_columns()),
+            () if !cells.all(is_blank) => return Err(Error::too_many_columns()),
             () if self.rows.len() > MAX_ROWS => format!("{MAX_ROWS} rows"),
             () if self.cells.len() > MAX_CELLS => format!("{MAX_CELLS} cells"),
             () if self.cells.bytes() > MAX_FILE_BYTES => return Err(Error::file_too_large()),
             () => return Ok(()),
         };
         Err(Error::TooLarge(limit))
+    }
+
+    pub fn is_export(&self) -> bool {
+        self.status.is_some()
     }
 
     pub fn row(&self, index: usize) -> Row<'_> {
@@ -86,6 +115,7 @@ impl Table {
             cells: &self.cells,
             first,
             width: end as usize - first,
+            status: self.status,
         }
     }
 
@@ -97,6 +127,11 @@ impl Table {
 impl<'a> Row<'a> {
     pub fn width(self) -> usize {
         self.width
+    }
+
+    /// The agent wrote this row, so it is a person, and its cells mean just what they say.
+    pub fn is_exported(self) -> bool {
+        self.status.is_some_and(|it| is_status(self.cell(it)))
     }
 
     /// Empty past the row's end.
@@ -111,7 +146,15 @@ impl<'a> Row<'a> {
     }
 }
 
-pub fn trim(cell: &str) -> &str {
+fn is_status(cell: &str) -> bool {
+    STATUSES.contains(&cell)
+}
+
+pub fn is_blank(cell: &str) -> bool {
+    trim(cell).is_empty()
+}
+
+fn trim(cell: &str) -> &str {
     cell.trim_matches(is_padding)
 }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use axum::extract::State;
 use axum::routing::post;
+use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -20,6 +21,8 @@ struct Starter {
     dir: PathBuf,
     options: Options,
     started: mpsc::Sender<Agent>,
+    /// Cancelled once this server takes no more connections.
+    closed: CancellationToken,
 }
 
 #[derive(Deserialize)]
@@ -37,10 +40,14 @@ pub async fn wait(
 ) -> io::Result<Agent> {
     let listener = TcpListener::from_std(listener.as_fd().try_clone_to_owned()?.into())?;
     let (started, mut agent) = mpsc::channel(1);
+    let closed = CancellationToken::new();
+    let closes = closed.clone().drop_guard();
+    let listener = listener.tap_io(move |_| _ = &closes);
     let starter = Starter {
         dir: dir.into(),
         options,
         started,
+        closed,
     };
     let api = Router::new().route("/unlock", post(unlock).with_state(starter));
     let api = guard(api.fallback(async || Error::Locked));
@@ -64,5 +71,7 @@ async fn unlock(starter: State<Starter>, given: Json<Unlock>) -> Result<Json<Val
     let lock = Lock::passphrase(&given.passphrase);
     let agent = Agent::start(&starter.dir, &lock, starter.options.clone()).await?;
     starter.started.send(agent).await.or(Err(Error::Stopped))?;
+    // Or the caller's next request could still be told that the agent is locked.
+    starter.closed.cancelled().await;
     Ok(Json(json!({})))
 }

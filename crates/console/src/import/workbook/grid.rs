@@ -1,12 +1,14 @@
 //! Cells, which come one by one with their places, as rows of a table.
 
 use super::damaged;
-use crate::import::table::{Table, trim};
+use crate::import::table::{Table, is_blank};
 use crate::import::{Error, MAX_COLUMNS, MAX_FILE_BYTES};
 
 #[derive(Default)]
 pub struct Grid {
     table: Table,
+    /// Only the top of the sheet is being looked at, so it may be too wide to be the list.
+    is_partial: bool,
     /// The row that is being filled, from 0.
     row: u32,
     /// Each column's latest text, and the last row on which it holds.
@@ -15,13 +17,21 @@ pub struct Grid {
 }
 
 impl Grid {
+    pub fn new(most_rows: usize) -> Self {
+        Self {
+            is_partial: most_rows < usize::MAX,
+            ..Self::default()
+        }
+    }
+
     /// A cell that is merged downwards holds on every row as far as `last_row`.
     pub fn put(&mut self, row: u32, column: u32, text: &str, last_row: u32) -> Result<(), Error> {
         self.bytes += text.len();
-        let (text, column) = (trim(text), column as usize);
+        let column = column as usize;
         match () {
             () if self.bytes > MAX_FILE_BYTES => return Err(Error::file_too_large()),
-            () if text.is_empty() => return Ok(()),
+            () if is_blank(text) && (text.is_empty() || !self.table.is_export()) => return Ok(()),
+            () if column >= MAX_COLUMNS && self.is_partial => return Ok(()),
             () if column >= MAX_COLUMNS => return Err(Error::too_many_columns()),
             () if row < self.row => return Err(damaged("its rows are out of order")),
             () if row > self.row => self.end_row()?,

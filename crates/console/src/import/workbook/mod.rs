@@ -9,9 +9,8 @@ mod xlsx;
 use std::fmt::Display;
 
 use super::headings::id_rank;
-use super::layout::{self, TOP_ROWS};
 use super::table::Table;
-use super::{Error, Options, contain_panics, quote};
+use super::{Error, Options, TOP_ROWS, contain_panics, layout, quote};
 use archive::Archive;
 
 const MAX_SHEETS: usize = 100;
@@ -21,6 +20,8 @@ const MAX_SHEETS: usize = 100;
 enum Wanted<'a> {
     /// The first [`TOP_ROWS`] of each.
     Tops,
+    /// None of any, so that no other sheet can stop the one that she has chosen.
+    Names,
     Whole(&'a str),
 }
 
@@ -47,7 +48,8 @@ fn read_list(file: &[u8], options: &Options, sheets: &mut Vec<String>) -> Result
     };
     // Each sheet that has anything on it, with how sure its heading for ids is.
     let mut filled = Vec::new();
-    book.visit(Wanted::Tops, &mut |name, top| {
+    let survey = (options.sheet.as_ref()).map_or(Wanted::Tops, |_| Wanted::Names);
+    book.visit(survey, &mut |name, top| {
         sheets.push(name.into());
         let headings = layout::row_with_id(&top, options);
         let rank =
@@ -78,6 +80,7 @@ impl Wanted<'_> {
     fn rows_of(self, sheet: &str) -> Option<usize> {
         match self {
             Self::Tops => Some(TOP_ROWS),
+            Self::Names => Some(0),
             Self::Whole(name) => (name == sheet).then_some(usize::MAX),
         }
     }

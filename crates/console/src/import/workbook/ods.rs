@@ -6,8 +6,8 @@ use std::mem::take;
 use super::archive::{Archive, Next, Node, Tag, append, parse};
 use super::grid::Grid;
 use super::{Book, Visitor, Wanted};
-use crate::import::cell::UNCALCULATED;
-use crate::import::table::trim;
+use crate::import::cell::{FAULT_MARK, UNCALCULATED};
+use crate::import::table::is_blank;
 use crate::import::{Error, MAX_COLUMNS};
 
 pub const CONTENT: &str = "content.xml";
@@ -78,6 +78,7 @@ impl Book for Ods<'_> {
                         };
                         let begun = sheet.insert(Sheet::default());
                         (begun.name, begun.most_rows) = (name, most_rows);
+                        begun.grid = Grid::new(most_rows);
                     }
                     _ => {}
                 },
@@ -116,28 +117,25 @@ impl Sheet {
             },
             Node::Text(text) if cell.in_paragraph => append(&mut cell.text, text)?,
             Node::Close("p") => cell.in_paragraph = false,
-            Node::Close("table-cell") => self.end_cell()?,
+            Node::Close("table-cell") => self.end_cell(),
             Node::Close("table-row") => self.end_row()?,
             _ => {}
         }
         Ok(Next::Continue)
     }
 
-    fn end_cell(&mut self) -> Result<(), Error> {
+    fn end_cell(&mut self) {
         let cell = take(&mut self.cell);
-        let text = trim(if cell.paragraphs > 0 {
-            &cell.text
-        } else {
-            &cell.value
-        });
+        let text = match cell.paragraphs {
+            0 => cell.value,
+            _ => cell.text,
+        };
         let columns = self.column..self.column.saturating_add(cell.repeats);
         self.column = columns.end;
-        match () {
-            () if text.is_empty() => {}
-            () if columns.end as usize > MAX_COLUMNS => return Err(Error::too_many_columns()),
-            () => (self.cells).extend(columns.map(|it| (it, text.into(), cell.rows))),
-        }
-        Ok(())
+        // One cell past the limit is enough for the grid to judge by.
+        let room = (MAX_COLUMNS + 1).saturating_sub(self.cells.len());
+        let columns = columns.take(if is_blank(&text) { 0 } else { room });
+        (self.cells).extend(columns.map(|it| (it, text.clone(), cell.rows)));
     }
 
     /// Sheets end in a million repeats of an empty row, which cost nothing here.
@@ -167,6 +165,7 @@ impl Cell {
                 "number-columns-repeated" => cell.repeats = count()?,
                 "number-rows-spanned" => cell.rows = count()?,
                 "formula" => has_formula = true,
+                "value-type" if value == "error" => cell.text = FAULT_MARK.into(),
                 name if VALUES.contains(&name) => {
                     has_value = true;
                     append(&mut cell.value, &value)?;

@@ -9,7 +9,7 @@ use super::archive::{Archive, Next, Node, Tag, append};
 use super::grid::Grid;
 use super::number::Format;
 use super::{Book, MAX_SHEETS, Visitor, Wanted, damaged};
-use crate::import::cell::UNCALCULATED;
+use crate::import::cell::{FAULT_MARK, UNCALCULATED};
 use crate::import::table::{Table, Texts};
 use crate::import::{Error, MAX_FILE_BYTES, MAX_ROWS};
 
@@ -115,7 +115,8 @@ impl<'a> Xlsx<'a> {
         most_rows: usize,
         tall: &Merges,
     ) -> Result<(Table, Merges), Error> {
-        let (mut grid, mut cell, mut merges) = (Grid::default(), Cell::default(), Merges::new());
+        let (mut grid, mut cell, mut merges) =
+            (Grid::new(most_rows), Cell::default(), Merges::new());
         let mut next: Place = (0, 0);
         self.archive.walk(part, |node| {
             match &node {
@@ -150,7 +151,10 @@ impl Book for Xlsx<'_> {
             let Some(rows) = wanted.rows_of(&name) else {
                 continue;
             };
-            let (mut table, merges) = self.read(&part, rows, &Merges::new())?;
+            let (mut table, merges) = match rows {
+                0 => Default::default(),
+                _ => self.read(&part, rows, &Merges::new())?,
+            };
             if !merges.is_empty() {
                 drop(table);
                 (table, _) = self.read(&part, rows, &merges)?;
@@ -215,12 +219,14 @@ impl Shared {
         };
         Ok(match &*cell.kind {
             _ if cell.has_formula && has_no_result => UNCALCULATED.into(),
+            "inlineStr" => unescape(&cell.value.text),
             _ if value.is_empty() => "".into(),
             "s" => {
                 let text = value.parse().ok().and_then(|it| self.texts.get(it));
                 text.ok_or_else(|| damaged("a cell's text is missing"))?
                     .into()
             }
+            "e" => format!("{FAULT_MARK}{value}").into(),
             "b" if matches!(value, "0" | "false") => "FALSE".into(),
             "b" => "TRUE".into(),
             "d" => value

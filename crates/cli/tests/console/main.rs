@@ -1,6 +1,8 @@
 //! Import and the console's guards, on a real `lantern org run`. No relay is needed for either.
 //! The screens are tested in a browser, by crates/console/browser.
 
+mod exports;
+#[path = "../support/mod.rs"]
 mod support;
 
 use std::io::{Read, Write};
@@ -214,19 +216,53 @@ fn a_guessed_id_column_does_not_add_everyone_again() {
     assert!(complaint.contains("ids are under “Nr”"), "{complaint}");
 }
 
-/// The files are kept beside the checkout, and their README gives these results.
+/// The shapes are those of other programs' exports. crates/console/tests has one sheet in each format.
 #[test]
+fn other_programs_exports_give_their_known_results() {
+    let mailing = "\"Email Address\",\"First Name\",\"Last Name\",OPTIN_IP,LATITUDE,LONGITUDE,LEID,TAGS\n\
+        ana@example.org,Ana,Ruiz,192.0.2.1,'51.5,'-0.1,71,\"\"\"Block A\"\",\"\"Stewards\"\"\"\n\
+        bo@example.org,Bo,Li,192.0.2.2,,,72,\"\"\"Block A\"\"\"\n\
+        cy@example.org,Cy,Dale,192.0.2.3,,,73,\"\"\"Rent strike, 2026\"\",\"\"Stewards\"\"\"\n";
+    let campaign = "uuid,first_name,last_name,email,can2_user_tags,can2_subscription_status\n\
+        0a-01,Ana,Ruiz,ana@example.org,\"North, Marshals\",subscribed\n\
+        0a-02,Bo,Li,bo@example.org,North,unsubscribed\n";
+    let notes = "Tenant ID,Tenant name,Building\n41,José García,East\n42,Bo Li,East\n\
+        West Wing,,\n43,王芳,West\nChecked on 9 May,,\n";
+    let sheet = |people: std::ops::Range<u32>, raised_below| {
+        let rent = |it| {
+            if it < raised_below {
+                "£1,300.00"
+            } else {
+                "£1,250.00"
+            }
+        };
+        let row = |it| format!("{it:05},Tenant,No. {it},\"North, Old\",\"{}\"\n", rent(it));
+        format!(
+            "Our members,,,,\n,,,,\nMember number,First name,Last name,Group,Rent\n{},,,,\n\
+             Notes:,,,,\n* Before charges,,,,\nAsk the secretary first,,,,\n",
+            String::from_iter(people.map(row))
+        )
+    };
+    check_known_results(|name| match name {
+        "mailchimp.csv" => mailing.into(),
+        "action-network.csv" => campaign.into(),
+        "notes-in-sheet.csv" => notes.into(),
+        "libreoffice-changed.xlsx" => sheet(1..9, 4).into(),
+        _ => sheet(1..11, 0).into(),
+    });
+}
+
+/// Their README gives these results.
+#[test]
+#[ignore = "needs the files in ../shared/cases, which are not the project's"]
 fn real_exports_give_their_known_results() {
-    let mut folders = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors();
-    let Some(cases) = folders.find_map(|it| Some(it.join("shared/cases")).filter(|it| it.is_dir()))
-    else {
-        return eprintln!("skipped: there is no ../shared/cases");
-    };
+    let cases = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/cases");
+    check_known_results(|name| std::fs::read(cases.join(name)).expect(name));
+}
+
+fn check_known_results(file: impl Fn(&str) -> Vec<u8>) {
     let her = Organizer::start();
-    let ask = |route, name| -> Report {
-        let file = std::fs::read(cases.join(name)).unwrap();
-        her.client.upload(route, file).unwrap()
-    };
+    let ask = |route, name| -> Report { her.client.upload(route, file(name)).unwrap() };
     let mailing = ask("imports/preview", "mailchimp.csv");
     let groups = [("Block A", 2), ("Rent strike, 2026", 1), ("Stewards", 2)];
     assert_eq!(
@@ -337,6 +373,29 @@ fn only_the_consoles_own_page_with_a_session_gets_in() {
     assert_eq!(her.ask("GET /v1/status", &[cookie, token], "").0, 401);
     assert_eq!(her.ask("POST /console/logout", &[cookie, token], "").0, 200);
     assert_eq!(status(&[cookie, token]), 401);
+}
+
+#[test]
+fn logins_that_are_added_all_at_once_work_however_their_accents_are_typed() {
+    let her = Organizer::start();
+    let add = |name: usize, passphrase: &str| {
+        let login = serde_json::json!({"name": name.to_string(), "passphrase": passphrase});
+        her.client.post::<serde_json::Value>("logins", &login)
+    };
+    assert!(add(0, &"a".repeat(5000)).is_err());
+    std::thread::scope(|scope| {
+        for name in 0..6 {
+            scope.spawn(move || add(name, &"é".repeat(1000)).unwrap());
+        }
+    });
+    let status = std::fs::read_to_string(format!("/proc/{}/status", her.pid)).unwrap();
+    let peak_kib: u32 = between(&status, "VmHWM:", 'k').trim().parse().unwrap();
+    assert!(peak_kib < 192 << 10, "three at once: {peak_kib} KiB");
+    let typed = format!(
+        r#"{{"name": "5", "passphrase": "{}"}}"#,
+        r"e\u0301".repeat(1000)
+    );
+    assert_eq!(her.ask("POST /console/login", &[], &typed).0, 200);
 }
 
 #[test]
