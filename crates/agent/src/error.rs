@@ -83,7 +83,7 @@ pub enum Refusal {
     #[error("this machine's disk is full; free some space")]
     DiskFull,
     #[error(
-        "this agent was restored from a backup, and sends nothing until you have reviewed it; use the console or `lantern org review`"
+        "this agent was restored from a backup or an older copy of its folder, and sends nothing until you have reviewed it; use the console or `lantern org review`"
     )]
     NeedsReview,
     #[error(

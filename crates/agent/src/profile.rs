@@ -28,7 +28,7 @@ pub struct Route(Option<String>);
 pub struct Profile {
     /// The directory's entry that her members' phones follow.
     pub organizer: Option<OrganizerId>,
-    /// Set by a restore. Until it is cleared, the agent offers only cover.
+    /// Set by a restore, or on finding that the folder was copied back. Until it is cleared, the agent offers only cover.
     pub unreviewed: Option<Unreviewed>,
     pub preferences: Preferences,
     pub last_backup: Option<BackupMark>,
@@ -71,6 +71,12 @@ impl Row for Profile {
 impl Profile {
     pub fn load(store: &Store) -> Result<Self, Error> {
         Ok(store.find(0)?.unwrap_or_default())
+    }
+
+    /// A backup that has no proxy may be from before she began to use one, and a single direct link
+    /// would give her address away. `given` is what she said at this start.
+    pub fn knows_route(&self, given: Option<&Route>) -> bool {
+        self.unreviewed.is_none() || self.route.0.is_some() || given.is_some()
     }
 
     /// Takes effect only once it is on disk.

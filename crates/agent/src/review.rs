@@ -15,6 +15,9 @@ pub(crate) const REDO: [&str; 5] = [
     "Write again any alert that you scheduled, edited or corrected after the backup.",
 ];
 
+pub(crate) const NO_PROXY: &str = "The backup has no proxy, so once you confirm, relays see this \
+    computer's address. If you have used one since, start again with `--proxy` first.";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Review {
     /// `None` for a backup by release 0.1 or 0.2, which does not say.

@@ -16,7 +16,9 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use lantern_agent::http::Problem;
 use lantern_agent::{Agent, Lock, Login};
+use lantern_protocol::fresh;
 use parking_lot::Mutex;
+use rand::RngExt;
 use serde::Deserialize;
 use serde_json::json;
 use subtle::ConstantTimeEq;
@@ -130,7 +132,7 @@ fn secrets<'a>(headers: &'a HeaderMap, name: &str) -> Option<(&'a [u8], &'a [u8]
 
 impl Sessions {
     fn open(&mut self, login: Login, now: SystemTime) -> Session {
-        let secret = || hex::encode(rand::random::<[u8; 32]>());
+        let secret = || hex::encode(fresh::rng().random::<[u8; 32]>());
         let session = Session {
             cookie: secret(),
             token: secret(),

@@ -13,6 +13,7 @@ mod upkeep;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use lantern_protocol::Directories;
 use parking_lot::Mutex;
@@ -74,14 +75,16 @@ impl Agent {
     /// them, so this runs at the links' priority. The outbox is left to the worker's first job, or its
     /// length would show in when the links start.
     fn open(dir: &Path, lock: &Lock, options: Options) -> Result<(Self, Answer<()>), Error> {
-        let store = Store::open(dir, lock)?;
+        let mut store = Store::open(dir, lock)?;
         let (identity, directories) = (device::identity(&store)?, device::directories(&store)?);
         let mut profile = Profile::load(&store)?;
         if let Some(route) = options.route.clone().filter(|it| *it != profile.route) {
             profile.change(&store, |it| it.route = route)?;
         }
-        let proxy = profile.route.proxy()?;
-        let (links, notices) = Links::new(dir, &identity, directories.clone(), proxy)?;
+        let (proxy, stamps) = (profile.route.proxy()?, store.begin_stamps()?);
+        let (links, notices) = Links::new(dir, &identity, directories.clone(), proxy, stamps)?;
+        let may_dial = profile.knows_route(options.route.as_ref());
+        links.shared().may_dial.store(may_dial, Ordering::Relaxed);
         let shared = (
             links.shared().handoff.clone(),
             links.shared().claims.clone(),

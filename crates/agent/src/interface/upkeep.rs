@@ -1,6 +1,7 @@
 //! Backups, the review of a restore, settings and erasing.
 
 use std::fs::File;
+use std::sync::atomic::Ordering;
 
 use super::{Agent, aside};
 use crate::profile::BackupMark;
@@ -38,7 +39,13 @@ impl Agent {
 
     pub async fn confirm(&self, decisions: Decisions) -> Result<(), Error> {
         self.check_owner()?;
-        self.call(|worker| worker.confirm(decisions)).await
+        let links = self.links.clone();
+        self.call(move |worker| {
+            worker.confirm(decisions)?;
+            links.may_dial.store(true, Ordering::Relaxed);
+            Ok(())
+        })
+        .await
     }
 
     pub async fn preferences(&self) -> Result<Preferences, Error> {

@@ -8,6 +8,7 @@ mod link;
 mod offers;
 mod peers;
 mod shared;
+mod stamps;
 
 use std::path::Path;
 use std::pin::pin;
@@ -25,6 +26,7 @@ use lantern_sending::{Follower, Followers, Handoff};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Duration, Instant, sleep_until};
 
+use crate::store::Stamps;
 use crate::{Error, now_ms};
 use lease::{Lease, LeaseFile};
 use link::LinkEvent;
@@ -32,6 +34,7 @@ use offers::Offers;
 use peers::Peers;
 pub use shared::{Notice, Shared};
 use shared::{count, outage_ms};
+use stamps::Stamper;
 
 /// Some twenty rounds of all shards, at Lantern Mutual's size.
 const QUEUED_NOTICES: usize = 2048;
@@ -45,6 +48,7 @@ pub struct Links {
     claimant: Claimant,
     followers: Followers,
     peers: Peers,
+    stamper: Stamper,
     started: Instant,
 }
 
@@ -60,6 +64,7 @@ impl Links {
         identity: &Identity,
         directories: Directories,
         proxy: Option<Proxy>,
+        stamps: Arc<Stamps>,
     ) -> Result<(Self, mpsc::Receiver<Notice>), Error> {
         let (directory, key) = (directories.at_time(now_ms()), identity.public_key());
         let (worker, notices) = mpsc::channel(QUEUED_NOTICES);
@@ -81,6 +86,7 @@ impl Links {
                 Duration::from_millis(2 * outage_ms(directory)),
                 proxy,
             ),
+            stamper: Stamper::new(stamps),
             directories,
             started: Instant::now(),
         };
@@ -124,7 +130,10 @@ impl Links {
     fn tick(&mut self) {
         self.tell_directories();
         let directory = self.directories.at_time(now_ms());
-        self.peers.dial(&self.directories, directory.version);
+        if self.shared.may_dial.load(Ordering::Relaxed) {
+            self.peers.dial(&self.directories, directory.version);
+        }
+        self.stamper.tick(&self.peers);
         let (steady_ms, rng) = (self.steady_ms(), &mut fresh::rng());
         let is_linked = |relay| self.peers.is_linked(relay);
         for (relay, frame) in self.followers.poll(directory, is_linked, steady_ms, rng) {
@@ -156,7 +165,10 @@ impl Links {
             LinkEvent::Displaced => {
                 _ = self.shared.traffic.lock().displaced.insert(relay, now_ms())
             }
-            LinkEvent::Down => self.followers.handle_loss(relay, &latest.settings),
+            LinkEvent::Down => {
+                self.stamper.handle_loss(relay);
+                self.followers.handle_loss(relay, &latest.settings);
+            }
             LinkEvent::Frame(frame) => self.handle_frame(relay, frame),
         }
     }
@@ -184,7 +196,7 @@ impl Links {
                     follower.handle_loss(relay, &self.directories.latest().settings);
                 }
             }
-            ToAgent::Welcome { .. } => {}
+            ToAgent::Welcome { stamp } => self.stamper.handle_welcome(relay, stamp),
             ToAgent::Budget(ready) => {
                 (self.claimant).handle_relay(&self.directories, relay, &ready, now_ms())
             }

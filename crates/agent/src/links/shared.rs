@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use lantern_protocol::{Directory, Receipt, Round, Selection, Shard, SignedDirectory};
 use lantern_sending::Handoff;
@@ -32,6 +32,8 @@ pub struct Shared {
     /// Under a budget, units that the ledger has paid for and the links have yet to collect.
     pub claims: Arc<AtomicU64>,
     pub traffic: Mutex<Traffic>,
+    /// Set once it is known whether links must go through a proxy.
+    pub may_dial: AtomicBool,
     /// The round that the lease on disk runs through.
     pub(super) leased_through: AtomicU64,
     pub(super) worker: mpsc::Sender<Notice>,
@@ -52,6 +54,7 @@ impl Shared {
             handoff,
             claims: Arc::default(),
             traffic: traffic.into(),
+            may_dial: false.into(),
             leased_through: lease.through.0.into(),
             worker,
         }

@@ -9,6 +9,7 @@ mod file;
 pub mod folder;
 mod migrations;
 mod salvage;
+mod stamp;
 mod vault;
 
 use std::cell::{Cell, RefCell};
@@ -22,6 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::Error;
+pub use stamp::{Stamp, Stamps};
 pub use vault::Lock;
 use vault::Vault;
 
@@ -41,6 +43,7 @@ pub(crate) enum Table {
     Import = 11,
     Cohorts = 12,
     LostPhones = 13,
+    Mark = 20,
 }
 
 impl Table {
@@ -53,7 +56,7 @@ impl Table {
             Self::Alerts => "an alert",
             Self::Ledger => "the budget's ledger",
             Self::Profile => "the settings",
-            Self::OpenAlerts | Self::RosterSummary => "an index",
+            Self::OpenAlerts | Self::RosterSummary | Self::Mark => "an index",
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Import => "an import",
         })
@@ -74,6 +77,8 @@ pub(crate) struct Store {
     /// The places of rows that were wanted, and were missing or did not open.
     damaged: RefCell<BTreeSet<i64>>,
     mended: Cell<u64>,
+    /// Only while the agent runs.
+    stamps: Option<Arc<Stamps>>,
 }
 
 impl Store {
@@ -118,6 +123,7 @@ impl Store {
             vault,
             damaged: RefCell::default(),
             mended: Cell::new(0),
+            stamps: None,
         })
     }
 

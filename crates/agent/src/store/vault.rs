@@ -3,6 +3,8 @@
 use argon2::{Algorithm, Argon2, Params, Version};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::{hkdf, hmac};
+use lantern_protocol::fresh;
+use rand::RngExt;
 use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
@@ -114,7 +116,7 @@ pub(crate) struct Vault {
 
 impl Vault {
     pub fn generate() -> Self {
-        Self::new(rand::random::<[u8; 32]>().into())
+        Self::new(fresh::rng().random::<[u8; 32]>().into())
     }
 
     fn new(key: Key) -> Self {
@@ -134,7 +136,7 @@ impl Vault {
     }
 
     fn wrap_exactly(&self, lock: &Lock) -> Vec<u8> {
-        let salt: [u8; SALT_BYTES] = rand::random();
+        let salt: [u8; SALT_BYTES] = fresh::rng().random();
         with_checksum([&salt, &lock.vault(&salt).seal(&salt, self.key.to_vec())[..]].concat())
     }
 
@@ -156,7 +158,7 @@ impl Vault {
 
     /// Encrypts in place. The result opens only at `place`, so rows cannot be swapped.
     pub fn seal(&self, place: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {
-        let nonce: [u8; NONCE_LEN] = rand::random();
+        let nonce: [u8; NONCE_LEN] = fresh::rng().random();
         let unique = Nonce::assume_unique_for_key(nonce);
         let tag = self
             .rows

@@ -200,6 +200,7 @@ impl Worker {
             || self.outbox.doubts.is_due(self.round(), now)
             || self.must_requeue()
             || self.directories.at_time(now_ms()).version != self.sender.directory().version
+            || self.stamps_need_work()
             || self.next_chore().is_some()
             || (flush_due
                 && (self.outbox.holds_rows()
@@ -330,6 +331,7 @@ impl Worker {
             }
         }
         self.attempt(Self::settle);
+        self.follow_stamps()?;
         let in_force = self.directories.at_time(now_ms());
         let outdated = in_force.version != self.sender.directory().version;
         if self.must_requeue()

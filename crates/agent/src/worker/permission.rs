@@ -1,11 +1,12 @@
 //! Whether the agent may send: it must be listed where its phones look, and not be fresh from a
-//! backup that its organizer has yet to review.
+//! backup, or an older copy of its folder, that its organizer has yet to review.
 
 use lantern_protocol::{OrganizerEntry, OrganizerId, RecordFormat};
 use roaring::RoaringBitmap;
 
 use super::Worker;
-use crate::review::REDO;
+use crate::profile::Unreviewed;
+use crate::review::{NO_PROXY, REDO};
 use crate::roster::rows;
 use crate::store::unless_damaged;
 use crate::{
@@ -43,12 +44,50 @@ impl Worker {
     pub(super) fn must_pause(&self) -> bool {
         let refusal = self.check_may_send(now_ms()).err();
         self.has_long_records()
+            || self.store.is_in_doubt()
             || refusal.is_some_and(|it| !matches!(it, Error::Refused(Refusal::NotInDirectory)))
     }
 
     /// Agents write only short records, so alerts wait until the federation has changed to them.
     pub(super) fn has_long_records(&self) -> bool {
         self.directories.at_time(now_ms()).settings.record_format == RecordFormat::Long
+    }
+
+    pub(super) fn knows_route(&self) -> bool {
+        self.profile.knows_route(self.options.route.as_ref())
+    }
+
+    pub(super) fn stamps_need_work(&self) -> bool {
+        self.store.mark_is_due() || self.store.has_news()
+    }
+
+    /// Acts on what relays have said of the store, and marks its changes.
+    pub(super) fn follow_stamps(&mut self) -> Result<(), Error> {
+        if self.store.take_news() && self.paused != self.must_pause() {
+            self.requeue()?;
+        }
+        if let Some(at_ms) = self.store.put_back_to_ms() {
+            self.ask_for_review(Some(at_ms).filter(|it| *it > 0))?;
+        }
+        if self.store.mark_is_due() {
+            // It is tried again, and a full disk must not stop what was accepted.
+            let _unwritten = self.store.mark();
+        }
+        Ok(())
+    }
+
+    /// Does to a folder that was copied back what a restore does to a backup.
+    fn ask_for_review(&mut self, backup_ms: Option<u64>) -> Result<(), Error> {
+        self.keys.cohorts.retire_if(|_| true);
+        self.keys.note_change();
+        self.keys.flush(&self.store)?;
+        self.profile.change(&self.store, |it| {
+            it.unreviewed.get_or_insert(Unreviewed { backup_ms });
+            it.backup_serial = None;
+        })?;
+        self.backups = Default::default();
+        self.store.write_off_losses()?;
+        self.requeue()
     }
 
     pub fn review(&self) -> Result<Option<Review>, Error> {
@@ -65,9 +104,10 @@ impl Worker {
             let record = unless_damaged(rows::record(&self.store, number))?;
             invitations.extend(record.map(|it| it.person.named()));
         }
+        let no_proxy = (!self.knows_route()).then_some(NO_PROXY);
         Ok(Some(Review {
             backup_ms: unreviewed.backup_ms,
-            redo: REDO.map(String::from).into(),
+            redo: Vec::from_iter(REDO.into_iter().chain(no_proxy).map(String::from)),
             alerts: self.alerts(&query)?.alerts,
             alerts_total: self.open_alerts()?.len(),
             invitations,
@@ -109,6 +149,7 @@ impl Worker {
         (cancelled.iter()).try_for_each(|number| self.end(number, State::Cancelled))?;
         self.outbox.flush(&self.store)?;
         self.edit(|edit| withdrawn.iter().try_for_each(|it| edit.withdraw(it)))?;
+        self.store.write_off_losses()?;
         (self.profile).change(&self.store, |it| it.unreviewed = None)?;
         self.requeue()
     }

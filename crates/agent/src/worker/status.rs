@@ -104,7 +104,9 @@ impl Worker {
                 ),
             }];
         }
-        problems.extend(of_links);
+        if self.knows_route() || traffic.relays > 0 {
+            problems.extend(of_links);
+        }
         problems
     }
 

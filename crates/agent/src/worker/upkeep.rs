@@ -144,6 +144,7 @@ impl Worker {
         }
         self.profile.preferences.backup_folder.is_some()
             && self.profile.unreviewed.is_none()
+            && !self.store.is_in_doubt()
             && is_past(self.backups.not_before)
     }
 

@@ -90,6 +90,68 @@ fn a_restore_brings_back_nothing_that_was_undone() {
 }
 
 #[test]
+fn a_folder_that_is_copied_back_asks_for_a_review_and_a_crash_does_not() {
+    let mut world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    let phones = ["ana", "bo"].map(|member| world.enrol("first", member));
+    std::fs::create_dir(world.path("safe")).unwrap();
+    world.run("org --dir first settings --backup-folder safe", &[]);
+    wait("a backup", || status(&client).backup.last_ms);
+    kill(agent);
+    let database = world.path("first/agent.db");
+    let copy = std::fs::read(&database).unwrap();
+
+    let (agent, client) = world.start("first", &[]);
+    let first_ms = status(&client).backup.last_ms;
+    world.run("org --dir first remove bo", &[]);
+    world.run("org --dir first send --all --wait Crashed", &[]);
+    wait("the next backup", || {
+        let status = status(&client);
+        (status.backup.last_ms > first_ms && status.warnings.is_empty()).then_some(())
+    });
+    kill(agent);
+    let newer = backups(&world, "safe").remove(0);
+    let newer_bytes = std::fs::read(&newer).unwrap();
+
+    std::fs::write(&database, copy).unwrap();
+    world.mesh.kill(0).unwrap();
+    let (agent, client) = world.start("first", &[]);
+    // It is refused, or waits for the review.
+    world.attempt("org --dir first send --all Early", &[]);
+    assert!(problem(&client, Concern::NeedsReview).at_ms.is_some());
+    kill(agent);
+    let (agent, client) = world.start("first", &[]);
+    problem(&client, Concern::NeedsReview);
+    world.run("org --dir first remove bo", &[]);
+    world.run("org --dir first review --confirm --alerts cancel", &[]);
+    world.run("org --dir first send --all --wait Reviewed", &[]);
+    world.shows("ana", &["Crashed", "Reviewed"]);
+    world.shows("bo", &[]);
+    wait("a backup", || backups(&world, "safe").get(1).cloned());
+    assert_eq!(std::fs::read(&newer).unwrap(), newer_bytes);
+    phones.into_iter().chain([agent]).for_each(kill);
+}
+
+#[test]
+fn a_backup_from_before_the_proxy_dials_nothing_until_she_says_how() {
+    let world = World::new();
+    world.run("org --dir first backup early.backup", &[]);
+    world.run("org --dir spare restore early.backup", &[]);
+    let (agent, client) = world.start("spare", &[]);
+    assert!(world.run("org --dir spare review", &[]).contains("--proxy"));
+    // By the time that a later agent is offering, this one would have dialled.
+    let (other, other_client) = world.start("first", &[]);
+    healthy(&other_client);
+    let waiting = status(&client);
+    assert_eq!((waiting.traffic.relays, waiting.problems.len()), (0, 1));
+    [agent, other].into_iter().for_each(kill);
+
+    let (agent, client) = world.start("spare", &["--proxy", "none"]);
+    wait("offers", || status(&client).offering.then_some(()));
+    kill(agent);
+}
+
+#[test]
 fn a_successor_takes_over_at_the_set_time_even_after_the_wrong_command() {
     let world = World::new();
     let (first, first_client) = world.start("first", &[]);

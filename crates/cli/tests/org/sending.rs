@@ -94,7 +94,7 @@ fn a_new_organizer_joins_enrols_sends_and_outlives_a_stolen_laptop() {
             .contains("cancelled")
     );
     replace_laptop(&world);
-    let (spare, spare_client) = world.start("spare", &[]);
+    let (spare, spare_client) = world.start("spare", &["--proxy", "none"]);
     let listed = wait("the new directory", || status(&spare_client).organizer);
     assert_eq!(listed.name, "Rosa");
     world.run("org review --dir spare --confirm", &[]);

@@ -18,7 +18,8 @@ use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use lantern_protocol::files;
+use lantern_protocol::{files, fresh};
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
@@ -60,7 +61,7 @@ impl Server {
         }
         let endpoint = Endpoint {
             url: format!("http://{local}"),
-            token: hex::encode(rand::random::<[u8; 32]>()),
+            token: hex::encode(fresh::rng().random::<[u8; 32]>()),
         };
         let path = dir.join(ENDPOINT_FILE);
         let text = format!("{:ENDPOINT_BYTES$}", serde_json::to_string(&endpoint)?);
