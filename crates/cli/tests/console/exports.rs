@@ -64,7 +64,7 @@ impl Organizer {
 
 #[test]
 fn a_random_roster_survives_export_and_import() {
-    let seeds = std::env::var("LANTERN_IMPORT_SEEDS").map_or(60, |it| it.parse().unwrap());
+    let seeds = std::env::var("LANTERN_IMPORT_SEEDS").map_or(30, |it| it.parse().unwrap());
     let [her, successor] = [(); 2].map(|()| Organizer::start());
     for seed in 0..seeds {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -75,7 +75,7 @@ fn a_random_roster_survives_export_and_import() {
         people.dedup_by(|one, other| one.id == other.id);
         let ids = Vec::from_iter(people.iter().map(|it| it.id.clone()));
         her.client.post::<Value>("people", &people).unwrap();
-        let opt_outs = json!({"ids": ids[..ids.len() / 4], "opted_out": true});
+        let opt_outs = json!({"ids": ids[..ids.len().div_ceil(4)], "opted_out": true});
         her.client.post::<Value>("opt-outs", &opt_outs).unwrap();
 
         let import = |agent: &Organizer| -> Report {

@@ -105,8 +105,6 @@ impl Layout {
             }
             _ => None,
         };
-        let headed =
-            header.and_then(|row| (0..row.width()).rposition(|it| !row.cell(it).is_empty()));
         let is_spare = |it: &usize| columns[*it].role == Role::Field && export.is_none();
         let rank = |it: usize| Some((headings::spare_name_rank(&columns[it].heading)?, it));
         let spare_names = BTreeSet::from_iter((0..columns.len()).filter(is_spare).filter_map(rank));
@@ -114,7 +112,7 @@ impl Layout {
             first,
             header_row: report.header_row,
             columns: columns.clone(),
-            headed: headed.map_or(columns.len(), |it| it + 1),
+            headed: header.map_or(columns.len(), Row::filled_width),
             id,
             names,
             spare_names: spare_names.into_iter().map(|it| it.1).collect(),
@@ -160,7 +158,7 @@ fn header<'a>(table: &'a Table, options: &Options) -> Result<Option<Row<'a>>, Er
 fn columns(table: &Table, header: Option<Row>, first: usize) -> Vec<Column> {
     let width = match (header, table.separator) {
         (Some(header), Some(_)) => header.width(),
-        _ => table.rows().map(Row::width).max().unwrap_or(0),
+        _ => table.rows().map(Row::filled_width).max().unwrap_or(0),
     };
     let (mut columns, mut taken) = (Vec::new(), HashSet::new());
     for index in 0..width {

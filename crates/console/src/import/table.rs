@@ -103,10 +103,6 @@ impl Table {
         Err(Error::TooLarge(limit))
     }
 
-    pub fn is_export(&self) -> bool {
-        self.status.is_some()
-    }
-
     pub fn row(&self, index: usize) -> Row<'_> {
         let (number, end) = self.rows[index];
         let first = index.checked_sub(1).map_or(0, |i| self.rows[i].1) as usize;
@@ -127,6 +123,12 @@ impl Table {
 impl<'a> Row<'a> {
     pub fn width(self) -> usize {
         self.width
+    }
+
+    /// As far as the last cell that is not blank.
+    pub fn filled_width(self) -> usize {
+        let last = (0..self.width).rposition(|it| !self.cell(it).is_empty());
+        last.map_or(0, |it| it + 1)
     }
 
     /// The agent wrote this row, so it is a person, and its cells mean just what they say.

@@ -30,8 +30,8 @@ impl Grid {
         let column = column as usize;
         match () {
             () if self.bytes > MAX_FILE_BYTES => return Err(Error::file_too_large()),
-            () if is_blank(text) && (text.is_empty() || !self.table.is_export()) => return Ok(()),
-            () if column >= MAX_COLUMNS && self.is_partial => return Ok(()),
+            () if text.is_empty() => return Ok(()),
+            () if column >= MAX_COLUMNS && (self.is_partial || is_blank(text)) => return Ok(()),
             () if column >= MAX_COLUMNS => return Err(Error::too_many_columns()),
             () if row < self.row => return Err(damaged("its rows are out of order")),
             () if row > self.row => self.end_row()?,
