@@ -118,7 +118,18 @@ fn silence_costs_more_at_a_smaller_epsilon() {
 #[test]
 fn a_federation_too_small_to_hear_its_claims_does_not_rest() {
     let mut directory = Directory::clone(at_epsilon_one().latest());
-    for (buckets, least) in [(256, 0), (128, 0), (32, 4), (4, directory.settings.pace)] {
+    directory.settings.pace = 20;
+    // These are the figures of docs/budget.md.
+    for (buckets, least) in [
+        (256, 0),
+        (128, 0),
+        (94, 0),
+        (32, 4),
+        (8, 16),
+        (7, 18),
+        (6, 20),
+        (4, 20),
+    ] {
         directory.settings.buckets = buckets;
         let paces = paces(&directory, [Some(-5000); 10]);
         assert_eq!(paces.iter().min(), Some(&least), "{buckets} buckets");

@@ -16,6 +16,19 @@ use super::passphrase;
 
 const UNIT: &str = "lantern-agent.service";
 
+/// `None` for never.
+#[derive(Clone, Copy)]
+pub struct KeyDelay(Option<Duration>);
+
+impl std::str::FromStr for KeyDelay {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let seconds: Option<u16> = (text != "never").then(|| text.parse()).transpose()?;
+        Ok(Self(seconds.map(|it| Duration::from_secs(it.into()))))
+    }
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run the agent. Leave it on: relays see when it is off, and so when you cannot be sending.
@@ -26,9 +39,9 @@ pub enum Command {
         #[arg(long)]
         locked: bool,
         /// For trials: the mean of the secret time that audience keys wait [default: 180]. With less, a
-        /// member can tell from a late key that you were sending alerts.
+        /// member can tell from a late key that you were sending alerts. With "never" she makes none.
         #[arg(long, value_name = "SECONDS")]
-        key_delay: Option<u16>,
+        key_delay: Option<KeyDelay>,
     },
     /// Make the agent a service that starts with this computer, and then waits for its passphrase.
     Install(Args),
@@ -86,14 +99,12 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
 }
 
 #[tokio::main(worker_threads = 2)]
-async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<u16>) -> Result<()> {
+async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>) -> Result<()> {
     let usual = Options::default();
     let options = Options {
         outbox_bound: args.outbox_bound,
         route: args.proxy,
-        key_delay: key_delay
-            .map(|it| Duration::from_secs(it.into()))
-            .or(usual.key_delay),
+        key_delay: key_delay.map_or(usual.key_delay, |it| it.0),
         ..usual
     };
     check_stopped(dir)?;

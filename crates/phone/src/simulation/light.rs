@@ -340,8 +340,12 @@ fn a_backlog_gives_up_every_text_for_digests_and_a_fixed_share_of_columns() {
     trial.run(&world, back_ms..world.now_ms(), 0);
     assert_eq!(trial.shown().len(), 30);
     assert!(trial.state.has_caught_up() && trial.state.record.overflow.is_none());
-    let whole_bytes: usize = world.pages.iter().map(|page| page.bytes.len()).sum();
-    assert!(trial.link.carried_bytes < whole_bytes as u64 / 6);
+    let digest_bytes = 20 * u64::from(world.local.directory.settings.digest_bytes);
+    let each_page = trial.link.carried_bytes / world.pages.len() as u64;
+    assert!(
+        each_page < digest_bytes + 125,
+        "{each_page} bytes for each page"
+    );
 }
 
 #[test]

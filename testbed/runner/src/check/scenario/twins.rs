@@ -12,10 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::view::Viewer;
 use crate::check::Options;
-use crate::check::testbed::{
-    Action, AgentClient, Cut, GROUPS, MARKER, NAME, Shape, TIMEOUT, Testbed,
-};
-use crate::time::wait_for;
+use crate::check::testbed::{Action, AgentClient, Cut, GROUPS, MARKER, NAME, Shape, Testbed};
 use crate::time::{now_ms, sleep_until_ms};
 use lantern_judge::Rule;
 use lantern_judge::record::{Comparison, Node, Record, View};
@@ -209,14 +206,14 @@ impl Twin {
         let mut testbed = Testbed::found(options, folder, shape)?;
         // A light reader's usual tick is longer than a trial.
         testbed.phone_argument = options.light.then(|| format!("--tick-ms={}", 2 * ROUND_MS));
+        // The long roster's keys would keep her agent signing for minutes, in "silence" too.
+        testbed.keyless = Some(2);
         testbed.start_all()?;
         testbed.proxy.change(|rules| rules.watched = true);
         let agents: Vec<AgentClient> = (0..shape.organizers)
             .map(|index| AgentClient::new(&testbed, index))
             .collect();
-        // The long roster's keys go on for minutes. The others are then truly silent.
-        testbed.wait_for_keys(0..2)?;
-        wait_for(TIMEOUT, || agents[2].status())?;
+        testbed.wait_for_keys(0..agents.len())?;
         let apart = (1..MEMBERS)
             .find(|&member| testbed.members.buckets[member] != testbed.members.buckets[0]);
         let members = [0, apart.context("all members share a bucket")?];

@@ -63,6 +63,8 @@ pub struct Testbed {
     /// For every process of that kind, beside the usual ones.
     pub relay_argument: Option<String>,
     pub agent_argument: Option<String>,
+    /// This organizer makes no audience keys, and so is idle unless she is told to send.
+    pub keyless: Option<usize>,
     pub phone_argument: Option<String>,
     /// How far ahead all the right clocks in the mesh are.
     ahead_s: u64,
@@ -128,6 +130,7 @@ impl Testbed {
             revoked: Default::default(),
             relay_argument: None,
             agent_argument: None,
+            keyless: None,
             ahead_s: 0,
             phone_argument: None,
             snapshot: BTreeMap::new(),
@@ -283,7 +286,10 @@ impl Testbed {
                 .args([
                     "org",
                     "run",
-                    "--key-delay=0",
+                    match self.keyless.map(Node::Agent) == Some(node) {
+                        true => "--key-delay=never",
+                        false => "--key-delay=0",
+                    },
                     "--listen",
                     &format!("{CONTROL}:0"),
                 ])
