@@ -50,6 +50,8 @@ for who in "${!cases[@]}"; do
     IFS=: read -r kbit outage _ build <<<"${cases[who]}"
     new_host "o$who"
     plug "o$who" street "10.1.1.$((who + 1))"
+    # What is sent to a host that is cut off must not fill the others' links.
+    inside hub ip link set "o$who-street" type bridge_slave flood off
     shape=(root tbf rate "${kbit}kbit" burst 4kb latency "${QUEUE_MS:-200}ms")
     inside "o$who" tc qdisc add dev street "${shape[@]}"
     inside hub tc qdisc add dev "o$who-street" "${shape[@]}"
@@ -63,6 +65,7 @@ for who in "${!cases[@]}"; do
             inside hub ip link set "o$who-street" nomaster
             sleep "$outage"
             inside hub ip link set "o$who-street" master street
+            inside hub ip link set "o$who-street" type bridge_slave flood off
         ) &
     fi
 done

@@ -52,12 +52,12 @@ class PhoneTest(unittest.TestCase):
         command = [LANTERN, "org", *words, "--dir", str(self.demo / "organizer")]
         return subprocess.check_output(command, text=True).strip()
 
-    def receive(self, phone: Phone, reads: Reads, text: str) -> None:
+    def receive(self, phone: Phone, reads: Reads, text: str, *audience: str) -> None:
         control, events = Control(), Events()
         with ThreadPoolExecutor() as threads:
             run = threads.submit(phone.run, reads, control, events)
             try:
-                self.organizer("send", "--to", "pia", "--kind", "vote", text)
+                self.organizer("send", *(audience or ["--to", "pia"]), "--kind", "vote", text)
                 self.assertEqual(events.next_text(), text)
                 with self.assertRaisesRegex(PhoneError.Refused, "already running"):
                     phone.run(reads, Control(), events)
@@ -92,6 +92,9 @@ class PhoneTest(unittest.TestCase):
         phone.set_preferences(preferences)
         self.assertEqual(phone.preferences().quiet_hours, "22:00-07:00")
         self.assertEqual(phone.delete([alerts[0].id]), 1)
+        phone.set_blocked(alerts[0].organizer, False)
+        self.receive(phone, Reads.WHOLE(), "Sorry.", "--corrects", f"{alerts[0].id:016x}")
+        self.assertEqual([entry.lacks_original for entry in phone.inbox()], [True, False])
         self.organizer("accept", phone.leave(alerts[0].organizer, None)[0].code)
         self.assertEqual(phone.status().organizers[0].standing, Standing.LEFT)
 

@@ -3,6 +3,7 @@
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Code, InvitationSecret, Leave, Notice, Reply};
 use lantern_protocol::OrganizerId;
+use lantern_protocol::fresh;
 
 use super::edit::Edit;
 use super::index::Roster;
@@ -51,7 +52,7 @@ impl Edit<'_> {
         if renew {
             self.withdraw(number)?;
         }
-        let rng = &mut rand::rng();
+        let rng = &mut fresh::rng();
         let fresh = || InvitationSecret::generate(by.organizer, by.federation, by.now_ms, rng);
         let record = self.record(number)?;
         let invitation = record.invitation.get_or_insert_with(fresh).invitation();

@@ -1,6 +1,8 @@
 //! The roster as it is stored.
 
 use lantern_notification::{InvitationSecret, Notice, Pair};
+use lantern_protocol::fresh;
+use rand::RngExt;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +89,7 @@ impl Record {
             invitation: None,
             opted_out: false,
             answered: None,
-            salt: rand::random(),
+            salt: fresh::rng().random(),
         }
     }
 
