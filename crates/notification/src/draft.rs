@@ -1,5 +1,7 @@
 //! A column that is ready to offer, and what its place in the order of service can depend on.
 
+use crate::AlertId;
+
 /// The order within one organizer's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
@@ -26,6 +28,8 @@ pub struct DraftId(pub(crate) u64);
 #[derive(Debug)]
 pub struct Draft {
     pub id: DraftId,
+    /// Those that have a part in it. For a key, the id that it was pushed with.
+    pub alerts: Vec<AlertId>,
     /// Those of the most pressing alert in it.
     pub role: Role,
     pub priority: Priority,

@@ -61,6 +61,8 @@ pub(crate) struct SavedAt {
 struct Head {
     name: Name,
     saved_at: Option<SavedAt>,
+    /// It has a record that someone waits for, and so goes ahead of following records.
+    shows: bool,
 }
 
 struct Cut {
@@ -240,7 +242,13 @@ impl Group {
         may_split: bool,
         rng: &mut impl CryptoRng,
     ) -> Option<Load> {
+        // After a lost round, the head may be one of following records, which goes after all texts.
+        // What shows the alert must not wait for that.
+        let is_behind = |head: &Head| !head.shows && head.saved_at.is_none();
         self.role()?;
+        if self.queued() > self.following() && self.head.as_ref().is_some_and(is_behind) {
+            self.drop_head();
+        }
         if self.cuts.is_empty() && self.head.is_none() {
             self.cut(*room, may_split, rng);
         }
@@ -383,13 +391,16 @@ impl Group {
     /// A column's first segment has been signed, and so has a name.
     pub fn named(&mut self, load: &mut Load, given: Name) {
         if let Load::Head {
-            shared: true, name, ..
+            shared: true,
+            name,
+            records,
         } = load
         {
             *name = Some(given.clone());
             self.head = Some(Head {
                 name: given,
                 saved_at: None,
+                shows: records.iter().any(|it| it.shows() > 0),
             });
         }
     }

@@ -184,14 +184,32 @@ impl Packer {
 
     /// Signs and masks the next column, for a round that starts at about `time_ms`.
     pub fn draft(&mut self, time_ms: u64, rng: &mut impl CryptoRng) -> Option<Draft> {
-        let (day, next) = (Day::at(time_ms), self.ready.first().copied());
-        let (role, priority, mut contents) = match next {
-            Some((role, (priority, _))) => (role, priority, Contents::Alerts(self.plan(rng))),
+        self.draft_among(|_| true, time_ms, rng)
+    }
+
+    /// As [`draft`](Self::draft), from only the alerts and keys that `may_go`.
+    pub fn draft_among(
+        &mut self,
+        may_go: impl Fn(AlertId) -> bool,
+        time_ms: u64,
+        rng: &mut impl CryptoRng,
+    ) -> Option<Draft> {
+        let ready = (self.ready.iter()).filter(|(_, rank)| may_go(self.groups[rank].alert.id()));
+        let (day, next) = (
+            Day::at(time_ms),
+            Vec::from_iter(ready.take(CANDIDATES).copied()),
+        );
+        let (role, priority, mut contents) = match next.first() {
+            Some(&(role, (priority, _))) => {
+                (role, priority, Contents::Alerts(self.plan(&next, rng)))
+            }
             None => {
-                let delivery = self.deliveries.pop_front()?;
+                let first = self.deliveries.iter().position(|it| may_go(it.id))?;
+                let delivery = self.deliveries.remove(first)?;
                 (Role::Key, Priority::Bulk, Contents::Key(delivery))
             }
         };
+        let alerts = Vec::from_iter(self.alerts_in(&contents));
         let (column, name) = self.seal(&contents, day, rng);
         let (worth, since_ms) = match &mut contents {
             Contents::Alerts(loads) => {
@@ -213,6 +231,7 @@ impl Packer {
         self.drafts.insert(id, (day, contents));
         Some(Draft {
             id,
+            alerts,
             role,
             priority,
             worth,
@@ -347,12 +366,36 @@ impl Packer {
             .or(key)
     }
 
-    /// About how many more drafts that show an alert there are, at `priority` or a more pressing one.
-    pub fn queued_columns(&self, priority: Priority) -> usize {
-        let ready = self.ready.range(..=(Role::Show, (priority, u64::MAX)));
-        ready
-            .map(|(_, rank)| self.groups[rank].showing_columns())
-            .sum()
+    /// Each alert and key that has something to draft, with the role of that, the most pressing first.
+    pub fn queued(&self) -> impl Iterator<Item = (AlertId, Role, Priority)> {
+        let alerts = self.ready.iter();
+        let alerts = alerts.map(|(role, rank)| (self.groups[rank].alert.id(), *role, rank.0));
+        alerts.chain((self.deliveries.iter()).map(|it| (it.id, Role::Key, Priority::Bulk)))
+    }
+
+    /// Whether any of the alert or key is queued, in a draft, or saved without its text.
+    pub fn holds(&self, id: AlertId) -> bool {
+        self.groups.values().any(|it| it.alert.id() == id)
+            || self.deliveries.iter().any(|it| it.id == id)
+            || (self.drafts.values()).any(|it| matches!(&it.1, Contents::Key(key) if key.id == id))
+    }
+
+    /// About how many more drafts that show the alert there are.
+    pub fn queued_columns(&self, id: AlertId) -> usize {
+        let showing = self.ready.iter().filter(|(role, _)| *role == Role::Show);
+        let groups = showing.map(|(_, rank)| &self.groups[rank]);
+        let groups = groups.filter(|it| it.alert.id() == id);
+        groups.map(Group::showing_columns).sum()
+    }
+
+    fn alerts_in(&self, contents: &Contents) -> BTreeSet<AlertId> {
+        match contents {
+            Contents::Alerts(loads) => {
+                let ids = loads.iter().map(|(rank, _)| self.groups[rank].alert.id());
+                ids.collect()
+            }
+            Contents::Key(delivery) => [delivery.id].into(),
+        }
     }
 
     /// How many of the alert's following records are in no draft yet. Keep some queued while more are
@@ -436,11 +479,10 @@ impl Packer {
     }
 
     /// Fills the next column from the first few alerts. A segment that others link to comes first.
-    fn plan(&mut self, rng: &mut impl CryptoRng) -> Vec<(Rank, Load)> {
+    fn plan(&mut self, next: &[(Role, Rank)], rng: &mut impl CryptoRng) -> Vec<(Rank, Load)> {
         let mut room = Room::new(self.column_bytes);
         let mut loads = Vec::new();
-        let next = Vec::from_iter(self.ready.iter().map(|(_, rank)| *rank).take(CANDIDATES));
-        for (index, &rank) in next.iter().enumerate() {
+        for (index, &(_, rank)) in next.iter().enumerate() {
             // A split text takes a reader two columns. That pays only if others wait behind it.
             let may_split = rank.0 != Priority::Express && index + 1 < next.len();
             while let Some(load) = self.group(rank).load(&mut room, may_split, rng) {

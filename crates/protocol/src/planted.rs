@@ -16,6 +16,14 @@ pub enum Flaw {
     Credit,
     /// An agent offers whatever is unsaved in every round.
     TriesEveryRound,
+    /// An agent takes a relay's word that a round failed for a signed page without her columns.
+    BelievesAborts,
+    /// An agent answers one helper's invite.
+    TrustsOneHelper,
+    /// An agent hears receipts only from a shard's first replica.
+    HearsOneReplica,
+    /// An offer goes later if it has a real column.
+    SlowWhenBusy,
 }
 
 impl Flaw {

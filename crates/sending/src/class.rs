@@ -25,7 +25,7 @@ pub(crate) struct Claim {
     role: Role,
     priority: Priority,
     worth: f32,
-    since_ms: u64,
+    pub since_ms: u64,
 }
 
 impl Claim {

@@ -20,12 +20,14 @@ pub struct Lane {
     pub bytes: Bytes,
 }
 
-/// One shard's next offer.
+/// One shard's offer in one round.
 #[derive(Default)]
 pub struct Plan {
     /// Which [`Sender`](crate::Sender) made it. Its drafts mean nothing to any other.
     pub(crate) generation: u64,
     pub(crate) column_bytes: u16,
+    /// The only round that it may go in, since it holds that round's tries. `None` for any of a rota's.
+    pub(crate) round: Option<Round>,
     /// For each bucket, best first.
     pub buckets: Vec<Vec<Lane>>,
 }
@@ -36,12 +38,14 @@ pub(crate) struct Taken {
     pub round: Round,
     pub seats: Option<Seats>,
     pub lanes: usize,
+    /// Freeing them is real work, so it is left to the sender.
+    _others: Vec<Arc<Plan>>,
 }
 
-/// A plan is taken at most once, and no other is left until the sender knows that it was.
+/// At most one of the plans is taken, and no others are left until the sender knows that it was.
 enum Place {
     Empty,
-    Ready(Arc<Plan>),
+    Ready(Vec<Arc<Plan>>),
     Taken(Taken),
 }
 
@@ -66,29 +70,48 @@ impl Handoff {
         column_bytes: u16,
     ) -> Option<Arc<Plan>> {
         let mut place = self.0[usize::from(shard.0)].try_lock_for(LOCK_WAIT)?;
-        let plan = match &*place {
-            Place::Ready(plan) if plan.column_bytes == column_bytes => plan.clone(),
-            _ => return None,
+        let fits = |it: &&Arc<Plan>| {
+            it.column_bytes == column_bytes && it.round.map_or(seats.is_none(), |it| it == round)
         };
-        *place = Place::Taken(Taken {
+        let plan = match &*place {
+            Place::Ready(plans) => plans.iter().find(fits)?.clone(),
+            Place::Empty | Place::Taken(_) => return None,
+        };
+        let taken = Taken {
             plan: plan.clone(),
             round,
             seats,
             lanes,
-        });
+            _others: match std::mem::replace(&mut *place, Place::Empty) {
+                Place::Ready(plans) => plans,
+                Place::Empty | Place::Taken(_) => Vec::new(),
+            },
+        };
+        *place = Place::Taken(taken);
         Some(plan)
     }
 
-    /// Leaves `plan`, unless the last one has been taken: then it is out of date, and that is returned.
-    pub(crate) fn leave(&self, shard: Shard, plan: Option<Arc<Plan>>) -> Option<Taken> {
+    /// Leaves `plans`, unless one of the last has been taken: then they are out of date, and that is
+    /// returned.
+    pub(crate) fn leave(&self, shard: Shard, plans: Vec<Arc<Plan>>) -> Option<Taken> {
         let mut place = self.0[usize::from(shard.0)].lock();
-        let next = plan.filter(|_| !matches!(*place, Place::Taken(_)));
+        let next = Some(plans).filter(|_| !matches!(*place, Place::Taken(_)));
         let last = std::mem::replace(&mut *place, next.map_or(Place::Empty, Place::Ready));
         drop(place);
         match last {
             Place::Taken(taken) => Some(taken),
             Place::Empty | Place::Ready(_) => None,
         }
+    }
+
+    /// For tests of what is offered: until the sender learns that a plan was taken, its round, and how
+    /// many real columns it gave each bucket.
+    pub fn taken(&self, shard: Shard) -> Option<(Round, Vec<usize>)> {
+        let Place::Taken(it) = &*self.0[usize::from(shard.0)].lock() else {
+            return None;
+        };
+        let counts = it.plan.buckets.iter().map(|all| all.len().min(it.lanes));
+        Some((it.round, counts.collect()))
     }
 
     pub(crate) fn is_taken(&self, shard: Shard) -> bool {

@@ -2,25 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::committee::{DutyError, Seats};
+use lantern_protocol::committee::DutyError;
+use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
     Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Shard,
 };
 use lantern_round::{Invite, Schedule, Task};
 
 use crate::Assignment;
+use crate::credit::Credit;
 
 /// How far the agent's clock may be from the relays' before it stops offering.
 pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
 /// One of two helpers is honest, and has invited every agent alike. On one relay's word, an agent
 /// could be drawn away from the committee that all the others offer to.
 const HELPERS_NEEDED: usize = 2;
-/// A leader can open a page and lose it, and so probe the same backlog again and again. It gets this
-/// many offers past the last page that she offered to, and then one round in [`TRIAL_ROUNDS`].
-const UNANSWERED_OFFERS: usize = 3;
-const TRIAL_ROUNDS: u64 = 10;
-/// For each leader, so that a late receipt still finds its offer after some trials.
-const REMEMBERED_OFFERS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -48,15 +44,7 @@ struct ShardState {
     answered: Round,
     /// That of the newest receipt.
     leader: Option<RelayId>,
-    /// For each leader, her last offers to it since the last one that earned credit.
-    unanswered: BTreeMap<RelayId, Vec<Answer>>,
-}
-
-#[derive(Clone)]
-struct Answer {
-    round: Round,
-    seats: Seats,
-    has_receipt: bool,
+    credit: Credit,
 }
 
 struct Pending {
@@ -69,7 +57,9 @@ struct Pending {
 impl Pending {
     /// The lower median, which neither one relay nor the agent's own clock can make late.
     fn due_ms(&self) -> Option<u64> {
-        let is_confirmed = self.inviters.len() >= HELPERS_NEEDED || self.leader().is_none();
+        let is_confirmed = self.inviters.len() >= HELPERS_NEEDED
+            || self.leader().is_none()
+            || Flaw::TrustsOneHelper.is_planted();
         is_confirmed.then(|| self.estimates_ms[(self.estimates_ms.len() - 1) / 2])
     }
 
@@ -86,7 +76,7 @@ impl Invites {
         let state = ShardState {
             answered,
             leader: None,
-            unanswered: BTreeMap::new(),
+            credit: Credit::default(),
         };
         Self {
             key,
@@ -167,22 +157,12 @@ impl Invites {
     pub fn handle_receipt(&mut self, receipt: &Receipt) {
         let state = &mut self.shards[usize::from(receipt.shard.0)];
         state.leader = receipt.seats.map(|seats| seats.leader());
-        for it in state.unanswered.values_mut().flatten() {
-            it.has_receipt |= (it.round, Some(it.seats)) == (receipt.round, receipt.seats);
-        }
+        state.credit.handle_receipt(receipt);
     }
 
-    /// Gives leaders their credit back, up to a [`Follower::shared_round`](crate::Follower::shared_round).
-    /// Only a round that she offered in earns any: a leader could otherwise publish the rounds in which
-    /// agents hold back, and lose all the others.
+    /// For a [`Follower::shared_round`](crate::Follower::shared_round).
     pub fn handle_shared(&mut self, shard: Shard, shared: Round) {
-        let unanswered = &mut self.shards[usize::from(shard.0)].unanswered;
-        let earning = unanswered
-            .values()
-            .flatten()
-            .filter(|it| it.has_receipt && it.round <= shared);
-        let newest = earning.map(|it| it.round).max();
-        (unanswered.values_mut()).for_each(|all| all.retain(|it| Some(it.round) > newest));
+        (self.shards[usize::from(shard.0)].credit).handle_shared(shared);
     }
 
     /// When [`Self::poll`] next has something.
@@ -245,27 +225,13 @@ impl ShardState {
     /// All agents that have heard the same choose the same.
     fn choose(&mut self, round: Round, rivals: Vec<Pending>) -> Option<Pending> {
         (round > self.answered).then_some(())?;
-        let has_credit = |it: &Pending| {
-            let unanswered = it.leader().and_then(|leader| self.unanswered.get(&leader));
-            unanswered.is_none_or(|rounds| rounds.len() < UNANSWERED_OFFERS)
-        };
-        let is_trial = round.0.is_multiple_of(TRIAL_ROUNDS);
-        let fit = |it: &Pending| it.due_ms().is_some() && (has_credit(it) || is_trial);
-        let preference = |it: &Pending| (!has_credit(it), it.leader() != self.leader, it.task);
+        let has_credit = |leader| self.credit.allows(leader, round);
+        let fit = |it: &Pending| it.due_ms().is_some() && it.leader().is_none_or(has_credit);
+        let preference = |it: &Pending| (it.leader() != self.leader, it.task);
         let chosen = rivals.into_iter().filter(fit).min_by_key(preference)?;
         self.answered = round;
         if let Task::Committee(duty) = chosen.task {
-            let offers = self.unanswered.entry(duty.seats.leader()).or_default();
-            let (seats, has_receipt) = (duty.seats, false);
-            offers.insert(
-                0,
-                Answer {
-                    round,
-                    seats,
-                    has_receipt,
-                },
-            );
-            offers.truncate(REMEMBERED_OFFERS);
+            self.credit.handle_offer(round, duty.seats);
         }
         Some(chosen)
     }

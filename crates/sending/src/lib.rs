@@ -1,27 +1,35 @@
-//! An agent's send path. No I/O: time and randomness are arguments.
+//! An agent's core. No I/O: time and randomness are arguments.
 //!
 //! It has two halves, for two threads. [`Sender`] knows what is real. It keeps a table of signed
-//! columns for each bucket, and leaves those for the next offer in the [`Handoff`]. The other half does
-//! all that a relay can see, and never waits for the first: [`Invites`] says which rounds to answer
-//! and when, [`LaneLimit`] with how many lanes, and [`Assignment::offers`] takes whatever is in the
-//! handoff and makes up the rest with cover. [`Followers`] get each shard's receipts.
+//! columns for each bucket, and leaves in the [`Handoff`] those that have a try in the next offer, by the
+//! [`Timetables`] that [`Bookings`] gave their alerts. [`Links`] does all that a relay can see, and never
+//! waits for the first: [`Invites`] says which rounds to answer and when, [`LaneLimit`] with how many
+//! lanes, and [`Assignment::offers`] takes whatever is in the handoff and makes up the rest with cover.
+//! [`Followers`] get each shard's receipts.
 
 mod class;
+mod credit;
 mod downlink;
 mod follow;
 mod handoff;
 mod invites;
 mod lane_limit;
+mod links;
 mod offer;
 mod queue;
 mod sender;
 mod table;
+mod timetable;
+mod traffic;
 
 pub use downlink::{Downlink, Followers};
 pub use follow::Follower;
 pub use handoff::{Handoff, Lane, Plan};
 pub use invites::{CLOCK_TOLERANCE_MS, Invites, Rejection};
 pub use lane_limit::LaneLimit;
+pub use links::{LinkState, Links, Notice, Now, Output, Shared, Transport};
 pub use offer::Assignment;
-pub use queue::{Batch, Covered, KeyDelivery, Notification, Source};
-pub use sender::{Glimpse, Refill, Sender};
+pub use queue::{Batch, KeyDelivery, Notification, Recipients, Source};
+pub use sender::{Forecast, Glimpse, Refill, Sender};
+pub use timetable::{Bookings, Dice, Need, Rank, Timetables, Tries, usable_lanes};
+pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms};

@@ -1,25 +1,22 @@
 //! One bucket's way from backlog to packer.
 //!
-//! A notification waits in the backlog as two numbers. Its text and pair are looked up only when the
-//! packer runs low, so memory follows the lanes, and not the surge or the roster.
+//! A notification waits in the backlog as two numbers. Its text and pair are looked up only when its
+//! alert has a try and the packer runs low, so memory follows the lanes, and not the roster.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use lantern_notification::{Alert, AlertId, CohortKey, Fields, Packer, Pair, Priority, Role};
+use lantern_protocol::{Bucket, Round};
 
-const PRIORITIES: [Priority; 3] = [Priority::Express, Priority::Urgent, Priority::Bulk];
-/// Beyond two rounds' lanes, so that a packer has short alerts to choose from for a column's gaps.
-const SPARE_COLUMNS: usize = 8;
-/// More than a column holds, so that a packer never runs out, and forgets a text, while more follow.
+use crate::timetable::{Dice, Need, Rank, Tries};
+
+/// So many alerts may share a column, so that a packer has short ones to choose from for its gaps.
+const CANDIDATES: usize = 8;
+/// More than one draft takes, so that a packer never runs out, and forgets a text, while more follow.
+const FED_COLUMNS: usize = 3;
 const FOLLOWING_RECORDS: usize = 32;
-
-/// A column's place among one organizer's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Rank {
-    Show(Priority),
-    Follow,
-    Key,
-}
+/// Tries are worked out for the coming round, and for the next in case no invite comes.
+pub(crate) const PLANNED_ROUNDS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Notification {
@@ -35,12 +32,14 @@ pub struct Batch {
     pub fields: Vec<Fields>,
 }
 
-/// Those of an alert's recipients in one bucket who make up whole cohorts.
+/// An alert's recipients in one bucket.
 #[derive(Default)]
-pub struct Covered {
-    /// Each cohort's key, and how many members it has.
+pub struct Recipients {
+    /// The keys of the cohorts that lie wholly among them, and how many members each has.
     pub cohorts: Vec<(CohortKey, usize)>,
+    /// Those cohorts' members.
     pub members: VecDeque<Notification>,
+    pub others: VecDeque<Notification>,
 }
 
 /// One column that gives a cohort's key to its members from `position` on.
@@ -63,47 +62,56 @@ pub trait Source {
     fn pair(&self, person: u32) -> Result<Option<Pair>, Self::Error>;
 }
 
-/// The members whose cohorts the packer has, and whose own records it has not.
-struct Following {
-    alert: Alert,
-    priority: Priority,
-    members: VecDeque<Notification>,
+/// What the packer has yet to be given.
+pub(crate) enum Backlog {
+    Alert {
+        priority: Priority,
+        recipients: Recipients,
+        /// Once the packer has the cohorts.
+        text: Option<Alert>,
+    },
+    Key(Option<Box<KeyDelivery>>),
+}
+
+/// An alert or a key that is unsaved in this bucket.
+struct Job {
+    serial: u64,
+    backlog: Backlog,
+    /// How many notifications it began with.
+    size: usize,
+    tries: Tries,
+    /// In each of the planned rounds.
+    planned: [u16; PLANNED_ROUNDS],
+    /// The first round that it was offered in since it last competed for a published page.
+    unanswered: Option<Round>,
+}
+
+/// When what is left of an alert in one bucket can have been offered.
+pub(crate) struct Outlook {
+    pub by_tries: Round,
+    /// If its timetables were new.
+    pub at_best: Round,
+}
+
+/// The tries of one round that columns have taken, by alert.
+#[derive(Default)]
+pub(crate) struct Spent {
+    /// Which of the planned rounds.
+    pub ahead: usize,
+    tries: Vec<AlertId>,
 }
 
 pub(crate) struct Queue {
-    /// For each priority.
-    backlog: [VecDeque<Notification>; 3],
-    /// By alert. Each has its place in a backlog, as [`Notification::COHORT`].
-    covered: HashMap<u32, Covered>,
-    following: Vec<Following>,
-    keys: VecDeque<KeyDelivery>,
+    jobs: HashMap<AlertId, Job>,
+    /// The jobs that have a backlog and a try in the coming round, in the order in which they go.
+    due: BTreeSet<(Rank, u64, AlertId)>,
+    /// How many alerts have a backlog.
+    backlogs: usize,
+    serial: u64,
+    dice: Dice,
+    /// The coming round. `None` if every job may always use all lanes.
+    round: Option<Round>,
     pub packer: Packer,
-}
-
-impl Rank {
-    pub const ALL: [Self; 5] = [
-        Self::Show(Priority::Express),
-        Self::Show(Priority::Urgent),
-        Self::Show(Priority::Bulk),
-        Self::Follow,
-        Self::Key,
-    ];
-
-    pub fn of((role, priority): (Role, Priority)) -> Self {
-        match role {
-            Role::Show => Self::Show(priority),
-            Role::Follow => Self::Follow,
-            Role::Key => Self::Key,
-        }
-    }
-
-    /// How soon it must be signed.
-    pub fn priority(self) -> Priority {
-        match self {
-            Self::Show(priority) => priority,
-            Self::Follow | Self::Key => Priority::Bulk,
-        }
-    }
 }
 
 impl Notification {
@@ -111,151 +119,302 @@ impl Notification {
     pub const COHORT: u32 = u32::MAX;
 }
 
+impl Recipients {
+    /// `columns` says how many columns the alert takes with so many records.
+    pub fn needs(
+        &self,
+        bucket: Bucket,
+        priority: Priority,
+        columns: impl Fn(usize) -> usize,
+    ) -> [Need; 2] {
+        let showing = self.cohorts.len() + self.others.len();
+        let (shown, all) = (columns(showing), columns(showing + self.members.len()));
+        let ranks = [Rank::of(Role::Show, priority), Rank::Following];
+        [(ranks[0], shown), (ranks[1], all.saturating_sub(shown))].map(|(rank, columns)| Need {
+            bucket,
+            rank,
+            columns: columns as u32,
+        })
+    }
+}
+
+impl Backlog {
+    fn rank(&self) -> Option<Rank> {
+        match self {
+            Self::Alert {
+                priority,
+                recipients: it,
+                ..
+            } if !it.cohorts.is_empty() || !it.others.is_empty() => {
+                Some(Rank::of(Role::Show, *priority))
+            }
+            Self::Alert { .. } => (self.len() > 0).then_some(Rank::Following),
+            Self::Key(delivery) => delivery.as_ref().map(|_| Rank::Key),
+        }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Alert { recipients, .. } => recipients.members.len() + recipients.others.len(),
+            Self::Key(delivery) => delivery.iter().len(),
+        }
+    }
+
+    fn feed<S: Source>(
+        &mut self,
+        id: AlertId,
+        packer: &mut Packer,
+        source: &S,
+    ) -> Result<(), S::Error> {
+        let (priority, recipients, text) = match self {
+            Self::Key(delivery) => {
+                return (delivery.take()).map_or(Ok(()), |it| it.feed(id, packer, source));
+            }
+            Self::Alert {
+                priority,
+                recipients,
+                text,
+            } => (*priority, recipients, text),
+        };
+        let (cohorts, members) = (
+            std::mem::take(&mut recipients.cohorts),
+            &mut recipients.members,
+        );
+        while let Some(&Notification { alert, .. }) = members.front()
+            && (text.as_ref())
+                .is_none_or(|it| packer.queued_following(it, priority) < FOLLOWING_RECORDS)
+        {
+            // An alert that has ended gives no batch, and so no cohort's record either.
+            for batch in source.next(members)? {
+                let person = Notification::COHORT;
+                let token = Notification { alert, person }.into();
+                for (key, count) in cohorts.iter().filter(|_| text.is_none()) {
+                    packer.push_cohort(&batch.alert, priority, token, key, *count);
+                }
+                let text = text.get_or_insert_with(|| batch.alert.clone());
+                packer.push_following(text, priority, batch.recipients());
+            }
+        }
+        while !recipients.others.is_empty() && packer.queued_columns(id) < FED_COLUMNS {
+            for batch in source.next(&mut recipients.others)? {
+                batch.feed(packer, priority);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Job {
+    fn plan(&mut self, dice: &Dice, round: Option<Round>) {
+        self.planned = std::array::from_fn(|ahead| match round {
+            Some(round) => self.tries.in_round(dice, Round(round.0 + ahead as u64)) as u16,
+            None => u16::MAX,
+        });
+    }
+
+    fn place(&self, id: AlertId) -> Option<(Rank, u64, AlertId)> {
+        let rank = self.backlog.rank().filter(|_| self.planned[0] > 0)?;
+        Some((rank, self.serial, id))
+    }
+
+    fn has_alert_backlog(&self) -> bool {
+        self.backlog.rank().is_some_and(|it| it != Rank::Key)
+    }
+}
+
 impl Queue {
-    pub fn new(packer: Packer) -> Self {
+    pub fn new(packer: Packer, dice: Dice) -> Self {
         Self {
-            backlog: Default::default(),
-            covered: HashMap::new(),
-            following: Vec::new(),
-            keys: VecDeque::new(),
+            jobs: HashMap::new(),
+            due: BTreeSet::new(),
+            backlogs: 0,
+            serial: 0,
+            dice,
+            round: None,
             packer,
         }
     }
 
-    pub fn push(&mut self, priority: Priority, notification: Notification) {
-        self.backlog[priority as usize].push_back(notification);
+    /// A key needs no id. An alert must not be in the queue already.
+    pub fn push(&mut self, id: Option<AlertId>, backlog: Backlog, tries: Tries) {
+        self.serial += 1;
+        let mut job = Job {
+            serial: self.serial,
+            size: backlog.len(),
+            backlog,
+            tries,
+            planned: Default::default(),
+            unanswered: None,
+        };
+        job.plan(&self.dice, self.round);
+        let id = id.unwrap_or(AlertId(u64::MAX - self.serial));
+        self.take(id);
+        self.put(id, job);
     }
 
-    pub fn push_covered(&mut self, priority: Priority, covered: Covered) {
-        if let Some(&Notification { alert, .. }) = covered.members.front() {
-            self.covered.insert(alert, covered);
-            self.push(
-                priority,
-                Notification {
-                    alert,
-                    person: Notification::COHORT,
-                },
-            );
+    /// Gives the alert other tries, if it is here.
+    pub fn renew(&mut self, id: AlertId, tries: impl FnOnce() -> Tries) {
+        if let Some(mut job) = self.take(id) {
+            (job.tries, job.unanswered) = (tries(), None);
+            job.plan(&self.dice, self.round);
+            self.put(id, job);
         }
-    }
-
-    pub fn push_key(&mut self, delivery: KeyDelivery) {
-        self.keys.push_back(delivery);
     }
 
     pub fn cancel(&mut self, alert: AlertId) {
         self.packer.cancel(alert);
-        self.following.retain(|it| it.alert.id() != alert);
+        self.take(alert);
     }
 
-    /// Whether there is more to draft at `rank` or a better one.
-    pub fn has_work(&self, rank: Rank) -> bool {
-        let backlogs = &self.backlog[..=rank.priority() as usize];
-        backlogs.iter().any(|it| !it.is_empty())
-            || self
-                .packer
-                .next_role()
-                .is_some_and(|next| Rank::of(next) <= rank)
-            || (rank >= Rank::Follow && !self.following.is_empty())
-            || (rank == Rank::Key && !self.keys.is_empty())
+    /// Ends the alert's tries, if nothing of it is left.
+    pub fn end_if_saved(&mut self, id: AlertId) {
+        if self.jobs.get(&id).is_some_and(|it| it.backlog.len() == 0) && !self.packer.holds(id) {
+            self.take(id);
+        }
     }
 
-    /// Gives the packer enough of each rank to fill the lanes with full columns.
-    pub fn feed<S: Source>(&mut self, source: &S, lanes: usize) -> Result<(), S::Error> {
-        for priority in PRIORITIES {
-            while self.packer.queued_columns(priority) < 2 * lanes + SPARE_COLUMNS
-                && let Some(&front) = self.backlog[priority as usize].front()
-            {
-                match front.person {
-                    Notification::COHORT => self.feed_cohorts(source, priority, front)?,
-                    _ => self.feed_batches(source, priority)?,
+    pub fn handle_round(&mut self, round: Option<Round>) {
+        if std::mem::replace(&mut self.round, round) != round {
+            (self.jobs.values_mut()).for_each(|it| it.plan(&self.dice, round));
+            self.due = (self.jobs.iter().filter_map(|(id, it)| it.place(*id))).collect();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    /// Whether some alert has more to draft, with a try or without.
+    pub fn has_alerts(&self) -> bool {
+        self.backlogs > 0 || (self.packer.next_role()).is_some_and(|it| it.0 != Role::Key)
+    }
+
+    /// Takes a try of one of the alerts in a column, if any has one left.
+    pub fn spend(&self, alerts: &[AlertId], spent: &mut Spent) -> bool {
+        let payer = alerts.iter().find(|it| self.has_try(**it, spent));
+        spent.tries.extend(payer);
+        payer.is_some()
+    }
+
+    /// The jobs to draft from next, if one that has a try left has work at `rank` or a better one.
+    pub fn next(&self, rank: Rank, spent: &Spent) -> Option<Vec<AlertId>> {
+        let has_try = |it: &(Rank, u64, AlertId)| self.has_try(it.2, spent);
+        let fed = self.packer.queued().filter_map(|(id, role, priority)| {
+            Some((Rank::of(role, priority), self.jobs.get(&id)?.serial, id))
+        });
+        let unfed = self.due.iter().copied();
+        let mut next = Vec::from_iter(
+            (fed.filter(has_try).take(CANDIDATES)).chain(unfed.filter(has_try).take(CANDIDATES)),
+        );
+        next.sort_unstable();
+        next.truncate(CANDIDATES);
+        let first = next.first().map(|it| it.0).filter(|it| *it <= rank)?;
+        next.retain(|it| it.0 != Rank::Key || first == Rank::Key);
+        Some(Vec::from_iter(next.into_iter().map(|it| it.2)))
+    }
+
+    /// Gives the packer enough of each to fill a column. Returns whether it gave any.
+    pub fn feed<S: Source>(&mut self, ids: &[AlertId], source: &S) -> Result<bool, S::Error> {
+        let mut has_fed = false;
+        for &id in ids {
+            if let Some(mut job) = self.take(id) {
+                let before = job.backlog.len();
+                let fed = job.backlog.feed(id, &mut self.packer, source);
+                let has_shrunk = job.backlog.len() < before;
+                self.put(id, job);
+                fed?;
+                if has_shrunk {
+                    has_fed = true;
+                    self.end_if_saved(id);
                 }
             }
-            if self.backlog[priority as usize].is_empty() {
-                self.backlog[priority as usize].shrink_to_fit();
-            }
         }
-        for Following {
-            alert,
-            priority,
-            members,
-        } in &mut self.following
-        {
-            while !members.is_empty()
-                && self.packer.queued_following(alert, *priority) < FOLLOWING_RECORDS
-            {
-                for batch in source.next(members)? {
-                    self.packer
-                        .push_following(alert, *priority, batch.recipients());
-                }
-            }
-        }
-        self.following.retain(|it| !it.members.is_empty());
-        while self.packer.next_role().is_none()
-            && let Some(delivery) = self.keys.pop_front()
-        {
-            self.feed_key(source, delivery)?;
-        }
-        Ok(())
+        Ok(has_fed)
     }
 
-    fn feed_batches<S: Source>(&mut self, source: &S, priority: Priority) -> Result<(), S::Error> {
-        for batch in source.next(&mut self.backlog[priority as usize])? {
-            let recipients = batch.recipients();
-            if batch.fields.is_empty() {
-                self.packer.push(&batch.alert, priority, recipients);
-            } else {
-                let recipients = recipients
-                    .zip(&batch.fields)
-                    .map(|((token, pair), it)| (token, pair, it));
-                self.packer.push_merged(&batch.alert, priority, recipients);
-            }
-        }
-        Ok(())
+    /// `signed` is how many of its columns wait in the table. `None` if the alert is not here.
+    pub fn outlook(
+        &self,
+        id: AlertId,
+        signed: usize,
+        (coming, lanes): (Round, usize),
+    ) -> Option<Outlook> {
+        let job = self.jobs.get(&id)?;
+        let unfed = job.tries.columns() as usize * job.backlog.len() / job.size.max(1);
+        let columns = (unfed + self.packer.queued_columns(id) + signed).max(1);
+        let by_lanes = Round(coming.0 + ((columns - 1) / lanes.max(1)) as u64);
+        let timed = (self.round).map(|_| {
+            (
+                job.tries.last_due(),
+                job.tries.reach(&self.dice, coming, columns),
+            )
+        });
+        let (due, reach) = timed.unwrap_or_default();
+        let at_best = by_lanes.max(due);
+        let by_tries = at_best.max(reach);
+        Some(Outlook { by_tries, at_best })
     }
 
-    fn feed_cohorts<S: Source>(
-        &mut self,
-        source: &S,
-        priority: Priority,
-        front: Notification,
-    ) -> Result<(), S::Error> {
-        self.backlog[priority as usize].pop_front();
-        let Covered {
-            cohorts,
-            mut members,
-        } = self.covered.remove(&front.alert).unwrap_or_default();
-        while !members.is_empty() {
-            // An alert that has ended gives no batch, and so no cohort's record either.
-            if let Some(batch) = source.next(&mut members)?.pop() {
-                for (key, count) in &cohorts {
-                    self.packer
-                        .push_cohort(&batch.alert, priority, front.into(), key, *count);
-                }
-                self.packer
-                    .push_following(&batch.alert, priority, batch.recipients());
-                self.following.push(Following {
-                    alert: batch.alert,
-                    priority,
-                    members,
-                });
-                break;
-            }
+    pub fn handle_offer(&mut self, alerts: &[AlertId], round: Round) {
+        for id in alerts {
+            (self.jobs.get_mut(id)).map(|it| it.unanswered.get_or_insert(round));
         }
-        Ok(())
     }
 
+    /// A column of these has competed for a page that was published.
+    pub fn handle_answer(&mut self, alerts: &[AlertId]) {
+        for id in alerts {
+            self.jobs.get_mut(id).map(|it| it.unanswered.take());
+        }
+    }
+
+    /// The alerts whose offers have all been lost since the round `lost`, or that were due before `due`.
+    pub fn overdue(&self, lost: Round, due: Round) -> impl Iterator<Item = AlertId> {
+        let is_overdue = move |it: &Job| {
+            let is_idle = self.round.is_some() && it.tries.last_due() < due && it.planned[0] == 0;
+            matches!(it.backlog, Backlog::Alert { .. })
+                && (is_idle || it.unanswered.is_some_and(|round| round <= lost))
+        };
+        (self.jobs.iter()).filter_map(move |(id, it)| is_overdue(it).then_some(*id))
+    }
+
+    fn has_try(&self, id: AlertId, spent: &Spent) -> bool {
+        let taken = || spent.tries.iter().filter(|it| **it == id).count();
+        (self.jobs.get(&id)).is_some_and(|it| usize::from(it.planned[spent.ahead]) > taken())
+    }
+
+    fn take(&mut self, id: AlertId) -> Option<Job> {
+        let job = self.jobs.remove(&id)?;
+        job.place(id).map(|place| self.due.remove(&place));
+        self.backlogs -= usize::from(job.has_alert_backlog());
+        Some(job)
+    }
+
+    fn put(&mut self, id: AlertId, job: Job) {
+        self.due.extend(job.place(id));
+        self.backlogs += usize::from(job.has_alert_backlog());
+        self.jobs.insert(id, job);
+    }
+}
+
+impl Spent {
+    pub fn in_round(ahead: usize) -> Self {
+        let tries = Vec::new();
+        Self { ahead, tries }
+    }
+
+    pub fn lanes(&self) -> usize {
+        self.tries.len()
+    }
+}
+
+impl KeyDelivery {
     /// If a member has no phone now, her cohort has been retired.
-    fn feed_key<S: Source>(&mut self, source: &S, delivery: KeyDelivery) -> Result<(), S::Error> {
-        let pairs = delivery.members.iter().map(|it| source.pair(it.person));
+    fn feed<S: Source>(self, id: AlertId, packer: &mut Packer, source: &S) -> Result<(), S::Error> {
+        let pairs = self.members.iter().map(|it| source.pair(it.person));
         if let Some(pairs) = pairs.collect::<Result<Option<Vec<_>>, _>>()? {
-            let tokens = delivery.members.into_iter().map(u64::from);
-            self.packer.push_key(
-                AlertId(0),
-                &delivery.key,
-                delivery.position,
-                tokens.zip(&pairs),
-            );
+            let tokens = self.members.into_iter().map(u64::from);
+            packer.push_key(id, &self.key, self.position, tokens.zip(&pairs));
         }
         Ok(())
     }
@@ -264,6 +423,15 @@ impl Queue {
 impl Batch {
     fn recipients(&self) -> impl Iterator<Item = (u64, &Pair)> {
         self.pairs.iter().map(|(token, pair)| (*token, pair))
+    }
+
+    fn feed(&self, packer: &mut Packer, priority: Priority) {
+        if self.fields.is_empty() {
+            return packer.push(&self.alert, priority, self.recipients());
+        }
+        let recipients = self.recipients().zip(&self.fields);
+        let recipients = recipients.map(|((token, pair), it)| (token, pair, it));
+        packer.push_merged(&self.alert, priority, recipients);
     }
 }
 

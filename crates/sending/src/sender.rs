@@ -5,17 +5,35 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{AlertId, Packer, Priority};
-use lantern_protocol::{Bucket, Directories, PublicKey, Receipt, Shard, SignedDirectory};
+use lantern_protocol::planted::Flaw;
+use lantern_protocol::{
+    Bucket, Directories, PublicKey, Receipt, Round, Selection, Shard, SignedDirectory,
+};
 use rand::{CryptoRng, RngExt};
 
+use crate::Now;
 use crate::handoff::{Handoff, Plan, Taken};
-use crate::queue::{Covered, KeyDelivery, Notification, Queue, Rank, Source};
+use crate::queue::{Backlog, KeyDelivery, Notification, PLANNED_ROUNDS, Queue, Recipients, Source};
 use crate::table::{Coming, Published, Table};
+use crate::timetable::{Dice, Timetables, Tries, usable_lanes};
+use crate::traffic::{leaves_out, outage_ms};
 
 /// How much of a round a receipt may take. The rest is for making a copy before the next offer.
 const OVERDUE_TENTHS: u64 = 7;
+/// An alert this long past its due time has its tries a quarter of a minute apart.
+const IDLE_MS: u64 = 120_000;
 
-/// Nothing here needs to survive a restart: make another, and enqueue what is unsaved.
+/// When an alert will go, if rounds run and pages have room.
+#[derive(Clone, Copy, Debug)]
+pub struct Forecast {
+    /// About when the last of it will be offered.
+    pub offered_ms: u64,
+    /// Renewing it would make that much sooner.
+    pub is_slowed: bool,
+}
+
+/// Nothing here needs to survive a restart: make another, and enqueue what is unsaved with the
+/// timetables that it had.
 pub struct Sender {
     directory: SignedDirectory,
     key: PublicKey,
@@ -29,6 +47,12 @@ pub struct Sender {
     /// When each shard next has a column whose receipt is overdue.
     overdue_ms: Vec<Option<u64>>,
     unsure: Vec<Glimpse>,
+    /// For each shard that has unsaved work, the round that its plans begin with.
+    planned: Vec<Option<Round>>,
+    /// Each shard's last offer, and when it was heard of by the steady clock.
+    offers: Vec<Option<(Round, u64)>>,
+    /// How far the wall clock was last ahead of the steady one.
+    wall_lead_ms: u64,
 }
 
 /// Someone who may see an alert that is not saved for her. The bucket says where a
@@ -43,6 +67,10 @@ pub struct Refill<'a> {
 }
 
 impl Refill<'_> {
+    pub fn bucket(&self) -> Bucket {
+        self.bucket
+    }
+
     /// Returns all whom the table's columns could now show an alert to. None of the new columns is
     /// offered before [`Sender::refill`] returns.
     pub fn run<S: Source>(
@@ -68,9 +96,10 @@ impl Sender {
         let settings = &directory.settings;
         settings
             .all_shards()
-            .for_each(|shard| drop(handoff.leave(shard, None)));
+            .for_each(|shard| drop(handoff.leave(shard, Vec::new())));
         let packer = || Packer::new(device.clone(), settings.column_bytes.into());
-        let tables = (0..settings.buckets).map(|_| Table::new(Queue::new(packer())));
+        let dice = Dice::new(device, &directory);
+        let tables = (0..settings.buckets).map(|_| Table::new(Queue::new(packer(), dice.clone())));
         let mut sender = Self {
             key: PublicKey(device.verifying_key().to_bytes()),
             lanes: 0,
@@ -80,6 +109,9 @@ impl Sender {
             needs: BTreeMap::new(),
             overdue_ms: vec![None; settings.shards.into()],
             unsure: Vec::new(),
+            planned: vec![None; settings.shards.into()],
+            offers: vec![None; settings.shards.into()],
+            wall_lead_ms: 0,
             directory: directory.clone(),
         };
         sender.adopt(&directory);
@@ -93,9 +125,9 @@ impl Sender {
         }
         self.directory = directory.clone();
         let entry = directory.organizer_with_key(&self.key);
-        self.lanes = entry.map_or(0, |entry| entry.lanes.into());
+        self.lanes = entry.map_or(0, |entry| usable_lanes(directory, entry.lanes).into());
         for (bucket, table) in (0..).map(Bucket).zip(&self.tables) {
-            if table.queue.has_work(Rank::Key) {
+            if !table.queue.is_empty() {
                 self.needs.entry(bucket).or_insert(Priority::Bulk);
             }
         }
@@ -131,20 +163,65 @@ impl Sender {
         }
     }
 
-    pub fn enqueue(&mut self, bucket: Bucket, priority: Priority, notification: Notification) {
-        self.queue_for(bucket, priority)
-            .push(priority, notification);
-    }
-
-    /// Queues the cohorts' records, and after all that shows an alert, their members' own.
-    pub fn enqueue_covered(&mut self, bucket: Bucket, priority: Priority, covered: Covered) {
-        self.queue_for(bucket, priority)
-            .push_covered(priority, covered);
+    /// Cohorts' records go first, and their members' own after all that shows an alert.
+    pub fn enqueue(
+        &mut self,
+        (alert, priority): (AlertId, Priority),
+        bucket: Bucket,
+        recipients: Recipients,
+        timetables: &Timetables,
+    ) {
+        let tries = timetables.tries(&self.directory, bucket);
+        let backlog = Backlog::Alert {
+            priority,
+            recipients,
+            text: None,
+        };
+        (self.queue_for(bucket, priority)).push(Some(alert), backlog, tries);
     }
 
     /// It goes only in room that no alert wants.
-    pub fn enqueue_key(&mut self, bucket: Bucket, delivery: KeyDelivery) {
-        self.queue_for(bucket, Priority::Bulk).push_key(delivery);
+    pub fn enqueue_key(&mut self, bucket: Bucket, delivery: KeyDelivery, tries: Tries) {
+        let backlog = Backlog::Key(Some(delivery.into()));
+        (self.queue_for(bucket, Priority::Bulk)).push(None, backlog, tries);
+    }
+
+    /// What is unsaved of the alert goes by new timetables. Only the organizer may ask for this.
+    pub fn renew(&mut self, alert: AlertId, timetables: &Timetables, now_ms: u64) {
+        for (bucket, table) in (0..).map(Bucket).zip(&mut self.tables) {
+            (table.queue).renew(alert, || timetables.tries(&self.directory, bucket));
+        }
+        (self.directory.settings.all_shards()).for_each(|shard| self.plan(shard, now_ms));
+    }
+
+    /// `None` once nothing of the alert is left.
+    pub fn forecast(&self, alert: AlertId, now_ms: u64) -> Option<Forecast> {
+        let times_ms = |(bucket, table): (Bucket, &Table)| {
+            let shard = self.shard_of(bucket);
+            let coming = self.directory.next_round(shard, now_ms);
+            let outlook = table.outlook(alert, (coming, self.lanes))?;
+            Some(
+                [outlook.by_tries, outlook.at_best]
+                    .map(|it| self.directory.offer_time_ms(shard, it)),
+            )
+        };
+        let times_ms = ((0..).map(Bucket).zip(&self.tables)).filter_map(times_ms);
+        let [offered_ms, best_ms] = times_ms.reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])?;
+        Some(Forecast {
+            offered_ms,
+            is_slowed: offered_ms > best_ms + outage_ms(&self.directory),
+        })
+    }
+
+    /// The alerts that the relays are holding up, or that an outage has left with few tries.
+    ///
+    /// A leader can lose just the pages that hold its operator's alert, and so keep that as a probe of
+    /// the organizer's lanes. As its tries thin out, no stall would show.
+    pub fn overdue(&self, now_ms: u64) -> BTreeSet<AlertId> {
+        let before = |ms: u64| self.directory.settings.round_at(now_ms.saturating_sub(ms));
+        let (lost, due) = (before(outage_ms(&self.directory)), before(IDLE_MS));
+        let tables = self.tables.iter();
+        tables.flat_map(|it| it.queue.overdue(lost, due)).collect()
     }
 
     fn queue_for(&mut self, bucket: Bucket, priority: Priority) -> &mut Queue {
@@ -153,7 +230,7 @@ impl Sender {
         &mut self.tables[usize::from(bucket.0)].queue
     }
 
-    /// No later offer has the alert. Backlogs skip it when they reach it, as their source says.
+    /// No later offer has the alert.
     pub fn cancel(&mut self, alert: AlertId, buckets: &BTreeSet<Bucket>, now_ms: u64) {
         buckets
             .iter()
@@ -164,17 +241,23 @@ impl Sender {
     }
 
     /// Call it at least ten times a round.
-    pub fn handle_time(&mut self, now_ms: u64) {
+    pub fn handle_time(&mut self, now: Now) {
+        let now_ms = self.read(now);
         for shard in self.directory.settings.all_shards() {
-            if self.overdue_ms[usize::from(shard.0)].is_some_and(|due_ms| due_ms <= now_ms) {
+            let nth = usize::from(shard.0);
+            if self.overdue_ms[nth].is_some_and(|due_ms| due_ms <= now_ms)
+                || self.planned[nth].is_some_and(|it| it != self.coming_round(shard, now_ms))
+            {
                 self.plan(shard, now_ms);
             }
         }
     }
 
     /// The other half has made an offer to the shard.
-    pub fn handle_offer(&mut self, shard: Shard, now_ms: u64) {
-        if self.handoff.is_taken(shard) {
+    pub fn handle_offer(&mut self, shard: Shard, round: Round, now: Now) {
+        let now_ms = self.read(now);
+        self.offers[usize::from(shard.0)] = Some((round, now.steady_ms));
+        if self.planned[usize::from(shard.0)].is_some() || self.handoff.is_taken(shard) {
             self.plan(shard, now_ms);
         }
     }
@@ -186,13 +269,16 @@ impl Sender {
         directories: &Directories,
         now_ms: u64,
     ) -> Vec<Notification> {
-        self.handle_offer(receipt.shard, now_ms);
+        if self.handoff.is_taken(receipt.shard) {
+            self.plan(receipt.shard, now_ms);
+        }
         // Phones take the device key and the format from the version that a page names, so under any
         // other a column is published and never read.
         let named = directories.named(receipt.directory, receipt.round).ok();
         let is_read = named
             .is_some_and(|it| self.writes_for(it) && it.organizer_with_key(&self.key).is_some());
         let start_ms = self.directory.settings.round_start_ms(receipt.round);
+        let has_left_her_out = leaves_out(receipt, directories, &self.key);
         let mut saved = Vec::new();
         let buckets = self.directory.settings.buckets_of(receipt.shard);
         for (bucket, hashes) in buckets.zip(&receipt.buckets) {
@@ -203,6 +289,7 @@ impl Sender {
                 start_ms,
                 seats: receipt.seats.filter(|_| is_read),
                 hashes: if is_read { hashes } else { &[] },
+                has_left_her_out,
             };
             table.handle_receipt(&page, &mut saved);
             let cohorts = saved[first..]
@@ -272,19 +359,17 @@ impl Sender {
     fn plan(&mut self, shard: Shard, now_ms: u64) {
         let coming = self.coming(shard, now_ms);
         let overdue_ms = now_ms + u64::from(self.directory.settings.round_ms) * OVERDUE_TENTHS / 10;
+        (self.tables_of(shard).iter_mut()).for_each(|it| it.queue.handle_round(coming.round));
+        let round = self.coming_round(shard, now_ms);
         loop {
-            let buckets = Vec::from_iter(self.tables_of(shard).iter().map(|it| it.lanes(coming)));
-            let plan = buckets.iter().any(|lanes| !lanes.is_empty()).then(|| Plan {
-                generation: self.generation,
-                column_bytes: self.directory.settings.column_bytes,
-                buckets,
-            });
+            let plans = self.plans(shard, round, coming);
             let Some(Taken {
                 plan,
                 round,
                 seats,
                 lanes,
-            }) = self.handoff.leave(shard, plan.map(Arc::new))
+                ..
+            }) = self.handoff.leave(shard, plans)
             else {
                 break;
             };
@@ -295,6 +380,8 @@ impl Sender {
                 }
             }
         }
+        let has_work = self.tables_of(shard).iter().any(|it| !it.queue.is_empty());
+        self.planned[usize::from(shard.0)] = has_work.then_some(round);
         let tables = self.tables_of(shard).iter();
         self.overdue_ms[usize::from(shard.0)] =
             tables.filter_map(|it| it.next_overdue_ms(now_ms)).min();
@@ -306,14 +393,50 @@ impl Sender {
         }
     }
 
+    /// On a rota nothing competes, so one plan does for any round.
+    fn plans(&mut self, shard: Shard, round: Round, coming: Coming) -> Vec<Arc<Plan>> {
+        let is_rota = self.directory.selection() == Selection::Rota;
+        let (generation, column_bytes) = (self.generation, self.directory.settings.column_bytes);
+        let tables = self.tables_of(shard);
+        let plans = (0..if is_rota { 1 } else { PLANNED_ROUNDS }).map(|ahead| Plan {
+            generation,
+            column_bytes,
+            round: (!is_rota).then_some(Round(round.0 + ahead as u64)),
+            buckets: Vec::from_iter(tables.iter().map(|it| it.lanes(coming, ahead))),
+        });
+        let plans = plans.filter(|it| it.buckets.iter().any(|lanes| !lanes.is_empty()));
+        plans.map(Arc::new).collect()
+    }
+
+    /// The round to sign for. It counts from the last offer, since this machine's clock may be off by
+    /// several rounds. A wrong guess costs that round, and never moves a try.
+    fn coming_round(&self, shard: Shard, now_ms: u64) -> Round {
+        let round_ms = u64::from(self.directory.settings.round_ms);
+        let by_clock = self.directory.next_round(shard, now_ms);
+        self.offers[usize::from(shard.0)].map_or(by_clock, |(last, heard_ms)| {
+            let steady_ms = now_ms.wrapping_sub(self.wall_lead_ms);
+            let since_ms = steady_ms.wrapping_sub(heard_ms).cast_signed().max(0) as u64;
+            let closed = (since_ms + round_ms / 4) / round_ms;
+            Round(last.0 + closed.max(1))
+        })
+    }
+
     fn coming(&self, shard: Shard, now_ms: u64) -> Coming {
         let round = self.directory.next_round(shard, now_ms);
+        let has_timetables = self.directory.selection() == Selection::Committee
+            && !Flaw::TriesEveryRound.is_planted();
         Coming {
             lanes: self.lanes,
+            round: has_timetables.then(|| self.coming_round(shard, now_ms)),
             start_ms: self.directory.settings.round_start_ms(round),
             offer_ms: self.directory.offer_time_ms(shard, round),
             now_ms,
         }
+    }
+
+    fn read(&mut self, now: Now) -> u64 {
+        self.wall_lead_ms = now.unix_ms.wrapping_sub(now.steady_ms);
+        now.unix_ms
     }
 
     fn writes_for(&self, directory: &SignedDirectory) -> bool {

@@ -8,6 +8,8 @@
 //! | passed over | The committee that got it chose a page without it | Ready, with the same bytes |
 //! | unknown | A receipt has gone past its round in any other way | Back to the packer |
 //!
+//! A ready column goes only on a try of one of its alerts.
+//!
 //! **Bytes that a relay may have seen are never offered again.** Otherwise a leader could lose a page
 //! on purpose, and know the columns that come back for real ones.
 
@@ -19,11 +21,13 @@ use rand::CryptoRng;
 
 use crate::class::Claim;
 use crate::handoff::Lane;
-use crate::queue::{Notification, Queue, Rank, Source};
+use crate::queue::{Notification, Outlook, Queue, Source, Spent};
+use crate::timetable::Rank;
 
 /// With this many offers for each lane unanswered, nothing more is signed.
 const MOST_UNANSWERED: usize = 8;
-const EXPRESS: Rank = Rank::Show(Priority::Express);
+/// For express and urgent alerts, which must be ready when a stall ends: an hour of one's tries.
+const MOST_UNANSWERED_PRESSING: usize = 1024;
 
 pub(crate) struct Table {
     pub queue: Queue,
@@ -33,6 +37,7 @@ pub(crate) struct Table {
 
 struct Column {
     draft: DraftId,
+    alerts: Vec<AlertId>,
     rank: Rank,
     claim: Claim,
     /// It was drafted from all that there was, so later work may fit in too.
@@ -56,6 +61,8 @@ struct Offered {
 #[derive(Clone, Copy)]
 pub(crate) struct Coming {
     pub lanes: usize,
+    /// Whose tries it has. `None` where every alert may always use all lanes.
+    pub round: Option<Round>,
     /// The start of its round, which decides the day's keys.
     pub start_ms: u64,
     pub offer_ms: u64,
@@ -69,11 +76,18 @@ pub(crate) struct Published<'a> {
     pub start_ms: u64,
     pub seats: Option<Seats>,
     pub hashes: &'a [ColumnHash],
+    pub has_left_her_out: bool,
 }
 
 impl Column {
     fn is_waiting(&self) -> bool {
         self.ready.is_some() && !self.is_withdrawn
+    }
+
+    /// Express columns go oldest first, so that none can tell by its wait of one that was sent later.
+    fn order(&self) -> (Rank, Option<u64>) {
+        let is_express = self.rank == Rank::Express;
+        (self.rank, is_express.then_some(self.claim.since_ms))
     }
 
     fn overdue_ms(&self) -> Option<u64> {
@@ -89,10 +103,12 @@ impl Table {
         }
     }
 
-    /// What to offer next, best first.
-    pub fn lanes(&self, coming: Coming) -> Vec<Lane> {
+    /// What to offer in the coming round, or so many rounds after it, best first.
+    pub fn lanes(&self, coming: Coming, ahead: usize) -> Vec<Lane> {
         let sound = |it: &&Column| it.is_waiting() && self.is_current(it, coming);
-        let columns = self.columns.iter().filter(sound).take(coming.lanes);
+        let (columns, spent) = (self.columns.iter(), &mut Spent::in_round(ahead));
+        let columns = columns.filter(|it| sound(it) && self.queue.spend(&it.alerts, spent));
+        let columns = columns.take(coming.lanes);
         let mut lanes = Vec::from_iter(columns.filter_map(|it| {
             Some(Lane {
                 class: it.claim.class(coming.offer_ms),
@@ -116,6 +132,7 @@ impl Table {
         for Lane { draft, bytes, .. } in lanes {
             if let Some(column) = self.columns.iter_mut().find(|it| it.draft == *draft) {
                 column.ready.take_if(|ready| ready == bytes);
+                self.queue.handle_offer(&column.alerts, round);
                 let bytes = bytes.clone();
                 column.offered.push(Offered {
                     round,
@@ -129,21 +146,26 @@ impl Table {
 
     /// Adds to `saved` the notifications that a phone can now show.
     pub fn handle_receipt(&mut self, page: &Published, saved: &mut Vec<Notification>) {
-        let packer = &mut self.queue.packer;
+        let (packer, mut advanced, mut passed) = (&mut self.queue.packer, Vec::new(), Vec::new());
         self.columns.retain_mut(|column| {
             for offered in column.offered.extract_if(.., |it| it.round <= page.round) {
                 if page.hashes.contains(&ColumnHash::of(&offered.bytes)) {
                     let tokens = packer.saved(column.draft, page.number.0, page.start_ms);
                     saved.extend(tokens.into_iter().map(|(_, it)| Notification::from(it)));
+                    advanced.append(&mut column.alerts);
                     return false;
                 }
                 let chose = offered.round == page.round && offered.seats == page.seats;
                 if chose && page.seats.is_some() {
                     column.ready.get_or_insert(offered.bytes);
+                    passed.extend(column.alerts.iter().filter(|_| !page.has_left_her_out));
                 }
             }
             true
         });
+        self.queue.handle_answer(&passed);
+        self.queue.handle_answer(&advanced);
+        (advanced.into_iter()).for_each(|it| self.queue.end_if_saved(it));
     }
 
     /// Those whom the columns could show an alert to: all columns, or only those that await receipts.
@@ -152,6 +174,11 @@ impl Table {
             (self.columns.iter()).filter(move |it| !(only_offered && it.offered.is_empty()));
         let tokens = columns.flat_map(|it| self.queue.packer.could_show(it.draft));
         tokens.map(Notification::from)
+    }
+
+    pub fn outlook(&self, alert: AlertId, coming: (Round, usize)) -> Option<Outlook> {
+        let signed = self.columns.iter().filter(|it| it.alerts.contains(&alert));
+        self.queue.outlook(alert, signed.count(), coming)
     }
 
     pub fn next_overdue_ms(&self, now_ms: u64) -> Option<u64> {
@@ -171,10 +198,8 @@ impl Table {
                 || (self.wants_copy(it, coming) && self.is_current(it, coming))
         };
         let mending = self.columns.iter().filter(is_due).map(|it| it.rank);
-        let drafting = Rank::ALL
-            .into_iter()
-            .find(|it| self.wants_draft(*it, coming));
-        let repacking = self.first_to_repack().map(|_| Rank::Follow);
+        let drafting = self.wanted(coming).map(|(rank, _)| rank);
+        let repacking = self.first_to_repack().map(|_| Rank::Following);
         mending
             .chain(drafting)
             .chain(repacking)
@@ -198,6 +223,7 @@ impl Table {
         coming: Coming,
         rng: &mut impl CryptoRng,
     ) -> Result<(), S::Error> {
+        self.queue.handle_round(coming.round);
         self.take_back(coming);
         for nth in 0..self.columns.len() {
             self.columns[nth].is_withdrawn = false;
@@ -208,22 +234,26 @@ impl Table {
             }
         }
         self.take_back(coming);
-        while Rank::ALL.into_iter().any(|it| self.wants_draft(it, coming)) {
-            self.queue.feed(source, coming.lanes)?;
-            let Some(draft) = self.queue.packer.draft(coming.start_ms, rng) else {
+        while let Some((_, ids)) = self.wanted(coming) {
+            if self.queue.feed(&ids, source)? {
+                continue;
+            }
+            let (packer, may_go) = (&mut self.queue.packer, |id| ids.contains(&id));
+            let Some(draft) = packer.draft_among(may_go, coming.start_ms, rng) else {
                 break;
             };
-            let rank = Rank::of((draft.role, draft.priority));
+            let rank = Rank::of(draft.role, draft.priority);
             let column = Column {
                 draft: draft.id,
                 rank,
                 claim: Claim::of(&draft),
-                has_room: rank != Rank::Key && !self.queue.has_work(Rank::Follow),
+                has_room: rank != Rank::Key && !self.queue.has_alerts(),
+                alerts: draft.alerts,
                 ready: Some(draft.column.into()),
                 is_withdrawn: false,
                 offered: Vec::new(),
             };
-            let place = self.columns.partition_point(|it| it.rank <= rank);
+            let place = (self.columns).partition_point(|it| it.order() <= column.order());
             self.columns.insert(place, column);
         }
         Ok(())
@@ -251,29 +281,47 @@ impl Table {
         let is_overdue = || {
             column.rank != Rank::Key
                 && column.overdue_ms() <= Some(coming.now_ms)
-                && !self.queue.has_work(column.rank)
+                && self.queue.next(column.rank, &Spent::default()).is_none()
         };
         column.ready.is_none()
-            && (1..MOST_UNANSWERED).contains(&column.offered.len())
-            && (column.rank == EXPRESS || is_overdue())
+            && !column.offered.is_empty()
+            && (column.rank == Rank::Express || is_overdue())
+            && self.may_sign(column.rank, coming)
     }
 
-    fn wants_draft(&self, rank: Rank, coming: Coming) -> bool {
-        let as_good = self.columns.iter().filter(|it| it.rank <= rank);
-        let unanswered: usize = as_good.clone().map(|it| it.offered.len()).sum();
-        as_good.filter(|it| it.is_waiting()).count() < coming.lanes
-            && unanswered < MOST_UNANSWERED * coming.lanes
-            && self.queue.has_work(rank)
+    fn may_sign(&self, rank: Rank, coming: Coming) -> bool {
+        let as_good = self.columns.iter().take_while(|it| it.rank <= rank);
+        let most = match rank {
+            Rank::Express | Rank::Urgent => MOST_UNANSWERED_PRESSING,
+            Rank::Text | Rank::Following | Rank::Key => MOST_UNANSWERED * coming.lanes,
+        };
+        as_good.map(|it| it.offered.len()).sum::<usize>() < most
+    }
+
+    /// The best rank that has a lane, a try and something to carry, and the alerts to draft it from.
+    fn wanted(&self, coming: Coming) -> Option<(Rank, Vec<AlertId>)> {
+        let mut spent = Spent::default();
+        for rank in Rank::ALL.into_iter().filter(|_| !self.queue.is_empty()) {
+            for column in (self.columns.iter()).filter(|it| it.rank == rank && it.is_waiting()) {
+                self.queue.spend(&column.alerts, &mut spent);
+                (spent.lanes() < coming.lanes).then_some(())?;
+            }
+            if let Some(ids) = self.queue.next(rank, &spent) {
+                let may_sign = spent.lanes() < coming.lanes && self.may_sign(rank, coming);
+                return may_sign.then_some((rank, ids));
+            }
+        }
+        None
     }
 
     fn first_to_repack(&self) -> Option<usize> {
         let is_free =
-            |it: &Column| it.offered.is_empty() && ![EXPRESS, Rank::Key].contains(&it.rank);
+            |it: &Column| it.offered.is_empty() && ![Rank::Express, Rank::Key].contains(&it.rank);
         let first = self
             .columns
             .iter()
             .position(|it| is_free(it) && it.has_room)?;
         let has_later = self.columns[first + 1..].iter().any(is_free);
-        (has_later || self.queue.has_work(Rank::Follow)).then_some(first)
+        (has_later || self.queue.has_alerts()).then_some(first)
     }
 }

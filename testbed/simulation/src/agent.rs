@@ -1,62 +1,68 @@
-//! The agent's send path, on an outbox in memory.
+//! The agent's two cores, around an outbox in memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Alert, AlertId, Content, Kind, Pair, Priority};
 use lantern_protocol::founding::Local;
-use lantern_protocol::{Bucket, Directories, OrganizerId, Receipt, RelayId, Round, Shard};
+use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
-use lantern_sending::{Batch, Followers, Handoff, Invites, Notification, Sender, Source};
+use lantern_sending::{
+    Batch, Bookings, Dice, LinkState, Links, Notice, Notification, Now, Output, Recipients, Sender,
+    Source, Timetables, Transport, Trouble,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::members::Member;
 
-/// A bug planted around the send path, to show that a test would notice it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
-    /// A relay's word that a round failed is taken for a signed page without her columns.
-    BelievesAborts,
-    /// Each invite is taken for that of two helpers.
-    TrustsOneHelper,
-    /// Only this replica's receipts are heard.
-    HearsOneReplica(RelayId),
-    /// Offers go a step later while anything is unsaved.
-    SlowWhenBusy,
-}
-
 pub struct Agent {
-    pub flaw: Option<Flaw>,
     pub clock_ahead_ms: i64,
     /// The rounds that she has offered in.
     pub offered: Vec<Task>,
+    /// How many real columns she has offered to a bucket in a round, where any.
+    pub real: BTreeMap<(Bucket, Round), usize>,
     /// When each notification was sent, and when it was saved.
     pub fates: BTreeMap<Notification, (u64, Option<u64>)>,
     pub(crate) members: Vec<Member>,
     pub(crate) outgoing: Vec<(RelayId, ToRelay)>,
-    alerts: Vec<(Alert, Priority)>,
-    directories: Arc<Directories>,
-    device: Arc<SigningKey>,
-    handoff: Arc<Handoff>,
+    disk: Disk,
+    links: Links,
     sender: Sender,
-    invites: Invites,
-    followers: Followers,
-    /// One for each half, so that real work moves no draw that a relay could see.
+    wires: Wires,
+    /// One for the links and one for each bucket, so that real work moves no draw that a relay could
+    /// see, and none of another bucket's.
     visible_rng: StdRng,
-    secret_rng: StdRng,
+    secret_rngs: Vec<StdRng>,
 }
 
-struct Outbox<'a>(&'a [(Alert, Priority)], &'a [Member]);
+/// What a restart keeps.
+struct Disk {
+    device: Arc<SigningKey>,
+    directories: Directories,
+    alerts: Vec<(Alert, Priority, Timetables)>,
+    bookings: Bookings,
+    lease: Round,
+}
+
+#[derive(Default)]
+struct Wires {
+    linked: Vec<RelayId>,
+    relays: usize,
+    round_trip_ms: u64,
+}
+
+struct Outbox<'a>(&'a Disk, &'a [Member]);
 
 impl Source for Outbox<'_> {
     type Error = Infallible;
 
     fn next(&self, backlog: &mut VecDeque<Notification>) -> Result<Vec<Batch>, Infallible> {
         Ok(Vec::from_iter(backlog.pop_front().map(|it| Batch {
-            alert: self.0[it.alert as usize].0.clone(),
+            alert: self.0.alerts[it.alert as usize].0.clone(),
             pairs: vec![(it.into(), self.1[it.person as usize].pair.clone())],
             fields: Vec::new(),
         })))
@@ -64,6 +70,41 @@ impl Source for Outbox<'_> {
 
     fn pair(&self, person: u32) -> Result<Option<Pair>, Infallible> {
         Ok(Some(self.1[person as usize].pair.clone()))
+    }
+}
+
+impl Transport for Wires {
+    fn is_linked(&self, relay: RelayId) -> bool {
+        self.linked.contains(&relay)
+    }
+
+    fn state(&self, _: RelayId) -> LinkState {
+        LinkState {
+            round_trip_ms: self.round_trip_ms,
+            queued_bytes: 0,
+        }
+    }
+
+    fn counts(&self) -> (usize, usize) {
+        (self.linked.len(), self.relays)
+    }
+}
+
+impl Disk {
+    fn start(&self, now: Now) -> (Links, Sender) {
+        let key = PublicKey(self.device.verifying_key().to_bytes());
+        let links = Links::new(key, self.directories.clone(), (self.lease, None), now);
+        let sender = self.sender(&links, now);
+        (links, sender)
+    }
+
+    fn sender(&self, links: &Links, now: Now) -> Sender {
+        let (directory, handoff) = (
+            self.directories.at_time(now.unix_ms),
+            &links.shared().handoff,
+        );
+        let rng = &mut StdRng::seed_from_u64(now.steady_ms);
+        Sender::new(directory.clone(), &self.device, handoff.clone(), rng)
     }
 }
 
@@ -76,35 +117,39 @@ impl Agent {
         now_ms: u64,
         rng: &mut StdRng,
     ) -> Self {
-        let (directory, identity) = (&keys.directory, &keys.organizers[id]);
-        let device = Arc::new(SigningKey::from_bytes(identity.seed()));
-        let handoff = Arc::new(Handoff::new(&directory.settings));
+        let directory = &keys.directory;
+        let disk = Disk {
+            device: Arc::new(SigningKey::from_bytes(keys.organizers[id].seed())),
+            directories: Directories::clone(&directories),
+            alerts: Vec::new(),
+            bookings: Bookings::default(),
+            lease: Round(0),
+        };
         let enrol = |nth: usize| {
             let bucket = Bucket(nth as u16 % directory.settings.buckets);
-            Member::enrol(
-                directory,
-                (OrganizerId(id as u32), &device),
-                bucket,
-                now_ms,
-                rng,
-            )
+            let organizer = (OrganizerId(id as u32), &*disk.device);
+            Member::enrol(directory, organizer, bucket, now_ms, rng)
         };
+        let members = (0..members).map(enrol).collect();
+        let (links, sender) = disk.start(Now {
+            unix_ms: now_ms,
+            steady_ms: now_ms,
+        });
         Self {
-            flaw: None,
             clock_ahead_ms: 0,
             offered: Vec::new(),
+            real: BTreeMap::new(),
             fates: BTreeMap::new(),
-            members: (0..members).map(enrol).collect(),
+            members,
             outgoing: Vec::new(),
-            alerts: Vec::new(),
-            directories,
-            sender: Sender::new(directory.clone(), &device, handoff.clone(), rng),
-            device,
-            handoff,
-            invites: Invites::new(identity.public_key(), directory.settings.shards, Round(0)),
-            followers: Followers::new(&directory.settings),
+            disk,
+            links,
+            sender,
+            wires: Wires::default(),
             visible_rng: StdRng::from_rng(rng),
-            secret_rng: StdRng::from_rng(rng),
+            secret_rngs: Vec::from_iter(
+                (0..directory.settings.buckets).map(|_| StdRng::from_rng(rng)),
+            ),
         }
     }
 
@@ -115,43 +160,81 @@ impl Agent {
         people: impl IntoIterator<Item = u32>,
         now_ms: u64,
     ) {
-        let alert = self.alerts.len() as u32;
-        let content = Content::new(AlertId(alert.into()), Kind::Safety, now_ms, text);
-        self.alerts
-            .push((Alert::new(content).expect("a short text"), priority));
-        for notification in people
-            .into_iter()
-            .map(|person| Notification { alert, person })
-        {
-            self.fates.insert(notification, (now_ms, None));
-            self.enqueue(notification);
-        }
+        let (number, send_ms) = (self.disk.alerts.len() as u32, self.now(now_ms).unix_ms);
+        let content = Content::new(self.id(text, now_ms), Kind::Safety, now_ms, text);
+        let alert = Alert::new(content).expect("a short text");
+        let to = |person| Notification {
+            alert: number,
+            person,
+        };
+        (self.fates).extend(people.into_iter().map(|it| (to(it), (now_ms, None))));
+        let (directory, lanes) = (self.sender.directory(), self.sender.lanes() as u16);
+        let columns = |n| alert.estimated_columns(n, directory.settings.column_bytes.into());
+        let unsaved = self.unsaved(number);
+        let needs = (unsaved.iter()).flat_map(|(bucket, it)| it.needs(*bucket, priority, columns));
+        let timetables = self.disk.bookings.book(directory, lanes, send_ms, needs);
+        self.disk.alerts.push((alert, priority, timetables));
+        self.enqueue(number);
+    }
+
+    /// Under a budget, has the links claim so many units.
+    pub fn claim(&self, units: u64) {
+        (self.links.shared().claims).fetch_add(units, Ordering::Relaxed);
     }
 
     /// When a notification was first shown, and how often.
     pub fn shown(&self, notification: &Notification) -> (Option<u64>, usize) {
+        let id = self.disk.alerts[notification.alert as usize].0.id();
         let shown = self.members[notification.person as usize].shown.iter();
-        let mut shown = shown.filter(|(id, _)| id.0 == u64::from(notification.alert));
+        let mut shown = shown.filter(|it| it.0 == id);
         let first = shown.next().map(|(_, at_ms)| *at_ms);
         (first, first.iter().count() + shown.count())
     }
 
-    /// Keeps only what the real agent has on its disk.
-    pub(crate) fn restart(&mut self) {
-        let (directory, rng) = (self.directories.latest(), &mut self.secret_rng);
-        self.sender = Sender::new(directory.clone(), &self.device, self.handoff.clone(), rng);
-        let key = lantern_protocol::PublicKey(self.device.verifying_key().to_bytes());
-        self.invites = Invites::new(key, directory.settings.shards, self.invites.last_answered());
-        self.followers = Followers::new(&directory.settings);
-        let unsaved = self.fates.iter().filter(|(_, fate)| fate.1.is_none());
-        Vec::from_iter(unsaved.map(|(it, _)| *it))
+    /// The columns that she would offer to a bucket in a round if nothing had ever been saved. An alert
+    /// counts from the round before its first, whose offer may be late.
+    pub fn held(&self, bucket: Bucket, round: Round) -> usize {
+        let directory = self.sender.directory();
+        let dice = Dice::new(&self.disk.device, directory);
+        let fates = self.fates.keys();
+        let here = fates.filter(|it| self.members[it.person as usize].bucket == bucket);
+        let tries = BTreeSet::from_iter(here.map(|it| it.alert))
             .into_iter()
-            .for_each(|it| self.enqueue(it));
+            .map(|alert| {
+                let tries = self.disk.alerts[alert as usize].2.tries(directory, bucket);
+                let fast_rounds = self.clock_ahead_ms.max(0) as u64 / crate::ROUND_MS;
+                let is_sent = round.0 + 2 + fast_rounds > tries.start().0;
+                tries.in_round(&dice, round) * usize::from(is_sent)
+            });
+        tries.sum::<usize>().min(self.sender.lanes())
+    }
+
+    /// What her status would say of the links.
+    pub fn troubles(&self, now_ms: u64) -> Vec<Trouble> {
+        (self.links.shared().traffic.lock()).troubles(self.now(now_ms).unix_ms)
+    }
+
+    /// How many alerts her status would call overdue.
+    pub fn overdue(&self, now_ms: u64) -> usize {
+        self.sender.overdue(self.now(now_ms).unix_ms).len()
+    }
+
+    /// When she would say that the last of her `nth` alert will be offered.
+    pub fn expected_ms(&self, nth: usize, now_ms: u64) -> Option<u64> {
+        let forecast =
+            (self.sender).forecast(self.disk.alerts[nth].0.id(), self.now(now_ms).unix_ms);
+        forecast.map(|it| it.offered_ms)
+    }
+
+    /// Keeps only what the real agent has on its disk.
+    pub(crate) fn restart(&mut self, true_ms: u64) {
+        (self.links, self.sender) = self.disk.start(self.now(true_ms));
+        self.wires = Wires::default();
+        (0..self.disk.alerts.len() as u32).for_each(|it| self.enqueue(it));
     }
 
     pub(crate) fn handle_unlinked(&mut self, relay: RelayId) {
-        let settings = &self.directories.latest().settings;
-        self.followers.handle_loss(relay, settings);
+        self.links.handle_unlinked(relay);
     }
 
     pub(crate) fn handle(
@@ -161,133 +244,132 @@ impl Agent {
         round_trip_ms: u64,
         true_ms: u64,
     ) {
-        let now_ms = true_ms.saturating_add_signed(self.clock_ahead_ms);
-        let directories = self.directories.clone();
-        match frame {
-            ToAgent::Invite(invite) => {
-                let mut inviters = vec![from];
-                if let (Some(Flaw::TrustsOneHelper), Task::Committee(duty)) =
-                    (self.flaw, invite.task)
-                {
-                    inviters.extend(duty.seats.helpers());
-                }
-                for from in inviters {
-                    _ = (self.invites).handle_invite(
-                        (from, round_trip_ms),
-                        invite,
-                        &directories,
-                        now_ms,
-                    );
-                }
-            }
-            ToAgent::Receipt(_) if matches!(self.flaw, Some(Flaw::HearsOneReplica(it)) if it != from) =>
-                {}
-            ToAgent::Published { shard, number } => {
-                let follower = self.followers.of(shard).expect("a shard");
-                follower.handle_published(number, from, &directories, true_ms);
-                self.restore_credit(shard);
-            }
-            ToAgent::Receipt(certified) => {
-                let follower = self.followers.of(certified.receipt.shard).expect("a shard");
-                if follower.handle_receipt(&certified, from, &directories, true_ms) {
-                    self.settle(&certified.receipt, now_ms, true_ms);
-                }
-                self.restore_credit(certified.receipt.shard);
-            }
-            ToAgent::Refused {
-                shard,
-                round,
-                refusal,
-            } if refusal.ends_round() => {
-                let offered = self
-                    .offered
-                    .iter()
-                    .rfind(|it| (it.shard(), it.round()) == (shard, round));
-                if let (Some(Flaw::BelievesAborts), Some(Task::Committee(duty))) =
-                    (self.flaw, offered)
-                {
-                    let buckets = directories.latest().settings.buckets_of(shard);
-                    let receipt = Receipt {
-                        shard,
-                        number: Default::default(),
-                        round,
-                        previous_round: round,
-                        directory: duty.directory,
-                        buckets: buckets.map(|_| Vec::new()).collect(),
-                        seats: Some(duty.seats),
-                        absent: None,
-                    };
-                    self.settle(&receipt, now_ms, true_ms);
-                    self.invites.handle_shared(shard, round);
-                }
-            }
-            _ => {}
-        }
+        self.wires.round_trip_ms = round_trip_ms;
+        (self.links).handle_frame(from, frame, &self.wires, self.now(true_ms));
+        self.carry_out(true_ms);
     }
 
     pub(crate) fn step(&mut self, linked: &[RelayId], true_ms: u64) {
-        let now_ms = true_ms.saturating_add_signed(self.clock_ahead_ms);
-        let (directory, outbox) = (
-            self.directories.latest(),
-            Outbox(&self.alerts, &self.members),
-        );
-        self.sender.handle_time(now_ms);
+        let now = self.now(true_ms);
+        let in_force = self.disk.directories.at_time(now.unix_ms);
+        (self.wires.linked, self.wires.relays) = (linked.to_vec(), in_force.relays.len());
+        if in_force.version != self.sender.directory().version && !self.sender.adopt(in_force) {
+            self.requeue(now);
+        }
+        self.sender.handle_time(now);
+        let outbox = Outbox(&self.disk, &self.members);
         while self.sender.has_work(Priority::Bulk) {
-            let mut signer = StdRng::from_rng(&mut self.secret_rng);
-            let Ok(()) = self.sender.refill(16, now_ms, |refills, _| {
-                refills
-                    .into_iter()
-                    .try_for_each(|it| it.run(&outbox, &mut signer).map(drop))
+            let Ok(()) = self.sender.refill(16, now.unix_ms, |refills, _| {
+                refills.into_iter().try_for_each(|it| {
+                    let rng = &mut self.secret_rngs[usize::from(it.bucket().0)];
+                    it.run(&outbox, rng).map(drop)
+                })
             });
         }
-        let is_slow =
-            self.flaw == Some(Flaw::SlowWhenBusy) && self.fates.values().any(|it| it.1.is_none());
-        while let Some(assignment) = self
-            .invites
-            .poll(&self.directories, now_ms - 10 * u64::from(is_slow))
-        {
-            let task = *assignment.task();
-            self.outgoing
-                .extend(assignment.offers(u16::MAX, &self.handoff, &mut self.visible_rng));
-            self.followers
-                .of(task.shard())
-                .expect("a shard")
-                .handle_offer(task.round());
-            self.sender.handle_offer(task.shard(), now_ms);
-            self.offered.push(task);
+        while self.links.poll(&self.wires, now, &mut self.visible_rng) {
+            self.note_real();
+            self.carry_out(true_ms);
         }
-        let (is_linked, rng) = (|relay| linked.contains(&relay), &mut self.visible_rng);
-        (self.outgoing).extend(self.followers.poll(directory, is_linked, true_ms, rng));
+        self.carry_out(true_ms);
     }
 
-    fn restore_credit(&mut self, shard: Shard) {
-        let settings = &self.directories.latest().settings;
-        if let Some(round) = self
-            .followers
-            .of(shard)
-            .expect("a shard")
-            .shared_round(settings)
-        {
-            self.invites.handle_shared(shard, round);
+    fn carry_out(&mut self, true_ms: u64) {
+        while let Some(output) = self.links.next_output() {
+            match output {
+                Output::Frame(relay, frame) | Output::Offer(relay, frame) => {
+                    self.outgoing.push((relay, frame));
+                }
+                Output::Lease(through) => {
+                    self.disk.lease = through;
+                    self.links.handle_lease(through);
+                }
+                Output::Tick => {}
+                Output::Notice(notice) => self.hear(notice, true_ms),
+            }
         }
     }
 
-    fn enqueue(&mut self, it: Notification) {
-        let (bucket, priority) = (
-            self.members[it.person as usize].bucket,
-            self.alerts[it.alert as usize].1,
-        );
-        self.sender.enqueue(bucket, priority, it);
+    fn hear(&mut self, notice: Notice, true_ms: u64) {
+        let now = self.now(true_ms);
+        match notice {
+            Notice::Offered(task) => {
+                (self.sender).handle_offer(task.shard(), task.round(), now);
+                self.offered.push(task);
+            }
+            Notice::Receipt(receipt) => {
+                let directories = &self.disk.directories;
+                for saved in (self.sender).handle_receipt(&receipt, directories, now.unix_ms) {
+                    let fate = self
+                        .fates
+                        .get_mut(&saved)
+                        .expect("only what was sent is saved");
+                    assert_eq!(fate.1.replace(true_ms), None, "{saved:?} was saved twice");
+                }
+            }
+            Notice::Directory(next) => {
+                let repaired = Vec::from_iter(next.repairs.iter().map(|it| it.shard));
+                (self.disk.directories.add(next)).expect("the links have added it");
+                repaired.into_iter().for_each(|it| self.repair(it, now));
+            }
+            Notice::Outage(_) => {}
+        }
     }
 
-    fn settle(&mut self, receipt: &Receipt, now_ms: u64, true_ms: u64) {
-        self.invites.handle_receipt(receipt);
-        for saved in (self.sender).handle_receipt(receipt, &self.directories, now_ms) {
-            let fate = self
-                .fates
-                .get_mut(&saved)
-                .expect("only what was sent is saved");
-            assert_eq!(fate.1.replace(true_ms), None, "{saved:?} was saved twice");
+    /// All that was saved in the shard goes again.
+    fn repair(&mut self, shard: Shard, now: Now) {
+        let settings = &self.sender.directory().settings;
+        for (it, fate) in &mut self.fates {
+            let bucket = self.members[it.person as usize].bucket;
+            fate.1.take_if(|_| settings.shard_of(bucket) == Some(shard));
+        }
+        self.requeue(now);
+    }
+
+    fn requeue(&mut self, now: Now) {
+        self.sender = self.disk.sender(&self.links, now);
+        (0..self.disk.alerts.len() as u32).for_each(|it| self.enqueue(it));
+    }
+
+    /// Reads what the links have just taken from the handoff.
+    fn note_real(&mut self) {
+        let settings = &self.sender.directory().settings;
+        for shard in settings.all_shards() {
+            if let Some((round, counts)) = self.links.shared().handoff.taken(shard) {
+                let real = settings.buckets_of(shard).zip(counts).filter(|it| it.1 > 0);
+                (self.real).extend(real.map(|(bucket, count)| ((bucket, round), count)));
+            }
+        }
+    }
+
+    fn unsaved(&self, alert: u32) -> BTreeMap<Bucket, Recipients> {
+        let to = |person| Notification { alert, person };
+        let mut buckets = BTreeMap::<_, Recipients>::new();
+        for (it, _) in (self.fates.range(to(0)..to(u32::MAX))).filter(|it| it.1.1.is_none()) {
+            let bucket = self.members[it.person as usize].bucket;
+            buckets.entry(bucket).or_default().others.push_back(*it);
+        }
+        buckets
+    }
+
+    fn enqueue(&mut self, number: u32) {
+        let (alert, priority, timetables) = &self.disk.alerts[number as usize];
+        for (bucket, recipients) in self.unsaved(number) {
+            (self.sender).enqueue((alert.id(), *priority), bucket, recipients, timetables);
+        }
+    }
+
+    /// It follows from the alert alone, so that twin runs agree on the alerts that they share.
+    fn id(&self, text: &str, now_ms: u64) -> AlertId {
+        let hash = Hash::of(&[text.as_bytes(), &now_ms.to_be_bytes()]);
+        let first = u64::from_be_bytes(*hash.0.first_chunk().expect("32 bytes")) / 2;
+        let is_free = |id: &AlertId| self.disk.alerts.iter().all(|it| it.0.id() != *id);
+        (first..).map(AlertId).find(is_free).expect("ids abound")
+    }
+
+    fn now(&self, true_ms: u64) -> Now {
+        Now {
+            unix_ms: true_ms.saturating_add_signed(self.clock_ahead_ms),
+            steady_ms: true_ms,
         }
     }
 }

@@ -10,7 +10,7 @@ mod network;
 mod relay;
 mod world;
 
-pub use agent::{Agent, Flaw};
+pub use agent::Agent;
 pub use network::{Frame, Party, Weather};
 pub use relay::Alteration;
 pub use world::{Plan, ROUND_MS, World};

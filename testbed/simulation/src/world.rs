@@ -175,7 +175,7 @@ impl World {
         for (party, _) in Vec::from_iter(due.filter(|(_, (_, afresh))| *afresh)) {
             match party {
                 Party::Relay(relay) => self.relays[relay].restart(now_ms),
-                Party::Agent(agent) => self.agents[agent].restart(),
+                Party::Agent(agent) => self.agents[agent].restart(now_ms),
             }
             self.cut_off(party, false);
         }

@@ -93,6 +93,11 @@ impl Agent {
         self.call(move |worker| worker.alerts(&query)).await
     }
 
+    /// Starts the tries of a queued alert afresh, so that it goes as a new one would.
+    pub async fn renew(&self, id: AlertId) -> Result<AlertStatus, Error> {
+        ask(&self.queues.prompt, move |worker| worker.renew(id)).await
+    }
+
     /// Stops what is unsent. Columns that are already offered may still be saved.
     pub async fn cancel(&self, id: AlertId) -> Result<AlertStatus, Error> {
         ask(&self.queues.prompt, move |worker| worker.cancel(id)).await

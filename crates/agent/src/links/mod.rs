@@ -1,60 +1,47 @@
-//! Everything that a relay can see of an agent: links, offers and the following of receipts.
+//! The sockets, clocks and lease file around [`lantern_sending::Links`], which decides all that a relay
+//! can see of an agent.
 //!
-//! This half runs on its own threads and never waits for the worker. It takes columns from the
-//! [`Handoff`] and reports through [`Notice`]s, and does both whether or not anything is real.
+//! This half runs on its own threads and never waits for the worker.
 
 mod lease;
 mod link;
-mod offers;
 mod peers;
-mod shared;
 mod stamps;
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
-use lantern_budget::Claimant;
 use lantern_link::dial::Proxy;
-use lantern_protocol::{
-    CertifiedReceipt, Directories, Identity, PageNumber, RelayId, Shard, fresh,
-};
-use lantern_round::{ToAgent, ToRelay};
-use lantern_sending::{Follower, Followers, Handoff};
+use lantern_protocol::{Directories, Identity, RelayId, fresh};
+use lantern_round::ToAgent;
+pub use lantern_sending::{Notice, Shared};
+use lantern_sending::{Now, Output, outage_ms};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Duration, Instant, sleep_until};
 
 use crate::store::Stamps;
 use crate::{Error, now_ms};
-use lease::{Lease, LeaseFile};
+use lease::Leases;
+pub use lease::create;
 use link::LinkEvent;
-use offers::Offers;
 use peers::Peers;
-pub use shared::{Notice, Shared};
-use shared::{count, outage_ms};
 use stamps::Stamper;
 
 /// Some twenty rounds of all shards, at Lantern Mutual's size.
 const QUEUED_NOTICES: usize = 2048;
 
 pub struct Links {
-    shared: Arc<Shared>,
-    directories: Directories,
-    /// The last version that the worker has been given.
-    told_version: u32,
-    offers: Offers,
-    claimant: Claimant,
-    followers: Followers,
+    core: lantern_sending::Links,
     peers: Peers,
+    leases: Leases,
     stamper: Stamper,
+    worker: mpsc::Sender<Notice>,
+    /// Directories that the worker has had no room for.
+    untold: VecDeque<Notice>,
     started: Instant,
-}
-
-/// Records that a new agent has never offered, so that it may start at once.
-pub fn create(dir: &Path) -> Result<(), Error> {
-    Ok(LeaseFile::new(dir).create(Lease::default())?)
 }
 
 impl Links {
@@ -66,204 +53,119 @@ impl Links {
         proxy: Option<Proxy>,
         stamps: Arc<Stamps>,
     ) -> Result<(Self, mpsc::Receiver<Notice>), Error> {
-        let (directory, key) = (directories.at_time(now_ms()), identity.public_key());
+        let started = Instant::now();
         let (worker, notices) = mpsc::channel(QUEUED_NOTICES);
-        let (lease, settings) = (offers::read_lease(dir, &directories)?, &directory.settings);
-        let shared = Arc::new(Shared::new(
-            directory,
-            lease,
-            Handoff::new(settings).into(),
-            worker,
-        ));
+        let (leases, lease) = Leases::open(dir, &directories.latest().settings, now_ms())?;
+        let silence = Duration::from_millis(2 * outage_ms(directories.at_time(now_ms())));
+        let lease = (lease.through, Some(lease.offered_ms).filter(|ms| *ms > 0));
         let links = Self {
-            told_version: directories.latest().version,
-            offers: Offers::new(dir, key, settings.shards, shared.clone()),
-            shared,
-            claimant: Claimant::new(key),
-            followers: Followers::new(settings),
-            peers: Peers::new(
-                identity,
-                Duration::from_millis(2 * outage_ms(directory)),
-                proxy,
+            core: lantern_sending::Links::new(
+                identity.public_key(),
+                directories,
+                lease,
+                now(started),
             ),
+            peers: Peers::new(identity, silence, proxy),
+            leases,
             stamper: Stamper::new(stamps),
-            directories,
-            started: Instant::now(),
+            worker,
+            untold: VecDeque::new(),
+            started,
         };
         Ok((links, notices))
     }
 
     pub fn shared(&self) -> Arc<Shared> {
-        self.shared.clone()
+        self.core.shared().clone()
     }
 
     /// Runs until the sender of `stop` is dropped.
     pub async fn run(mut self, mut stop: oneshot::Receiver<()>) {
-        let period = Duration::from_millis(self.directories.latest().settings.round_ms.into()) / 8;
-        let mut tick_due = Instant::now();
-        let mut timer = pin!(sleep_until(tick_due));
+        let mut timer = pin!(sleep_until(self.started));
         loop {
             tokio::select! {
                 biased;
                 _ = &mut stop => break,
                 () = &mut timer => {
-                    for task in self.offers.poll(&self.directories, &self.peers) {
-                        if let Some(follower) = self.followers.of(task.shard()) {
-                            follower.handle_offer(task.round());
-                        }
-                    }
-                    if Instant::now() >= tick_due {
-                        tick_due = Instant::now() + period;
-                        self.tick();
-                    }
-                    timer.as_mut().reset(tick_due);
+                    self.poll();
+                    timer.as_mut().reset(self.next_due());
                 }
                 (relay, event) = self.peers.next_event() => self.handle(relay, event),
             }
-            if let Some(due) = self.offers.next_due().filter(|due| *due < timer.deadline()) {
+            let due = self.next_due();
+            if due < timer.deadline() {
                 timer.as_mut().reset(due);
             }
         }
-        self.offers.stop().await;
+        let (through, offered_ms) = (self.core.last_answered(), self.offered_ms());
+        self.leases.hand_back(through, offered_ms).await;
+    }
+
+    fn poll(&mut self) {
+        self.core.handle_lease(self.leases.through());
+        while (self.core).poll(&self.peers, now(self.started), &mut fresh::rng()) {
+            self.carry_out();
+        }
+        self.carry_out();
     }
 
     fn tick(&mut self) {
-        self.tell_directories();
-        let directory = self.directories.at_time(now_ms());
-        if self.shared.may_dial.load(Ordering::Relaxed) {
-            self.peers.dial(&self.directories, directory.version);
+        let directories = self.core.directories();
+        if self.core.shared().may_dial.load(Ordering::Relaxed) {
+            (self.peers).dial(directories, directories.at_time(now_ms()).version);
         }
         self.stamper.tick(&self.peers);
-        let (steady_ms, rng) = (self.steady_ms(), &mut fresh::rng());
-        let is_linked = |relay| self.peers.is_linked(relay);
-        for (relay, frame) in self.followers.poll(directory, is_linked, steady_ms, rng) {
-            self.peers.send(relay, &frame);
-        }
-        if self.followers.is_crowded() {
-            self.offers.handle_crowded();
-        }
-        (self.claimant).add(self.shared.claims.swap(0, Ordering::Relaxed));
-        let shares = self.claimant.poll_shares(&self.directories, now_ms(), rng);
-        for (relay, share) in shares.into_iter().flatten() {
-            self.peers.send(relay, &ToRelay::Budget(share.into()));
-        }
-        let mut traffic = self.shared.traffic.lock();
-        traffic.note_links(self.peers.counts(), now_ms());
-        traffic.longest_gap_ms = outage_ms(directory);
     }
 
     fn handle(&mut self, relay: RelayId, event: LinkEvent) {
-        let latest = self.directories.latest();
+        let now = now(self.started);
         match event {
-            LinkEvent::Up(_) => self.peers.send(
-                relay,
-                &ToRelay::Hello {
-                    directory: latest.version,
-                    release: lantern_protocol::Release::this(),
-                },
-            ),
-            LinkEvent::Displaced => {
-                _ = self.shared.traffic.lock().displaced.insert(relay, now_ms())
-            }
+            LinkEvent::Up(_) => self.core.handle_linked(relay),
+            LinkEvent::Displaced => self.core.handle_displaced(relay, now),
             LinkEvent::Down => {
                 self.stamper.handle_loss(relay);
-                self.followers.handle_loss(relay, &latest.settings);
+                self.core.handle_unlinked(relay);
             }
-            LinkEvent::Frame(frame) => self.handle_frame(relay, frame),
+            LinkEvent::Frame(ToAgent::Welcome { stamp }) => {
+                self.stamper.handle_welcome(relay, stamp)
+            }
+            LinkEvent::Frame(frame) => self.core.handle_frame(relay, frame, &self.peers, now),
         }
+        self.carry_out();
     }
 
-    fn handle_frame(&mut self, relay: RelayId, frame: ToAgent) {
-        match frame {
-            ToAgent::Invite(invite) => {
-                let from = (relay, self.peers.round_trip_ms(relay));
-                self.offers.handle_invite(from, invite, &self.directories);
-            }
-            ToAgent::Refused {
-                shard,
-                round,
-                refusal,
-            } => self.offers.handle_refusal(relay, shard, round, refusal),
-            ToAgent::Receipt(receipt) => self.handle_receipt(relay, receipt),
-            ToAgent::Published { shard, number } => self.handle_published(relay, shard, number),
-            ToAgent::Directory(file) => self.handle_directory(relay, file),
-            ToAgent::CannotFollow { shard, refusal } => {
-                count(
-                    &mut self.shared.traffic.lock().receipts_refused,
-                    refusal.to_string(),
-                );
-                if let Some(follower) = self.followers.of(shard) {
-                    follower.handle_loss(relay, &self.directories.latest().settings);
-                }
-            }
-            ToAgent::Welcome { stamp } => self.stamper.handle_welcome(relay, stamp),
-            ToAgent::Budget(ready) => {
-                (self.claimant).handle_relay(&self.directories, relay, &ready, now_ms())
+    fn carry_out(&mut self) {
+        while let Some(output) = self.core.next_output() {
+            match output {
+                Output::Frame(relay, frame) => self.peers.send(relay, &frame),
+                Output::Offer(relay, frame) => self.peers.offer(relay, &frame),
+                Output::Notice(next @ Notice::Directory(_)) => self.untold.push_back(next),
+                Output::Notice(notice) => _ = self.worker.try_send(notice),
+                Output::Tick => self.tick(),
+                Output::Lease(through) => self.leases.renew(through, self.offered_ms()),
             }
         }
-    }
-
-    fn handle_receipt(&mut self, relay: RelayId, certified: CertifiedReceipt) {
-        let (shard, steady_ms) = (certified.receipt.shard, self.steady_ms());
-        let Some(follower) = self.followers.of(shard) else {
-            return;
-        };
-        if follower.handle_receipt(&certified, relay, &self.directories, steady_ms) {
-            self.offers.handle_receipt(&certified.receipt);
-            let bytes = postcard::experimental::serialized_size(&certified);
-            let mut traffic = self.shared.traffic.lock();
-            count(
-                &mut traffic.receipt_sizes,
-                bytes.expect("receipts have sized parts"),
-            );
-            traffic.shards[usize::from(shard.0)].note_receipt(now_ms());
-            self.shared.tell_worker(Notice::Receipt(certified.receipt));
-        }
-        self.restore_credit(shard);
-    }
-
-    fn handle_published(&mut self, relay: RelayId, shard: Shard, number: PageNumber) {
-        let steady_ms = self.steady_ms();
-        if let Some(follower) = self.followers.of(shard) {
-            follower.handle_published(number, relay, &self.directories, steady_ms);
-            self.restore_credit(shard);
-        }
-    }
-
-    fn restore_credit(&mut self, shard: Shard) {
-        let settings = &self.directories.at_time(now_ms()).settings;
-        if let Some(round) = self
-            .followers
-            .of(shard)
-            .and_then(|it| it.shared_round(settings))
+        while !self.untold.is_empty()
+            && let Ok(room) = self.worker.try_reserve()
         {
-            self.offers.handle_shared(shard, round);
+            room.send(self.untold.pop_front().expect("it is not empty"));
         }
     }
 
-    fn handle_directory(&mut self, relay: RelayId, file: Bytes) {
-        match (self.directories.verify(file)).and_then(|next| self.directories.add(next)) {
-            Ok(true) => {
-                for repair in &self.directories.latest().repairs {
-                    let follower = self.followers.of(repair.shard);
-                    follower.map(Follower::handle_repair);
-                }
-                self.tell_directories();
-            }
-            Ok(false) => {}
-            Err(error) => tracing::debug!(%relay, %error, "a directory was not taken"),
-        }
+    fn next_due(&self) -> Instant {
+        let now = now(self.started);
+        self.started + Duration::from_millis(now.steady_ms + self.core.wait_ms(now))
     }
 
-    fn tell_directories(&mut self) {
-        while let Some(next) = self.directories.version(self.told_version + 1)
-            && (self.shared.worker.try_send(Notice::Directory(next.clone()))).is_ok()
-        {
-            self.told_version += 1;
-        }
+    fn offered_ms(&self) -> u64 {
+        let traffic = self.core.shared().traffic.lock();
+        traffic.last_offer_ms.unwrap_or(0)
     }
+}
 
-    fn steady_ms(&self) -> u64 {
-        self.started.elapsed().as_millis() as u64
+fn now(started: Instant) -> Now {
+    Now {
+        unix_ms: now_ms(),
+        steady_ms: started.elapsed().as_millis() as u64,
     }
 }

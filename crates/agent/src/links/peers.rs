@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use bytes::Bytes;
 use lantern_link::dial::Proxy;
 use lantern_link::{Credentials, Dialler, Order, Sender, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, Identity, RelayEntry, RelayId};
 use lantern_round::ToRelay;
+use lantern_sending::{LinkState, Transport};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -101,35 +101,34 @@ impl Peers {
         (relay, event)
     }
 
-    pub fn is_linked(&self, relay: RelayId) -> bool {
-        self.sender(relay).is_some()
-    }
-
-    pub fn round_trip_ms(&self, relay: RelayId) -> u64 {
-        let round_trip = self.sender(relay).and_then(|it| it.stats().round_trip);
-        round_trip.unwrap_or_default().as_millis() as u64
-    }
-
-    /// Whether the link has more than this still to send.
-    pub fn is_behind(&self, relay: RelayId, bytes: usize) -> bool {
-        (self.sender(relay)).is_some_and(|it| it.stats().queued_bytes > bytes)
-    }
-
     /// In order with all but offers. The frame is lost if the link is down or far behind.
     pub fn send(&self, relay: RelayId, frame: &ToRelay) {
         (self.sender(relay)).map(|it| it.push(Order::Within(0), encode(frame)));
     }
 
-    pub fn offer(&self, relay: RelayId, frame: Bytes) {
-        self.sender(relay).map(|it| it.push(Order::Any, frame));
+    pub fn offer(&self, relay: RelayId, frame: &ToRelay) {
+        (self.sender(relay)).map(|it| it.push(Order::Any, encode(frame)));
     }
 
     fn sender(&self, relay: RelayId) -> Option<&Sender> {
         self.peers.get(&relay)?.sender.as_ref()
     }
+}
 
-    /// How many relays are linked, and how many should be.
-    pub fn counts(&self) -> (usize, usize) {
+impl Transport for Peers {
+    fn is_linked(&self, relay: RelayId) -> bool {
+        self.sender(relay).is_some()
+    }
+
+    fn state(&self, relay: RelayId) -> LinkState {
+        let state = self.sender(relay).map(Sender::stats).map(|it| LinkState {
+            round_trip_ms: it.round_trip.unwrap_or_default().as_millis() as u64,
+            queued_bytes: it.queued_bytes,
+        });
+        state.unwrap_or_default()
+    }
+
+    fn counts(&self) -> (usize, usize) {
         let linked = self.peers.values().filter(|peer| peer.sender.is_some());
         (linked.count(), self.peers.len())
     }

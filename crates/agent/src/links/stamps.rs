@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use lantern_protocol::RelayId;
 use lantern_round::ToRelay;
+use lantern_sending::Transport;
 use tokio::time::{Duration, Instant};
 
 use super::peers::Peers;

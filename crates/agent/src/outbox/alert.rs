@@ -91,6 +91,10 @@ pub struct AlertStatus {
     pub send_ms: u64,
     pub expires_ms: Option<u64>,
     pub started_ms: Option<u64>,
+    /// While it is queued: about when the last of it will be offered, if rounds run and pages have room.
+    pub expected_ms: Option<u64>,
+    /// It has waited so long that its tries are far apart. Renewing it sends it sooner.
+    pub slowed: bool,
     /// When it really went.
     pub first_saved_ms: Option<u64>,
     pub ended_ms: Option<u64>,

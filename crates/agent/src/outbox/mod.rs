@@ -4,6 +4,7 @@
 //! cost a repeat, which phones drop, and never an alert. Only alerts in use are held in memory.
 
 pub mod alert;
+mod booked;
 pub mod check;
 mod doubts;
 pub mod express;

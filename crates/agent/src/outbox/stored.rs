@@ -153,6 +153,8 @@ impl Stored {
             send_ms: self.send_ms,
             expires_ms: self.expires_ms,
             started_ms: self.started_ms,
+            expected_ms: None,
+            slowed: false,
             first_saved_ms: self.first_saved_ms,
             ended_ms: self.ended_ms,
             corrects: self.instead_of.or(self.corrects),

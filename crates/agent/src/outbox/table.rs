@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::alert::State;
+use super::booked::{self, Booked};
 use super::doubts::Doubts;
 use super::stored::Stored;
 use crate::error::Error;
@@ -52,12 +53,13 @@ pub struct Outbox {
     /// outbox is next queued.
     pub held: BTreeMap<u32, RoaringBitmap>,
     pub doubts: Doubts,
+    pub booked: Booked,
     /// The latest alert that had nobody left to go to, and when it ended.
     pub unaddressed: Option<(u32, u64)>,
 }
 
 impl Outbox {
-    pub fn load(store: &Store) -> Result<Self, Error> {
+    pub fn load(store: &Store, now_ms: u64) -> Result<Self, Error> {
         let mut open: Open = unless_damaged(store.find(0))?.flatten().unwrap_or_default();
         store.scan(open.next_number, |number, alert: Option<Stored>| {
             // The number of a row that does not open cannot be trusted.
@@ -69,6 +71,7 @@ impl Outbox {
         })?;
         Ok(Self {
             open,
+            booked: Booked::load(store, now_ms)?,
             ..Self::default()
         })
     }
@@ -175,29 +178,31 @@ impl Outbox {
                 // The first id of a keyed alert is its key's, which stays used.
                 let mut ids = alert.ids().skip((alert.fingerprint != [0; 16]).into());
                 ids.try_for_each(|id| store.unindex_alert(id.0))?;
-                store.delete::<Stored>(number..=number).map(|()| erased + 1)
+                delete(store, number).map(|()| erased + 1)
             })
         })
     }
 
     pub fn holds_rows(&self) -> bool {
-        !self.cache.is_empty()
+        !self.cache.is_empty() || self.booked.is_unwritten()
     }
 
     /// Writes what has changed. A notice that has ended is erased.
     pub fn flush(&mut self, store: &Store) -> Result<(), Error> {
         self.cache.retain(|number, _| self.changed.contains(number));
-        if !self.changed.is_empty() {
+        if !self.changed.is_empty() || self.booked.is_unwritten() {
             store.transaction(|| {
+                self.booked.write(store)?;
                 for (&number, alert) in self.changed.iter().map(|it| (it, &self.cache[it])) {
                     match alert.is_notice && !alert.state.is_open() {
-                        true => store.delete::<Stored>(number..=number)?,
+                        true => delete(store, number)?,
                         false => store.put(number, alert)?,
                     }
                 }
                 store.put(0, &self.open)
             })?;
         }
+        self.booked.handle_stored();
         self.changed.clear();
         self.cache = HashMap::new();
         Ok(())
@@ -214,6 +219,11 @@ impl Counts {
             _ => None,
         }
     }
+}
+
+fn delete(store: &Store, number: u32) -> Result<(), Error> {
+    store.delete::<booked::Entry>(number..=number)?;
+    store.delete::<Stored>(number..=number)
 }
 
 fn hold<'a>(

@@ -2,59 +2,80 @@
 
 pub mod budget;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_notification::Priority;
-use lantern_sending::{Covered, Notification, Sender};
+use lantern_notification::{Alert, Content, Priority};
+use lantern_protocol::{Bucket, Settings};
+use lantern_sending::{Notification, Recipients, Sender};
 use rayon::prelude::*;
 
 use crate::cohorts::Cohorts;
-use crate::outbox::Stored;
 use crate::outbox::source::Source;
+use crate::outbox::{self, Stored};
 use crate::roster::Roster;
 use crate::{Error, now_ms, threads};
 
+/// About how many people's records and merged values, or their notices, fit a column.
+const PERSONAL_EACH_COLUMN: usize = 3;
 /// About how many columns one signer is given at a time: a few milliseconds' work.
 const PIECE_COLUMNS: usize = 8;
 
-/// Those who make up whole cohorts see the alert by their cohort's record, unless it is merged.
-pub fn enqueue(
-    sender: &mut Sender,
+/// About how many columns an alert takes in a bucket.
+pub struct Columns {
+    encoded: Alert,
+    is_personal: bool,
+    column_bytes: usize,
+}
+
+impl Columns {
+    /// `text` is the alert's, or for a merged one an example.
+    pub fn of(alert: &Stored, text: String, settings: &Settings) -> Result<Self, Error> {
+        let content = alert.content();
+        Ok(Self {
+            encoded: outbox::encode(Content { text, ..content })?,
+            is_personal: alert.merge || alert.is_notice,
+            column_bytes: settings.column_bytes.into(),
+        })
+    }
+
+    pub fn of_records(&self, records: usize) -> usize {
+        let columns = |records| self.encoded.estimated_columns(records, self.column_bytes);
+        match self.is_personal {
+            true => columns(records.min(1)) + records / PERSONAL_EACH_COLUMN,
+            false => columns(records),
+        }
+    }
+}
+
+/// Whom the alert is unsaved for. Those who make up whole cohorts see it by their cohort's record,
+/// unless it is merged.
+pub fn recipients(
     number: u32,
     alert: &Stored,
     roster: &Roster,
     cohorts: &Cohorts,
-) {
-    let (priority, to) = (alert.priority(), |person| Notification {
+    now_ms: u64,
+) -> Vec<(Bucket, Recipients)> {
+    let to = |person| Notification {
         alert: number,
         person,
-    });
-    let mut rest = alert.unsaved.clone();
+    };
+    let (mut buckets, mut rest) = (BTreeMap::<_, Recipients>::new(), alert.unsaved.clone());
     if !(alert.merge || alert.is_notice || alert.express) && rest.len() > 1 {
-        for (bucket, _) in roster
-            .by_bucket(&rest)
-            .filter(|(_, people)| people.len() > 1)
-        {
-            let whole = cohorts.cover(bucket, &mut rest, now_ms());
-            let covered = Covered {
-                cohorts: whole
-                    .iter()
-                    .map(|it| (it.key.clone(), it.members.len()))
-                    .collect(),
-                members: whole
-                    .iter()
-                    .flat_map(|it| &it.members)
-                    .map(|it| to(*it))
-                    .collect(),
-            };
-            sender.enqueue_covered(bucket, priority, covered);
+        for (bucket, _) in (roster.by_bucket(&rest)).filter(|(_, people)| people.len() > 1) {
+            let recipients = buckets.entry(bucket).or_default();
+            for it in cohorts.cover(bucket, &mut rest, now_ms) {
+                recipients.cohorts.push((it.key.clone(), it.members.len()));
+                (recipients.members).extend(it.members.iter().copied().map(to));
+            }
         }
     }
     for person in rest {
         if let Some(bucket) = roster.bucket(person) {
-            sender.enqueue(bucket, priority, to(person));
+            (buckets.entry(bucket).or_default().others).push_back(to(person));
         }
     }
+    buckets.into_iter().collect()
 }
 
 /// Columns that are already offered may still be saved.

@@ -23,6 +23,8 @@ pub enum Concern {
     Starting,
     StalledShards,
     OffersRefused,
+    LeftOut,
+    Overdue,
     Store,
     ThinLink,
     Handover,

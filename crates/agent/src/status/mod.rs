@@ -9,7 +9,8 @@ use lantern_protocol::{OrganizerId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 pub use finding::{Concern, Finding};
-pub use traffic::{ShardTraffic, Traffic};
+pub use lantern_sending::{Outage, ShardTraffic, Traffic};
+pub(crate) use traffic::link_problems;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -70,11 +71,4 @@ pub struct BackupStatus {
     pub last_ms: Option<u64>,
     /// Why the last automatic one failed.
     pub error: Option<String>,
-}
-
-/// A time when the agent was off or cut off. Relays see these, and know that she sent nothing then.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outage {
-    pub from_ms: u64,
-    pub to_ms: u64,
 }

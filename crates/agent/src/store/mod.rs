@@ -44,6 +44,8 @@ pub(crate) enum Table {
     Cohorts = 12,
     LostPhones = 13,
     Mark = 20,
+    Timetables = 30,
+    Bookings = 31,
 }
 
 impl Table {
@@ -59,6 +61,7 @@ impl Table {
             Self::OpenAlerts | Self::RosterSummary | Self::Mark => "an index",
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Import => "an import",
+            Self::Timetables | Self::Bookings => "a timetable",
         })
     }
 

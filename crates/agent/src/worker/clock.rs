@@ -3,6 +3,7 @@
 //! None of that can be undone, so this machine's clock is believed only as far as certified
 //! receipts bear it out. Between receipts their time runs on, through a suspension too.
 
+use lantern_sending::Now;
 use rustix::time::{ClockId, clock_gettime};
 
 /// More than a receipt's age when it arrives, together with the error that a clock may have.
@@ -27,6 +28,13 @@ impl Clock {
     pub fn now_ms(&self) -> u64 {
         let latest = |booted_ms: u64| booted_ms.saturating_add(uptime_ms() + SLACK_MS);
         crate::now_ms().min(self.booted_ms.map_or(u64::MAX, latest))
+    }
+}
+
+pub fn read() -> Now {
+    Now {
+        unix_ms: crate::now_ms(),
+        steady_ms: uptime_ms(),
     }
 }
 

@@ -1,16 +1,10 @@
 //! Accepting or refusing drafts, and saying what one would do.
 
-use lantern_notification::Content;
-use lantern_protocol::committee::most_lanes;
-
 use super::Worker;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::submission::Submission;
-use crate::outbox::{self, Counts, Stored};
+use crate::outbox::{Counts, Stored};
 use crate::{Accepted, Error, Preview, Refusal, State, Traffic, now_ms, sending};
-
-/// About how many people's records and merged values fit a column.
-const MERGED_EACH_COLUMN: usize = 3;
 
 /// An alert that is in the open transaction.
 struct Written {
@@ -144,16 +138,11 @@ impl Worker {
         } else {
             self.outbox.count(*number, alert);
         }
+        (written.corrected.iter()).try_for_each(|old| self.release(*old))?;
         if alert.state == State::Queued {
             (self.claims).note(alert.recipients.len(), &alert.text, alert.merge);
             if !self.paused {
-                sending::enqueue(
-                    &mut self.sender,
-                    *number,
-                    alert,
-                    &self.roster,
-                    &self.keys.cohorts,
-                );
+                self.enqueue(*number, alert)?;
             }
         }
         for &old in &written.corrected {
@@ -242,22 +231,12 @@ impl Worker {
             counts[usize::from(bucket.0)] += 1;
         }
         let fullest = counts.into_iter().max().unwrap_or(0);
-        let encoded = outbox::encode(Content {
-            text: longest,
-            ..alert.content()
-        })?;
-        let column_bytes = settings.column_bytes.into();
-        let columns = match alert.merge {
-            true => {
-                encoded.estimated_columns(fullest.min(1), column_bytes)
-                    + fullest / MERGED_EACH_COLUMN
-            }
-            false => encoded.estimated_columns(fullest, column_bytes),
-        };
+        let columns = sending::Columns::of(alert, longest, settings)?.of_records(fullest);
         let lanes = self.entry(now_ms()).map_or(1, |entry| entry.lanes);
+        let lanes = lantern_sending::usable_lanes(self.sender.directory(), lanes);
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
-        let rounds = delay + columns.div_ceil(lanes.min(most_lanes(settings.pace)).into()) as u64;
+        let rounds = delay + columns.div_ceil(lanes.into()) as u64;
         Ok(rounds * u64::from(settings.round_ms))
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use lantern_notification::Packer;
 use lantern_protocol::fresh;
-use lantern_sending::{KeyDelivery, Notification};
+use lantern_sending::{KeyDelivery, Need, Notification, Rank};
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -201,11 +201,12 @@ impl Worker {
 
     fn release_keys(&mut self) {
         let each = Packer::key_column_members(self.settings().column_bytes.into());
+        let (lanes, now_ms) = (self.sender.lanes() as u16, now_ms());
         let (cohorts, delay) = (
             &mut self.keys.cohorts,
             self.options.key_delay.unwrap_or_default(),
         );
-        for column in cohorts.poll_due(each, delay, now_ms(), &mut fresh::rng()) {
+        for column in cohorts.poll_due(each, delay, now_ms, &mut fresh::rng()) {
             let cohort = cohorts
                 .get(column.cohort)
                 .expect("only live cohorts are due");
@@ -219,7 +220,16 @@ impl Worker {
                 position: column.position.into(),
                 members: members.iter().map(member).collect(),
             };
-            self.sender.enqueue_key(column.bucket, delivery);
+            let (directory, bucket) = (self.sender.directory(), column.bucket);
+            let need = Need {
+                bucket,
+                rank: Rank::Key,
+                columns: 1,
+            };
+            let booked =
+                (self.outbox.booked.bookings(now_ms)).book(directory, lanes, now_ms, [need]);
+            let tries = booked.key_tries(directory, bucket, delay);
+            self.sender.enqueue_key(bucket, delivery, tries);
         }
     }
 

@@ -14,6 +14,7 @@ mod schedule;
 mod status;
 #[cfg(test)]
 mod tests;
+mod timetables;
 mod upkeep;
 
 use std::sync::Arc;
@@ -145,7 +146,7 @@ impl Worker {
     /// Checks the store and reads the outbox, which take longer when there is more to send.
     pub fn begin(&mut self) -> Result<(), Error> {
         self.store.check_structure()?;
-        self.outbox = Outbox::load(&self.store)?;
+        self.outbox = Outbox::load(&self.store, now_ms())?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
         for number in &self.outbox.open.numbers {
@@ -166,7 +167,9 @@ impl Worker {
     /// Most notices are about cover, and end here without a change of thread.
     pub fn hear(&mut self, notice: Notice) {
         match notice {
-            Notice::Offered(shard) => self.sender.handle_offer(shard, now_ms()),
+            Notice::Offered(it) => self
+                .sender
+                .handle_offer(it.shard(), it.round(), clock::read()),
             Notice::Receipt(receipt) => {
                 let certified_ms = self.settings().round_start_ms(receipt.round);
                 self.clock.handle_receipt(certified_ms);
@@ -271,6 +274,7 @@ impl Worker {
 
     fn flush(&mut self) {
         self.flushed = Instant::now();
+        (self.outbox.booked).forget_past(self.sender.directory(), now_ms());
         let flushed = self
             .outbox
             .flush(&self.store)

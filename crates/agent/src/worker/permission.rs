@@ -147,6 +147,7 @@ impl Worker {
             (given.other_invitations).map(|it| it == InvitationDecision::Withdraw),
         )?;
         (cancelled.iter()).try_for_each(|number| self.end(number, State::Cancelled))?;
+        self.renew_all()?;
         self.outbox.flush(&self.store)?;
         self.edit(|edit| withdrawn.iter().try_for_each(|it| edit.withdraw(it)))?;
         self.store.write_off_losses()?;

@@ -18,16 +18,21 @@ const DEADLINE_SLICE: usize = 2_000;
 impl Worker {
     pub fn alert(&self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, alert) = self.outbox.find(&self.store, id)?;
-        self.checker().status(number, &alert)
+        let mut status = self.checker().status(number, &alert)?;
+        self.forecast(&mut status);
+        Ok(status)
     }
 
     pub fn alerts(&self, query: &AlertsQuery) -> Result<AlertsPage, Error> {
-        self.checker().page(query)
+        let mut page = self.checker().page(query)?;
+        page.alerts.iter_mut().for_each(|it| self.forecast(it));
+        Ok(page)
     }
 
     /// Stops what is unsent. Columns that are already offered may still be saved.
     pub fn cancel(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, _) = self.outbox.find(&self.store, id)?;
+        self.release(number)?;
         self.end(number, State::Cancelled)?;
         self.attempt(Self::settle_doubts);
         self.outbox.flush(&self.store)?;
@@ -118,7 +123,7 @@ impl Worker {
         }
         let recipients = self.checker().audience_now(alert)? & self.roster.enrolled();
         let (is_empty, per_minute) = (recipients.is_empty(), self.settings().express_per_minute);
-        self.outbox.change(&self.store, number, |alert| {
+        let started = self.outbox.change(&self.store, number, |alert| {
             if matches!(alert.to, crate::Audience::People(_)) {
                 alert.dropped = alert.recipients.len() - recipients.len();
             }
@@ -127,18 +132,12 @@ impl Worker {
                 alert.express = self.express.take(alert, per_minute, now_ms);
                 alert.start(now_ms);
                 (self.claims).note(alert.recipients.len(), &alert.text, alert.merge);
-                sending::enqueue(
-                    &mut self.sender,
-                    number,
-                    alert,
-                    &self.roster,
-                    &self.keys.cohorts,
-                );
             }
+            alert.clone()
         })?;
         match is_empty {
             true => self.end_unaddressed(number, alert),
-            false => Ok(()),
+            false => self.enqueue(number, &started),
         }
     }
 
@@ -259,13 +258,7 @@ impl Worker {
             (true, _) => self.end_unaddressed(number, &alert)?,
             (_, true) => self.end(number, State::Saved)?,
             _ if self.paused => {}
-            _ => sending::enqueue(
-                &mut self.sender,
-                number,
-                &alert,
-                &self.roster,
-                &self.keys.cohorts,
-            ),
+            _ => self.enqueue(number, &alert)?,
         }
         Ok(())
     }

@@ -77,7 +77,7 @@ impl Worker {
             while let Ok(notice) = notices.try_recv() {
                 self.hear(notice);
             }
-            self.sender.handle_time(crate::now_ms());
+            self.sender.handle_time(super::clock::read());
             let waiting = std::iter::from_fn(|| queues.prompt.try_recv().ok());
             prompt.extend(waiting.take(STEP_JOBS - 1));
             let has_permit = permit.is_some();

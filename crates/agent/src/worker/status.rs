@@ -6,7 +6,7 @@ use super::Worker;
 use crate::outbox::Stored;
 use crate::roster::rows::Entry;
 use crate::sending::budget;
-use crate::status::{BackupStatus, Concern, Finding};
+use crate::status::{BackupStatus, Concern, Finding, link_problems};
 use crate::store::unless_damaged;
 use crate::{Error, Organizer, Refusal, Status, Traffic};
 
@@ -79,7 +79,7 @@ impl Worker {
             );
             Finding::new(Concern::Store, text)
         }));
-        let mut of_links = traffic.problems(now_ms());
+        let mut of_links = link_problems(traffic, now_ms());
         if let Ok(Some(proxy)) = self.profile.route.proxy()
             && let Some(finding) = of_links.iter_mut().find(|it| it.kind == Concern::NoRelays)
         {
@@ -138,14 +138,28 @@ impl Worker {
         // Relays that stall also make offers late, through no fault of this computer's.
         let is_theirs =
             |it: &Finding| matches!(it.kind, Concern::StalledShards | Concern::NoRelays);
-        let relays_fail = traffic.problems(now_ms()).iter().any(is_theirs);
+        let relays_fail = link_problems(traffic, now_ms()).iter().any(is_theirs);
         let thin = traffic.lanes_in_use.filter(|_| !relays_fail).map(|lanes| {
             let text = format!(
                 "Offers reach the relays late: this computer's link is too slow, or its processor too busy. Lanes in use: {lanes}. Large alerts take longer."
             );
             Finding::new(Concern::ThinLink, text)
         });
-        let all = [thin, handover, held, self.damage(), self.backup_warning()];
+        let overdue = self.sender.overdue(now_ms()).len();
+        let overdue = (overdue > 0).then(|| {
+            let text = format!(
+                "Alerts that the relays have not published in time, and that are now tried less and less often: {overdue}. The list of sent alerts says when each will go, and can renew it. If there has been no outage, tell the administrator."
+            );
+            Finding::new(Concern::Overdue, text)
+        });
+        let all = [
+            overdue,
+            thin,
+            handover,
+            held,
+            self.damage(),
+            self.backup_warning(),
+        ];
         all.into_iter().flatten().collect()
     }
 

@@ -169,7 +169,7 @@ fn express_passes_a_backlog_and_cancel_stops_it() {
     world.push(&content(1, "everyone"), Priority::Bulk, 0..40);
     let early = world.draft().unwrap();
     world.push(&content(2, "you"), Priority::Express, [39]);
-    assert_eq!(world.packer.queued_columns(Priority::Urgent), 1);
+    assert_eq!(world.packer.queued_columns(AlertId(2)), 1);
     world.packer.cancel(AlertId(1));
     let express = world.draft().unwrap();
     assert_eq!(express.priority, Priority::Express);
@@ -192,7 +192,7 @@ fn later_recipients_share_the_text_and_the_estimate_is_exact() {
                 .push(&alert, Priority::Bulk, [(token, &member.pair)]);
         }
         let estimate = alert.estimated_columns(recipients, world.width);
-        assert_eq!(world.packer.queued_columns(Priority::Bulk), estimate);
+        assert_eq!(world.packer.queued_columns(AlertId(1)), estimate);
         assert_eq!(world.drain().len(), recipients);
         assert_eq!(world.pages.len(), estimate);
     }

@@ -26,22 +26,19 @@ impl<F: FnMut(Party, Frame) -> Vec<(Party, Frame)>> Alteration for Sending<F> {
     }
 }
 
-/// Asserts that `holds` is true of the real agent, and false of one with the flaw.
-pub fn catches(flaw: Flaw, holds: impl Fn(Option<Flaw>) -> bool) {
-    assert!(holds(None));
-    assert!(!holds(Some(flaw)), "the test is blind to {flaw:?}");
+/// Asserts that `holds` is true of the real code, and false with the flaw planted in it.
+pub fn catches(flaw: Flaw, holds: impl Fn() -> bool) {
+    assert!(holds());
+    let is_blind = planted::with(&[flaw], holds);
+    assert!(!is_blind, "the test is blind to {flaw:?}");
 }
 
-pub fn one_shard(seed: u64, flaw: Option<Flaw>) -> World {
-    let mut world = running(
-        &Plan {
-            shards: 1,
-            ..Plan::default()
-        },
-        seed,
-    );
-    world.agents[0].flaw = flaw;
-    world
+pub fn one_shard(seed: u64) -> World {
+    let plan = Plan {
+        shards: 1,
+        ..Plan::default()
+    };
+    running(&plan, seed)
 }
 
 /// A leader that reads each page, tells the agents that the round failed, and never resigns. It
@@ -66,8 +63,8 @@ pub fn discarding(world: &mut World, publishes: u64) {
 /// Rule 3.
 #[test]
 fn a_leader_that_loses_pages_never_sees_a_column_come_back() {
-    catches(Flaw::BelievesAborts, |flaw| {
-        let mut world = one_shard(1, flaw);
+    catches(Flaw::BelievesAborts, || {
+        let mut world = one_shard(1);
         discarding(&mut world, 3);
         surge(&mut world, &mut StdRng::seed_from_u64(1));
         assert!(world.drains_within(100 * ROUND_MS));
@@ -80,7 +77,7 @@ fn a_leader_that_loses_pages_never_sees_a_column_come_back() {
 #[test]
 fn a_leader_cannot_publish_anything_but_what_its_committee_chose() {
     for trick in 0..3 {
-        let mut world = one_shard(2, None);
+        let mut world = one_shard(2);
         let mut last = None;
         world.alter(
             first_leader(&world),
@@ -110,11 +107,11 @@ fn a_leader_cannot_publish_anything_but_what_its_committee_chose() {
     }
 }
 
-/// Rule 4. A page that earns credit also moves the backlog.
+/// Rule 4.
 #[test]
 fn a_leader_cannot_lose_just_the_rounds_that_have_real_columns() {
     for publishes in [2, 3] {
-        let mut world = one_shard(9, None);
+        let mut world = one_shard(9);
         // Past midnight, across which no copy can be made.
         world.run(20 * ROUND_MS);
         discarding(&mut world, publishes);
@@ -140,7 +137,7 @@ fn no_column_reaches_a_helper_before_it_is_published() {
             Some(frame)
         }
     }
-    let (mut world, heard) = (one_shard(4, None), Rc::default());
+    let (mut world, heard) = (one_shard(4), Rc::default());
     let helpers = (0..7)
         .map(RelayId)
         .filter(|relay| *relay != first_leader(&world));
@@ -191,8 +188,8 @@ fn a_helper_cannot_draw_one_agent_away_from_the_committee() {
             )
         }
     }
-    catches(Flaw::TrustsOneHelper, |flaw| {
-        let mut world = one_shard(5, flaw);
+    catches(Flaw::TrustsOneHelper, || {
+        let mut world = one_shard(5);
         world.alter(RelayId((first_leader(&world).0 + 1) % 7), Luring(None));
         world.run(ROUND_MS);
         world
@@ -208,10 +205,10 @@ fn a_helper_cannot_draw_one_agent_away_from_the_committee() {
 /// Rule 5. This is the second half of the attack on tickets: the leader delays one agent's receipts.
 #[test]
 fn a_replica_that_holds_back_one_agents_receipts_changes_nothing_that_she_does() {
-    let liar = first_leader(&one_shard(6, None));
-    catches(Flaw::HearsOneReplica(liar), |flaw| {
+    let liar = first_leader(&one_shard(6));
+    catches(Flaw::HearsOneReplica, || {
         (6..10).all(|seed| {
-            let mut world = one_shard(seed, flaw);
+            let mut world = one_shard(seed);
             world.alter(
                 liar,
                 Sending(|to, frame| match (to, &frame) {
@@ -247,7 +244,7 @@ fn a_leader_cannot_make_a_page_smaller_than_its_helpers_do() {
         }
     }
     let smallest = |liars: &dyn Fn(&World) -> Vec<RelayId>| {
-        let mut world = one_shard(7, None);
+        let mut world = one_shard(7);
         liars(&world)
             .into_iter()
             .for_each(|it| world.alter(it, Shrinking));
@@ -266,7 +263,7 @@ fn a_leader_cannot_make_a_page_smaller_than_its_helpers_do() {
 #[test]
 fn a_relay_that_damages_its_frames_at_random_costs_only_time() {
     for_each_seed("0..6", |seed| {
-        let (mut world, mut rng) = (one_shard(seed, None), StdRng::seed_from_u64(seed));
+        let (mut world, mut rng) = (one_shard(seed), StdRng::seed_from_u64(seed));
         surge(&mut world, &mut rng);
         world.alter(
             RelayId(seed as u16 % 7),
@@ -300,7 +297,7 @@ fn a_relay_that_damages_its_frames_at_random_costs_only_time() {
 
 #[test]
 fn a_helper_that_spoils_every_round_is_soon_passed_over() {
-    let mut world = one_shard(8, None);
+    let mut world = one_shard(8);
     let liar = RelayId((first_leader(&world).0 + 1) % 7);
     world.alter(
         liar,

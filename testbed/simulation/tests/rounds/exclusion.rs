@@ -51,7 +51,7 @@ fn run_with_late_comparison(world: &mut World, liar: RelayId, rounds: u64) {
 /// Rule 5.
 #[test]
 fn a_helper_cannot_keep_one_agent_from_being_invited() {
-    let mut world = one_shard(26, None);
+    let mut world = one_shard(26);
     let liar = follower(&world);
     run_with_late_comparison(&mut world, liar, 20);
     let with_others = &published(&world) & &offered(&world, 1);
@@ -62,7 +62,7 @@ fn a_helper_cannot_keep_one_agent_from_being_invited() {
 /// Rules 4 and 5.
 #[test]
 fn a_leader_cannot_get_a_page_by_making_every_offer_late() {
-    let mut world = one_shard(27, None);
+    let mut world = one_shard(27);
     world.run(ROUND_MS / 10);
     let (liar, before) = (first_leader(&world), published(&world));
     world.agents[1].send("Bailiffs at six", Priority::Express, [0], world.now_ms);
@@ -75,7 +75,7 @@ fn a_leader_cannot_get_a_page_by_making_every_offer_late() {
 /// An agent halves her lanes if two relays call her offers late, and the liar is one.
 #[test]
 fn a_seat_that_stops_a_round_cannot_make_honest_seats_call_offers_late() {
-    let (mut world, late) = (one_shard(29, None), Rc::new(Cell::new(0)));
+    let (mut world, late) = (one_shard(29), Rc::new(Cell::new(0)));
     for relay in relays(&world) {
         let late = Rc::clone(&late);
         let counting = Sending(move |to, frame| {
@@ -103,7 +103,7 @@ fn a_seat_that_stops_a_round_cannot_make_honest_seats_call_offers_late() {
 /// alone has the receipts. It sends them to all but agent 0.
 #[test]
 fn a_leader_cannot_keep_certified_receipts_from_one_agent() {
-    let mut world = one_shard(30, None);
+    let mut world = one_shard(30);
     let replicas = world.keys.directory.replicas(Shard(0)).to_vec();
     let starved = Vec::from_iter(replicas[3..].iter().map(|it| Party::Relay(it.0.into())));
     let hoarding = Sending(move |to, frame| {
@@ -149,7 +149,7 @@ fn a_leader_cannot_make_one_helper_close_before_the_offers_come() {
             Some(frame)
         }
     }
-    let mut world = one_shard(32, None);
+    let mut world = one_shard(32);
     let (leader, helper) = (first_leader(&world), follower(&world));
     world.set_weather(Weather::LOOPBACK);
     world.alter(leader, Deaf);
@@ -175,7 +175,7 @@ fn a_leader_cannot_make_one_helper_close_before_the_offers_come() {
 #[test]
 fn a_replica_that_lags_on_purpose_cannot_use_up_one_agents_credit() {
     for liar in 0..5 {
-        let (mut world, claim) = (one_shard(31, None), Rc::new(Cell::new(None)));
+        let (mut world, claim) = (one_shard(31), Rc::new(Cell::new(None)));
         let (due, mut newest) = (Rc::clone(&claim), None);
         let lagging = Sending(move |to, frame| {
             let mut frames = Vec::new();

@@ -64,12 +64,11 @@ fn everything_is_saved_and_shown_under_any_schedule_of_faults() {
     });
 }
 
-fn traffic(seed: u64, is_busy: bool, flaw: Option<Flaw>) -> Vec<(u64, Party, Party, usize)> {
+fn traffic(seed: u64, is_busy: bool) -> Vec<(u64, Party, Party, usize)> {
     let (mut world, load) = (
         running(&plan(seed), seed),
         &mut StdRng::seed_from_u64(!seed),
     );
-    world.agents[0].flaw = flaw;
     suffer(&mut world, &mut StdRng::seed_from_u64(seed), |world| {
         if is_busy {
             surge(world, load);
@@ -81,14 +80,15 @@ fn traffic(seed: u64, is_busy: bool, flaw: Option<Flaw>) -> Vec<(u64, Party, Par
 #[test]
 fn silence_and_a_surge_send_the_same_sizes_at_the_same_times() {
     for_each_seed("100..103", |seed| {
-        let silence = traffic(seed, false, None);
+        let silence = traffic(seed, false);
         assert!(silence.len() > 2000);
-        assert!(silence == traffic(seed, true, None));
+        assert!(silence == traffic(seed, true));
     });
 }
 
 #[test]
 fn the_comparison_catches_an_agent_that_offers_later_when_it_is_busy() {
-    let flaw = Some(Flaw::SlowWhenBusy);
-    assert!(traffic(100, false, flaw) != traffic(100, true, flaw));
+    planted::with(&[Flaw::SlowWhenBusy], || {
+        assert!(traffic(100, false) != traffic(100, true));
+    });
 }

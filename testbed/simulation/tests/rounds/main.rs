@@ -5,13 +5,15 @@ mod exclusion;
 mod faults;
 mod review;
 mod slow;
+mod timetables;
 mod timing;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use lantern_notification::Priority;
+use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{RelayId, Selection, Shard};
-use lantern_simulation::{Flaw, Party, Plan, ROUND_MS, Weather, World};
+use lantern_simulation::{Party, Plan, ROUND_MS, Weather, World};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -49,7 +49,7 @@ fn watch(world: &mut World, see: impl Fn(RelayId, Party, &Frame) + Clone + 'stat
 #[test]
 fn a_leader_cannot_trade_a_pad_for_other_pages() {
     for nth in 0..committee::HELPERS {
-        let mut world = one_shard(20, None);
+        let mut world = one_shard(20);
         let trading = Deciding(move |mut output| {
             if let Output::Propose {
                 pages,
@@ -76,7 +76,7 @@ fn a_leader_cannot_trade_a_pad_for_other_pages() {
 /// Rule 3. A copy that kept its proof or its text's ciphertext would be as telling as a whole column.
 #[test]
 fn no_part_of_a_lost_column_comes_back() {
-    let (mut world, seen) = (one_shard(21, None), Rc::new(RefCell::new(Vec::new())));
+    let (mut world, seen) = (one_shard(21), Rc::new(RefCell::new(Vec::new())));
     let read = Rc::clone(&seen);
     let losing = Deciding(move |output| {
         if let Output::Propose { round, pages, .. } = &output {
@@ -99,7 +99,7 @@ fn no_part_of_a_lost_column_comes_back() {
 /// Rule 2. Seated again, a helper would choose a second page from the same offers.
 #[test]
 fn a_leader_cannot_seat_a_helper_twice_in_one_round() {
-    let (mut world, dealt) = (one_shard(22, None), Rc::new(RefCell::new(Vec::new())));
+    let (mut world, dealt) = (one_shard(22), Rc::new(RefCell::new(Vec::new())));
     let heard = Rc::clone(&dealt);
     watch(&mut world, move |to, from, frame| {
         if let Some(round) = round_of_step(frame, "Deal") {
@@ -132,7 +132,7 @@ fn a_leader_cannot_seat_a_helper_twice_in_one_round() {
 #[test]
 fn an_agent_that_garbles_her_offers_stops_no_round() {
     for_each_seed("0..3", |seed| {
-        let mut world = one_shard(seed, None);
+        let mut world = one_shard(seed);
         for relay in relays(&world) {
             let mut rng = StdRng::seed_from_u64(seed << 8 | u64::from(relay.0));
             let mut last = None;
@@ -170,9 +170,9 @@ fn an_agent_that_garbles_her_offers_stops_no_round() {
 /// Lost pages and false aborts reach the half of an agent that knows what is real.
 #[test]
 fn an_altered_leader_sees_the_same_traffic_with_and_without_alerts() {
-    catches(Flaw::SlowWhenBusy, |flaw| {
+    catches(Flaw::SlowWhenBusy, || {
         let [idle, busy] = [false, true].map(|is_busy| {
-            let mut world = one_shard(23, flaw);
+            let mut world = one_shard(23);
             discarding(&mut world, 3);
             if is_busy {
                 surge(&mut world, &mut StdRng::seed_from_u64(23));
@@ -206,7 +206,7 @@ fn a_false_abort_does_not_make_one_chosen_agent_offer_again() {
             Vec::from_iter((!is_abort || to == Party::Agent(0)).then_some((to, frame)))
         }
     }
-    let mut world = one_shard(24, None);
+    let mut world = one_shard(24);
     world.alter(first_leader(&world), Delaying(None));
     for agent in &mut world.agents[..2] {
         agent.send("Meeting at six", Priority::Bulk, [0], world.now_ms);
@@ -220,7 +220,7 @@ fn a_false_abort_does_not_make_one_chosen_agent_offer_again() {
 /// What still shows: the Raft entry holds the pages in the clear.
 #[test]
 fn a_follower_reads_a_page_before_it_is_published() {
-    let (mut world, heard) = (one_shard(25, None), Rc::new(RefCell::new(Vec::new())));
+    let (mut world, heard) = (one_shard(25), Rc::new(RefCell::new(Vec::new())));
     let entries = Rc::clone(&heard);
     let listening = Receiving(move |_, frame| {
         if let Frame::Raft(_, message) = &frame {

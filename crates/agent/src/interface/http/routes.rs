@@ -87,6 +87,7 @@ pub fn routes(agent: Agent) -> Router {
         .route("/alerts/batch", post(send_many))
         .route("/alerts/{id}", get(alert).put(edit))
         .route("/alerts/{id}/cancel", post(cancel))
+        .route("/alerts/{id}/renew", post(renew))
         .route("/backup", get(downloads::backup))
         .route("/exports/people", get(downloads::people))
         .route("/exports/alerts", get(downloads::alerts))
@@ -161,6 +162,10 @@ async fn send_many(agent: Agent, Json(drafts): Json<Vec<Draft>>) -> Json<Vec<Val
 
 async fn alert(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {
     agent.alert(id).await.map(Json)
+}
+
+async fn renew(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {
+    agent.renew(id).await.map(Json)
 }
 
 async fn cancel(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {

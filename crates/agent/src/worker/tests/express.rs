@@ -36,7 +36,7 @@ fn an_express_alert_does_not_wait_out_a_round_that_left_no_page() {
     let mut bench = Bench::new(1);
     bench.send(to("0", "lone")).unwrap();
     let mut is_offered = || !bench.offer(|_| true).concat().is_empty();
-    assert!((0..8).all(|_| is_offered()));
+    assert!((0..1024).all(|_| is_offered()));
     assert!(
         !is_offered(),
         "with receipts this late, the copies wait for an answer"

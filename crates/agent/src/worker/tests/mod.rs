@@ -83,6 +83,8 @@ impl Bench {
         let mut settings = Settings::sized_for(6, 2000);
         (settings.buckets, settings.shards) = (4, 2);
         settings.pace = LANES + 4;
+        // The test plays rounds faster than the clock, which only a rota allows.
+        settings.selection = Some(lantern_protocol::Selection::Rota);
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); 6];
         let round = settings.round_at(now_ms());
         let local = founding::local(settings, &addresses, &[LANES], &mut rng).unwrap();
@@ -238,7 +240,13 @@ impl Bench {
                     }
                 }
             }
-            self.worker().hear(Notice::Offered(shard));
+            self.worker()
+                .hear(Notice::Offered(lantern_round::Task::Rota {
+                    shard,
+                    round,
+                    directory: 1,
+                    lanes: LANES,
+                }));
         }
         pages
     }

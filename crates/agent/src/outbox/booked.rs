@@ -1,0 +1,128 @@
+//! The alerts' timetables, as they are stored.
+//!
+//! They are written with the next flush. After a crash before that, the same send times and the same
+//! queues give the same timetables again.
+
+use std::collections::BTreeMap;
+
+use lantern_notification::AlertId;
+use lantern_protocol::Directory;
+use lantern_sending::{Bookings, Need, Timetables};
+use serde::{Deserialize, Serialize};
+
+use crate::error::Error;
+use crate::store::{Row, Store, Table, unless_damaged};
+
+/// Under its alert's number.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Entry(AlertId, Timetables);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Queues {
+    bookings: Bookings,
+    /// When the organizer last set all her alerts going: by an upgrade from a release that had no
+    /// timetables, or by reviewing a restore. No timetable is older.
+    since_ms: u64,
+}
+
+impl Row for Entry {
+    const TABLE: Table = Table::Timetables;
+}
+
+impl Row for Queues {
+    const TABLE: Table = Table::Bookings;
+}
+
+#[derive(Default)]
+pub struct Booked {
+    queues: Queues,
+    is_changed: bool,
+    unwritten: BTreeMap<u32, Entry>,
+}
+
+impl Booked {
+    pub fn load(store: &Store, now_ms: u64) -> Result<Self, Error> {
+        let stored: Option<Queues> = unless_damaged(store.find(0))?.flatten();
+        let mut booked = Self::default();
+        match stored {
+            Some(queues) => booked.queues = queues,
+            None => booked.start_afresh(now_ms),
+        }
+        Ok(booked)
+    }
+
+    pub fn start_afresh(&mut self, now_ms: u64) {
+        (self.queues.bookings, self.queues.since_ms) = (Bookings::default(), now_ms);
+        self.is_changed = true;
+    }
+
+    /// `None` if the alert has none yet, or they are damaged.
+    pub fn find(
+        &self,
+        store: &Store,
+        (number, id): (u32, AlertId),
+    ) -> Result<Option<Timetables>, Error> {
+        let entry = match self.unwritten.get(&number) {
+            Some(entry) => Some(entry.clone()),
+            None => unless_damaged(store.find(number))?.flatten(),
+        };
+        Ok(entry.filter(|it| it.0 == id).map(|it| it.1))
+    }
+
+    /// For what is not stored: the column of a key.
+    pub fn bookings(&mut self, now_ms: u64) -> &mut Bookings {
+        self.queues.bookings.handle_time(now_ms);
+        self.queues.since_ms = self.queues.since_ms.min(now_ms);
+        &mut self.queues.bookings
+    }
+
+    pub fn book(
+        &mut self,
+        (number, id): (u32, AlertId),
+        (directory, lanes): (&Directory, u16),
+        (send_ms, now_ms): (u64, u64),
+        needs: Vec<Need>,
+    ) -> Timetables {
+        let send_ms = send_ms.max(self.queues.since_ms.min(now_ms));
+        let booked = (self.bookings(now_ms)).book(directory, lanes, send_ms, needs);
+        self.unwritten.insert(number, Entry(id, booked.clone()));
+        self.is_changed = true;
+        booked
+    }
+
+    /// The alert keeps its timetables, and the next need not wait for them.
+    pub fn release(
+        &mut self,
+        store: &Store,
+        alert: (u32, AlertId),
+        directory: &Directory,
+    ) -> Result<(), Error> {
+        if let Some(booked) = self.find(store, alert)? {
+            self.queues.bookings.release(directory, &booked);
+            self.is_changed = true;
+        }
+        Ok(())
+    }
+
+    pub fn forget_past(&mut self, directory: &Directory, now_ms: u64) {
+        self.is_changed |= self.queues.bookings.forget_past(directory, now_ms);
+    }
+
+    pub fn is_unwritten(&self) -> bool {
+        self.is_changed
+    }
+
+    /// Call [`Self::handle_stored`] once it is committed.
+    pub(super) fn write(&self, store: &Store) -> Result<(), Error> {
+        (self.unwritten.iter()).try_for_each(|(number, entry)| store.put(*number, entry))?;
+        match self.is_changed {
+            true => store.put(0, &self.queues),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn handle_stored(&mut self) {
+        self.unwritten.clear();
+        self.is_changed = false;
+    }
+}

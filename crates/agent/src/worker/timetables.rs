@@ -1,0 +1,108 @@
+//! Giving an alert its timetables, and with them to the sender.
+//!
+//! An alert is booked once, from its send time. Restarts, resends and repairs find what it was given.
+//! Only the organizer can start it afresh.
+
+use lantern_notification::AlertId;
+use lantern_protocol::{Bucket, RecordFormat};
+use lantern_sending::{Recipients, Timetables};
+
+use super::Worker;
+use crate::outbox::Stored;
+use crate::{AlertStatus, Error, State, now_ms, sending};
+
+impl Worker {
+    pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
+        let buckets = self.recipients(number, alert);
+        let timetables = match self.outbox.booked.find(&self.store, (number, alert.id))? {
+            Some(timetables) => timetables,
+            None => self.book(number, alert, &buckets, alert.send_ms)?,
+        };
+        for (bucket, recipients) in buckets {
+            (self.sender).enqueue(
+                (alert.id, alert.priority()),
+                bucket,
+                recipients,
+                &timetables,
+            );
+        }
+        Ok(())
+    }
+
+    /// Starts a queued alert's tries afresh.
+    pub fn renew(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
+        let (number, alert) = self.outbox.find(&self.store, id)?;
+        if alert.state != State::Queued {
+            let reason = "only an alert that is being sent can be renewed";
+            return Err(Error::Conflict(reason.into()));
+        }
+        self.rebook(number, &alert)?;
+        self.outbox.flush(&self.store)?;
+        self.alert(id)
+    }
+
+    /// The organizer has chosen which of a backup's alerts to send.
+    pub(super) fn renew_all(&mut self) -> Result<(), Error> {
+        self.outbox.booked.start_afresh(self.clock.now_ms());
+        for number in self.outbox.open.numbers.clone() {
+            let alert = crate::store::unless_damaged(self.outbox.read(&self.store, number))?;
+            if let Some(alert) = alert.filter(|it| it.state == State::Queued) {
+                self.rebook(number, &alert)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For an alert that the organizer has cancelled or corrected, whatever has become of it.
+    pub(super) fn release(&mut self, number: u32) -> Result<(), Error> {
+        let alert = (number, self.outbox.get(&self.store, number)?.id);
+        (self.outbox.booked).release(&self.store, alert, self.sender.directory())
+    }
+
+    /// Says when what is left of a queued alert will go.
+    pub(super) fn forecast(&self, status: &mut AlertStatus) {
+        let forecast = self.sender.forecast(status.alert, now_ms());
+        if let Some(forecast) = forecast.filter(|_| status.state == State::Queued) {
+            (status.expected_ms, status.slowed) = (Some(forecast.offered_ms), forecast.is_slowed);
+        }
+    }
+
+    fn rebook(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
+        (self.outbox.booked).release(&self.store, (number, alert.id), self.sender.directory())?;
+        let buckets = self.recipients(number, alert);
+        let timetables = self.book(number, alert, &buckets, self.clock.now_ms())?;
+        self.sender.renew(alert.id, &timetables, now_ms());
+        Ok(())
+    }
+
+    fn recipients(&self, number: u32, alert: &Stored) -> Vec<(Bucket, Recipients)> {
+        sending::recipients(number, alert, &self.roster, &self.keys.cohorts, now_ms())
+    }
+
+    fn book(
+        &mut self,
+        number: u32,
+        alert: &Stored,
+        buckets: &[(Bucket, Recipients)],
+        send_ms: u64,
+    ) -> Result<Timetables, Error> {
+        let (directory, now_ms) = (self.sender.directory(), now_ms());
+        let columns = sending::Columns::of(alert, alert.text.clone(), &directory.settings)?;
+        let needs = (buckets.iter()).flat_map(|(bucket, it)| {
+            it.needs(*bucket, alert.priority(), |n| columns.of_records(n))
+        });
+        let lanes = self.entry(now_ms).map_or(1, |entry| entry.lanes);
+        // No agent could send before the federation had short records.
+        let mut versions = self.directories.iter();
+        let short = versions.find(|it| it.settings.record_format == RecordFormat::Short);
+        let usable_ms = short.map_or(0, |it| it.settings.round_start_ms(it.activation));
+        let times = (send_ms.max(usable_ms.min(now_ms)), now_ms);
+        let booked = &mut self.outbox.booked;
+        Ok(booked.book(
+            (number, alert.id),
+            (directory, lanes),
+            times,
+            needs.collect(),
+        ))
+    }
+}

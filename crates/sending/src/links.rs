@@ -1,0 +1,425 @@
+//! The half of an agent that relays can see: which frames she sends, to whom, and when.
+//!
+//! It never waits for the [`Sender`](crate::Sender). It takes columns from the [`Handoff`] and reports
+//! through [`Notice`]s, and does both whether or not anything is real.
+//!
+//! Call the `handle` methods as things happen, [`Links::poll`] by [`Links::wait_ms`], and
+//! [`Links::next_output`] after each until it has no more.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use bytes::Bytes;
+use lantern_budget::Claimant;
+use lantern_protocol::planted::Flaw;
+use lantern_protocol::{
+    CertifiedReceipt, Directories, PublicKey, Receipt, RelayId, Release, Round, Settings, Shard,
+    SignedDirectory,
+};
+use lantern_round::{Invite, Refusal, Task, ToAgent, ToRelay};
+use parking_lot::Mutex;
+use postcard::experimental::serialized_size;
+use rand::CryptoRng;
+
+use crate::traffic::{Outage, Traffic, count, leaves_out, outage_ms};
+use crate::{Assignment, Follower, Followers, Handoff, Invites, LaneLimit, Rejection};
+
+/// An offer is dropped if its link has yet to send this many like it.
+const QUEUED_OFFERS: usize = 4;
+/// Receipts' sources and the budget's shares are looked at this many times in a round.
+const TICKS: u32 = 8;
+/// How far ahead a lease reaches, and so the longest that a crashed agent waits to offer again.
+const LEASE_MS: u64 = 10_000;
+/// Renewal starts when this much is left, so a disk may stall this long without costing a round.
+const RENEW_WITHIN_MS: u64 = 6_000;
+
+/// One reading of both clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub unix_ms: u64,
+    /// It never jumps.
+    pub steady_ms: u64,
+}
+
+/// What the transport knows of its links.
+pub trait Transport {
+    fn is_linked(&self, relay: RelayId) -> bool;
+    fn state(&self, relay: RelayId) -> LinkState;
+    /// How many relays are linked, and how many should be.
+    fn counts(&self) -> (usize, usize);
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct LinkState {
+    pub round_trip_ms: u64,
+    pub queued_bytes: usize,
+}
+
+pub enum Output {
+    /// In order with all but offers. It is lost if the link is down or far behind.
+    Frame(RelayId, ToRelay),
+    Offer(RelayId, ToRelay),
+    Notice(Notice),
+    /// Write to the disk that she may have offered up to this round, and then call
+    /// [`Links::handle_lease`]. She offers in no round past the lease, and after a restart in none
+    /// within it, so she offers at most once for a shard and round.
+    Lease(Round),
+    /// The time for whatever else goes by the clock, such as dialling.
+    Tick,
+}
+
+/// For the half that knows what is real. If that is far behind, any but a directory may be dropped.
+/// That costs repeats: a column whose receipt is missed is made again.
+pub enum Notice {
+    Offered(Task),
+    /// Certified by a majority.
+    Receipt(Receipt),
+    /// The next version.
+    Directory(SignedDirectory),
+    Outage(Outage),
+}
+
+/// What the two halves share.
+pub struct Shared {
+    pub handoff: Arc<Handoff>,
+    /// Under a budget, units that the ledger has paid for and the links have yet to collect.
+    pub claims: Arc<AtomicU64>,
+    pub traffic: Mutex<Traffic>,
+    /// Set once it is known whether links must go through a proxy.
+    pub may_dial: AtomicBool,
+}
+
+pub struct Links {
+    key: PublicKey,
+    directories: Directories,
+    shared: Arc<Shared>,
+    invites: Invites,
+    lanes: LaneLimit,
+    followers: Followers,
+    claimant: Claimant,
+    /// The rounds that the lease ran through at the start, and runs through now.
+    first_lease: Round,
+    lease: Round,
+    /// Offers that wait for their time, oldest first.
+    made: VecDeque<Made>,
+    /// When the offers that fell due together began to be made.
+    making_since_ms: Option<u64>,
+    tick_due_ms: u64,
+    /// For [`Flaw::BelievesAborts`].
+    answered: Vec<Task>,
+    outputs: VecDeque<Output>,
+}
+
+struct Made {
+    task: Task,
+    frames: Vec<(RelayId, ToRelay)>,
+    due_ms: u64,
+}
+
+impl Links {
+    /// `offered_ms` is when she last offered before this start.
+    pub fn new(
+        key: PublicKey,
+        directories: Directories,
+        (lease, offered_ms): (Round, Option<u64>),
+        now: Now,
+    ) -> Self {
+        let directory = directories.at_time(now.unix_ms);
+        let settings = &directory.settings;
+        let mut traffic = Traffic::new(settings.shards, outage_ms(directory), now.unix_ms);
+        traffic.last_offer_ms = offered_ms;
+        Self {
+            key,
+            shared: Arc::new(Shared {
+                handoff: Handoff::new(settings).into(),
+                claims: Arc::default(),
+                traffic: traffic.into(),
+                may_dial: false.into(),
+            }),
+            invites: Invites::new(key, settings.shards, lease),
+            lanes: LaneLimit::default(),
+            followers: Followers::new(settings),
+            claimant: Claimant::new(key),
+            first_lease: lease,
+            lease,
+            made: VecDeque::new(),
+            making_since_ms: None,
+            tick_due_ms: now.steady_ms,
+            answered: Vec::new(),
+            outputs: VecDeque::new(),
+            directories,
+        }
+    }
+
+    pub fn shared(&self) -> &Arc<Shared> {
+        &self.shared
+    }
+
+    pub fn directories(&self) -> &Directories {
+        &self.directories
+    }
+
+    /// A lease through this round does for a clean stop, and lets the next start offer at once.
+    pub fn last_answered(&self) -> Round {
+        self.invites.last_answered()
+    }
+
+    pub fn handle_lease(&mut self, through: Round) {
+        self.lease = through;
+    }
+
+    pub fn handle_linked(&mut self, relay: RelayId) {
+        let hello = ToRelay::Hello {
+            directory: self.directories.latest().version,
+            release: Release::this(),
+        };
+        self.outputs.push_back(Output::Frame(relay, hello));
+    }
+
+    pub fn handle_unlinked(&mut self, relay: RelayId) {
+        (self.followers).handle_loss(relay, &self.directories.latest().settings);
+    }
+
+    /// The relay has taken a newer link with this agent's key, so another copy is running.
+    pub fn handle_displaced(&mut self, relay: RelayId, now: Now) {
+        (self.shared.traffic.lock().displaced).insert(relay, now.unix_ms);
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        relay: RelayId,
+        frame: ToAgent,
+        transport: &impl Transport,
+        now: Now,
+    ) {
+        match frame {
+            ToAgent::Invite(invite) => {
+                let round_trip_ms = transport.state(relay).round_trip_ms;
+                self.handle_invite((relay, round_trip_ms), invite, now);
+            }
+            ToAgent::Refused {
+                shard,
+                round,
+                refusal,
+            } => self.handle_refusal(relay, (shard, round), refusal),
+            ToAgent::Receipt(receipt) => self.handle_receipt(relay, receipt, now),
+            ToAgent::Published { shard, number } => {
+                if let Some(follower) = self.followers.of(shard) {
+                    follower.handle_published(number, relay, &self.directories, now.steady_ms);
+                }
+                self.restore_credit(shard);
+            }
+            ToAgent::Directory(file) => self.handle_directory(file),
+            ToAgent::CannotFollow { shard, refusal } => {
+                let refused = &mut self.shared.traffic.lock().receipts_refused;
+                count(refused, refusal.to_string());
+                if let Some(follower) = self.followers.of(shard) {
+                    follower.handle_loss(relay, &self.directories.latest().settings);
+                }
+            }
+            ToAgent::Budget(ready) => {
+                (self.claimant).handle_relay(&self.directories, relay, &ready, now.unix_ms);
+            }
+            ToAgent::Welcome { .. } => {}
+        }
+    }
+
+    /// How long until [`Self::poll`] has something to do.
+    pub fn wait_ms(&self, now: Now) -> u64 {
+        let making_ms = (self.invites.next_due_ms()).map(|it| it.saturating_sub(now.unix_ms));
+        let due_ms = (self.made.front()).map_or(u64::MAX, |it| it.due_ms);
+        let steady_ms = due_ms.min(self.tick_due_ms).saturating_sub(now.steady_ms);
+        steady_ms.min(making_ms.unwrap_or(u64::MAX))
+    }
+
+    /// Releases the offers whose time has come, or else makes one, or else ticks. While it returns
+    /// `true`, take the outputs and call it again with a new reading of the clocks. So an offer that is
+    /// due never waits behind the making of many.
+    pub fn poll(&mut self, transport: &impl Transport, now: Now, rng: &mut impl CryptoRng) -> bool {
+        if let Some(made) = self.made.pop_front_if(|it| it.due_ms <= now.steady_ms) {
+            self.making_since_ms = None;
+            self.release(made, transport, now);
+            return true;
+        }
+        if let Some(assignment) = self.invites.poll(&self.directories, now.unix_ms) {
+            self.make(assignment, now, rng);
+            return true;
+        }
+        self.making_since_ms = None;
+        if now.steady_ms >= self.tick_due_ms {
+            self.tick_due_ms = now.steady_ms + u64::from(self.settings().round_ms / TICKS);
+            self.tick(transport, now, rng);
+            self.outputs.push_back(Output::Tick);
+        }
+        false
+    }
+
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn handle_invite(&mut self, from: (RelayId, u64), invite: Invite, now: Now) {
+        let taken = (self.invites).handle_invite(from, invite, &self.directories, now.unix_ms);
+        if let Err(rejection) = taken {
+            let mut traffic = self.shared.traffic.lock();
+            traffic.clock_is_off |= rejection == Rejection::Untimely;
+            return count(&mut traffic.invites_rejected, rejection.to_string());
+        }
+        let (round, round_ms) = (invite.task.round(), u64::from(self.settings().round_ms));
+        let after = |ms: u64| Round(round.0.saturating_add(ms / round_ms));
+        if self.lease < after(RENEW_WITHIN_MS) {
+            self.outputs.push_back(Output::Lease(after(LEASE_MS)));
+        }
+    }
+
+    fn handle_refusal(&mut self, from: RelayId, (shard, round): (Shard, Round), refusal: Refusal) {
+        if refusal == Refusal::Late {
+            self.lanes.handle_late(from, shard, round);
+        }
+        if Flaw::BelievesAborts.is_planted() && refusal.ends_round() {
+            self.believe_abort(shard, round);
+        }
+        let mut traffic = self.shared.traffic.lock();
+        if let Some(shard) = traffic.shards.get_mut(usize::from(shard.0)) {
+            shard.note_refusal(round, from, refusal.to_string());
+        }
+        count(&mut traffic.offers_refused, refusal.to_string());
+    }
+
+    fn handle_receipt(&mut self, relay: RelayId, certified: CertifiedReceipt, now: Now) {
+        let shard = certified.receipt.shard;
+        let is_first = || self.directories.latest().replicas(shard)[0] == relay;
+        let is_heard = !Flaw::HearsOneReplica.is_planted() || is_first();
+        let is_next = (self.followers.of(shard).filter(|_| is_heard)).is_some_and(|it| {
+            it.handle_receipt(&certified, relay, &self.directories, now.steady_ms)
+        });
+        if is_next {
+            let receipt = &certified.receipt;
+            self.invites.handle_receipt(receipt);
+            let bytes = serialized_size(&certified).expect("receipts have sized parts");
+            let is_left_out = receipt.round > self.first_lease
+                && leaves_out(receipt, &self.directories, &self.key);
+            let mut traffic = self.shared.traffic.lock();
+            count(&mut traffic.receipt_sizes, bytes);
+            let start_ms = self.settings().round_start_ms(receipt.round);
+            traffic.note_receipt(shard, is_left_out.then_some(start_ms), now.unix_ms);
+            (self.outputs).push_back(Output::Notice(Notice::Receipt(certified.receipt)));
+        }
+        self.restore_credit(shard);
+    }
+
+    fn handle_directory(&mut self, file: Bytes) {
+        let added = (self.directories.verify(file)).and_then(|next| self.directories.add(next));
+        if added.is_ok_and(|is_new| is_new) {
+            for repair in &self.directories.latest().repairs {
+                self.followers.of(repair.shard).map(Follower::handle_repair);
+            }
+            let next = self.directories.latest().clone();
+            (self.outputs).push_back(Output::Notice(Notice::Directory(next)));
+        }
+    }
+
+    /// An offer is made a little early, and released by the clock.
+    fn make(&mut self, assignment: Assignment, now: Now, rng: &mut impl CryptoRng) {
+        let task = *assignment.task();
+        let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
+        if task.round() > self.lease {
+            return;
+        }
+        let directory = self.directories.at(task.round());
+        let listed = directory.organizer_with_key(&self.key);
+        let listed = listed.map_or(1, |it| crate::usable_lanes(directory, it.lanes));
+        let lanes = self.lanes.lanes(task.round(), listed);
+        let frames = assignment.offers(lanes, &self.shared.handoff, rng);
+        let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
+        let due_ms = since_ms + (Assignment::MAKING.as_millis() as u64 * (1 + u64::from(is_slow)));
+        self.made.push_back(Made {
+            task,
+            frames,
+            due_ms,
+        });
+    }
+
+    fn release(&mut self, Made { task, frames, .. }: Made, transport: &impl Transport, now: Now) {
+        let (shard, round, relays) = (task.shard(), task.round(), frames.len());
+        (self.lanes).handle_offer(shard, round, frames.iter().map(|(relay, _)| *relay));
+        let size = |(_, it): &(RelayId, ToRelay)| serialized_size(it).expect("sized parts");
+        let (bytes, largest) = (frames.iter().map(size))
+            .fold((0, 0), |(sum, largest), it| (sum + it, it.max(largest)));
+        for (relay, frame) in frames {
+            match transport.state(relay).queued_bytes {
+                queued if queued > QUEUED_OFFERS * largest => {
+                    self.lanes.handle_late(relay, shard, round);
+                }
+                _ => self.outputs.push_back(Output::Offer(relay, frame)),
+            }
+        }
+        if let Some(follower) = self.followers.of(shard) {
+            follower.handle_offer(round);
+        }
+        (self.answered).extend(Flaw::BelievesAborts.is_planted().then_some(task));
+        (self.outputs).push_back(Output::Notice(Notice::Offered(task)));
+        let mut traffic = self.shared.traffic.lock();
+        traffic.lanes_in_use = self.lanes.limit();
+        count(&mut traffic.offer_sizes, bytes);
+        traffic.shards[usize::from(shard.0)].note_offer(round, relays, now.unix_ms);
+        let outage = traffic.note_offer(now.unix_ms);
+        (self.outputs).extend(outage.map(|it| Output::Notice(Notice::Outage(it))));
+    }
+
+    fn tick(&mut self, transport: &impl Transport, now: Now, rng: &mut impl CryptoRng) {
+        let directory = self.directories.at_time(now.unix_ms);
+        let is_linked = |relay| transport.is_linked(relay);
+        let requests = (self.followers).poll(directory, is_linked, now.steady_ms, rng);
+        if self.followers.is_crowded() {
+            self.lanes.handle_crowded();
+        }
+        (self.claimant).add(self.shared.claims.swap(0, Ordering::Relaxed));
+        let shares = (self.claimant).poll_shares(&self.directories, now.unix_ms, rng);
+        let shares = shares.into_iter().flatten();
+        let shares = shares.map(|(relay, share)| (relay, ToRelay::Budget(share.into())));
+        let frames = requests.into_iter().chain(shares);
+        (self.outputs).extend(frames.map(|(relay, frame)| Output::Frame(relay, frame)));
+        let mut traffic = self.shared.traffic.lock();
+        traffic.note_links(transport.counts(), now.unix_ms);
+        traffic.longest_gap_ms = outage_ms(directory);
+    }
+
+    fn restore_credit(&mut self, shard: Shard) {
+        let settings = &self.directories.latest().settings;
+        let follower = (self.followers.of(shard)).filter(|_| Flaw::Credit.is_planted());
+        if let Some(round) = follower.and_then(|it| it.shared_round(settings)) {
+            self.invites.handle_shared(shard, round);
+        }
+    }
+
+    /// The planted flaw: a relay's word is taken for a signed page without her columns.
+    fn believe_abort(&mut self, shard: Shard, round: Round) {
+        let mut answered = self.answered.iter();
+        if let Some(Task::Committee(duty)) =
+            answered.rfind(|it| (it.shard(), it.round()) == (shard, round))
+        {
+            let receipt = Receipt {
+                shard,
+                number: Default::default(),
+                round,
+                previous_round: round,
+                directory: duty.directory,
+                buckets: self
+                    .settings()
+                    .buckets_of(shard)
+                    .map(|_| Vec::new())
+                    .collect(),
+                seats: Some(duty.seats),
+                absent: None,
+            };
+            (self.outputs).push_back(Output::Notice(Notice::Receipt(receipt)));
+        }
+    }
+
+    /// Only for what no version may change.
+    fn settings(&self) -> &Settings {
+        &self.directories.latest().settings
+    }
+}

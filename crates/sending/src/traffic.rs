@@ -1,0 +1,334 @@
+//! What relays have seen of the agent, and what that says of why alerts are not going out.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lantern_protocol::{
+    Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Shard,
+};
+use serde::{Deserialize, Serialize};
+
+/// A gap in the offers that is longer than this, and than a few of the usual gaps, is an outage.
+const OUTAGE_MS: u64 = 10_000;
+/// A shard's offers count as refused, or its pages as leaving her out, when this many of the last
+/// few were. One relay can bring about a single such page, and so can a lost packet.
+const RUN: usize = 3;
+const REMEMBERED: usize = 6;
+/// How long after a crash the agent may wait before it offers, with time to link.
+const START_MS: u64 = 15_000;
+/// How long a relay's word that another copy linked is remembered.
+const DISPLACED_MS: u64 = 30_000;
+
+/// A time when the agent was off or cut off. Relays see these, and know that she sent nothing then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    pub from_ms: u64,
+    pub to_ms: u64,
+}
+
+/// Why alerts are not all going out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    SecondCopy,
+    Clock,
+    NoRelays,
+    Starting,
+    Stalled(Vec<Shard>),
+    /// With the relays' reasons.
+    Refused(Vec<Shard>, Vec<String>),
+    /// Their pages keep being chosen without her, although her links work.
+    LeftOut(Vec<Shard>),
+}
+
+/// Since the agent started. None of it depends on what was sent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub relays: usize,
+    pub relays_linked: usize,
+    pub last_offer_ms: Option<u64>,
+    /// Sound invites name rounds that are far from this machine's clock.
+    pub clock_is_off: bool,
+    /// How many there have been of each size in bytes.
+    pub offer_sizes: BTreeMap<usize, u64>,
+    pub receipt_sizes: BTreeMap<usize, u64>,
+    /// Counts by reason.
+    pub offers_refused: BTreeMap<String, u64>,
+    /// A shard that has no leader sends no invite, so this is where it says why.
+    pub receipts_refused: BTreeMap<String, u64>,
+    pub invites_rejected: BTreeMap<String, u64>,
+    /// Pages that were chosen without her while her links worked.
+    #[serde(default)]
+    pub pages_left_out: u64,
+    pub shards: Vec<ShardTraffic>,
+    /// When each relay last said that another link with this key had taken this one's place.
+    pub displaced: BTreeMap<RelayId, u64>,
+    /// Set while the link is too thin for all her lanes.
+    pub lanes_in_use: Option<u16>,
+    pub started_ms: u64,
+    /// A longer gap in a shard's offers or receipts is an outage.
+    pub longest_gap_ms: u64,
+    /// When the agent last looked at its links, and last found that it could not have offered.
+    #[serde(skip)]
+    looked_ms: u64,
+    #[serde(skip)]
+    absent_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardTraffic {
+    pub offer_ms: Option<u64>,
+    pub receipt_ms: Option<u64>,
+    /// The latest first.
+    #[serde(skip)]
+    offers: VecDeque<Offer>,
+    /// Whether each of the last pages left her out, the latest first.
+    #[serde(skip)]
+    left_out: VecDeque<bool>,
+}
+
+#[derive(Clone, Debug)]
+struct Offer {
+    round: Round,
+    /// How many relays got it.
+    relays: usize,
+    refusals: BTreeMap<RelayId, String>,
+}
+
+impl Offer {
+    /// One seat of a committee cannot leave an agent out.
+    fn refusal(&self) -> Option<&str> {
+        let is_refused = self.refusals.len() >= self.relays.min(2);
+        let reason = self.refusals.values().next().filter(|_| is_refused);
+        reason.map(String::as_str)
+    }
+}
+
+impl ShardTraffic {
+    pub(crate) fn note_offer(&mut self, round: Round, relays: usize, now_ms: u64) {
+        self.offer_ms = Some(now_ms);
+        self.offers.truncate(REMEMBERED - 1);
+        let refusals = BTreeMap::new();
+        self.offers.push_front(Offer {
+            round,
+            relays,
+            refusals,
+        });
+    }
+
+    pub(crate) fn note_refusal(&mut self, round: Round, from: RelayId, reason: String) {
+        if let Some(offer) = self.offers.iter_mut().find(|it| it.round == round) {
+            offer.refusals.insert(from, reason);
+        }
+    }
+
+    fn is_left_out(&self) -> bool {
+        self.left_out.iter().filter(|it| **it).count() >= RUN
+    }
+
+    /// The latest reason, if many recent offers were refused.
+    fn refusal(&self) -> Option<&str> {
+        let reasons = || self.offers.iter().filter_map(Offer::refusal);
+        reasons().next().filter(|_| reasons().count() >= RUN)
+    }
+}
+
+impl Traffic {
+    pub fn new(shards: u16, longest_gap_ms: u64, now_ms: u64) -> Self {
+        Self {
+            shards: vec![ShardTraffic::default(); shards.into()],
+            started_ms: now_ms,
+            longest_gap_ms,
+            ..Self::default()
+        }
+    }
+
+    /// Call it several times a round.
+    pub(crate) fn note_links(&mut self, (linked, all): (usize, usize), now_ms: u64) {
+        (self.relays_linked, self.relays) = (linked, all);
+        let has_slept = now_ms.abs_diff(self.looked_ms) > self.longest_gap_ms / 2;
+        if has_slept || linked == 0 || self.clock_is_off {
+            self.absent_ms = now_ms;
+        }
+        self.looked_ms = now_ms;
+    }
+
+    /// Returns the gap before this offer, if it was long and the agent was away in it. Otherwise the
+    /// relays ran no rounds, and learnt nothing of her.
+    pub(crate) fn note_offer(&mut self, now_ms: u64) -> Option<Outage> {
+        self.note_links((self.relays_linked, self.relays), now_ms);
+        self.clock_is_off = false;
+        let from_ms = self.last_offer_ms.replace(now_ms)?;
+        let is_hers = now_ms > from_ms + self.longest_gap_ms && self.absent_ms > from_ms;
+        is_hers.then_some(Outage {
+            from_ms,
+            to_ms: now_ms,
+        })
+    }
+
+    /// `left_out_ms` is the start of its round, if the receipt's pages were chosen without her.
+    pub(crate) fn note_receipt(&mut self, shard: Shard, left_out_ms: Option<u64>, now_ms: u64) {
+        // Invites go out before a round starts.
+        let had_links = |start_ms| self.absent_ms + self.longest_gap_ms / 4 < start_ms;
+        let is_left_out = left_out_ms.is_some_and(had_links);
+        self.pages_left_out += u64::from(is_left_out);
+        let shard = &mut self.shards[usize::from(shard.0)];
+        shard.receipt_ms = Some(now_ms);
+        shard.left_out.truncate(REMEMBERED - 1);
+        shard.left_out.push_front(is_left_out);
+    }
+
+    fn is_recent(&self, time_ms: Option<u64>, now_ms: u64) -> bool {
+        time_ms.is_some_and(|time_ms| now_ms.abs_diff(time_ms) <= self.longest_gap_ms)
+    }
+
+    pub fn is_offering(&self, now_ms: u64) -> bool {
+        (self.shards.iter()).any(|shard| self.is_recent(shard.offer_ms, now_ms))
+    }
+
+    /// One cause is not also reported as its effects.
+    pub fn troubles(&self, now_ms: u64) -> Vec<Trouble> {
+        // One relay's word proves nothing.
+        let displacers = (self.displaced.values()).filter(|at| now_ms < *at + DISPLACED_MS);
+        let is_new = |it: &ShardTraffic| it.offer_ms.and(it.receipt_ms).is_none();
+        let age_ms = now_ms.abs_diff(self.started_ms);
+        let whole = match () {
+            () if displacers.count() >= self.relays.clamp(1, 2) => Trouble::SecondCopy,
+            () if self.clock_is_off => Trouble::Clock,
+            () if self.relays_linked == 0 && age_ms > START_MS / 3 => Trouble::NoRelays,
+            () if age_ms < START_MS + self.longest_gap_ms && self.shards.iter().any(is_new) => {
+                Trouble::Starting
+            }
+            () => return self.troubles_of_shards(now_ms),
+        };
+        vec![whole]
+    }
+
+    fn troubles_of_shards(&self, now_ms: u64) -> Vec<Trouble> {
+        let is_left_out = |it: &ShardTraffic| {
+            it.is_left_out() && it.refusal().is_none() && self.is_recent(it.receipt_ms, now_ms)
+        };
+        let is_live = |it: &ShardTraffic| {
+            self.is_recent(it.offer_ms, now_ms) && self.is_recent(it.receipt_ms, now_ms)
+        };
+        let reasons = BTreeSet::from_iter(self.shards.iter().filter_map(ShardTraffic::refusal));
+        let reasons = Vec::from_iter(reasons.into_iter().map(String::from));
+        let troubles = [
+            (self.shards_where(|it| !is_live(it) && !is_left_out(it))).map(Trouble::Stalled),
+            (self.shards_where(|it| it.refusal().is_some()))
+                .map(|it| Trouble::Refused(it, reasons)),
+            self.shards_where(is_left_out).map(Trouble::LeftOut),
+        ];
+        troubles.into_iter().flatten().collect()
+    }
+
+    fn shards_where(&self, test: impl Fn(&ShardTraffic) -> bool) -> Option<Vec<Shard>> {
+        let shards = (0..).map(Shard).zip(&self.shards).filter(|it| test(it.1));
+        Some(Vec::from_iter(shards.map(|it| it.0))).filter(|it| !it.is_empty())
+    }
+}
+
+/// The longest gap in a healthy shard's offers or receipts.
+pub fn outage_ms(directory: &Directory) -> u64 {
+    let settings = &directory.settings;
+    let fewest_columns = settings
+        .budget
+        .map_or(settings.pace, |budget| budget.floor_columns(settings));
+    let pages_between_offers = match directory.selection() {
+        Selection::Committee => 1,
+        Selection::Rota => directory.slots().div_ceil(fewest_columns.max(1).into()),
+    };
+    OUTAGE_MS.max((pages_between_offers as u64 + 2) * settings.page_gap_ms())
+}
+
+/// Whether the receipt says that the offer of the device with this key did not count.
+pub(crate) fn leaves_out(receipt: &Receipt, directories: &Directories, key: &PublicKey) -> bool {
+    let named = directories.named(receipt.directory, receipt.round).ok();
+    named.and_then(|it| receipt.counted(it, it.organizer_with_key(key)?.id)) == Some(false)
+}
+
+pub(crate) fn count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K) {
+    *counts.entry(key).or_default() += 1;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW_MS: u64 = 100_000;
+
+    fn healthy() -> Traffic {
+        let mut traffic = Traffic::new(4, 10_000, 0);
+        (traffic.relays, traffic.relays_linked) = (6, 6);
+        for shard in 0..4 {
+            (0..6).for_each(|round| traffic.shards[shard].note_offer(Round(round), 4, NOW_MS));
+            traffic.note_receipt(Shard(shard as u16), None, NOW_MS);
+        }
+        traffic
+    }
+
+    #[test]
+    fn one_stalled_shard_is_named_and_blamed_on_the_relays() {
+        let mut traffic = healthy();
+        assert_eq!(traffic.troubles(NOW_MS), []);
+        traffic.note_receipt(Shard(2), None, NOW_MS - 10_001);
+        assert_eq!(traffic.troubles(NOW_MS), [Trouble::Stalled(vec![Shard(2)])]);
+        traffic.relays_linked = 0;
+        assert_eq!(traffic.troubles(NOW_MS), [Trouble::NoRelays]);
+        traffic.clock_is_off = true;
+        assert_eq!(traffic.troubles(NOW_MS), [Trouble::Clock]);
+    }
+
+    #[test]
+    fn refused_offers_are_a_problem_while_they_last() {
+        let mut traffic = healthy();
+        for relay in [0, 1].map(RelayId) {
+            assert_eq!(traffic.troubles(NOW_MS), []);
+            for round in 3..6 {
+                traffic.shards[0].note_refusal(Round(round), relay, "late".into());
+            }
+        }
+        let refused = Trouble::Refused(vec![Shard(0)], vec!["late".into()]);
+        assert_eq!(traffic.troubles(NOW_MS), [refused]);
+        (6..10).for_each(|round| traffic.shards[0].note_offer(Round(round), 4, NOW_MS));
+        assert_eq!(traffic.troubles(NOW_MS), []);
+    }
+
+    #[test]
+    fn a_run_of_pages_without_her_is_reported_unless_her_links_were_down() {
+        for (absent_ms, expected) in [
+            (0, vec![Trouble::LeftOut(vec![Shard(1)])]),
+            (NOW_MS, vec![]),
+        ] {
+            let mut traffic = Traffic {
+                absent_ms,
+                ..healthy()
+            };
+            for left_out_ms in [Some(NOW_MS), None, Some(NOW_MS), None, Some(NOW_MS)] {
+                assert_eq!(traffic.troubles(NOW_MS), []);
+                traffic.note_receipt(Shard(1), left_out_ms, NOW_MS);
+            }
+            assert_eq!(traffic.troubles(NOW_MS), expected);
+        }
+    }
+
+    #[test]
+    fn a_gap_in_the_offers_is_hers_only_if_she_was_away() {
+        let is_hers = |linked, step_ms| {
+            let mut traffic = healthy();
+            traffic.note_offer(NOW_MS);
+            let times = (NOW_MS..NOW_MS + 20_000).step_by(step_ms);
+            times.for_each(|now_ms| traffic.note_links((linked, 6), now_ms));
+            traffic.note_offer(NOW_MS + 20_000).is_some()
+        };
+        assert!(!is_hers(3, 250));
+        assert!(is_hers(0, 250) && is_hers(3, 20_000));
+    }
+
+    #[test]
+    fn a_second_copy_takes_the_word_of_two_relays() {
+        let mut traffic = healthy();
+        traffic.displaced.insert(RelayId(0), NOW_MS);
+        assert_eq!(traffic.troubles(NOW_MS), []);
+        traffic.displaced.insert(RelayId(1), NOW_MS);
+        assert_eq!(traffic.troubles(NOW_MS), [Trouble::SecondCopy]);
+    }
+}
