@@ -102,3 +102,31 @@ preview and its import, and changed nothing.
 - Where ids are words or hold spaces, a note that fills two cells can still become a person. The preview counts it as new.
 - A text that begins like a formula (`=SUM(`) is taken for one even if its cell is typed as text, since that is also how a
   formula that was never calculated looks. It is named, and not imported.
+
+## Our own export
+
+An export went through the same guesses as any file, and a trial found four that it tripped: `Hearing` beside `HEARING`, an id
+that read as a note, `=4B`, and a field called `Status`. Each guess is right for other programs' files, so mending them one by one
+would never end.
+
+| Option | Why not |
+| --- | --- |
+| Escape awkward cells, as with `'=4B` | The sheet then shows text that the roster does not hold |
+| Leave a value alone when it tidies to the same as the cell | It works only on the roster that made the file, and not on a successor's empty one |
+| A hidden sheet with the exact data | Her edits to the visible one would have to be merged with it |
+| **Read a row exactly if its `Lantern status` is filled in** | |
+
+Rows that she adds have no status, so they are still tidied and judged. A seeded test builds rosters from about 70 awkward pieces, and imports
+each export into the same agent and into an empty one. It passed 400 seeds, after finding that the workbook reader dropped ids and headings that were
+only spaces or invisible marks.
+
+The export's memory was people times fields, since every row had a cell for every field. With 16,000 people who each had a field of
+their own, it took 816 MiB and 3.1 s, and past Excel's 16,384 columns it failed. Rows are now sparse: 45 MiB and 0.35 s. The 250 commonest
+fields get columns, because an import reads 256, and the rest share one column as JSON. A second sheet of id, field and value would read better,
+but a CSV file saved from the workbook would lose it.
+
+## Placeholders
+
+Any digit under an opt-out heading counted as a date, so `0000-00-00` cut a member off. A placeholder is now a blank in every column.
+Under an opt-out heading the rule is stricter, since a wrong yes costs an enrolment: the years from which programs count time are no dates, and a
+stray number is a question. Elsewhere `1970-01-01` may be a birthday, and stays. `Null`, `None` and `NA` stay too, as a surname, an answer and a country.

@@ -43,6 +43,7 @@ fn numbered_notes_below_a_table_are_not_people() {
     let notes = [
         "Notes:\n1,Rent is per month\n2,Includes VAT",
         "Footnotes\n\n(1),Rent is per month, before charges\n\n*,Paid",
+        "Notes:,checked\n* Net,checked\nLast updated in May,checked",
         "NB:,see below\n7,Moved out in May",
     ];
     for top in [

@@ -42,8 +42,8 @@ export const showReview = coalesced(form, async () => {
   shown = JSON.stringify(review);
   const answers = [...new FormData(form)];
   $("p", "review-date").textContent = review.backup_ms
-    ? `This backup was made on ${time(review.backup_ms)}. Whatever you did after that is undone.`
-    : "This backup does not say when it was made. Whatever you did after that is undone.";
+    ? `This backup or copy was made on ${time(review.backup_ms)}. Whatever you did after that is undone.`
+    : "This backup or copy does not say when it was made. Whatever you did after that is undone.";
   $("ul", "review-redo").replaceChildren(...review.redo.map((it) => make("li", {}, it)));
   fill("alerts", await Promise.all(review.alerts.map(alertChoice)), review.alerts_total, ALERT_CHOICES);
   const invitations = review.invitations.map(({ id, name }) =>

@@ -30,9 +30,9 @@ pub fn find(table: &Table, layout: &Layout) -> HashMap<u32, bool> {
         }
         let mut cells = row.filled();
         let (label, text) = (cells.next().unwrap_or_default(), cells.next());
+        let reads_as_sentence = is_sentence(label) || text.is_some_and(is_sentence);
         // In some lists all names are written so.
-        let is_sentence = text.is_some_and(is_sentence);
-        let is_prose = is_sentence && 2 * sentences < people;
+        let is_prose = reads_as_sentence && 2 * sentences < people;
         let is_short = cells.next().is_none();
         match &mut run {
             _ if row.is_exported() => run = None,
@@ -44,7 +44,7 @@ pub fn find(table: &Table, layout: &Layout) -> HashMap<u32, bool> {
             Some((true, count)) if is_prose || is_short => {
                 let is_next = simplify(label) == (*count + 1).to_string();
                 *count += u32::from(is_next);
-                let is_mark = !label.contains(char::is_alphanumeric);
+                let is_mark = label.starts_with(|it: char| !it.is_alphanumeric());
                 notes.insert(row.number, is_prose || is_next || is_mark);
             }
             Some((false, count)) if is_prose && simplify(label) == (*count + 1).to_string() => {
@@ -53,7 +53,7 @@ pub fn find(table: &Table, layout: &Layout) -> HashMap<u32, bool> {
             }
             _ => {
                 (run, people) = (None, people + 1);
-                sentences += u32::from(is_sentence);
+                sentences += u32::from(reads_as_sentence);
             }
         }
     }
