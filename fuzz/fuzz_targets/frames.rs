@@ -3,7 +3,7 @@
 
 use lantern_fuzz::FEDERATION;
 use lantern_protocol::{Directories, RelayId, Round};
-use lantern_round::relay::ToPeer;
+use lantern_relay_core::ToPeer;
 use lantern_round::{ToAgent, ToRelay};
 use lantern_sending::Invites;
 

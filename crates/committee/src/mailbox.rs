@@ -53,6 +53,8 @@ pub enum Abort {
     Flooded,
     #[error("another seat stopped the round")]
     Reported,
+    #[error("another committee was seated for the round")]
+    Rival,
 }
 
 /// An offer whose parts fit its digest.

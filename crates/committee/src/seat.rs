@@ -125,6 +125,16 @@ impl Seat {
         self.has_news = true;
     }
 
+    pub fn stop_for_rival(&mut self) {
+        if !self.has_ended() {
+            self.end(Err(Abort::Rival));
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.protocol.is_none()
+    }
+
     /// `from` must be who the link proved it to be. Relays without a seat are ignored.
     pub fn handle_message(&mut self, from: RelayId, message: Message) {
         let seat = self.duty.seats.position(from);

@@ -12,6 +12,8 @@ pub enum Flaw {
     KeepsIdleLeader,
     /// Replicas take a round however long its leader has held it.
     TakesHeldRounds,
+    /// Relays begin every round, however far behind they are.
+    Unthrottled,
     /// An agent gives a leader three offers past the last that was published, and then one in ten.
     Credit,
     /// An agent offers whatever is unsaved in every round.

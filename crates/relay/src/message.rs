@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lantern_link::Order;
 use lantern_protocol::{Release, Shard};
-use lantern_round::relay::ToPeer;
+use lantern_relay_core::ToPeer;
 use serde::{Deserialize, Serialize};
 
 pub const PING_PERIOD: Duration = Duration::from_secs(2);

@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::budget::Pacing;
+use crate::budget::SavedSums;
 use crate::contacts::Contacts;
 use crate::mesh::{self, Mesh};
 use crate::operate::{self, Counters, Monitor};
@@ -50,7 +50,7 @@ struct Relay {
     peers: Peers,
     contacts: Contacts,
     shards: Shards,
-    pacing: Pacing,
+    sums: SavedSums,
     counters: Arc<Counters>,
 }
 
@@ -75,7 +75,7 @@ impl Relay {
         let entry = home::listed(&versions.get(), &identity)?.clone();
         Ok(Self {
             shards: Shards::new(versions.clone(), peers.clone()),
-            pacing: Pacing::load(entry.id, &home, versions.clone(), peers.clone()),
+            sums: SavedSums::load(&home),
             contacts: Contacts::load(&home, versions.clone()),
             counters: Arc::default(),
             identity: Arc::new(identity),
@@ -114,8 +114,7 @@ impl Relay {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(rounds::run(self.rounds(&server), inputs));
-        tasks.spawn(self.pacing.clone().keep_time());
-        tasks.spawn(self.pacing.clone().keep_sums());
+        tasks.spawn(self.sums.clone().keep());
         tasks.spawn(self.contacts.clone().keep_saved());
         tasks.spawn(mesh::listen(mesh.clone(), tcp, acceptor));
         tasks.spawn(mesh::dial_all(mesh, dialler, options.peer_addresses));
@@ -139,7 +138,7 @@ impl Relay {
             versions: self.versions.clone(),
             peers: self.peers.clone(),
             shards: self.shards.clone(),
-            pacing: self.pacing.clone(),
+            sums: self.sums.clone(),
             contacts: self.contacts.clone(),
             agents: self.counters.agents.clone(),
         })
@@ -154,13 +153,12 @@ impl Relay {
         })
     }
 
-    fn mesh(&self, server: &Arc<Server>, rounds: mpsc::Sender<rounds::Input>) -> Arc<Mesh> {
+    fn mesh(&self, server: &Arc<Server>, rounds: mpsc::Sender<rounds::Arrival>) -> Arc<Mesh> {
         Arc::new(Mesh {
             me: self.entry.id,
             versions: self.versions.clone(),
             peers: self.peers.clone(),
             shards: self.shards.clone(),
-            pacing: self.pacing.clone(),
             contacts: self.contacts.clone(),
             rounds,
             server: server.clone(),
@@ -174,7 +172,7 @@ impl Relay {
             versions: self.versions.clone(),
             peers: self.peers.clone(),
             shards: self.shards.clone(),
-            pacing: self.pacing.clone(),
+            sums: self.sums.clone(),
             server: server.clone(),
             counters: self.counters.clone(),
         }

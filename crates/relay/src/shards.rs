@@ -27,7 +27,7 @@ pub struct Shards {
     peers: Peers,
     held: Arc<RwLock<BTreeMap<Shard, Arc<Held>>>>,
     witness: Arc<Mutex<Witness>>,
-    may_lead: Arc<Notify>,
+    changed: Arc<Notify>,
 }
 
 /// Starts and stops the replicas.
@@ -63,7 +63,7 @@ type Ended = (Shard, Result<(), lantern_replica::Error>);
 struct Router {
     versions: Versions,
     peers: Peers,
-    may_lead: Arc<Notify>,
+    changed: Arc<Notify>,
     shard: Shard,
     server: Arc<Server>,
     progress: watch::Sender<Progress>,
@@ -94,13 +94,13 @@ impl Shards {
             peers,
             held: Arc::default(),
             witness: Arc::default(),
-            may_lead: Arc::default(),
+            changed: Arc::default(),
         }
     }
 
-    /// Returns when a replica may have become its shard's leader.
-    pub async fn may_lead(&self) {
-        self.may_lead.notified().await;
+    /// Returns when a replica's status has changed.
+    pub async fn changed(&self) {
+        self.changed.notified().await;
     }
 
     pub fn get(&self, shard: Shard) -> Option<Arc<Held>> {
@@ -190,7 +190,7 @@ impl Keeper {
                 let router = Router {
                     versions: self.shards.versions.clone(),
                     peers: self.shards.peers.clone(),
-                    may_lead: self.shards.may_lead.clone(),
+                    changed: self.shards.changed.clone(),
                     shard,
                     server: self.server.clone(),
                     progress,
@@ -239,9 +239,7 @@ impl Router {
                     let now = trouble(&status).map(|refusal| (refusal, from));
                     std::mem::replace(&mut progress.trouble, now) != now
                 });
-                if status.refusal.is_none() {
-                    self.may_lead.notify_one();
-                }
+                self.changed.notify_one();
             }
             Event::Removed => drop(self.ended.send((shard, Ok(())))),
             Event::Fatal(error) => drop(self.ended.send((shard, Err(error)))),
@@ -256,19 +254,6 @@ fn trouble(status: &Status) -> Option<Refusal> {
         Role::Recovering | Role::Learner => Some(Refusal::CatchingUp),
         _ if status.leader.is_some() => Some(Refusal::CatchingUp),
         _ => Some(Refusal::NoMajority),
-    }
-}
-
-/// A replica's refusal, as an agent is told it.
-pub fn explain(refusal: lantern_replica::Refusal) -> Refusal {
-    use lantern_replica::Refusal as Cause;
-    match refusal {
-        Cause::NotLeader | Cause::NoMajority => Refusal::NoMajority,
-        Cause::Recovering => Refusal::CatchingUp,
-        Cause::DiskFull => Refusal::DiskFull,
-        Cause::Overloaded => Refusal::Overloaded,
-        Cause::StaleRound | Cause::FutureRound => Refusal::Late,
-        Cause::Malformed | Cause::Unattested => Refusal::Malformed,
     }
 }
 

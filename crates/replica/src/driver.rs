@@ -53,7 +53,6 @@ enum Input {
     Message(RelayId, Bytes),
     Propose(Proposal),
     PeerDown(RelayId),
-    Resign,
 }
 
 struct Shared {
@@ -181,11 +180,6 @@ impl Replica {
         self.enqueue(Input::PeerDown(peer));
     }
 
-    /// Hands the lead to another replica, and for half a minute takes it only if no other can.
-    pub fn resign(&self) {
-        self.enqueue(Input::Resign);
-    }
-
     /// A version that [repairs](crate::last_repair) the shard takes effect only in a new replica.
     pub fn set_directories(&self, directories: Directories) {
         self.shared.lock().directories = directories;
@@ -293,7 +287,6 @@ fn handle(node: &mut Node<DiskStore>, input: Input, now: Now) {
             }
         }
         Input::PeerDown(peer) => node.peer_down(peer),
-        Input::Resign => node.resign(),
     }
 }
 

@@ -7,7 +7,11 @@ use lantern_protocol::{Directory, Round, Shard};
 pub struct Schedule {
     /// The leader asks the candidates whether they can help, or invites the lanes of a rota.
     pub start_ms: u64,
-    /// After this, agents would not be invited in time.
+    /// It starts here instead if the last round left it little time.
+    pub early_start_ms: u64,
+    /// After this no helper sits, which leaves time to hear of a rival committee before offers are made.
+    pub last_seat_ms: u64,
+    /// After this, a rota's agents would not be invited in time.
     pub last_start_ms: u64,
     /// Offers are due to arrive.
     pub offer_ms: u64,
@@ -15,6 +19,8 @@ pub struct Schedule {
     pub close_ms: u64,
     /// It stops waiting even if many offers are missing.
     pub last_close_ms: u64,
+    /// A committee that is still at work is short of processor time or of bandwidth.
+    pub crawl_ms: u64,
     /// It gives the round up.
     pub expiry_ms: u64,
     pub eighth_ms: u64,
@@ -32,17 +38,20 @@ impl Schedule {
         let at = |eighths: i64| offer_ms.saturating_add_signed(eighths * i64::from(eighth_ms));
         Self {
             start_ms: at(-6),
+            early_start_ms: at(-8),
+            last_seat_ms: at(-3),
             last_start_ms: at(-1),
             offer_ms,
             close_ms: at(1),
             last_close_ms: at(6),
+            crawl_ms: at(10),
             expiry_ms: at(16),
             eighth_ms: eighth_ms.into(),
         }
     }
 
     /// The earliest that a helper joins, allowing for a leader whose clock is ahead.
-    pub(crate) fn earliest_ms(&self) -> u64 {
-        self.start_ms.saturating_sub(2 * self.eighth_ms)
+    pub fn earliest_ms(&self) -> u64 {
+        self.early_start_ms.saturating_sub(2 * self.eighth_ms)
     }
 }

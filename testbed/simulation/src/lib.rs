@@ -12,5 +12,5 @@ mod world;
 
 pub use agent::Agent;
 pub use network::{Frame, Party, Weather};
-pub use relay::Alteration;
+pub use relay::{Alteration, Honest};
 pub use world::{Plan, ROUND_MS, World};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use lantern_protocol::Shard;
-use lantern_round::relay::ToPeer;
+use lantern_protocol::{RelayId, Shard};
+use lantern_relay_core::ToPeer;
 use lantern_round::{ToAgent, ToRelay};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -18,10 +18,17 @@ pub enum Party {
     Agent(usize),
 }
 
+impl From<RelayId> for Party {
+    fn from(relay: RelayId) -> Self {
+        Self::Relay(relay.0.into())
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub enum Frame {
     Round(ToPeer),
     Raft(Shard, Bytes),
+    Budget(Bytes),
     ToRelay(ToRelay),
     ToAgent(ToAgent),
 }
@@ -99,6 +106,7 @@ impl Network {
         let keeps_order = matches!(
             frame,
             Frame::Raft(..)
+                | Frame::Budget(_)
                 | Frame::ToAgent(ToAgent::Receipt(_) | ToAgent::Published { .. })
                 | Frame::ToRelay(
                     ToRelay::Follow { .. } | ToRelay::Watch { .. } | ToRelay::Unfollow { .. }

@@ -1,16 +1,15 @@
-//! A relay's rounds and replicas, wired as the process wires them.
+//! A relay's shell: the real core and replicas, with a queue in place of sockets and a processor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lantern_budget::Sums;
 use lantern_protocol::founding::Local;
-use lantern_protocol::{
-    CertifiedReceipt, Directories, Identity, PageNumber, PublicKey, RelayId, Round, Shard,
-};
-use lantern_replica::{Certified, Event, MemoryReplica, Role, Witness};
-use lantern_round::relay::{Leadership, Output, Rounds, Surroundings};
-use lantern_round::{Refusal, ToAgent, ToRelay};
+use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard};
+use lantern_relay_core::{Body, Core, Due, Feed, Input, Output, ToPeer, Wanted};
+use lantern_replica::{Certified, Event, MemoryReplica, Status, Witness, last_repair};
+use lantern_round::{ToAgent, ToRelay};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -33,13 +32,16 @@ pub trait Alteration {
         Some(frame)
     }
 
-    /// What it makes the pace.
-    fn columns(&self, pace: u16) -> u16 {
-        pace
+    /// What to tell its core of a replica's status.
+    fn status(&mut self, _status: &mut Status) {}
+
+    /// What else to do at this time.
+    fn act(&mut self, _now_ms: u64) -> Vec<Output> {
+        Vec::new()
     }
 }
 
-struct Honest;
+pub struct Honest;
 
 impl Alteration for Honest {}
 
@@ -47,40 +49,26 @@ pub(crate) struct Relay {
     /// Of its rounds. The replica's own simulation has the wrong clocks of replicas.
     pub clock_ahead_ms: i64,
     pub alteration: Box<dyn Alteration>,
+    pub carried_percent: u8,
+    /// The offers and committee steps that its processor handles in a second. Any other frame costs
+    /// a twentieth of one, and all wait their turn.
+    pub frames_per_s: Option<u64>,
     pub outgoing: Vec<(Party, Frame)>,
     pub certified: Vec<(Shard, Certified)>,
     /// Every page that its rounds have chosen, published or not.
     pub chosen: Vec<Bytes>,
-    pub rounds: Rounds,
-    id: RelayId,
-    identity: Arc<Identity>,
+    pub replicas: BTreeMap<Shard, MemoryReplica>,
+    core: Core,
+    me: (RelayId, Arc<Identity>),
     directories: Arc<Directories>,
-    replicas: BTreeMap<Shard, MemoryReplica>,
+    sums: Sums,
     witness: Witness,
-    /// For each agent and shard that it follows, the next receipt, and whether it only watches.
-    feeds: BTreeMap<(usize, Shard), (u64, bool)>,
+    waiting: VecDeque<(Party, Frame)>,
+    /// When the processor has done all that it has taken on.
+    busy_until_us: u64,
+    feeds: BTreeMap<(usize, Shard), Feed>,
     agents: Vec<PublicKey>,
     rng: StdRng,
-}
-
-struct Around {
-    now_ms: u64,
-    leading: Vec<(Shard, Leadership)>,
-    columns: u16,
-}
-
-impl Surroundings for Around {
-    fn now_ms(&self) -> u64 {
-        self.now_ms
-    }
-
-    fn leading(&self) -> Vec<(Shard, Leadership)> {
-        self.leading.clone()
-    }
-
-    fn columns(&self, _: Shard, _: Round) -> u16 {
-        self.columns
-    }
 }
 
 impl Relay {
@@ -93,133 +81,197 @@ impl Relay {
     ) -> Self {
         let (id, identity) = (RelayId(index as u16), Arc::new(keys.relays[index].clone()));
         let found = |shard| {
-            let directories = Directories::clone(&directories);
-            (
-                shard,
-                MemoryReplica::new(
-                    shard,
-                    id,
-                    identity.clone(),
-                    directories,
-                    rng.random(),
-                    now_ms,
-                ),
-            )
+            let (identity, directories) = (identity.clone(), Directories::clone(&directories));
+            let replica =
+                MemoryReplica::new(shard, id, identity, directories, rng.random(), now_ms);
+            (shard, replica)
         };
+        let replicas = keys.directory.shards_held_by(id).map(found).collect();
+        let (me, mut rng) = ((id, identity), StdRng::from_rng(rng));
         Self {
             clock_ahead_ms: 0,
             alteration: Box::new(Honest),
+            carried_percent: 100,
+            frames_per_s: None,
             outgoing: Vec::new(),
             certified: Vec::new(),
             chosen: Vec::new(),
-            replicas: keys.directory.shards_held_by(id).map(found).collect(),
-            rounds: Rounds::new(id, identity.clone(), directories.clone(), now_ms),
-            id,
-            identity,
+            replicas,
+            core: Core::new(
+                me.clone(),
+                directories.clone(),
+                Sums::default(),
+                now_ms,
+                &mut rng,
+            ),
+            me,
             directories,
+            sums: Sums::default(),
             witness: Witness::default(),
+            waiting: VecDeque::new(),
+            busy_until_us: 0,
             feeds: BTreeMap::new(),
             agents: keys.organizers.iter().map(Identity::public_key).collect(),
-            rng: StdRng::from_rng(rng),
+            rng,
         }
     }
 
     /// After a loss of power.
     pub fn restart(&mut self, true_ms: u64) {
-        let (identity, directories) = (self.identity.clone(), self.directories.clone());
-        self.rounds = Rounds::new(self.id, identity, directories, self.now_ms(true_ms));
+        let (me, directories, now_ms) = (
+            self.me.clone(),
+            self.directories.clone(),
+            self.now_ms(true_ms),
+        );
+        self.core = Core::new(me, directories, self.sums.clone(), now_ms, &mut self.rng);
         self.feeds.clear();
+        self.waiting.clear();
         self.witness = Witness::default();
-        self.replicas
-            .values_mut()
-            .for_each(|it| it.restart(true_ms));
+        (self.replicas.values_mut()).for_each(|it| it.restart(true_ms));
+    }
+
+    pub fn handle_directories(&mut self, directories: Arc<Directories>, true_ms: u64) {
+        for (shard, replica) in &mut self.replicas {
+            replica.set_directories(Directories::clone(&directories));
+            if last_repair(&directories, *shard) != last_repair(&self.directories, *shard) {
+                replica.restart(true_ms);
+            }
+        }
+        self.directories = directories.clone();
+        self.tell(Input::Directories(directories), true_ms);
     }
 
     pub fn handle_link(&mut self, agent: usize, true_ms: u64) {
         self.feeds.retain(|(follower, _), _| *follower != agent);
-        self.rounds
-            .handle_linked(self.agents[agent], self.now_ms(true_ms));
+        self.tell(Input::AgentLinked(self.agents[agent]), true_ms);
     }
 
-    pub fn handle(&mut self, from: Party, frame: Frame, true_ms: u64) {
-        match (from, self.alteration.receive(from, frame)) {
-            (Party::Relay(relay), Some(Frame::Round(message))) => {
-                let around = self.around(true_ms);
-                (self.rounds).handle_peer(RelayId(relay as u16), message, &around, &mut self.rng);
+    pub fn tell(&mut self, input: Input, true_ms: u64) {
+        (self.core).handle(input, self.now_ms(true_ms), &mut self.rng);
+    }
+
+    pub fn handle(&mut self, from: Party, frame: Frame) {
+        self.waiting.push_back((from, frame));
+    }
+
+    pub fn step(&mut self, true_ms: u64, step_ms: u64) {
+        let statuses = self.replicas.iter().map(|(shard, it)| {
+            let mut status = it.status();
+            self.alteration.status(&mut status);
+            (*shard, status)
+        });
+        let statuses = Input::Replicas(statuses.collect());
+        self.tell(statuses, true_ms);
+        self.tell(Input::Carried(self.carried_percent), true_ms);
+        self.busy_until_us = self.busy_until_us.max((true_ms - step_ms) * 1000);
+        while self.busy_until_us < true_ms * 1000
+            && let Some((from, frame)) = self.waiting.pop_front()
+        {
+            let cost_us = match &frame {
+                Frame::Round(ToPeer {
+                    body: Body::Committee(_),
+                    ..
+                })
+                | Frame::ToRelay(ToRelay::Offer { .. }) => 1_000_000,
+                _ => 50_000,
+            };
+            self.busy_until_us += self.frames_per_s.map_or(0, |speed| cost_us / speed);
+            if let Some(frame) = self.alteration.receive(from, frame) {
+                self.take(from, frame, true_ms);
             }
-            (Party::Relay(relay), Some(Frame::Raft(shard, message))) => {
-                let from = RelayId(relay as u16);
-                if let Some(answers) =
-                    (self.witness).handle(&self.directories, shard, from, &message)
-                {
-                    for (to, answer) in answers {
-                        self.send(Party::Relay(to.0.into()), Frame::Raft(shard, answer));
-                    }
-                } else if let Some(replica) = self.replicas.get_mut(&shard) {
-                    replica.deliver(from, &message, true_ms);
-                }
-            }
-            (Party::Agent(agent), Some(Frame::ToRelay(request))) => match request {
-                ToRelay::Offer {
-                    shard,
-                    round,
-                    offer,
-                } => self
-                    .rounds
-                    .handle_offer(self.agents[agent], shard, round, offer),
-                ToRelay::Follow { shard, from } => self.feed(agent, shard, from, false),
-                ToRelay::Watch { shard } => self.feed(agent, shard, None, true),
-                ToRelay::Unfollow { shard } => drop(self.feeds.remove(&(agent, shard))),
-                ToRelay::Hello { .. } | ToRelay::Budget(_) | ToRelay::Stamp(_) => {}
-            },
-            _ => {}
         }
-    }
-
-    fn feed(&mut self, agent: usize, shard: Shard, from: Option<PageNumber>, watches: bool) {
-        let newest = self.replicas[&shard].status().next_page.0.saturating_sub(1);
-        let next = from.map_or(newest, |page| page.0);
-        self.feeds.insert((agent, shard), (next, watches));
-    }
-
-    pub fn step(&mut self, true_ms: u64) {
-        self.rounds
-            .handle_time(&self.around(true_ms), &mut self.rng);
-        while let Some(output) = self.rounds.poll_output() {
+        self.core.handle_time(self.now_ms(true_ms), &mut self.rng);
+        while let Some(output) = self.core.poll_output() {
             if let Output::Propose { pages, .. } = &output {
                 self.chosen.extend(pages.iter().cloned());
             }
             (self.alteration.decide(output).into_iter()).for_each(|it| self.carry_out(it, true_ms));
         }
-        let mut frames = Vec::new();
+        (self.alteration.act(true_ms).into_iter()).for_each(|it| self.carry_out(it, true_ms));
+        self.step_replicas(true_ms);
+    }
+
+    fn take(&mut self, from: Party, frame: Frame, true_ms: u64) {
+        match (from, frame) {
+            (Party::Relay(relay), frame) => self.take_call(RelayId(relay as u16), frame, true_ms),
+            (Party::Agent(agent), Frame::ToRelay(request)) => {
+                self.take_request(agent, request, true_ms)
+            }
+            _ => {}
+        }
+    }
+
+    fn take_call(&mut self, from: RelayId, frame: Frame, true_ms: u64) {
+        match frame {
+            Frame::Round(message) => self.tell(Input::Peer(from, message), true_ms),
+            Frame::Budget(message) => self.tell(Input::PeerBudget(from, message), true_ms),
+            Frame::Raft(shard, message) => {
+                if let Some(answers) =
+                    (self.witness).handle(&self.directories, shard, from, &message)
+                {
+                    for (to, answer) in answers {
+                        self.send(to.into(), Frame::Raft(shard, answer));
+                    }
+                } else if let Some(replica) = self.replicas.get_mut(&shard) {
+                    replica.deliver(from, &message, true_ms);
+                }
+            }
+            Frame::ToRelay(_) | Frame::ToAgent(_) => {}
+        }
+    }
+
+    fn take_request(&mut self, agent: usize, request: ToRelay, true_ms: u64) {
+        let key = self.agents[agent];
+        let mut feed = |shard, wanted| {
+            let held = 0..self.replicas[&shard].status().next_page.0;
+            self.feeds.insert((agent, shard), Feed::new(wanted, held));
+        };
+        match request {
+            ToRelay::Follow { shard, from } => feed(shard, Wanted::Receipts(from)),
+            ToRelay::Watch { shard } => feed(shard, Wanted::Numbers),
+            ToRelay::Unfollow { shard } => drop(self.feeds.remove(&(agent, shard))),
+            ToRelay::Offer {
+                shard,
+                round,
+                offer,
+            } => self.tell(Input::Offer(key, shard, round, offer), true_ms),
+            ToRelay::Budget(message) => self.tell(Input::AgentBudget(key, message), true_ms),
+            _ => {}
+        }
+    }
+
+    fn step_replicas(&mut self, true_ms: u64) {
+        let (mut frames, mut held) = (Vec::new(), BTreeMap::new());
         for (shard, replica) in &mut self.replicas {
             for event in replica.poll(true_ms) {
                 match event {
                     Event::Send { to, message } => {
-                        frames.push((Party::Relay(to.0.into()), Frame::Raft(*shard, message)))
+                        frames.push((to.into(), Frame::Raft(*shard, message)))
                     }
                     Event::Certified(certified) => self.certified.push((*shard, certified)),
                     _ => {}
                 }
             }
+            held.insert(*shard, 0..replica.status().next_page.0);
         }
-        for ((agent, shard), (next, watches)) in &mut self.feeds {
-            while let Some(Certified { receipt, .. }) =
-                self.replicas[shard].certified(PageNumber(*next))
-            {
-                let receipt: CertifiedReceipt = postcard::from_bytes(&receipt).expect("its own");
-                let (shard, number) = (*shard, receipt.receipt.number);
-                let frame = match watches {
-                    true => ToAgent::Published { shard, number },
-                    false => ToAgent::Receipt(receipt),
+        for (&(agent, shard), feed) in &mut self.feeds {
+            // A page that the replica has yet to fetch holds up the feed.
+            let mut ahead = *feed;
+            while let Some(due) = ahead.poll(held[&shard].clone()) {
+                let frame = match due {
+                    Due::Number(number) => ToAgent::Published { shard, number },
+                    Due::Receipt(number) => match self.replicas[&shard].certified(number) {
+                        Some(it) => {
+                            ToAgent::Receipt(postcard::from_bytes(&it.receipt).expect("its own"))
+                        }
+                        None => break,
+                    },
                 };
-                frames.push((Party::Agent(*agent), Frame::ToAgent(frame)));
-                *next += 1;
+                frames.push((Party::Agent(agent), Frame::ToAgent(frame)));
+                *feed = ahead;
             }
         }
-        frames
-            .into_iter()
-            .for_each(|(to, frame)| self.send(to, frame));
+        (frames.into_iter()).for_each(|(to, frame)| self.send(to, frame));
     }
 
     fn carry_out(&mut self, output: Output, true_ms: u64) {
@@ -235,9 +287,8 @@ impl Relay {
                 (0..self.agents.len())
                     .for_each(|it| self.send(Party::Agent(it), Frame::ToAgent(frame.clone())));
             }
-            Output::Peer(to, message) => {
-                self.send(Party::Relay(to.0.into()), Frame::Round(message))
-            }
+            Output::Peer(to, message) => self.send(to.into(), Frame::Round(message)),
+            Output::Budget(to, message) => self.send(to.into(), Frame::Budget(message)),
             Output::Propose {
                 shard,
                 round,
@@ -245,50 +296,23 @@ impl Relay {
                 attestation,
             } => {
                 let replica = self.replicas.get_mut(&shard).expect("it led the shard");
-                if replica
-                    .propose(round, pages, attestation.map(|it| *it), true_ms)
-                    .is_err()
+                if let Err(cause) =
+                    replica.propose(round, pages, attestation.map(|it| *it), true_ms)
                 {
-                    self.rounds
-                        .handle_refusal(shard, round, Refusal::NoMajority);
+                    self.tell(Input::Refused(shard, round, cause), true_ms);
                 }
             }
-            Output::Resign(shard) => self
-                .replicas
-                .get_mut(&shard)
-                .expect("it led the shard")
-                .resign(),
+            Output::Draw(scale) => {
+                let noise = scale.draw(&mut self.rng);
+                self.tell(Input::Noise(noise), true_ms);
+            }
+            Output::Sums(sums) => self.sums = sums,
             Output::Ended { .. } => {}
         }
     }
 
     fn send(&mut self, to: Party, frame: Frame) {
         self.outgoing.extend(self.alteration.send(to, frame));
-    }
-
-    fn around(&self, true_ms: u64) -> Around {
-        let statuses = self
-            .replicas
-            .iter()
-            .map(|(shard, it)| (*shard, it.status()));
-        let leading = statuses
-            .filter(|(_, status)| status.role == Role::Leader)
-            .map(|(shard, status)| {
-                (
-                    shard,
-                    Leadership {
-                        last_committed: status.last_round,
-                        can_commit: status.refusal.is_none(),
-                    },
-                )
-            });
-        Around {
-            now_ms: self.now_ms(true_ms),
-            leading: leading.collect(),
-            columns: self
-                .alteration
-                .columns(self.directories.latest().settings.pace),
-        }
     }
 
     fn now_ms(&self, true_ms: u64) -> u64 {

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::founding::{self, Local};
-use lantern_protocol::{Bucket, CertifiedPage, Directories, Page, RelayId, Selection, Settings};
+use lantern_protocol::{
+    Bucket, CertifiedPage, Directories, Page, RelayId, Selection, Settings, Shard,
+};
+use lantern_relay_core::Input;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -108,6 +111,32 @@ impl World {
         self.network.weather = weather;
     }
 
+    /// How many frames its processor handles in a second, or `None` for no limit.
+    pub fn set_speed(&mut self, relay: usize, frames_per_s: Option<u64>) {
+        self.relays[relay].frames_per_s = frames_per_s;
+    }
+
+    /// How much of the pace that relay believes the uplinks to carry.
+    pub fn set_carried(&mut self, relay: usize, percent: u8) {
+        self.relays[relay].carried_percent = percent;
+    }
+
+    /// The leader that a majority of the shard's replicas follow.
+    pub fn leader(&self, shard: Shard) -> Option<RelayId> {
+        let held = self.relays.iter().filter_map(|it| it.replicas.get(&shard));
+        let named = Vec::from_iter(held.filter_map(|it| it.status().leader));
+        let majority = self.keys.directory.settings.majority();
+        let has_majority =
+            |it: &&RelayId| named.iter().filter(|other| other == it).count() >= majority;
+        named.iter().find(has_majority).copied()
+    }
+
+    /// Gives every relay the next version of the directory.
+    pub fn tell_relays(&mut self, directories: &Arc<Directories>) {
+        (self.relays.iter_mut())
+            .for_each(|it| it.handle_directories(directories.clone(), self.now_ms));
+    }
+
     pub fn set_clock(&mut self, party: Party, ahead_ms: i64) {
         match party {
             Party::Relay(relay) => self.relays[relay].clock_ahead_ms = ahead_ms,
@@ -187,7 +216,7 @@ impl World {
         {
             match (from, to, frame) {
                 _ if stopped.contains_key(&to) => {}
-                (_, Party::Relay(relay), frame) => self.relays[relay].handle(from, frame, now_ms),
+                (_, Party::Relay(relay), frame) => self.relays[relay].handle(from, frame),
                 (Party::Relay(from), Party::Agent(agent), Frame::ToAgent(frame)) => {
                     self.agents[agent].handle(RelayId(from as u16), frame, round_trip_ms, now_ms);
                 }
@@ -208,7 +237,7 @@ impl World {
         let mut certified = Vec::new();
         for (me, relay) in (0..).map(Party::Relay).zip(&mut self.relays) {
             if !stopped.contains_key(&me) {
-                relay.step(now_ms);
+                relay.step(now_ms, STEP_MS);
             }
             (relay.outgoing.drain(..))
                 .for_each(|(to, frame)| self.network.send(now_ms, me, to, frame));
@@ -251,7 +280,7 @@ impl World {
     fn relink(&mut self, party: Party) {
         for (index, relay) in self.relays.iter_mut().enumerate() {
             if let Party::Relay(other) = party {
-                relay.rounds.handle_peer_down(RelayId(other as u16));
+                relay.tell(Input::PeerDown(RelayId(other as u16)), self.now_ms);
             }
             for (nth, agent) in self.agents.iter_mut().enumerate() {
                 if [Party::Relay(index), Party::Agent(nth)].contains(&party) {

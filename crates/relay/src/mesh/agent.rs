@@ -6,13 +6,13 @@ use std::io;
 use lantern_link::{Receiver, Sender, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directory, PublicKey, Shard};
+use lantern_relay_core::{Input, Wanted};
 use lantern_round::{Offer, ToAgent, ToRelay};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::Mesh;
-use super::receipts::{self, Wanted};
+use super::receipts;
 use crate::message::IN_ORDER;
-use crate::rounds::Input;
 use crate::versions::Versions;
 
 /// Room for any frame but an offer.
@@ -34,7 +34,6 @@ pub async fn read_requests(
     let mut directories = mesh.versions.watch();
     directories.mark_changed();
     let mut feeds = Feeds::default();
-    (feeds.tasks).spawn(mesh.pacing.clone().feed_agent(sender.clone()));
     let stamp = mesh.contacts.stamp(&agent);
     let mut greeted = false;
     loop {
@@ -68,10 +67,7 @@ pub async fn read_requests(
                 offer,
             } => {
                 mesh.contacts.note_offer(agent, round);
-                mesh.rounds
-                    .send(Input::Offer(agent, shard, round, offer))
-                    .await
-                    .ok();
+                mesh.pass_on(Input::Offer(agent, shard, round, offer)).await;
             }
             ToRelay::Follow { shard, from } => {
                 feeds.follow(mesh, shard, Wanted::Receipts(from), &sender)?
@@ -79,7 +75,7 @@ pub async fn read_requests(
             ToRelay::Watch { shard } => feeds.follow(mesh, shard, Wanted::Numbers, &sender)?,
             ToRelay::Unfollow { shard } => feeds.unfollow(shard),
             ToRelay::Stamp(stamp) => mesh.contacts.note_stamp(agent, stamp),
-            ToRelay::Budget(message) => mesh.pacing.handle_agent(&agent, &message),
+            ToRelay::Budget(message) => mesh.pass_on(Input::AgentBudget(agent, message)).await,
         }
     }
 }

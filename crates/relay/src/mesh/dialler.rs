@@ -9,6 +9,7 @@ use std::time::Duration;
 use lantern_link::{Dialler, Link, Order, Receiver, Sender, Traffic, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{PublicKey, RelayId, Release};
+use lantern_relay_core::Input;
 use lantern_serve::Share;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{interval, sleep, timeout};
@@ -16,7 +17,6 @@ use tokio::time::{interval, sleep, timeout};
 use super::Mesh;
 use crate::message::{Call, PING_PERIOD, Reply, SILENCE_LIMIT};
 use crate::peers::Peer;
-use crate::rounds::Input;
 
 /// How often the list of relays is compared with the directory in force.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
@@ -83,7 +83,7 @@ async fn converse(mesh: &Mesh, relay: RelayId, link: Link) -> io::Error {
     if mesh.peers.remove(relay) {
         tracing::info!(%relay, %cause, "lost a relay");
         mesh.shards.peer_down(relay);
-        mesh.rounds.send(Input::PeerDown(relay)).await.ok();
+        mesh.pass_on(Input::PeerDown(relay)).await;
     }
     cause
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 use lantern_link::{Acceptor, Link, Sender, Traffic};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, PublicKey, RelayId};
+use lantern_relay_core::Input;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
 use tokio::time::{interval, sleep};
 
 use super::{Mesh, agent, peer};
-use crate::rounds::Input;
+use crate::rounds::Arrival;
 
 /// Past this the oldest handshake is dropped, so that idle strangers cannot lock members out.
 const MAX_HANDSHAKES: usize = 1024;
@@ -102,7 +103,7 @@ impl Listener {
         self.mesh.contacts.note_link(key);
         let sender = link.sender.clone();
         if caller == Caller::Agent {
-            let linked = Input::AgentLinked(key, sender.clone());
+            let linked = Arrival::AgentLinked(key, sender.clone());
             self.mesh.rounds.send(linked).await.ok();
         }
         let mesh = self.mesh.clone();
@@ -136,7 +137,7 @@ impl Listener {
         };
         admitted.session.abort();
         if admitted.caller == Caller::Agent {
-            self.mesh.rounds.send(Input::AgentUnlinked(key)).await.ok();
+            self.mesh.pass_on(Input::AgentUnlinked(key)).await;
         }
         self.admitted.remove(&key);
     }

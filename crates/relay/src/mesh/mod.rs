@@ -12,13 +12,13 @@ mod receipts;
 use std::sync::Arc;
 
 use lantern_protocol::RelayId;
+use lantern_relay_core::Input;
 use lantern_serve::Server;
 use tokio::sync::mpsc;
 
-use crate::budget::Pacing;
 use crate::contacts::Contacts;
 use crate::peers::Peers;
-use crate::rounds::Input;
+use crate::rounds::Arrival;
 use crate::shards::Shards;
 use crate::versions::Versions;
 pub use dialler::dial_all;
@@ -31,7 +31,13 @@ pub struct Mesh {
     pub peers: Peers,
     pub contacts: Contacts,
     pub shards: Shards,
-    pub pacing: Pacing,
-    pub rounds: mpsc::Sender<Input>,
+    pub rounds: mpsc::Sender<Arrival>,
     pub server: Arc<Server>,
+}
+
+impl Mesh {
+    /// Waits for room, so a flood slows its sender and nothing else.
+    async fn pass_on(&self, input: Input) {
+        self.rounds.send(Arrival::Input(input)).await.ok();
+    }
 }

@@ -5,11 +5,11 @@ use std::io;
 use lantern_link::{Order, Receiver, Sender, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{PublicKey, RelayId};
+use lantern_relay_core::Input;
 use tokio::time::timeout;
 
 use super::Mesh;
 use crate::message::{Call, IN_ORDER, Reply, SILENCE_LIMIT};
-use crate::rounds::Input;
 
 pub async fn read_calls(
     mesh: &Mesh,
@@ -34,10 +34,9 @@ pub async fn read_calls(
                 }
             }
             Call::Raft { shard, message } => mesh.shards.deliver(relay, shard, message),
-            Call::Budget(message) => mesh.pacing.handle_relay(relay, &message),
+            Call::Budget(message) => mesh.pass_on(Input::PeerBudget(relay, message)).await,
             Call::Round(message) => {
-                let input = Input::Peer(relay, message);
-                mesh.rounds.send(input).await.ok();
+                mesh.pass_on(Input::Peer(relay, message)).await;
             }
         }
     }

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::AtomicU64;
 
+use lantern_relay_core::Output;
 use lantern_replica::Role;
 use lantern_round::ToAgent;
-use lantern_round::relay::Output;
 use lantern_serve::Stats;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::vitals::Vitals;
 use crate::Home;
-use crate::budget::Pacing;
+use crate::budget::SavedSums;
 use crate::contacts::Contacts;
 use crate::peers::Peers;
 use crate::shards::{Held, Shards};
@@ -22,7 +22,7 @@ pub(crate) struct Monitor {
     pub versions: Versions,
     pub peers: Peers,
     pub shards: Shards,
-    pub pacing: Pacing,
+    pub sums: SavedSums,
     pub contacts: Contacts,
     pub agents: Gauge,
 }
@@ -112,7 +112,7 @@ impl Status {
             directory: directories.latest().version,
             agents: monitor.agents.get() as u64,
             peers: peers.collect(),
-            noisy_sums: monitor.pacing.sums().iter().collect(),
+            noisy_sums: monitor.sums.get().iter().collect(),
             vitals,
             shards: shards.collect(),
             problems,

@@ -80,10 +80,6 @@ impl MemoryReplica {
         self.node.peer_down(peer);
     }
 
-    pub fn resign(&mut self) {
-        self.node.resign();
-    }
-
     /// A version that repairs the shard takes effect at the next [`Self::restart`].
     pub fn set_directories(&mut self, directories: Directories) {
         self.setup.directories = directories.clone();

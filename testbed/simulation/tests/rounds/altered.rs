@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use lantern_protocol::committee::Duty;
-use lantern_round::relay::{Body, Output, Ready, ToPeer};
+use lantern_protocol::committee::{Duty, SignedDuty};
+use lantern_relay_core::{Body, Output, Ready, ToPeer};
 use lantern_round::{Invite, Refusal, Task, ToAgent};
 use lantern_simulation::{Alteration, Frame};
 
@@ -41,7 +41,7 @@ pub fn one_shard(seed: u64) -> World {
     running(&plan, seed)
 }
 
-/// A leader that reads each page, tells the agents that the round failed, and never resigns. It
+/// A leader that reads each page, and tells the agents that the round failed. It
 /// publishes one page in `publishes`.
 pub fn discarding(world: &mut World, publishes: u64) {
     world.alter(
@@ -54,7 +54,6 @@ pub fn discarding(world: &mut World, publishes: u64) {
                     refusal: Refusal::Aborted,
                 })]
             }
-            Output::Resign(_) => Vec::new(),
             output => vec![output],
         }),
     );
@@ -164,7 +163,7 @@ fn a_helper_cannot_draw_one_agent_away_from_the_committee() {
     impl Alteration for Luring {
         fn receive(&mut self, _: Party, frame: Frame) -> Option<Frame> {
             if let Frame::Round(ToPeer {
-                body: Body::Seat(mut duty),
+                body: Body::Seat(SignedDuty { mut duty, .. }),
                 ..
             }) = frame
             {
@@ -223,41 +222,54 @@ fn a_replica_that_holds_back_one_agents_receipts_changes_nothing_that_she_does()
     });
 }
 
-/// Rule 6. With every relay making the pace 4, the same leader gets its way.
+/// Rule 6. A duty that it signs again unchanged is taken.
 #[test]
 fn a_leader_cannot_make_a_page_smaller_than_its_helpers_do() {
-    struct Shrinking;
-    impl Alteration for Shrinking {
-        fn columns(&self, _: u16) -> u16 {
-            4
-        }
-
-        fn receive(&mut self, _: Party, mut frame: Frame) -> Option<Frame> {
-            if let Frame::Round(ToPeer {
-                body: Body::Ready(ready),
-                ..
-            }) = &mut frame
-            {
-                ready.columns = 4;
+    let seated = |columns| {
+        let (mut world, dealt) = (one_shard(7), Rc::new(RefCell::new(0)));
+        let (leader, heard) = (first_leader(&world), Rc::clone(&dealt));
+        let key = world.keys.relays[usize::from(leader.0)].clone();
+        struct Shrinking(lantern_protocol::Identity, u16, Rc<RefCell<usize>>);
+        impl Alteration for Shrinking {
+            fn send(&mut self, to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
+                if let Frame::Round(ToPeer {
+                    body: Body::Seat(signed),
+                    ..
+                }) = &mut frame
+                {
+                    *signed = Duty {
+                        columns: self.1,
+                        ..signed.duty
+                    }
+                    .sign(&self.0);
+                }
+                vec![(to, frame)]
             }
-            Some(frame)
+
+            fn receive(&mut self, _: Party, frame: Frame) -> Option<Frame> {
+                if let Frame::Round(ToPeer {
+                    body: Body::Seated(it),
+                    ..
+                }) = &frame
+                {
+                    *self.2.borrow_mut() += usize::from(it.duty.columns == self.1);
+                }
+                Some(frame)
+            }
         }
-    }
-    let smallest = |liars: &dyn Fn(&World) -> Vec<RelayId>| {
-        let mut world = one_shard(7);
-        liars(&world)
-            .into_iter()
-            .for_each(|it| world.alter(it, Shrinking));
+        world.alter(leader, Shrinking(key, columns, heard));
         world.run(10 * ROUND_MS);
-        world
-            .logs
-            .values()
-            .flatten()
-            .map(|page| page.columns().len())
-            .min()
+        assert!(
+            world
+                .logs
+                .values()
+                .flatten()
+                .all(|page| page.columns().len() == 6)
+        );
+        dealt.take()
     };
-    assert_eq!(smallest(&|world| vec![first_leader(world)]), Some(6));
-    assert_eq!(smallest(&|_| Vec::from_iter((0..7).map(RelayId))), Some(4));
+    assert_eq!(seated(4), 0);
+    assert!(seated(6) >= 27);
 }
 
 #[test]

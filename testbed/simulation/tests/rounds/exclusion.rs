@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lantern_protocol::Round;
-use lantern_round::relay::{Body, ToPeer};
+use lantern_relay_core::{Body, ToPeer};
 use lantern_round::{Refusal, ToAgent, ToRelay};
 use lantern_simulation::{Alteration, Frame};
 

@@ -5,6 +5,7 @@ mod exclusion;
 mod faults;
 mod review;
 mod slow;
+mod strain;
 mod timetables;
 mod timing;
 

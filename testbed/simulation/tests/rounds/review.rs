@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
 use std::rc::Rc;
 
-use lantern_protocol::committee::{self, Duty};
+use lantern_protocol::committee::{self, SignedDuty};
 use lantern_protocol::{Bucket, Round};
-use lantern_round::relay::{Body, Output, ToPeer};
+use lantern_relay_core::{Body, Output, ToPeer};
 use lantern_round::{Refusal, ToAgent, ToRelay};
 use lantern_simulation::{Agent, Alteration, Frame};
 
@@ -106,7 +106,7 @@ fn a_leader_cannot_seat_a_helper_twice_in_one_round() {
             heard.borrow_mut().push((round, from, to));
         }
     });
-    let mut last: Option<Duty> = None;
+    let mut last: Option<SignedDuty> = None;
     let repeating = Sending(move |to, frame: Frame| {
         let mut frames = vec![(to, frame.clone())];
         if let Frame::Round(ToPeer { shard, round, body }) = frame {
@@ -114,7 +114,7 @@ fn a_leader_cannot_seat_a_helper_twice_in_one_round() {
                 last = Some(duty);
             }
             let again = last.into_iter().flat_map(|it| {
-                let directory = it.directory;
+                let directory = it.duty.directory;
                 [Body::Probe { directory }, Body::Seat(it)]
             });
             frames.extend(again.map(|body| (to, Frame::Round(ToPeer { shard, round, body }))));

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use lantern_relay_core::{Body, ToPeer};
 use lantern_round::ToRelay;
-use lantern_round::relay::{Body, ToPeer};
 use lantern_simulation::{Alteration, Frame};
 
 use super::*;

@@ -13,7 +13,7 @@ const KEPT_ROUNDS: usize = 3;
 const HALF_LIFE_ROUNDS: u64 = 32;
 
 #[derive(Default)]
-pub(super) struct Slowness {
+pub(crate) struct Slowness {
     /// How long each took, and when it ended.
     rounds: VecDeque<(u64, u64)>,
 }

@@ -1,8 +1,9 @@
 //! What relays tell each other about a round.
 
+use bytes::Bytes;
 use lantern_committee::Message;
-use lantern_protocol::committee::Duty;
-use lantern_protocol::{Round, Shard};
+use lantern_protocol::committee::{Attestation, SignedDuty};
+use lantern_protocol::{RelayId, Round, Shard};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,8 +21,14 @@ pub enum Body {
     },
     Ready(Ready),
     /// From the leader to the three that it picked.
-    Seat(Duty),
+    Seat(SignedDuty),
     Committee(Message),
+    /// From each replica to the candidates: whom it takes for the shard's leader.
+    Leader(Option<RelayId>),
+    /// From a helper, as it sits, to the candidates and the replicas.
+    Seated(SignedDuty),
+    /// From a leader that has lost the lead to its successor: each bucket's page.
+    Chosen(Vec<Bytes>, Box<Attestation>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,4 +39,8 @@ pub struct Ready {
     pub columns: u16,
     /// How long after the offer time its rounds have lately ended.
     pub took_ms: u32,
+    /// For how much longer it would take a seat.
+    pub left_ms: u32,
+    /// It would leave the round out, for the sake of the uplinks or of its processor.
+    pub skips: bool,
 }

@@ -5,30 +5,31 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lantern_committee::{self as committee, Message, OfferError, Seat};
 use lantern_protocol::committee::Seats;
 use lantern_protocol::{OrganizerId, PublicKey, RelayId, Round, Shard, SignedDirectory};
+use lantern_round::{Invite, Offer, Refusal, Schedule, Task};
 use rand::CryptoRng;
 
-use super::Output;
-use super::message::{Body, ToPeer};
-use super::rota::Rota;
-use crate::{Invite, Offer, Refusal, Schedule, Task, ToAgent};
+use crate::message::Body;
+use crate::output::Output;
+use crate::proposals::Proposals;
+use crate::rota::Rota;
 
 /// At the usual closing time, up to one offer in this many may be left behind. With more missing the
 /// delay is probably not the agents' fault, and a late round is better than an empty one.
 const STRAGGLER_SHARE: usize = 10;
 
-pub(super) enum Work {
+pub(crate) enum Work {
     Seat(Box<Seat>),
     Rota(Rota),
 }
 
-pub(super) struct Ending {
+pub(crate) struct Ending {
     /// Since the offer time.
     pub took_ms: u64,
     /// The committee, if it did not finish.
     pub failed: Option<Seats>,
 }
 
-pub(super) struct Sitting {
+pub(crate) struct Sitting {
     me: RelayId,
     shard: Shard,
     round: Round,
@@ -41,6 +42,7 @@ pub(super) struct Sitting {
     offers: usize,
     /// Since when only stragglers have been missing.
     nearly_full_ms: Option<u64>,
+    pub is_crawling: bool,
 }
 
 impl Sitting {
@@ -66,6 +68,7 @@ impl Sitting {
             awaited: BTreeSet::new(),
             offers: 0,
             nearly_full_ms: None,
+            is_crawling: false,
         }
     }
 
@@ -113,11 +116,26 @@ impl Sitting {
         }
     }
 
+    /// Whether a message from `from` is the first to show that the committee is late and yet at work.
+    pub fn is_found_crawling(&mut self, from: RelayId, now_ms: u64) -> bool {
+        let has_seat = matches!(&self.work, Work::Seat(it) if it.duty().seats.0.contains(&from));
+        has_seat
+            && now_ms > self.schedule.crawl_ms
+            && !std::mem::replace(&mut self.is_crawling, true)
+    }
+
+    /// The round has another committee too.
+    pub fn stop_for_rival(&mut self) {
+        if let Work::Seat(seat) = &mut self.work {
+            seat.stop_for_rival();
+        }
+    }
+
     /// Does what is due.
     pub fn advance(
         &mut self,
         now_ms: u64,
-        outputs: &mut VecDeque<Output>,
+        (outputs, proposals): (&mut VecDeque<Output>, &mut Proposals),
         rng: &mut impl CryptoRng,
     ) -> Option<Ending> {
         let (shard, round) = (self.shard, self.round);
@@ -145,16 +163,11 @@ impl Sitting {
                 if closes {
                     seat.close();
                 }
-                self.drain_seat(outputs)?
+                self.drain_seat(outputs, proposals)?
             }
         };
         if ending.is_err() {
-            let refusal = Refusal::Aborted;
-            outputs.push_back(Output::Agents(ToAgent::Refused {
-                shard,
-                round,
-                refusal,
-            }));
+            outputs.push_back(Output::lost((shard, round), Refusal::Aborted));
         }
         let failed = match &self.work {
             Work::Seat(seat) if ending.is_err() => Some(seat.duty().seats),
@@ -206,28 +219,27 @@ impl Sitting {
     /// relay has told all of them the same. A helper invites as soon as it is seated: if it waited for
     /// anything from another helper, that one could hold it back and pick the agents with its own invites.
     fn invite(&self, task: Task, now_ms: u64) -> Option<Invite> {
-        let is_silent = matches!(task, Task::Committee(duty) if duty.seats.leader() == self.me);
+        let is_silent =
+            matches!(&self.work, Work::Seat(seat) if !self.is_helping() || seat.has_ended());
         let wait_ms = self.schedule.offer_ms.saturating_sub(now_ms);
         let wait_ms = wait_ms.try_into().unwrap_or(u16::MAX);
         (!is_silent).then_some(Invite { task, wait_ms })
     }
 
-    fn drain_seat(&mut self, outputs: &mut VecDeque<Output>) -> Option<Result<(), String>> {
+    fn drain_seat(
+        &mut self,
+        outputs: &mut VecDeque<Output>,
+        proposals: &mut Proposals,
+    ) -> Option<Result<(), String>> {
         let (shard, round) = (self.shard, self.round);
         while let Work::Seat(seat) = &mut self.work {
             match seat.poll_output()? {
                 committee::Output::Send(to, message) => {
                     let body = Body::Committee(message);
-                    outputs.push_back(Output::Peer(to, ToPeer { shard, round, body }));
+                    outputs.push_back(Output::tell(to, (shard, round), body));
                 }
                 committee::Output::Chosen(pages, attestation) => {
-                    let attestation = Some(attestation);
-                    outputs.push_back(Output::Propose {
-                        shard,
-                        round,
-                        pages,
-                        attestation,
-                    });
+                    proposals.hold((shard, round), pages, attestation);
                     return Some(Ok(()));
                 }
                 committee::Output::Helped => return Some(Ok(())),

@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_protocol::{Directory, PublicKey, Round, Shard};
+use lantern_round::Refusal;
 use rand::CryptoRng;
 use rand::seq::SliceRandom;
 
-use crate::Refusal;
-
-pub(super) struct Rota {
+pub(crate) struct Rota {
     buckets: usize,
     columns: usize,
     column_bytes: usize,

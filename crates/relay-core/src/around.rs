@@ -1,0 +1,70 @@
+//! What rounds need to know of the rest of the relay: the time, the replicas and the pace.
+
+use std::collections::BTreeMap;
+
+use lantern_budget::Sums;
+use lantern_protocol::committee::MIN_COLUMNS;
+use lantern_protocol::{Directory, Round, Shard};
+use lantern_replica::Status;
+
+/// A stranger can make uplinks short, so they skip every second round at most.
+const LEAST_CARRIED_PERCENT: u64 = 50;
+
+pub(crate) struct Around<'a> {
+    pub now_ms: u64,
+    pub replicas: &'a BTreeMap<Shard, Status>,
+    pub sums: &'a Sums,
+    /// How much of the full pace the federation's uplinks carry.
+    pub carried_percent: u8,
+    /// How many of the rounds this relay keeps up with.
+    pub kept_up_percent: u64,
+}
+
+/// What one relay makes of a round's pace.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    pub columns: u16,
+    /// The budget gives the round no page.
+    pub rests: bool,
+    /// The uplinks or the processors need the round left out.
+    pub skips: bool,
+}
+
+impl Around<'_> {
+    pub fn pace(&self, directory: &Directory, shard: Shard, round: Round) -> Pace {
+        let (full, budgeted) = (directory.settings.pace, self.sums.pace(directory, round));
+        let columns = budgeted.max(MIN_COLUMNS).min(full);
+        let carried = u64::from(self.carried_percent) * u64::from(full) / u64::from(columns);
+        Pace {
+            columns,
+            rests: budgeted == 0,
+            skips: skips(
+                carried.max(LEAST_CARRIED_PERCENT).min(self.kept_up_percent),
+                round.0 + u64::from(shard.0),
+            ),
+        }
+    }
+}
+
+/// Whole rounds are left out, because a smaller page is easier to fill. Odd turns go first, evenly, so
+/// neighbouring shards take turns. A lower percentage leaves out all that a higher one does, so a
+/// vote among relays follows their median.
+fn skips(percent: u64, turn: u64) -> bool {
+    u64::from((turn as u8).reverse_bits()) * 100 >= percent * 256
+}
+
+#[cfg(test)]
+mod tests {
+    use super::skips;
+
+    #[test]
+    fn the_rounds_that_are_left_are_the_percentage_and_evenly_spread() {
+        for percent in 13..=120 {
+            let left = Vec::from_iter((0..512).filter(|turn| !skips(percent, *turn)));
+            assert!((left.len() as u64 * 100).abs_diff(percent.min(100) * 512) <= 200);
+            let longest = 100u64.div_ceil(percent).next_power_of_two();
+            assert!(left.windows(2).all(|pair| pair[1] - pair[0] <= longest));
+            assert!(left.iter().all(|turn| !skips(percent + 1, *turn)));
+        }
+    }
+}

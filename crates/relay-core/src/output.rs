@@ -1,0 +1,51 @@
+//! What the core asks of its shell.
+
+use bytes::Bytes;
+use lantern_budget::{NoiseScale, Sums};
+use lantern_protocol::committee::Attestation;
+use lantern_protocol::{PublicKey, RelayId, Round, Shard};
+use lantern_round::{Refusal, ToAgent};
+
+use crate::message::{Body, ToPeer};
+
+pub enum Output {
+    Agent(PublicKey, ToAgent),
+    Agents(ToAgent),
+    Peer(RelayId, ToPeer),
+    /// A message of the privacy budget. These keep their order.
+    Budget(RelayId, Bytes),
+    /// For this relay's replica. Answer a refusal with [`Input::Refused`](crate::Input::Refused).
+    Propose {
+        shard: Shard,
+        round: Round,
+        pages: Vec<Bytes>,
+        attestation: Option<Box<Attestation>>,
+    },
+    /// Answer with [`Input::Noise`](crate::Input::Noise). Draw it on another thread, since the time
+    /// that it takes tells its size.
+    Draw(NoiseScale),
+    /// The budget's sums have changed. They are public, and should outlast a restart.
+    Sums(Sums),
+    /// For the operator: a round that this relay sat on has ended so long after its offer time.
+    Ended {
+        shard: Shard,
+        round: Round,
+        took_ms: u64,
+        failure: Option<String>,
+    },
+}
+
+impl Output {
+    pub(crate) fn tell(relay: RelayId, (shard, round): (Shard, Round), body: Body) -> Self {
+        Self::Peer(relay, ToPeer { shard, round, body })
+    }
+
+    /// Tells every agent that the round leaves no page.
+    pub(crate) fn lost((shard, round): (Shard, Round), refusal: Refusal) -> Self {
+        Self::Agents(ToAgent::Refused {
+            shard,
+            round,
+            refusal,
+        })
+    }
+}

@@ -1,0 +1,57 @@
+//! How many rounds this relay can keep up with.
+//!
+//! Relays that are short of processor time, or whose links are congested, would otherwise work on
+//! every round and finish none before it expires. So each judges by its own committees, and votes to
+//! skip rounds while most of those crawl. One that has lost a seat stands still, and does not count.
+
+use lantern_protocol::planted::Flaw;
+
+/// Above 100, so that one hiccup skips nothing.
+const MOST_PERCENT: f64 = 170.0;
+/// One round in eight.
+const LEAST_PERCENT: f64 = 12.5;
+const DECREASE: f64 = 0.6;
+const INCREASE_PERCENT: f64 = 3.0;
+
+pub(crate) struct Throttle {
+    percent: f64,
+    period: u64,
+    /// Committees in this period that finished in good time, and that were found crawling.
+    prompt: u32,
+    crawling: u32,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        Self {
+            percent: MOST_PERCENT,
+            period: 0,
+            prompt: 0,
+            crawling: 0,
+        }
+    }
+}
+
+impl Throttle {
+    pub fn note(&mut self, is_prompt: bool) {
+        self.prompt += u32::from(is_prompt);
+        self.crawling += u32::from(!is_prompt);
+    }
+
+    /// `period` is the number of the present round.
+    pub fn handle_time(&mut self, period: u64) {
+        if std::mem::replace(&mut self.period, period) == period {
+            return;
+        }
+        let next = match self.crawling > self.prompt && !Flaw::Unthrottled.is_planted() {
+            true => self.percent * DECREASE,
+            false => self.percent + INCREASE_PERCENT,
+        };
+        self.percent = next.clamp(LEAST_PERCENT, MOST_PERCENT);
+        (self.prompt, self.crawling) = (0, 0);
+    }
+
+    pub fn percent(&self) -> u64 {
+        self.percent.ceil() as u64
+    }
+}

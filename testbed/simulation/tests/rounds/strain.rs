@@ -1,0 +1,157 @@
+//! Rounds while relays go silent, lack processor time, or have short uplinks. Run with `--nocapture`
+//! for the figures.
+
+use std::collections::BTreeSet;
+
+use lantern_protocol::{Bucket, Round};
+
+use super::*;
+
+/// The rounds with a page, of those whose offer time lies between the two.
+fn rounds(world: &World, shard: u16, (from_ms, to_ms): (u64, u64)) -> BTreeSet<Round> {
+    let directory = &world.keys.directory;
+    let bucket = directory.settings.buckets_of(Shard(shard)).next().unwrap();
+    let all = world.logs[&bucket].iter().map(|it| it.header.round);
+    all.filter(|it| (from_ms..to_ms).contains(&directory.offer_time_ms(Shard(shard), *it)))
+        .collect()
+}
+
+fn federation(relays: u16, organizers: usize, seed: u64) -> World {
+    let plan = Plan {
+        relays,
+        shards: relays,
+        buckets: relays,
+        pace: 4,
+        lanes: vec![2; organizers],
+        members: relays.into(),
+        ..Plan::default()
+    };
+    running(&plan, seed)
+}
+
+#[test]
+fn five_silent_relays_of_48_cost_a_shard_two_rounds_at_most() {
+    for_each_seed("0..1", |seed| {
+        let (mut world, rng) = (federation(48, 2, seed), &mut StdRng::seed_from_u64(seed));
+        world.run(rng.random_range(0..ROUND_MS));
+        let directory = world.keys.directory.clone();
+        let silent = loop {
+            let silent = rand::seq::index::sample(rng, 48, 5).into_vec();
+            let dead = |replicas: &[RelayId]| {
+                replicas
+                    .iter()
+                    .filter(|it| silent.contains(&it.0.into()))
+                    .count()
+            };
+            if directory.shards.iter().all(|it| dead(it) <= 2) {
+                break silent;
+            }
+        };
+        let from_ms = world.now_ms - ROUND_MS;
+        for tick in 0..24 {
+            if tick == 8 {
+                (silent.iter()).for_each(|it| world.crash(Party::Relay(*it), 100 * ROUND_MS));
+            }
+            for _ in 0..4 {
+                let person = rng.random_range(0..48);
+                world.agents[tick % 2].send("Fire", Priority::Express, [person], world.now_ms);
+            }
+            world.run(ROUND_MS / 4);
+        }
+        world.run(3 * ROUND_MS);
+        let lost = |shard| 8 - rounds(&world, shard, (from_ms, from_ms + 8 * ROUND_MS)).len();
+        let lost = Vec::from_iter((0..48).map(lost));
+        let waits = world.agents.iter().flat_map(|agent| {
+            (agent.fates.iter()).map(|(it, fate)| agent.shown(it).0.unwrap() - fate.0)
+        });
+        let mut waits = Vec::from_iter(waits);
+        waits.sort_unstable();
+        let count = |rounds| lost.iter().filter(|it| **it == rounds).count();
+        println!(
+            "seed {seed}: shards that lost 1 and 2 rounds: {} {}; waits {waits:?}",
+            count(1),
+            count(2)
+        );
+        assert!(lost.iter().all(|it| *it <= 2), "{lost:?}");
+        assert!(waits[waits.len() - 1] <= 7 * ROUND_MS / 2);
+    });
+}
+
+/// The percentage of rounds that had a page, and how many new leaders the eight shards had in a
+/// minute. The full pace takes about 110 frames a second.
+fn starved(frames_per_s: u64) -> (usize, usize) {
+    let mut world = federation(8, 12, 1);
+    (0..8).for_each(|relay| world.set_speed(relay, Some(frames_per_s)));
+    world.run(10 * ROUND_MS);
+    let (span, mut elected) = ((world.now_ms, world.now_ms + 28 * ROUND_MS), 0);
+    let mut leaders = Vec::from_iter((0..8).map(|it| world.leader(Shard(it))));
+    for _ in 0..30 * 10 {
+        world.run(ROUND_MS / 10);
+        for (shard, leader) in (0..).zip(&mut leaders) {
+            let now = world.leader(Shard(shard)).or(*leader);
+            elected += usize::from(std::mem::replace(leader, now) != now);
+        }
+    }
+    let pages = (0..8).map(|shard| rounds(&world, shard, span).len());
+    let percent = pages.sum::<usize>() * 100 / (8 * 28);
+    println!("{frames_per_s} frames a second: {percent}% of rounds, {elected} new leaders");
+    (percent, elected)
+}
+
+#[test]
+fn relays_short_of_processor_time_slow_down_and_do_not_stop() {
+    assert_eq!(starved(150), (100, 0));
+    for (frames_per_s, least_percent) in [(80, 40), (40, 12)] {
+        let (percent, elected) = starved(frames_per_s);
+        assert!(percent >= least_percent && elected <= 16);
+    }
+    assert!(planted::with(&[Flaw::Unthrottled], || starved(40)).0 < 3);
+}
+
+#[test]
+fn a_handover_loses_no_round() {
+    for_each_seed("0..8", |seed| {
+        let plan = Plan {
+            shards: 1,
+            ..Plan::default()
+        };
+        let mut world = running(&plan, seed);
+        let first = first_leader(&world);
+        world.set_weather(Weather {
+            trip_ms: 20 * (seed % 8 + 1),
+            ..Weather::LOOPBACK
+        });
+        world.crash(Party::Relay(first.0.into()), ROUND_MS);
+        world.run(4 * ROUND_MS);
+        assert_ne!(world.leader(Shard(0)), Some(first));
+        let span = (world.now_ms, world.now_ms + 6 * ROUND_MS);
+        world.run(8 * ROUND_MS);
+        assert_eq!(world.leader(Shard(0)), Some(first));
+        assert_eq!(rounds(&world, 0, span).len(), 6);
+    });
+}
+
+#[test]
+fn short_uplinks_skip_rounds_when_most_agree_and_never_shrink_a_page() {
+    for (relays, percent, pages) in [(7, 0, 8), (7, 75, 12), (2, 0, 16)] {
+        let mut world = running(
+            &Plan {
+                shards: 1,
+                ..Plan::default()
+            },
+            1,
+        );
+        let leader = usize::from(first_leader(&world).0);
+        (0..relays).for_each(|nth| world.set_carried((leader + nth) % 7, percent));
+        world.run(ROUND_MS);
+        let span = (world.now_ms, world.now_ms + 16 * ROUND_MS);
+        world.run(17 * ROUND_MS);
+        assert_eq!(rounds(&world, 0, span).len(), pages);
+        assert_eq!(world.leader(Shard(0)), Some(first_leader(&world)));
+        assert!(
+            world.logs[&Bucket(0)]
+                .iter()
+                .all(|it| it.columns().len() == 6)
+        );
+    }
+}
