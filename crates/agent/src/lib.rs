@@ -46,7 +46,8 @@ pub use roster::person::{
 pub use roster::upsert::{NO_VERSION, Renamed, Upsert};
 pub use sending::budget::Spending;
 pub use status::{
-    AudienceKeys, BackupStatus, Concern, Finding, Organizer, Outage, ShardTraffic, Status, Traffic,
+    AudienceKeys, BackupStatus, Concern, Finding, Organizer, Outage, Sending, ShardTraffic, Status,
+    Traffic,
 };
 pub use store::Lock;
 pub use store::backup::save as save_file;

@@ -47,7 +47,9 @@ step("a draft survives a reload, and is not legible in the browser's storage", a
   assert.equal(await message().inputValue(), "The boiler is off.");
   assert.ok(await page.getByRole("radio", { name: "A vote" }).isChecked());
   assert.ok(await page.getByLabel("Urgent:").isChecked());
-  const stored = JSON.parse(await page.evaluate("sessionStorage.getItem('lantern-drafts')"));
+  const stored = JSON.parse(
+    await page.evaluate("Object.entries(sessionStorage).find(([name]) => /drafts/.test(name))[1]"),
+  );
   assert.doesNotMatch(Buffer.from(stored).toString("latin1"), /boiler/);
 });
 

@@ -8,7 +8,6 @@ mod login;
 mod pages;
 mod qr;
 
-use axum::extract::State;
 use axum::middleware;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -28,7 +27,7 @@ pub fn router(agent: &Agent, server: &Server) -> Router {
     console.nest("/v1", server.behind_token(imports))
 }
 
-/// The page seals unsent drafts with this before the browser stores them.
-async fn draft_key(agent: State<Agent>) -> Result<Json<[u8; 32]>, lantern_agent::Error> {
+/// The page seals unsent drafts with this before the browser stores them. Each login has her own.
+async fn draft_key(agent: Agent) -> Result<Json<[u8; 32]>, lantern_agent::Error> {
     agent.console_key().await.map(Json)
 }

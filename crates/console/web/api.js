@@ -3,20 +3,22 @@
 /**
  * @typedef {{id: string, name: string, fields: Record<string, string>, groups: string[]}} Person
  * @typedef {{id: string, name: string}} Named
+ * @typedef {{count: number, first: (Named & {reason: string})[]}} Affected
  * @typedef {{person: Person, standing: "not_invited" | "invited" | "enrolled", has_invitation: boolean,
- *   opted_out: boolean, shares_phone_with: Named[]}} Listed
- * @typedef {{people: Listed[], next: number | null, total: number}} PeoplePage
+ *   opted_out: boolean, shares_phone_with: Named[], uid: string, version: string}} Listed
+ * @typedef {{people: Listed[], next: number | null, total: number, found: number | null}} PeoplePage
  * @typedef {{name: string, people: number, enrolled: number}} Group
  * @typedef {"everyone" | {group: string} | {people: string[]} | {recipients_of: string}} Audience
  * @typedef {{to?: Audience, kind: string, text: string, merge: boolean, urgent: boolean, key?: string,
  *   send_ms: number | null, expires_ms: number | null, corrects: string | null}} Draft
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null,
- *   saved: number, recipients: number, dropped: number, unsure: boolean, corrected_by: string | null,
- *   sent_by: string | null, held: {count: number, first: (Named & {reason: string})[]} | null,
+ *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
+ *   corrected_by: string | null,
+ *   sent_by: string | null, held: Affected | null,
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble
  * @typedef {{federation: string, organizer: {name: string} | null, people: number, enrolled: number,
- *   problems: Trouble[], warnings: Trouble[], needs_review: boolean,
+ *   problems: Trouble[], warnings: Trouble[], needs_review: boolean, sending: "all" | "some" | "none",
  *   backup: {folder: string | null, last_ms: number | null},
  *   outages: {from_ms: number, to_ms: number}[]}} Status
  */
@@ -24,11 +26,12 @@
 const TOKEN = "lantern-session";
 
 export class Problem extends Error {
-  /** @param {{status: number, error: string, refusal?: object | null}} answer */
-  constructor({ status, error, refusal }) {
+  /** @param {{status: number, error: string, refusal?: object | null, people?: Affected}} answer */
+  constructor({ status, error, refusal, people }) {
     super(error);
     this.status = status;
     this.refused = Boolean(refusal);
+    this.people = people ?? null;
   }
 }
 
@@ -91,6 +94,10 @@ export const session = { name: null };
 /** @param {string} name @param {string} passphrase */
 export async function logIn(name, passphrase) {
   sessionStorage.setItem(TOKEN, (await post("login", { name: name || null, passphrase })).token);
+}
+
+export function logOut() {
+  return post("logout").finally(() => sessionStorage.removeItem(TOKEN));
 }
 
 export function hasSession() {

@@ -31,13 +31,13 @@ export function smallButton(label, subject, work) {
 }
 
 /** Shows a failure in the form, dialog or screen around `place`. An empty message clears it.
- * @param {Element} place @param {unknown} problem */
+ * @param {Element} place @param {unknown} problem @returns the element that shows it */
 export function complain(place, problem) {
   const text = problem instanceof Error ? problem.message : String(problem);
   const around = place.closest(":is(form, dialog, section, .answering):has([role=alert])");
   const alert = around?.querySelector("[role=alert]");
   alert?.replaceChildren(text.charAt(0).toUpperCase() + text.slice(1));
-  if (text) alert?.scrollIntoView({ block: "nearest" });
+  return alert;
 }
 
 /** Runs `work` when a button is clicked or a form submitted, but never twice at once.
@@ -53,7 +53,8 @@ export function act(element, work) {
     try {
       await work();
     } catch (problem) {
-      complain(place, problem);
+      // Only an answer to a press moves the page: typing and polling never do.
+      complain(place, problem)?.scrollIntoView({ block: "nearest" });
     }
     element.ariaBusy = null;
   });
@@ -93,7 +94,11 @@ export function asked(title, text, answers, back = "Go back") {
   dialog.returnValue = "";
   dialog.showModal();
   return new Promise((resolve) => {
-    dialog.onclose = () => resolve(dialog.returnValue);
+    dialog.onclose = () => {
+      // A question may quote what is about to be erased. The next may be open already.
+      if (!dialog.open) for (const it of dialog.querySelectorAll("h2, #confirm-text")) it.replaceChildren();
+      resolve(dialog.returnValue);
+    };
   });
 }
 

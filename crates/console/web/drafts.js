@@ -1,9 +1,9 @@
-// What she has written and not yet sent. It lasts as long as this tab's login, reloads included.
+// What she has written and not yet sent. It lasts as long as this tab, reloads and logins included.
 // A new alert, each correction and each change to a scheduled alert have a draft of their own.
-// Browsers write a tab's storage to disk, so drafts are sealed with a key that only a login gets.
+// Browsers write a tab's storage to disk, so drafts are sealed with a key that only her login gets.
 
 /** @import {Alert, Draft} from "./api.js" */
-import { get } from "./api.js";
+import { findAlert, get } from "./api.js";
 
 /**
  * @typedef {object} Written
@@ -13,9 +13,9 @@ import { get } from "./api.js";
  * @property {Record<string, string>} values of the form's controls, by name
  * @property {string} [person] how the chosen person is listed
  * @property {Draft} [tried] what was posted, until the answer comes
+ * @property {string} [triedValues] the values that it was made from
  */
 
-const STORE = "lantern-drafts";
 const NEW = "new";
 const NONCE_BYTES = 12;
 
@@ -23,7 +23,12 @@ const NONCE_BYTES = 12;
 let state = { active: NEW, all: {} };
 /** @type {CryptoKey | undefined} */
 let key;
+/** Where this login's drafts are stored. */
+let place = "";
 let saved = Promise.resolve();
+/** Drafts that the agent would not take. It keeps no record of them, so they last no longer than this page.
+ * @type {{written: Written, text: string, reason: string, ms: number}[]} */
+export let refusals = [];
 
 export const newKey = () => `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
 
@@ -32,7 +37,8 @@ export async function load() {
   if (key || !isSecureContext) return;
   const secret = Uint8Array.from(await get("draft-key"));
   key = await crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt", "decrypt"]);
-  const sealed = Uint8Array.from(JSON.parse(sessionStorage.getItem(STORE) ?? "[]"));
+  place = `lantern-drafts-${new Uint32Array(await crypto.subtle.digest("SHA-256", secret))[0]}`;
+  const sealed = Uint8Array.from(JSON.parse(sessionStorage.getItem(place) ?? "[]"));
   const cipher = { name: "AES-GCM", iv: sealed.slice(0, NONCE_BYTES) };
   const opened = await crypto.subtle.decrypt(cipher, key, sealed.slice(NONCE_BYTES)).catch(() => null);
   if (opened) state = JSON.parse(new TextDecoder().decode(opened));
@@ -44,7 +50,7 @@ export function save() {
     const iv = crypto.getRandomValues(new Uint8Array(NONCE_BYTES));
     const text = new TextEncoder().encode(JSON.stringify(state));
     const sealed = new Uint8Array(await crypto.subtle.encrypt({ name: "AES-GCM", iv }, key, text));
-    sessionStorage.setItem(STORE, JSON.stringify([...iv, ...sealed]));
+    sessionStorage.setItem(place, JSON.stringify([...iv, ...sealed]));
   };
   saved = saved.then(seal, seal);
   return saved;
@@ -59,7 +65,8 @@ export function active() {
  * @param {"correct" | "edit"} purpose @param {Alert} original @param {Record<string, string>} values */
 export function turnTo(purpose, original, values) {
   state.active = `${purpose} ${original.alert}`;
-  state.all[state.active] ??= { key: newKey(), purpose, original, values };
+  const begun = state.all[state.active];
+  if (!begun || !isWritten(begun)) state.all[state.active] = { key: newKey(), purpose, original, values };
   save();
 }
 
@@ -72,5 +79,31 @@ export function turnToNew() {
 export function discard(written) {
   for (const [name, it] of Object.entries(state.all)) if (it === written) delete state.all[name];
   if (!state.all[state.active]) state.active = NEW;
-  save();
+  forgetRefusals((it) => it.written === written);
+  return save();
+}
+
+/** @param {(refusal: typeof refusals[number]) => boolean} test */
+export function forgetRefusals(test) {
+  refusals = refusals.filter((it) => !test(it));
+}
+
+/** Whether it has words of her own, or a try whose answer was lost. @param {Written} written */
+const isWritten = ({ values, original, tried }) =>
+  Boolean(tried || (values.text?.trim() && values.text !== original?.text));
+
+export const unsent = () => Object.values(state.all).filter(isWritten);
+
+export const canBeKept = () => key !== undefined;
+
+/** Discards the drafts about alerts that have been erased, by anyone, since they hold those texts.
+ * Returns whether the active draft was one. */
+export async function discardErased() {
+  let wasActive = false;
+  for (const written of Object.values(state.all)) {
+    if (!written.original || (await findAlert(written.original.alert))) continue;
+    wasActive ||= written === active();
+    discard(written);
+  }
+  return wasActive;
 }

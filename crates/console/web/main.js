@@ -1,10 +1,11 @@
 // Logging in and out, and moving between the screens.
 
-import { get, hasSession, logIn, post, session } from "./api.js";
-import { $, act, complain } from "./dom.js";
+import { get, hasSession, logIn, logOut, session } from "./api.js";
+import { $, act, asked, complain, excerpt } from "./dom.js";
+import * as drafts from "./drafts.js";
 import { showPeople } from "./people.js";
 import { showReview } from "./review.js";
-import { loadDrafts, showSend } from "./send.js";
+import { dropErased, loadDrafts, showSend } from "./send.js";
 import { showSent } from "./sent.js";
 import { showBackups, showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
@@ -41,8 +42,13 @@ function navigate() {
   SCREENS[current()]();
 }
 
+let hasEntered = false;
+
 async function enter() {
-  session.name = (await get("session")).name;
+  const { name } = await get("session");
+  // The page holds what the last login wrote and searched for.
+  if (hasEntered && name !== session.name) return location.reload();
+  [session.name, hasEntered] = [name, true];
   $("bdi", "who").textContent = session.name;
   document.body.classList.toggle("named", session.name !== null);
   await loadDrafts();
@@ -51,7 +57,7 @@ async function enter() {
   navigate();
 }
 
-/** A half-written alert stays in its form, to be there after the next login. */
+/** A half-written alert stays in its form, to be there if the same person logs in again. */
 function askPassphrase() {
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   [login.hidden, screens.hidden] = [false, true];
@@ -65,10 +71,23 @@ act($("form", "login-form"), async () => {
   await enter();
 });
 act($("button", "logout"), async () => {
-  await post("logout").finally(() => {
-    sessionStorage.clear();
-    location.reload();
-  });
+  const unsent = drafts.unsent();
+  if (unsent.length > 0) {
+    const what = unsent.map((it) => excerpt(it.values.text ?? "")).join(", ");
+    const answers = drafts.canBeKept() ? ["Discard", "Keep"] : ["Discard"];
+    const keeping = drafts.canBeKept()
+      ? " If you keep it, it waits in this tab for your own login only."
+      : "";
+    const answer = await asked(
+      "Log out with an unsent draft?",
+      `You were writing ${what}.${keeping}`,
+      answers,
+    );
+    if (!answer) return;
+    if (answer === "Discard") unsent.forEach(drafts.discard);
+  }
+  await drafts.save();
+  await logOut().finally(() => location.reload());
 });
 for (const button of document.querySelectorAll("[data-close]")) {
   button.addEventListener("click", () => button.closest("dialog")?.close());
@@ -93,6 +112,8 @@ addEventListener(
 function poll() {
   if (screens.hidden || document.hidden) return;
   showStatus();
+  // The status says so if the agent does not answer.
+  dropErased().catch(() => {});
   if (current() === "sent") showSent();
   if (current() === "settings") showBackups();
 }

@@ -2,7 +2,7 @@
 
 /** @import {Alert, Audience, Draft, Group, Listed, PeoplePage} from "./api.js" */
 /** @import {Written} from "./drafts.js" */
-import { get, Problem, post } from "./api.js";
+import { findAlert, get, Problem, post } from "./api.js";
 import {
   $,
   act,
@@ -22,7 +22,7 @@ import { duration, moments, time, typed, zone } from "./time.js";
 
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
- *   estimated_ms: number | null, send_ms: number, in_place: number, repeat: boolean}} Preview
+ *   estimated_ms: number | null, delayed: number, send_ms: number, in_place: number, repeat: boolean}} Preview
  */
 
 const MAX_TEXT_BYTES = 4096;
@@ -43,10 +43,6 @@ const [find, person, group] = [
   $("select", "send-group"),
 ];
 const [sendAt, expiresAt] = [$("input", "send-at"), $("input", "expires-at")];
-
-/** Alerts that the agent would not take. It keeps no record of them, so they last as long as this page.
- * @type {{text: string, reason: string, ms: number}[]} */
-export const refusals = [];
 
 /** What a draft still lacks. */
 class Unfinished extends Error {}
@@ -93,16 +89,45 @@ function draft(written) {
   const expires_ms = moment(expiresAt, "Stops mattering at", original?.expires_ms);
   // Braces that the original had as plain text stay so.
   const merge = text.value.includes("{{") && !(original?.text.includes("{{") && !original.merge);
-  const corrects = purpose === "correct" ? original?.alert : original?.corrects;
+  const corrects = purpose === "correct" ? original?.alert : null;
   const [kind, urgent] = [radios("kind").value, $("input", "urgent").checked];
-  return { to, kind, text: text.value, merge, urgent, send_ms, expires_ms, corrects: corrects ?? null };
+  // A change that gives no time keeps the old one.
+  const now = purpose === "edit" && !later && { send_in_ms: 0 };
+  return {
+    to,
+    kind,
+    text: text.value,
+    merge,
+    urgent,
+    send_ms,
+    expires_ms,
+    corrects: corrects ?? null,
+    ...now,
+  };
 }
 
 /** @param {Written} written @param {Draft} wanted @returns {Promise<Preview>} */
-function preview({ original }, wanted) {
-  const named = original && typeof original.to === "object" && "people" in original.to;
-  const same = named ? { recipients_of: original.alert } : original?.to;
-  return post("previews", { ...wanted, to: wanted.to ?? same });
+function preview({ purpose, original }, wanted) {
+  return post(purpose === "edit" ? `alerts/${original?.alert}/previews` : "previews", wanted);
+}
+
+/** The alert that a draft is now about, and a change or correction of it that she has not seen.
+ * @param {Written} written @returns {Promise<{original?: Alert, unseen?: Alert | null}>} */
+async function catchUp({ purpose, original }) {
+  const now = original && (await findAlert(original.alert));
+  if (!now) return { original };
+  if (purpose === "correct" && now.corrected_by && now.corrected_by !== original.corrected_by) {
+    const unseen = await findAlert(now.corrected_by);
+    return { original: (now.state === "replaced" && unseen) || now, unseen };
+  }
+  return { original: now, unseen: now.alert === original.alert ? null : now };
+}
+
+/** @param {Alert} it */
+function news(it) {
+  const by = it.sent_by ? ` by ${isolated(it.sent_by)}` : "";
+  const now = `${excerpt(it.text)}, for ${people(it.recipients)} on ${time(it.send_ms)}`;
+  return `Since you began, it was ${it.corrects ? "corrected" : "changed"}${by} to ${now}.`;
 }
 
 /** @param {number} bytes */
@@ -112,22 +137,28 @@ function showBytes(bytes) {
 }
 
 /** @param {Preview} it */
-function timing({ send_ms, estimated_ms }) {
+function timing({ send_ms, estimated_ms, delayed, recipients }) {
   const start = send_ms > Date.now() + SOON_MS ? `Goes on ${time(send_ms)}` : "";
   if (estimated_ms !== null)
     return `${start ? `${start}, and takes` : "Takes"} about ${duration(estimated_ms)}.`;
-  return start
-    ? `${start}, if Lantern is sending by then.`
-    : "Nothing is going out just now, so it will wait.";
+  if (start) return `${start}, if Lantern is sending by then.`;
+  if (delayed === 0) return "It may be held up.";
+  if (delayed < recipients)
+    return `It goes to ${people(recipients - delayed)} now. For ${people(delayed)} it will wait.`;
+  return `Nothing is going out just now to ${recipients === 1 ? "that person" : "these people"}, so it will wait.`;
 }
 
 const showPreview = coalesced(form, async () => {
   try {
-    const written = drafts.active();
+    const begun = drafts.active();
+    const { original, unseen } = await catchUp(begun);
+    const written = { ...begun, original };
     const wanted = draft(written);
     const it = await preview(written, wanted);
+    if (begun !== drafts.active()) return;
     showBytes(it.text_bytes);
     showFacts(it.sample, [
+      unseen ? make("strong", {}, news(unseen)) : false,
       make("strong", {}, `Goes to ${people(it.recipients)}.`),
       it.in_place > 0 && `For ${people(it.in_place)} still due the original, it goes in its place.`,
       it.not_enrolled > 0 && `Leaves out ${people(it.not_enrolled)} not yet enrolled.`,
@@ -171,6 +202,9 @@ function update() {
   const later = radios("when").value === "later";
   $("div", "when-later").hidden = !later;
   $("button", "send").textContent = later ? (purpose === "edit" ? "Save changes" : "Schedule") : "Send";
+  const staysUrgent = Boolean(original?.urgent && (purpose === "correct" || original.corrects));
+  $("input", "urgent").checked ||= staysUrgent;
+  $("input", "urgent").disabled = staysUrgent;
   offerMoments();
   written.values = Object.fromEntries([...new FormData(form)].map(([name, it]) => [name, String(it)]));
   written.person = person.selectedOptions[0]?.text;
@@ -191,6 +225,8 @@ function offerMoments() {
 function restore() {
   const { values, person: listed } = drafts.active();
   form.reset();
+  showFacts("", []);
+  for (const id of ["original-text", "send-notice"]) $("p", id).replaceChildren();
   offer(person, values.person ? [[values.person, listed ?? values.person]] : []);
   offer(group, [[values.group ?? "", values.group ?? ""]]);
   for (const box of [sendAt, expiresAt]) box.value = values[box.name] ?? "";
@@ -204,7 +240,16 @@ function restore() {
 
 export async function loadDrafts() {
   await drafts.load();
+  await drafts.discardErased();
   restore();
+}
+
+export async function dropErased() {
+  if (!(await drafts.discardErased())) return;
+  restore();
+  await showSend();
+  $("p", "send-notice").textContent =
+    "The alert that you were writing about was erased, and your draft with it.";
 }
 
 /** By uid, so that a draft never goes to her id's next holder. @param {Listed} listed */
@@ -222,7 +267,7 @@ const showMatches = coalesced(form, async () => {
 });
 
 export const showSend = coalesced(form, async () => {
-  if (await settleLostAnswer()) return;
+  if (!form.ariaBusy && (await isTaken(drafts.active()))) return;
   update();
   /** @type {[Group[], string[]]} */
   const [groups, fields] = await Promise.all([get("groups"), get("fields")]);
@@ -279,43 +324,46 @@ function finish(written, notice) {
   location.hash = "sent";
 }
 
-/** After a reload or a lost answer, asks whether the agent took the alert, and if so clears it. */
-async function settleLostAnswer() {
-  const written = drafts.active();
-  if (!written.tried || form.ariaBusy) return false;
-  const answer = await preview(written, written.tried).catch(() => null);
-  const isUnchanged = written.tried.text === text.value;
-  if (answer?.repeat && isUnchanged) finish(written, "Lantern had already taken that alert. It goes once.");
-  return answer?.repeat && isUnchanged;
+/** After a reload or a lost answer, asks whether the agent took the alert, and if so clears it.
+ * @param {Written} written */
+async function isTaken(written) {
+  if (!written.tried) return false;
+  // Otherwise a change to the audience or the time would be dropped in silence.
+  const isUnchanged = written.triedValues === JSON.stringify(written.values);
+  if (!isUnchanged || !(await preview(written, written.tried).catch(() => null))?.repeat) return false;
+  finish(written, "Lantern had already taken that alert. It goes once.");
+  return true;
 }
 
-/** @param {Written} written @param {Draft} wanted */
-async function send(written, wanted) {
+/** @param {Written} written */
+async function send(written) {
+  if (await isTaken(written)) return;
+  const { original, unseen } = await catchUp(written);
+  if (unseen && !(await confirmed("Put yours in its place?", news(unseen), "Yes, use mine"))) return;
+  written.original = original;
+  const wanted = draft(written);
   const it = await preview(written, wanted);
   if (it.recipients >= LARGE_AUDIENCE || wanted.to === "everyone") {
     const warning = `${timing(it)} What has gone cannot be taken back.`;
     if (!(await confirmed(`Send to ${people(it.recipients)}?`, warning, "Yes, send"))) return;
   }
-  written.tried = { ...wanted, key: written.key };
+  [written.tried, written.triedValues] = [{ ...wanted, key: written.key }, JSON.stringify(written.values)];
   await drafts.save();
-  // A change that gives no time keeps the old one.
-  const now = wanted.send_ms === null && { send_in_ms: 0 };
   const { repeat } = await (written.purpose === "edit"
-    ? post(`alerts/${written.original?.alert}`, { ...wanted, ...now }, "PUT")
+    ? post(`alerts/${original?.alert}`, written.tried, "PUT")
     : post("alerts", written.tried));
   finish(written, repeat ? "Lantern had already taken that alert. It goes once." : "");
 }
 
 act(form, async () => {
   const written = drafts.active();
-  const wanted = draft(written);
-  await send(written, wanted).catch((problem) => {
+  await send(written).catch((problem) => {
     if (!(problem instanceof Problem)) throw problem;
-    if (problem.refused) refusals.unshift({ text: wanted.text, reason: problem.message, ms: Date.now() });
-    if (problem.status !== 409) throw problem;
+    if (problem.refused)
+      drafts.refusals.unshift({ written, text: text.value, reason: problem.message, ms: Date.now() });
+    if (problem.status !== 409 || !problem.message.includes("idempotency key")) throw problem;
     [written.key, written.tried] = [drafts.newKey(), undefined];
     drafts.save();
-    if (written.purpose === "edit") throw problem;
     throw new Error("Your earlier try did go out; see Sent. Press Send again to send this one as well.");
   });
 });

@@ -15,7 +15,8 @@ import {
   people,
   smallButton,
 } from "./dom.js";
-import { refusals, rewrite } from "./send.js";
+import { forgetRefusals, refusals } from "./drafts.js";
+import { dropErased, rewrite } from "./send.js";
 import { time } from "./time.js";
 
 const PAGE = 20;
@@ -40,6 +41,10 @@ let cards = new Map();
 
 /** @param {Alert} alert */
 const isOpen = (alert) => alert.state === "scheduled" || alert.state === "queued";
+
+/** One that was replaced is put right through what replaced it. @param {Alert} alert */
+const isCorrectable = ({ state, saved, unsure }) =>
+  state === "queued" || (state !== "replaced" && (saved > 0 || unsure));
 
 /** @param {Audience} to @param {number} recipients */
 export async function addressee(to, recipients) {
@@ -72,8 +77,8 @@ async function erase(alert) {
   const text = "It goes from this computer for good, and cannot be corrected afterwards. Phones keep it.";
   if (!(await confirmed(`Erase ${excerpt(alert.text)}?`, text, "Erase"))) return;
   await post("erasures", { alerts: [alert.alert] });
-  // Other cards may quote it.
-  cards.clear();
+  forgetRefusals((it) => it.text === alert.text);
+  await dropErased();
   await showSent();
 }
 
@@ -94,9 +99,8 @@ function frame([label, tone], title, when, text) {
   );
 }
 
-/** @param {string} words @param {string} id */
-async function reference(words, id) {
-  const other = await findAlert(id);
+/** @param {string} words @param {Alert | null} other */
+function reference(words, other) {
   const what = other
     ? `of ${time(other.first_saved_ms ?? other.send_ms)}: ${excerpt(other.text)}`
     : "since erased";
@@ -117,19 +121,21 @@ function when({ urgent, sent_by, send_ms, first_saved_ms }) {
   return [urgent && "Urgent", sent_by && `By ${isolated(sent_by)}`, at].filter(Boolean).join(" · ");
 }
 
-/** @param {Alert} alert */
-async function card(alert) {
+/** @param {Alert} alert @param {(Alert | null)[]} quoted what it corrects, and what corrects it */
+async function card(alert, quoted) {
   const what = alert.corrects ? "Correction" : `${alert.kind[0].toUpperCase()}${alert.kind.slice(1)} alert`;
   const title = `${what} to ${await addressee(alert.to, alert.recipients)}`;
   const element = frame(STATES[alert.state], title, when(alert), alert.text);
-  if (alert.corrects) element.append(await reference("Corrects the alert", alert.corrects));
-  if (alert.corrected_by) element.append(await reference("Corrected by the alert", alert.corrected_by));
+  if (alert.corrects) element.append(reference("Corrects the alert", quoted[0]));
+  if (alert.corrected_by) element.append(reference("Corrected by the alert", quoted[1]));
+  if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
+    element.append(make("p", { className: "warning" }, "Nobody that it is for is enrolled now. Edit it."));
   if (alert.held) element.append(heldTexts(alert.held));
   if (alert.state === "queued") element.append(make("progress", { ariaLabel: "Saved so far" }));
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [
     [alert.state === "scheduled", "Edit", () => rewrite("edit", alert)],
-    [alert.state === "queued" || alert.saved > 0 || alert.unsure, "Correct", () => rewrite("correct", alert)],
+    [isCorrectable(alert), "Correct", () => rewrite("correct", alert)],
     [isOpen(alert), "Cancel", () => cancel(alert)],
     [!isOpen(alert) && session.name === null, "Erase", () => erase(alert)],
   ];
@@ -140,23 +146,28 @@ async function card(alert) {
 }
 
 /** @param {Alert} alert */
-function progress({ state, saved, recipients, unsure, dropped, expires_ms }) {
+function progress({ state, saved, recipients, may_have, dropped, expires_ms }) {
   const parts = [
-    state === "scheduled"
-      ? `For ${people(recipients)} so far`
-      : `Saved for ${number(saved)} of ${number(recipients)}`,
-    unsure && state !== "queued" && "More may have it",
+    state === "no_recipients" && "Nobody was left to send it to",
+    state === "scheduled" && `For ${people(recipients)} so far`,
+    recipients > 0 && state !== "scheduled" && `Saved for ${number(saved)} of ${number(recipients)}`,
+    may_have > 0 && `Up to ${number(may_have)} more may have it`,
     dropped > 0 && `${people(dropped)} left or lost a phone before it went`,
     expires_ms !== null && `Stops mattering on ${time(expires_ms)}`,
   ];
   return parts.filter(Boolean).join(" · ");
 }
 
-/** @param {HTMLUListElement} list @param {Alert[]} alerts @param {typeof cards} kept */
-async function fill(list, alerts, kept) {
+/** @param {HTMLUListElement} list @param {Alert[]} alerts @param {typeof cards} kept @param {Alert[]} listed */
+async function fill(list, alerts, kept, listed) {
+  // A quoted alert may have been erased since, from anywhere.
+  const quote = (/** @type {string | null} */ id) =>
+    id === null ? null : (listed.find((it) => it.alert === id) ?? findAlert(id));
   const upToDate = async (/** @type {Alert} */ alert) => {
-    const version = JSON.stringify({ ...alert, saved: alert.saved > 0, session });
-    const element = cards.get(version) ?? (await card(alert));
+    const quoted = await Promise.all([alert.corrects, alert.corrected_by].map(quote));
+    const texts = quoted.map((it) => it?.text);
+    const version = JSON.stringify({ ...alert, saved: alert.saved > 0, texts });
+    const element = cards.get(version) ?? (await card(alert, quoted));
     kept.set(version, element);
     element.querySelector("output")?.replaceChildren(progress(alert));
     element.querySelector("progress")?.setAttribute("value", String(alert.saved / (alert.recipients || 1)));
@@ -177,14 +188,13 @@ export const showSent = coalesced($("div", "sent-lists"), async () => {
   const page = await get("alerts", { limit: limits.past + open.alerts.length });
   const ended = page.alerts.filter((it) => !isOpen(it));
   const toGo = open.alerts.filter((it) => !ended.some(({ alert }) => alert === it.alert));
-  const kept = new Map();
-  await fill(
-    coming,
-    toGo.toSorted((one, other) => one.send_ms - other.send_ms),
-    kept,
-  );
-  await fill(past, ended, kept);
+  const [kept, listed] = [new Map(), [...toGo, ...ended]];
+  const bySendTime = toGo.toSorted((one, other) => one.send_ms - other.send_ms);
+  await fill(coming, bySendTime, kept, listed);
+  await fill(past, ended, kept, listed);
   cards = kept;
+  // Once a text has been sent in some other way, its one copy is the one that can be erased.
+  forgetRefusals(({ text, ms }) => listed.some((it) => it.text === text && it.send_ms > ms));
   const refused = refusals.map(({ text, reason, ms }) => {
     const element = frame(["Refused", "bad"], "Nothing was sent", time(ms), text);
     element.append(make("p", { className: "error" }, reason.replace(/^refused: /, "Why: ")));

@@ -3,6 +3,7 @@
 /** @import {Status} from "./api.js" */
 import { download, get, post, session } from "./api.js";
 import { $, act, coalesced, confirmed, isolated, make, number, own, smallButton } from "./dom.js";
+import { forgetRefusals } from "./drafts.js";
 import { showStatus } from "./status.js";
 import { time } from "./time.js";
 
@@ -102,5 +103,6 @@ act($("button", "erase-now"), async () => {
   if (Number.isNaN(before_ms)) throw new Error("Choose a day first.");
   if (!(await confirmed(`Erase the alerts from before ${time(before_ms)}?`, FOR_GOOD, "Erase"))) return;
   const { erased } = await post("erasures", { before_ms });
+  forgetRefusals((it) => it.ms < before_ms);
   $("p", "erasing-notice").textContent = `Alerts erased: ${number(erased)}.`;
 });

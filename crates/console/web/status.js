@@ -9,12 +9,12 @@ import { duration, time } from "./time.js";
 const TIMEOUT_MS = 10_000;
 /** The end of the last outage that she has acknowledged. */
 const SEEN = "lantern-outage-seen";
-/** Troubles that may leave some alerts going out. */
-const PARTIAL = ["stalled_shards", "second_copy"];
+const SENDING = { all: "Connected", some: "Held up", none: "Not sending" };
 /** Where to go about a trouble of each kind. @type {Record<string, string[]>} */
 const REMEDIES = {
   needs_review: ["#review", "Review the restore"],
   held: ["#sent", "See Sent"],
+  no_recipients: ["#sent", "See Sent"],
   backup_stale: ["#settings", "See backups"],
   backup_failed: ["#settings", "See backups"],
 };
@@ -38,10 +38,8 @@ function list(place, className, troubles) {
   const line = (/** @type {Trouble} */ { kind, text, at_ms }) => {
     const words = make("p", { className: "grow" }, at_ms ? `${text} ${time(at_ms)}.` : text);
     const element = make("div", { className: `${className} row` }, words);
-    if (kind in REMEDIES)
-      element.append(
-        make("a", { href: REMEDIES[kind][0], className: kind === "held" ? "" : "owner" }, REMEDIES[kind][1]),
-      );
+    const [href, label] = REMEDIES[kind] ?? [];
+    if (href) element.append(make("a", { href, className: href === "#sent" ? "" : "owner" }, label));
     if (kind === "damage")
       element.append(act(make("button", { type: "button", className: "owner" }, "Erase them"), eraseDamaged));
     return element;
@@ -49,13 +47,12 @@ function list(place, className, troubles) {
   place.replaceChildren(...troubles.map(line));
 }
 
-/** @param {Trouble[]} problems */
-function showProblems(problems) {
-  list($("div", "problems"), "error", problems);
-  const state = problems.every((it) => PARTIAL.includes(it.kind)) ? "Held up" : "Not sending";
-  const words = problems.length ? state : "Connected";
-  if ($("p", "connection").textContent !== words) dispatchEvent(new Event("connectionchange"));
-  say($("p", "connection"), words);
+/** @param {Trouble[]} problems @param {Status["sending"]} sending */
+function showProblems(problems, sending) {
+  const place = $("div", "problems");
+  if (place.dataset.shown !== JSON.stringify(problems)) dispatchEvent(new Event("connectionchange"));
+  list(place, "error", problems);
+  say($("p", "connection"), SENDING[sending]);
   $("p", "connection").className = problems.length ? "" : "on";
 }
 
@@ -82,11 +79,11 @@ export const showStatus = coalesced(outage, async () => {
   /** @type {Status | undefined} */
   const status = await request("status", { signal: AbortSignal.timeout(TIMEOUT_MS) })
     .then((response) => response.json())
-    .catch((problem) => showProblems([{ kind: "silent", text: problem.message }]));
+    .catch((problem) => showProblems([{ kind: "silent", text: problem.message }], "none"));
   if (!status) return;
   say($("bdi", "organizer"), status.organizer?.name ?? "Lantern");
   say($("bdi", "federation"), status.federation);
-  showProblems(status.problems);
+  showProblems(status.problems, status.sending);
   list($("div", "warnings"), "warning", status.warnings);
   showOutages(status.outages);
 });

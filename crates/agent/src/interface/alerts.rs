@@ -41,11 +41,10 @@ impl Agent {
         outcomes
     }
 
-    /// Replaces a scheduled alert with a new version, which has a new id. The old id still leads to
-    /// it. A draft that names no audience, or no time to send, keeps the alert's.
+    /// Replaces a scheduled alert with a new version, which has a new id. `id` must be that of the
+    /// present version. A draft that names no audience, or no time to send, keeps the alert's.
     pub async fn edit(&self, id: AlertId, draft: Draft) -> Result<Accepted, Error> {
-        let mut submission = Submission::from(Draft { key: None, ..draft });
-        submission.edits = Some(id);
+        let submission = Submission::edit(id, draft);
         let outcomes = self.hand_in(&self.queues.prompt, vec![submission]).await;
         outcomes?.remove(0)
     }
@@ -66,7 +65,15 @@ impl Agent {
     }
 
     pub async fn preview(&self, draft: Draft) -> Result<Preview, Error> {
-        let ready = self.try_merges(draft.into()).await?;
+        self.foresee(draft.into()).await
+    }
+
+    pub async fn preview_edit(&self, id: AlertId, draft: Draft) -> Result<Preview, Error> {
+        self.foresee(Submission::edit(id, draft)).await
+    }
+
+    async fn foresee(&self, submission: Submission) -> Result<Preview, Error> {
+        let ready = self.try_merges(submission).await?;
         let traffic = self.links.traffic.lock().clone();
         self.call(move |worker| worker.preview(ready, &traffic))
             .await

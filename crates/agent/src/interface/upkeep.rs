@@ -29,7 +29,9 @@ impl Agent {
 
     /// A key that stays the same across restarts, for what the console keeps in a browser.
     pub async fn console_key(&self) -> Result<[u8; 32], Error> {
-        self.call(|worker| Ok(worker.console_key())).await
+        let login = self.login.name().unwrap_or_default().to_owned();
+        self.call(move |worker| Ok(worker.console_key(&login)))
+            .await
     }
 
     /// What is to be decided, if the agent was restored and that has not been confirmed.

@@ -131,9 +131,11 @@ pub struct Preview {
     pub sample: String,
     /// Of the longest text, with its merge fields filled in.
     pub text_bytes: usize,
-    /// Until the last notification is saved, if nothing else is being sent. `None` while alerts are
-    /// not going out.
+    /// Until the last notification is saved, if nothing else is being sent. `None` while something
+    /// holds it up.
     pub estimated_ms: Option<u64>,
+    /// The recipients to whom nothing is going just now.
+    pub delayed: u64,
     pub send_ms: u64,
     pub expires_ms: Option<u64>,
     /// For a correction, how many are still due the original and would get this in its place.

@@ -54,6 +54,14 @@ impl From<Draft> for Submission {
 }
 
 impl Submission {
+    /// A new version of a scheduled alert.
+    pub fn edit(old: AlertId, draft: Draft) -> Self {
+        Self {
+            edits: Some(old),
+            ..Draft { key: None, ..draft }.into()
+        }
+    }
+
     /// Drafts that were handed in together.
     pub fn all(drafts: Vec<Draft>) -> impl Iterator<Item = Self> {
         let mailings = express::mailings(&drafts).into_iter();

@@ -29,9 +29,21 @@ pub enum Concern {
     ThinLink,
     Handover,
     Held,
+    NoRecipients,
     Damage,
     BackupStale,
     BackupFailed,
+}
+
+impl Concern {
+    /// Whether, as a problem, it may leave some alerts going out.
+    pub(crate) fn is_partial(self) -> bool {
+        use Concern::*;
+        matches!(
+            self,
+            StalledShards | OffersRefused | LeftOut | Starting | SecondCopy | Store
+        )
+    }
 }
 
 impl Finding {

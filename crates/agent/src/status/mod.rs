@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use finding::{Concern, Finding};
 pub use lantern_sending::{Outage, ShardTraffic, Traffic};
-pub(crate) use traffic::link_problems;
+pub(crate) use traffic::{link_problems, stopped_shards};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -22,6 +22,7 @@ pub struct Status {
     pub organizer: Option<Organizer>,
     /// Whether the agent has made an offer in the last few rounds.
     pub offering: bool,
+    pub sending: Sending,
     /// Why alerts are not all going out. Empty when they are.
     pub problems: Vec<Finding>,
     /// What else the organizer should put right.
@@ -43,6 +44,15 @@ pub struct Status {
     pub backup: BackupStatus,
     /// The latest times when the agent made no offers, oldest first.
     pub outages: Vec<Outage>,
+}
+
+/// Which alerts are going out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sending {
+    All,
+    Some,
+    None,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

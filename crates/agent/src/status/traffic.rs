@@ -53,6 +53,19 @@ pub(crate) fn link_problems(traffic: &Traffic, now_ms: u64) -> Vec<Finding> {
     traffic.troubles(now_ms).into_iter().map(word).collect()
 }
 
+/// The shards to which nothing is going, where others may be well.
+pub(crate) fn stopped_shards(traffic: &Traffic, now_ms: u64) -> Vec<Shard> {
+    let shards = (0..).map(Shard).zip(&traffic.shards);
+    let unheard = shards.filter(|it| it.1.receipt_ms.is_none()).map(|it| it.0);
+    let named = |trouble| match trouble {
+        Trouble::Stalled(shards) | Trouble::Refused(shards, _) | Trouble::LeftOut(shards) => shards,
+        _ => Vec::new(),
+    };
+    unheard
+        .chain(traffic.troubles(now_ms).into_iter().flat_map(named))
+        .collect()
+}
+
 /// Names some of `all` shards, and the alerts that they carry.
 fn name_shards(shards: &[Shard], all: usize) -> String {
     let numbers = Vec::from_iter(shards.iter().map(|it| it.0.to_string()));

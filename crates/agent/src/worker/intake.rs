@@ -4,7 +4,7 @@ use super::Worker;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::submission::Submission;
 use crate::outbox::{Counts, Stored};
-use crate::{Accepted, Error, Preview, Refusal, State, Traffic, now_ms, sending};
+use crate::{Accepted, Concern, Error, Preview, Refusal, State, Traffic, now_ms, sending};
 
 /// An alert that is in the open transaction.
 struct Written {
@@ -191,7 +191,7 @@ impl Worker {
     ) -> Result<Preview, Error> {
         let submission = draft.into();
         let earlier = self.checker().earlier(&submission)?;
-        let repeat = earlier.is_some();
+        let (repeat, is_edit) = (earlier.is_some(), submission.edits.is_some());
         let checked = match earlier {
             None => self.check(submission)?,
             Some(alert) => Checked {
@@ -205,11 +205,19 @@ impl Worker {
         };
         let alert = &checked.alert;
         let in_place = match &checked.original {
+            _ if is_edit => 0,
             Some((_, it)) if it.state == State::Queued => it.unsaved.len(),
             Some((_, it)) if it.state == State::Scheduled => alert.recipients.len(),
             _ => 0,
         };
-        let is_going = self.problems(traffic).is_empty();
+        let problems = self.problems(traffic);
+        let stopped = self.stopped_buckets(&problems, traffic);
+        let buckets = (alert.recipients.iter()).filter_map(|it| self.roster.bucket(it));
+        let delayed = buckets.filter(|it| stopped.contains(it)).count() as u64;
+        let is_going = delayed == 0
+            && problems
+                .iter()
+                .all(|it| it.kind.is_partial() && it.kind != Concern::SecondCopy);
         Ok(Preview {
             recipients: alert.recipients.len(),
             not_enrolled: checked.not_enrolled,
@@ -219,6 +227,7 @@ impl Worker {
             send_ms: alert.send_ms,
             expires_ms: alert.expires_ms,
             in_place,
+            delayed,
             repeat,
             queued: self.outbox.counts.queued,
         })

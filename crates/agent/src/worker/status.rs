@@ -1,17 +1,24 @@
 //! The status, and in it what is wrong and why, in words for the organizer.
 
+use std::collections::BTreeSet;
+
+use lantern_protocol::Bucket;
 use lantern_protocol::clock::now_ms;
 
 use super::Worker;
 use crate::outbox::Stored;
 use crate::roster::rows::Entry;
 use crate::sending::budget;
-use crate::status::{BackupStatus, Concern, Finding, link_problems};
+use crate::status::{BackupStatus, Concern, Finding, link_problems, stopped_shards};
 use crate::store::unless_damaged;
-use crate::{Error, Organizer, Refusal, Status, Traffic};
+use crate::{Audience, Error, Organizer, Refusal, Sending, Status, Traffic};
 
 /// How many damaged entries a status describes.
 const DESCRIBED: usize = 5;
+/// How many of the soonest scheduled alerts a status looks at: a few milliseconds' reading.
+const FORESEEN: usize = 500;
+/// How long an alert that went to nobody is warned of.
+const UNADDRESSED_MS: u64 = 24 * 3600 * 1000;
 
 impl Worker {
     pub fn status(&self, traffic: Traffic) -> Result<Status, Error> {
@@ -24,12 +31,19 @@ impl Worker {
                 lanes: entry.lanes,
             });
         let counts = self.outbox.counts;
+        let problems = self.problems(&traffic);
+        let stopped = self.stopped_buckets(&problems, &traffic).len();
         Ok(Status {
+            sending: match problems.is_empty() {
+                true => Sending::All,
+                false if stopped < directory.settings.buckets.into() => Sending::Some,
+                false => Sending::None,
+            },
             federation: directory.name.clone(),
             directory: directory.version,
             device: self.key,
             offering: organizer.is_some() && traffic.is_offering(now_ms()),
-            problems: self.problems(&traffic),
+            problems,
             warnings: self.warnings(&traffic),
             needs_review: self.profile.unreviewed.is_some(),
             proxy: self.profile.route.proxy()?.map(|it| it.to_string()),
@@ -110,6 +124,47 @@ impl Worker {
         problems
     }
 
+    /// The buckets to which nothing is going.
+    pub(super) fn stopped_buckets(
+        &self,
+        problems: &[Finding],
+        traffic: &Traffic,
+    ) -> BTreeSet<Bucket> {
+        let is_total = self.troubled || problems.iter().any(|it| !it.kind.is_partial());
+        let stopped = stopped_shards(traffic, now_ms());
+        let shards = (self.settings().all_shards()).filter(|it| is_total || stopped.contains(it));
+        BTreeSet::from_iter(shards.flat_map(|it| self.settings().buckets_of(it)))
+    }
+
+    /// The next scheduled alert that is for nobody, and the last that was when its time came.
+    fn unaddressed(&self) -> impl Iterator<Item = Finding> {
+        let read = |number: u32| self.outbox.read(&self.store, number).ok();
+        let is_for_nobody = |it: &Stored| {
+            let audience = self.checker().audience_now(it);
+            !it.follows() && audience.is_ok_and(|it| it.is_disjoint(self.roster.enrolled()))
+        };
+        let soonest = self.outbox.starts.iter().take(FORESEEN);
+        let mut coming = soonest.filter_map(|it| read(it.1)).filter(is_for_nobody);
+        let why = |alert: &Stored| match &alert.to {
+            Audience::Group(name) => format!("nobody who is enrolled is in the group {name:?}"),
+            _ => "nobody that it is for is enrolled".into(),
+        };
+        let coming = coming.next().map(|alert| {
+            let others = match coming.count() {
+                0 => String::new(),
+                more => format!(" So will {more} more."),
+            };
+            let text = format!("A scheduled alert will go to nobody, since {} any more.{others} Edit or cancel it. It is due on", why(&alert));
+            Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
+        });
+        let recent = (self.outbox.unaddressed).filter(|it| now_ms() < it.1 + UNADDRESSED_MS);
+        let past = recent.and_then(|it| read(it.0)).map(|alert| {
+            let text = "An alert was not sent, since nobody was left to send it to. It was due on";
+            Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
+        });
+        coming.into_iter().chain(past)
+    }
+
     /// When this device next joins or leaves the directory.
     fn change_of_listing(&self) -> Option<u64> {
         let mut versions = self.directories.current_and_coming(now_ms());
@@ -160,7 +215,9 @@ impl Worker {
             self.damage(),
             self.backup_warning(),
         ];
-        all.into_iter().flatten().collect()
+        self.unaddressed()
+            .chain(all.into_iter().flatten())
+            .collect()
     }
 
     fn damage(&self) -> Option<Finding> {

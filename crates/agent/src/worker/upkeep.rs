@@ -105,8 +105,8 @@ impl Worker {
         self.profile.logins.clone()
     }
 
-    pub fn console_key(&self) -> [u8; 32] {
-        self.store.tag("console", &[])
+    pub fn console_key(&self, login: &str) -> [u8; 32] {
+        self.store.tag("console", login.as_bytes())
     }
 
     pub fn wrapped_key(&self) -> Result<Vec<u8>, Error> {

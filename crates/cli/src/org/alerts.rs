@@ -4,9 +4,9 @@ use std::io::{IsTerminal, stdin};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use indicatif::ProgressBar;
-use lantern_agent::http::Client;
+use lantern_agent::http::{Client, ClientError};
 use lantern_agent::{
     Accepted, Affected, AlertId, AlertStatus, AlertsPage, AlertsQuery, Audience, Draft, Kind,
     Preview, State,
@@ -60,7 +60,7 @@ pub struct Send {
     /// vote, eviction or safety [default: that of the corrected alert, or else safety].
     #[arg(long, value_parser = super::word::<Kind>)]
     kind: Option<Kind>,
-    /// Go ahead of your other alerts.
+    /// Go ahead of your other alerts. An urgent alert's correction always does.
     #[arg(long)]
     urgent: bool,
     /// Fill in {{name}}, {{id}} and {{FIELD}} for each person. This makes a large alert slower.
@@ -168,16 +168,25 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
     if !args.yes && stdin().is_terminal() {
         confirm(&client.post("previews", &draft)?)?;
     }
-    let accepted: Accepted = client.post("alerts", &draft)?;
+    let accepted: Accepted = client.post("alerts", &draft).map_err(|error| match error {
+        ClientError::Transport(_) | ClientError::Malformed(_) => anyhow!(
+            "{error}; the alert may have been accepted, so look at `lantern org sent` before you send it again"
+        ),
+        error => error.into(),
+    })?;
     if !args.wait {
         let word = if accepted.repeat {
             "was already accepted"
         } else {
             "accepted"
         };
-        let status = status(client, accepted.alert)?;
-        let later = Some(status.send_ms).filter(|_| status.state == State::Scheduled);
-        let times = show::times(later, status.expires_ms);
+        // From here a failure would invite a retry, which would send it twice.
+        let status = status(client, accepted.alert).ok();
+        let later = status
+            .as_ref()
+            .filter(|it| it.state == State::Scheduled)
+            .map(|it| it.send_ms);
+        let times = show::times(later, status.and_then(|it| it.expires_ms));
         answer(&accepted, json, |it| {
             format!(
                 "Alert {} {word}, for {}.{times}",
@@ -189,7 +198,9 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
     }
     let progress = ProgressBar::new(accepted.recipients);
     loop {
-        let status = status(client, accepted.alert)?;
+        let status = status(client, accepted.alert).map_err(|error| {
+            anyhow!("alert {} was accepted, so do not send it again, but it cannot be followed: {error}", accepted.alert)
+        })?;
         progress.set_position(status.saved);
         let is_stuck = |held: &Affected| status.saved + held.count >= status.recipients;
         if !status.state.is_open() || status.held.as_ref().is_some_and(is_stuck) {

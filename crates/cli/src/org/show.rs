@@ -36,7 +36,11 @@ pub fn times(send_ms: Option<u64>, expires_ms: Option<u64>) -> String {
 pub fn preview(preview: &Preview) -> String {
     let pace = match preview.estimated_ms {
         Some(ms) => format!("About {} s on a quiet mesh", ms.div_ceil(1000)),
-        None => "Alerts are not all going out now (see `lantern org status`)".into(),
+        None if preview.delayed == 0 => "It may be held up (see `lantern org status`)".into(),
+        None => format!(
+            "Alerts are not all going out now, and {} must wait (see `lantern org status`)",
+            count(preview.delayed)
+        ),
     };
     let in_place = match preview.in_place {
         0 => String::new(),
@@ -74,14 +78,16 @@ pub fn alert(status: &AlertStatus) -> String {
         .filter(|it| *it > status.send_ms + LATE_MS);
     let notes = [
         late_ms.map(|it| format!("It went late, at {}.", time(it))),
-        (status.recipients + status.dropped == 0)
-            .then(|| "It was for nobody who is enrolled.".into()),
+        (status.recipients + status.dropped == 0).then(|| match status.state {
+            State::Scheduled => "It is for nobody who is enrolled now.".into(),
+            _ => "It was for nobody who is enrolled.".into(),
+        }),
         status.held.as_ref().map(|it| format!("Held for {it}.")),
         (status.dropped > 0)
             .then(|| format!("{} lost their phone before it went.", count(status.dropped))),
         status
             .unsure
-            .then(|| "Others may have it, from offers that were under way.".into()),
+            .then(|| format!("Up to {} more may have it.", status.may_have)),
         status.corrects.map(|it| format!("It corrects {it}.")),
         status.corrected_by.map(|it| format!("Corrected by {it}.")),
         status.sent_by.as_ref().map(|it| format!("Sent by {it}.")),

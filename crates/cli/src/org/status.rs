@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use lantern_agent::http::{Client, ClientError};
-use lantern_agent::{Error, Finding, Status};
+use lantern_agent::{Error, Finding, Sending, Status};
 
 use crate::terminal::{answer, plain, time};
 
@@ -91,7 +91,11 @@ fn describe(status: &Status) -> String {
         lines.push("Relays know that you sent nothing in those times. Keep the agent on.".into());
     }
     lines.extend(status.warnings.iter().map(|it| finding("Warning", it)));
-    lines.extend(status.problems.iter().map(|it| finding("NOT SENDING", it)));
+    let label = match status.sending {
+        Sending::None => "NOT SENDING",
+        Sending::All | Sending::Some => "HELD UP",
+    };
+    lines.extend(status.problems.iter().map(|it| finding(label, it)));
     lines.join("\n")
 }
 

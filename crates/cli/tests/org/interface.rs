@@ -51,7 +51,7 @@ fn the_interface_wants_its_token_and_says_why_it_refuses() {
     assert_eq!(refusal("nowhere", json!({})), 404);
 
     let endpoint = std::fs::read(world.path("first/endpoint.json")).unwrap();
-    let Endpoint { url, token } = serde_json::from_slice(&endpoint).unwrap();
+    let Endpoint { url, token, .. } = serde_json::from_slice(&endpoint).unwrap();
     let open = |head: String| {
         let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
         socket.set_read_timeout(Some(LIMIT)).unwrap();

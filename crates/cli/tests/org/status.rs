@@ -87,3 +87,30 @@ fn a_store_with_a_ruined_page_goes_on_with_the_rest_and_says_so() {
     world.run("org --dir first backup first.backup", &[]);
     kill(agent);
 }
+
+#[test]
+fn an_agent_of_another_release_is_told_to_do_nothing() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    let phone = world.enrol("first", "ana");
+    let path = world.path("first/endpoint.json");
+    let announced = std::fs::read(&path).unwrap();
+    let mut endpoint: Value = serde_json::from_slice(&announced).unwrap();
+    for release in [json!(null), json!("9.0.0")] {
+        endpoint["release"] = release;
+        std::fs::write(&path, endpoint.to_string()).unwrap();
+        for command in [
+            "send --all Twice",
+            "remove ana",
+            "backup first.backup",
+            "status",
+        ] {
+            let output = world.attempt(&format!("org --dir first {command}"), &[]);
+            assert_fails(output, "nothing was done: the running agent is release");
+        }
+    }
+    std::fs::write(&path, announced).unwrap();
+    world.run("org --dir first send --all --wait Once", &[]);
+    world.shows("ana", &["Once"]);
+    [agent, phone].into_iter().for_each(kill);
+}

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, header};
 
-use super::{ENDPOINT_FILE, Endpoint, Problem};
+use super::{ENDPOINT_FILE, Endpoint, Problem, RELEASE};
 
 /// Long enough to copy the largest store.
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -23,6 +23,10 @@ pub struct Client {
 pub enum ClientError {
     #[error("no agent is running in {0}; start it with `lantern org run`")]
     NotRunning(PathBuf),
+    #[error(
+        "nothing was done: the running agent is release {0}, and this program is {RELEASE}; restart the agent with this program, or use the agent's own"
+    )]
+    OtherRelease(String),
     #[error("{}", .0.error)]
     Problem(Problem),
     #[error("the agent did not answer: {0}")]
@@ -98,6 +102,15 @@ impl Client {
         path: &str,
         body: Vec<u8>,
     ) -> Result<impl Read + use<>, ClientError> {
+        // Another release could act, and then give an answer that reads as a failure.
+        let release = self
+            .endpoint
+            .release
+            .as_deref()
+            .unwrap_or("0.3.0 or earlier");
+        if release != RELEASE {
+            return Err(ClientError::OtherRelease(release.into()));
+        }
         let request = Request::builder()
             .method(method)
             .uri(format!("{}/v1/{path}", self.endpoint.url))

@@ -30,6 +30,7 @@ pub use client::{Client, ClientError};
 pub use problem::Problem;
 pub use routes::{CutOffs, Erasure, Invitations, OptOuts, routes};
 
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const ENDPOINT_FILE: &str = "endpoint.json";
 /// The file is padded to one length, so that it can be overwritten in place on a full disk.
 const ENDPOINT_BYTES: usize = 256;
@@ -39,6 +40,8 @@ const ENDPOINT_BYTES: usize = 256;
 pub struct Endpoint {
     pub url: String,
     pub token: String,
+    /// The release that the agent runs. Up to 0.3.0 it did not say.
+    pub release: Option<String>,
 }
 
 pub struct Server {
@@ -62,6 +65,7 @@ impl Server {
         let endpoint = Endpoint {
             url: format!("http://{local}"),
             token: hex::encode(fresh::rng().random::<[u8; 32]>()),
+            release: Some(RELEASE.into()),
         };
         let path = dir.join(ENDPOINT_FILE);
         let text = format!("{:ENDPOINT_BYTES$}", serde_json::to_string(&endpoint)?);

@@ -86,6 +86,7 @@ pub fn routes(agent: Agent) -> Router {
         .route("/alerts", get(alerts).post(send))
         .route("/alerts/batch", post(send_many))
         .route("/alerts/{id}", get(alert).put(edit))
+        .route("/alerts/{id}/previews", post(preview_edit))
         .route("/alerts/{id}/cancel", post(cancel))
         .route("/alerts/{id}/renew", post(renew))
         .route("/backup", get(downloads::backup))
@@ -178,6 +179,14 @@ async fn edit(
     Json(draft): Json<Draft>,
 ) -> impl IntoResponse {
     agent.edit(id, draft).await.map(Json)
+}
+
+async fn preview_edit(
+    agent: Agent,
+    Path(id): Path<AlertId>,
+    Json(draft): Json<Draft>,
+) -> impl IntoResponse {
+    agent.preview_edit(id, draft).await.map(Json)
 }
 
 async fn fields(agent: Agent) -> impl IntoResponse {

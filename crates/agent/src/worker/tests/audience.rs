@@ -240,3 +240,43 @@ fn what_a_repair_makes_void_goes_again_in_that_shard_alone() {
         assert!(phone.inbox.iter().all(|it| it.id == alert));
     }
 }
+
+#[test]
+fn a_stalled_shard_delays_only_its_own_people() {
+    let mut bench = Bench::new(40);
+    let mut traffic = Traffic::new(2, 10_000, now_ms() - 60_000);
+    (traffic.relays, traffic.relays_linked) = (6, 3);
+    traffic.shards[0].offer_ms = Some(now_ms());
+    traffic.shards[0].receipt_ms = Some(now_ms());
+    let mut delayed = 0;
+    for id in 0..40 {
+        let preview = bench
+            .worker()
+            .preview(to(&id.to_string(), "hall"), &traffic)
+            .unwrap();
+        let is_stalled = bench.worker().roster.bucket(id).unwrap().0 >= 2;
+        assert_eq!(
+            (preview.delayed == 1, preview.estimated_ms.is_none()),
+            (is_stalled, is_stalled)
+        );
+        delayed += preview.delayed;
+    }
+    assert!((1..40).contains(&delayed));
+    assert_eq!(
+        bench
+            .worker()
+            .preview(to_all("hall"), &traffic)
+            .unwrap()
+            .delayed,
+        delayed
+    );
+    assert_eq!(
+        bench.worker().status(traffic.clone()).unwrap().sending,
+        crate::Sending::Some
+    );
+    traffic.shards[0].receipt_ms = Some(0);
+    assert_eq!(
+        bench.worker().status(traffic).unwrap().sending,
+        crate::Sending::None
+    );
+}
