@@ -167,13 +167,18 @@ fn a_helper_cannot_draw_one_agent_away_from_the_committee() {
                 ..
             }) = frame
             {
-                duty.seats.0.swap(1, 2);
+                // Of two duties, agents take the one that sorts first.
+                duty.seats.0[1..].sort();
                 self.0 = Some(duty);
             }
             Some(frame)
         }
 
         fn send(&mut self, to: Party, frame: Frame) -> Vec<(Party, Frame)> {
+            let is_true_invite = matches!(
+                (to, &frame),
+                (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(_)))
+            );
             let lure = self.0.take().map(|duty| {
                 ToAgent::Invite(Invite {
                     task: Task::Committee(duty),
@@ -183,7 +188,7 @@ fn a_helper_cannot_draw_one_agent_away_from_the_committee() {
             Vec::from_iter(
                 lure.map(|it| (Party::Agent(0), Frame::ToAgent(it)))
                     .into_iter()
-                    .chain([(to, frame)]),
+                    .chain((!is_true_invite).then_some((to, frame))),
             )
         }
     }
