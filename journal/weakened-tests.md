@@ -8,7 +8,7 @@ A review of release 0.3.0 named commits that had changed a test to make it pass.
 to deliver, so its agent was signing in "silence" too, and the alert was moved to that very agent. A leak through her load could no longer show in that pairing.
 
 Waiting for 50,000 keys would have added minutes to every check, and more with 600,000. So that agent now makes none (`org run --key-delay never`), and the
-twins begin only when all three agents say that no key is waiting. Alerts that use keys are still compared, from the other two agents, in three other pairings.
+twins begin only when all three agents say that no key is waiting. Alerts that use keys are still compared, from the other two agents, in the surge.
 A huge alert with keys is not.
 
 ## Eight buckets under a budget (c330a9f): restored, and the page corrected

@@ -1,6 +1,6 @@
 //! Using fewer lanes on a link that is too thin for them all.
 //!
-//! The rule sees only which offers and receipts came late. Offers have one size, real or not, so it never follows
+//! The rule sees only which offers and receipts came late, and how much the links hold. Offers have one size, real or not, so it never follows
 //! the alerts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,9 @@ const WINDOW_ROUNDS: u64 = 4;
 const LATE_SHARE: usize = 4;
 /// An offer that sat in a queue is called late only when it arrives, so it is kept for this many windows.
 const KEPT_WINDOWS: u64 = 4;
+/// A try ends once the links hold this share of a round's offers more than before it. Relays complain
+/// only seconds later, and the queue then takes as long again to drain.
+const QUEUED_SHARE: usize = 8;
 /// Windows without trouble before one more lane is tried. Each failed try doubles it, up to the most.
 const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
@@ -31,6 +34,9 @@ pub struct LaneLimit {
     overdue: usize,
     /// Receipts were late in this window, so complaints may be too.
     was_crowded: bool,
+    /// The most offers that the links have held in this window, and that they may hold in a try.
+    queued: usize,
+    queue_bound: usize,
     calm_windows: u32,
     failed_tries: u32,
     is_trying: bool,
@@ -43,7 +49,7 @@ impl LaneLimit {
     pub fn lanes(&mut self, round: Round, listed: u16) -> u16 {
         if std::mem::replace(&mut self.window, round.0 / WINDOW_ROUNDS) < self.window {
             self.judge(listed);
-        } else if self.is_trying && self.is_troubled() {
+        } else if self.is_trying && (self.is_troubled() || self.queued > self.queue_bound) {
             self.end_try(listed);
         }
         self.limit.unwrap_or(listed).min(listed)
@@ -82,6 +88,18 @@ impl LaneLimit {
         }
     }
 
+    /// Whether [`Self::handle_queues`] matters now. Most agents never need to ask their links.
+    pub fn wants_queues(&self) -> bool {
+        self.limit.is_some() || self.is_trying
+    }
+
+    /// The bytes that each link has yet to deliver, when an offer takes `offer_bytes` in all. The
+    /// fullest link is left out, since its relay may be dead or lying.
+    pub fn handle_queues(&mut self, queues: impl Iterator<Item = usize>, offer_bytes: usize) {
+        let (all, most) = queues.fold((0, 0), |(all, most), it| (all + it, it.max(most)));
+        self.queued = self.queued.max((all - most) / offer_bytes.max(1));
+    }
+
     /// Many replicas' receipts are late together. That takes no lanes, but none come back meanwhile.
     pub fn handle_crowded(&mut self) {
         self.was_crowded = true;
@@ -103,6 +121,8 @@ impl LaneLimit {
         let is_thin = self.late * LATE_SHARE > self.made;
         // A want of complaints means nothing if no offer went, or no complaint could come.
         let is_calm = self.made > 0 && !self.was_crowded && !self.is_troubled();
+        let each_round = self.made / WINDOW_ROUNDS as usize;
+        self.queue_bound = std::mem::take(&mut self.queued) + (each_round / QUEUED_SHARE).max(1);
         (self.made, self.late, self.overdue, self.was_crowded) = (0, 0, 0, false);
         (self.offers).retain(|_, (window, ..)| *window + KEPT_WINDOWS > self.window);
         let lanes = self.limit.unwrap_or(listed);
@@ -192,6 +212,25 @@ mod tests {
         let settled = &lanes[lanes.iter().position(|lanes| *lanes == 3).unwrap()..];
         assert!(settled.contains(&4) && settled.iter().all(|lanes| *lanes >= 3));
         assert!(settled.windows(2).all(|pair| pair != [4, 4]));
+    }
+
+    #[test]
+    fn a_try_ends_when_several_links_back_up_before_any_relay_complains() {
+        let tried = |queues: [usize; 2]| {
+            let limit = &mut LaneLimit::default();
+            run(limit, 0..16, |_| 4);
+            Vec::from_iter((16..200).map(|round| {
+                let lanes = run(limit, round..round + 1, |_| 0)[0];
+                limit.handle_queues(
+                    queues.map(|it| it * usize::from(lanes > 1)).into_iter(),
+                    1000,
+                );
+                lanes
+            }))
+        };
+        let lanes = tried([5000, 5000]);
+        assert!(lanes.contains(&2) && lanes.windows(2).all(|pair| pair.contains(&1)));
+        assert_eq!(tried([50_000, 0]).last(), Some(&8));
     }
 
     #[test]

@@ -355,6 +355,11 @@ impl Links {
                 _ => self.outputs.push_back(Output::Offer(relay, frame)),
             }
         }
+        if self.lanes.wants_queues() {
+            let all = self.directories.at(round).relays.iter();
+            let queues = all.map(|relay| transport.state(relay.id).queued_bytes);
+            self.lanes.handle_queues(queues, bytes);
+        }
         if let Some(follower) = self.followers.of(shard) {
             follower.handle_offer(round);
         }
