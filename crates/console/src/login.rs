@@ -74,7 +74,7 @@ struct Credentials {
 pub fn guard(agent: Agent, api: Router) -> Router {
     let gate = Arc::new(Gate {
         agent,
-        cookie_name: format!("lantern-{:08x}", rand::random::<u32>()),
+        cookie_name: format!("lantern-{:08x}", fresh::rng().random::<u32>()),
         sessions: Mutex::default(),
         tries: Mutex::default(),
     });

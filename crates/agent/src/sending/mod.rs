@@ -5,7 +5,7 @@ pub mod budget;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_notification::{Alert, Content, Priority};
-use lantern_protocol::{Bucket, Settings};
+use lantern_protocol::{Bucket, Settings, fresh};
 use lantern_sending::{Notification, Recipients, Sender};
 use rayon::prelude::*;
 
@@ -87,7 +87,7 @@ pub fn withdraw(sender: &mut Sender, alert: &Stored, roster: &Roster) {
 /// Signs for the few buckets that can least wait, on up to `threads` threads.
 pub fn refill(sender: &mut Sender, source: &Source, threads: usize) -> Result<(), Error> {
     let buckets = (PIECE_COLUMNS / sender.lanes().max(1)).max(2) * threads;
-    let run = |refill: lantern_sending::Refill| refill.run(source, &mut rand::rng());
+    let run = |refill: lantern_sending::Refill| refill.run(source, &mut fresh::rng());
     sender.refill(buckets, now_ms(), |refills, priority| {
         let drafted: Result<Vec<_>, Error> = match priority {
             // An express alert is signed here, so that it never queues behind another agent's surge.

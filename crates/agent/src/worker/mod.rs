@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::Priority;
-use lantern_protocol::{Directories, Identity, PublicKey, Settings};
+use lantern_protocol::{Directories, Identity, PublicKey, Settings, fresh};
 use lantern_sending::{Handoff, Notification, Sender};
 
 use crate::links::Notice;
@@ -111,7 +111,7 @@ impl Worker {
                 directories.at_time(now_ms()).clone(),
                 &device,
                 handoff.clone(),
-                &mut rand::rng(),
+                &mut fresh::rng(),
             ),
             store,
             options,

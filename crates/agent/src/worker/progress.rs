@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use lantern_notification::AlertId;
+use lantern_protocol::fresh;
 use lantern_sending::{Notification, Sender};
 use roaring::RoaringBitmap;
 
@@ -207,7 +208,7 @@ impl Worker {
             directory,
             &self.device,
             self.handoff.clone(),
-            &mut rand::rng(),
+            &mut fresh::rng(),
         );
         self.keys.cohorts.handle_reset();
         for number in self.outbox.reset() {
