@@ -36,8 +36,8 @@ recipients. Otherwise it was a former holder's, or its holder lost her phone bef
 ## The question
 
 A better guess was no cure: a married name and a next tenant can look the same. So any difference that can be seen is asked about, case included, and one answer covers many.
-Two limits were chosen on paper. A first name for someone who had none is no change, since there is nothing to differ from, and programs that enrol first and describe later would all
-break. And an answer counts only where there is a question, or `renamed: "new"` on every entry of a nightly sync would cut off every phone.
+We first let any nameless entry take a name unasked, as having nothing to differ from. But a flat that is listed as vacant for a month then passes its phone on, so only
+an entry with no phone, invitation or opt-out does. An answer counts only where there is a question, or `renamed: "new"` on every entry of a nightly sync would cut off every phone.
 
 ## Opt-outs
 

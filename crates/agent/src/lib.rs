@@ -38,7 +38,7 @@ pub use outbox::alert::{
 };
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
-pub use roster::names::{group_key, is_renamed, search_key};
+pub use roster::names::{group_key, search_key};
 pub use roster::person::{
     Answered, Arrival, Change, Enrolment, Group, Invited, Listed, MAX_PEOPLE, Named, Others,
     PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,

@@ -105,6 +105,22 @@ fn nothing_passes_to_the_next_tenant_though_the_last_had_no_phone_left() {
 }
 
 #[test]
+fn a_phone_or_an_opt_out_passes_to_no_name_unasked_by_way_of_none() {
+    let her = Organizer::start();
+    her.import("id,name\nbare,\n4B,\n5A,Okafor\n", "").unwrap();
+    her.enrol("4B");
+    her.run("opt-out 5A");
+    her.run("remove 5A");
+    her.run("add 5A");
+    for id in ["4B", "5A"] {
+        her.refuses(&format!("add {id} --name Lopez"), "--renamed same");
+    }
+    let preview = her.preview("id,name\nbare,Li\n4B,Lopez\n5A,Berg\n", "");
+    assert_eq!(preview.renamed.count, 2);
+    her.run("add bare --name Li");
+}
+
+#[test]
 fn a_successor_who_opted_out_in_the_file_is_opted_out_too() {
     let her = Organizer::start();
     let list = |name| format!("id,name,unsubscribed\n4B,{name},yes\n");

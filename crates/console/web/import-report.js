@@ -104,7 +104,7 @@ export function describe({ changes, sample, updates, missing, ...report }, keeps
 function question({ id, old_id, old, new: name }) {
   const now = isolated(name || "nameless");
   if (old_id === null) return `Someone opted out under the id ${isolated(id)}, which is now ${now}`;
-  if (old_id === id) return `${isolated(id)} was ${isolated(old)}, and is now ${now}`;
+  if (old_id === id) return `${isolated(id)} was ${isolated(old || "nameless")}, and is now ${now}`;
   return `${isolated(old_id)} was ${isolated(old || "nameless")}, and the file has ${isolated(id)} for ${now}`;
 }
 

@@ -96,7 +96,12 @@ impl Roster {
         Ok((matching.len(), None))
     }
 
-    fn listed(&self, store: &Store, number: u32, mut record: Record) -> Result<Listed, Error> {
+    pub(super) fn listed(
+        &self,
+        store: &Store,
+        number: u32,
+        mut record: Record,
+    ) -> Result<Listed, Error> {
         let version = self.version(store, number, &record);
         let spelling = |name: &String| self.spelling(&group_key(name)).unwrap_or(name).to_owned();
         record.person.groups = record.person.groups.iter().map(spelling).collect();

@@ -19,11 +19,10 @@ pub(super) fn id_key(id: &str) -> String {
     }
 }
 
-/// Whether a name has changed in any way that can be seen. A first name for someone who had none
-/// changes no name, but erasing one does, or the next would pass unasked.
-pub fn is_renamed(old: &str, new: &str) -> bool {
+/// Whether two names differ in any way that can be seen.
+pub(super) fn look_different(old: &str, new: &str) -> bool {
     let seen = |name: &str| words(name.nfc().collect());
-    old != new && !old.trim().is_empty() && seen(old) != seen(new)
+    old != new && seen(old) != seen(new)
 }
 
 /// A text without its accents either, for finding one within another.
@@ -84,9 +83,9 @@ mod tests {
     fn every_visible_change_of_a_name_is_one() {
         let name = "María Garcia";
         for other in ["María Lopez", "Maria Garcia", "MARÍA GARCIA", "María", ""] {
-            assert!(is_renamed(name, other), "{other}");
+            assert!(look_different(name, other), "{other}");
         }
-        assert!(!is_renamed(name, " Mari\u{301}a  Garcia") && !is_renamed("", name));
+        assert!(!look_different(name, " Mari\u{301}a  Garcia"));
     }
 
     #[test]

@@ -27,10 +27,8 @@ pub struct OptOuts {
 /// Someone who opted out under the id that is being added.
 pub struct Namesake {
     pub number: u32,
-    /// The names are one.
+    /// They have one name, which is not empty.
     pub has_the_name: bool,
-    /// Or one of the two has no name to differ by.
-    pub may_have_the_name: bool,
 }
 
 impl OptOuts {
@@ -67,12 +65,11 @@ impl OptOuts {
             return Ok(found);
         }
         let mut note = |number, name: Option<Tag>| {
-            let has_the_name = name == Some(name_tag(store, &person.name));
-            let is_blank = person.name.is_empty() || name == Some(name_tag(store, ""));
+            let has_the_name =
+                !person.name.is_empty() && name == Some(name_tag(store, &person.name));
             found.push(Namesake {
                 number,
-                has_the_name: has_the_name && !is_blank,
-                may_have_the_name: has_the_name || is_blank,
+                has_the_name,
             });
         };
         let key = id_key(&person.id);
@@ -97,7 +94,9 @@ impl OptOuts {
         let namesakes = self.namesakes(store, person)?;
         Ok(match () {
             () if namesakes.is_empty() => Arrival::Willing,
-            () if namesakes.iter().any(|it| it.may_have_the_name) => Arrival::OptedOut,
+            // Her name is asked about when she is given one.
+            () if person.name.is_empty() => Arrival::OptedOut,
+            () if namesakes.iter().any(|it| it.has_the_name) => Arrival::OptedOut,
             () => Arrival::Undecided,
         })
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lantern_notification::Pair;
 use serde::{Deserialize, Serialize};
 
-use super::names::{group_key, search_key};
+use super::names::{group_key, look_different, search_key};
 use super::uid::Uid;
 use crate::error::Error;
 
@@ -205,6 +205,15 @@ impl Default for PeopleQuery {
             from: 0,
             limit: 100,
         }
+    }
+}
+
+impl Listed {
+    /// Whether the organizer must say who has this name. Only a bare entry takes its first name unasked.
+    pub fn is_renamed_to(&self, name: &str) -> bool {
+        let is_bare =
+            self.person.name.is_empty() && self.stage == Stage::NotInvited && !self.opted_out;
+        !is_bare && look_different(&self.person.name, name)
     }
 }
 

@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::index::Roster;
-use super::names::is_renamed;
-use super::person::{Arrival, Change, Person};
+use super::person::{Arrival, Change, Listed, Person};
 use super::rows::{self, Record};
 use crate::error::{Affected, Error};
 use crate::store::{Store, unless_damaged};
@@ -66,15 +65,20 @@ impl Roster {
     ) -> Result<Vec<Change>, Error> {
         let mut changes = Vec::new();
         for upsert in upserts {
-            let known = self.holder(store, &upsert)?;
+            let (number, known) = self.holder(store, &upsert)?;
             let person = upsert.person;
-            let question = match &known {
-                Some(known) => is_renamed(&known.name, &person.name)
-                    .then(|| format!("was \u{201c}{}\u{201d}", known.name)),
-                None => (self.opt_outs.arrival(store, &person)? == Arrival::Undecided)
+            let question = match (number, known) {
+                (None, _) => (self.opt_outs.arrival(store, &person)? == Arrival::Undecided)
                     .then(|| "someone opted out under this id".into()),
+                (_, known) => (known.filter(|it| it.is_renamed_to(&person.name))).map(|it| {
+                    match &*it.person.name {
+                        "" => "had no name".into(),
+                        name => format!("was \u{201c}{name}\u{201d}"),
+                    }
+                }),
             };
-            let from = known.map(|it| it.id).filter(|id| *id != person.id);
+            let from = number.and_then(|it| self.id(it));
+            let from = from.filter(|id| *id != person.id).map(str::to_owned);
             // An answer to no question must not cut off a whole list's phones.
             match (question, upsert.renamed, from) {
                 (Some(reason), None, _) => undecided.add(&person.id, &person.name, reason),
@@ -89,15 +93,20 @@ impl Roster {
         Ok(changes)
     }
 
-    /// Whose details would be replaced, if she is as the caller last saw her.
-    fn holder(&self, store: &Store, upsert: &Upsert) -> Result<Option<Person>, Error> {
+    /// Whose details would be replaced, if she is as the caller last saw her. Of a damaged entry,
+    /// only the number.
+    fn holder(
+        &self,
+        store: &Store,
+        upsert: &Upsert,
+    ) -> Result<(Option<u32>, Option<Listed>), Error> {
         let id = &upsert.person.id;
         let conflict = |what: &str| Err(Error::Conflict(format!("{id:?} {what}")));
         let number = self.number(upsert.uid.as_ref().unwrap_or(id)).ok();
         let version = upsert.version.as_deref();
         let Some(number) = number else {
             return match (&upsert.uid, version) {
-                (None, None | Some(NO_VERSION)) => Ok(None),
+                (None, None | Some(NO_VERSION)) => Ok((None, None)),
                 _ => conflict("has been removed since you read their details"),
             };
         };
@@ -105,10 +114,11 @@ impl Roster {
             return conflict("is already someone's id");
         }
         let Some(record) = unless_damaged(rows::record(store, number))? else {
-            return Ok(self.id(number).map(|id| Person::with_id(id.into())));
+            return Ok((Some(number), None));
         };
-        match version.is_none_or(|it| it == self.version(store, number, &record)) {
-            true => Ok(Some(record.person)),
+        let known = self.listed(store, number, record)?;
+        match version.is_none_or(|it| it == known.version) {
+            true => Ok((Some(number), Some(known))),
             false => conflict("has been changed since you read their details; read them again"),
         }
     }

@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use lantern_agent::http::{Client, ClientError, CutOffs, Invitations, OptOuts};
 use lantern_agent::{
     Answered, Group, Invited, Listed, NO_VERSION, Named, Others, PeoplePage, PeopleQuery, Person,
-    Renamed, ReplyOutcome, Stage, Upsert, Upserted, group_key, is_renamed,
+    Renamed, ReplyOutcome, Stage, Upsert, Upserted, group_key,
 };
 use lantern_notification::find_codes;
 use serde_json::Value;
@@ -271,18 +271,19 @@ fn edit(
     ensure!(!id.is_empty(), "an id cannot be empty");
     let escaped: String = id.bytes().map(|byte| format!("%{byte:02X}")).collect();
     let found = client.get::<Listed>(&format!("people/{escaped}"), &());
-    let (mut person, uid, version) = match found {
-        Err(ClientError::Problem(problem)) if problem.status == 404 => {
-            (Person::with_id(id.into()), None, NO_VERSION.into())
-        }
-        found => found.map(|it| (it.person, Some(it.uid), it.version))?,
+    let known = match found {
+        Err(ClientError::Problem(problem)) if problem.status == 404 => None,
+        found => Some(found?),
     };
-    if let Some(name) = name {
-        if renamed == Some(Renamed::New) && is_renamed(&person.name, &name) {
-            person = Person::with_id(person.id);
-        }
-        person.name = name;
-    }
+    let is_successor = |it: &Listed| {
+        renamed == Some(Renamed::New) && name.as_ref().is_some_and(|name| it.is_renamed_to(name))
+    };
+    let (mut person, uid, version) = match known {
+        None => (Person::with_id(id.into()), None, NO_VERSION.into()),
+        Some(it) if is_successor(&it) => (Person::with_id(it.person.id), Some(it.uid), it.version),
+        Some(it) => (it.person, Some(it.uid), it.version),
+    };
+    person.name = name.unwrap_or(person.name);
     change(&mut person);
     let upsert = Upsert {
         person,

@@ -6,7 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use lantern_agent::{
     Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Renamed, Stage,
-    group_key, is_renamed,
+    group_key,
 };
 
 use super::identity::Twins;
@@ -251,8 +251,7 @@ impl Comparison<'_> {
         let before = &known.person;
         let stays = before.id == entry.person.id
             && (before.name == entry.person.name
-                || !is_renamed(
-                    &before.name,
+                || !known.is_renamed_to(
                     &self
                         .list
                         .update(before.clone(), self.list.entry(index)?)

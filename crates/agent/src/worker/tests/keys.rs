@@ -26,7 +26,7 @@ fn with_groups() -> Bench {
     bench.restart();
     bench
         .worker()
-        .upsert((0..PEOPLE).map(person).collect())
+        .upsert((0..PEOPLE).map(person).map(steps::same).collect())
         .unwrap();
     bench.drain();
     bench

@@ -28,7 +28,10 @@ fn importing_again_updates_details_and_keeps_enrolment() {
         person("x", "Xu", "north"),
     ];
     assert_eq!(
-        bench.worker().upsert(first).unwrap(),
+        bench
+            .worker()
+            .upsert(first.into_iter().map(steps::same).collect())
+            .unwrap(),
         Upserted {
             added: 1,
             updated: 2,
@@ -75,7 +78,10 @@ fn importing_again_updates_details_and_keeps_enrolment() {
 fn people_are_paged_searched_and_filtered() {
     let mut bench = Bench::new(3);
     let people = (0..10).map(|id| person(&id.to_string(), ["Éva", "Bo"][id % 2], "all"));
-    bench.worker().upsert(people.collect()).unwrap();
+    bench
+        .worker()
+        .upsert(people.map(steps::same).collect())
+        .unwrap();
     let mut query = PeopleQuery {
         search: Some("éV".into()),
         enrolled: Some(false),
@@ -180,7 +186,11 @@ fn the_folder_shows_no_name_text_or_key() {
     let mut bench = Bench::new(1);
     bench
         .worker()
-        .upsert(vec![person("0", "Ana Lighthouse", "harbour tenants")])
+        .upsert(vec![steps::same(person(
+            "0",
+            "Ana Lighthouse",
+            "harbour tenants",
+        ))])
         .unwrap();
     let alert = bench.send(to("0", "meet at the pier")).unwrap().alert;
     let (disk, member) = (bench.disk(), bench.phones["0"].key.public());
@@ -262,7 +272,7 @@ fn an_alert_follows_its_person_to_a_new_id_and_not_to_the_old_ids_next_holder() 
     let alert = bench.sent(steps::later(to("0", "your hearing"), steps::SOON_MS));
     let moved = Upsert {
         uid: Some(bench.worker().person("0").unwrap().uid),
-        ..person("7C", "Garcia", "north").into()
+        ..steps::same(person("7C", "Garcia", "north"))
     };
     bench.worker().upsert(vec![moved]).unwrap();
     bench.put("0", "Lopez", &[]);

@@ -68,7 +68,7 @@ fn merge_fields_are_tried_in_slices_and_nobody_is_skipped() {
     };
     bench
         .worker()
-        .upsert((0..2_099).map(named).collect())
+        .upsert((0..2_099).map(named).map(steps::same).collect())
         .unwrap();
     let tried = |bench: &mut Bench| {
         let mut submission = Submission::from(Draft {
@@ -89,7 +89,10 @@ fn merge_fields_are_tried_in_slices_and_nobody_is_skipped() {
     let submission = tried(&mut bench);
     assert!(is_refused_for("2099", &mut bench, submission));
 
-    bench.worker().upsert(vec![named(2_099)]).unwrap();
+    bench
+        .worker()
+        .upsert(vec![steps::same(named(2_099))])
+        .unwrap();
     let submission = tried(&mut bench);
     let preview = bench.preview(submission).unwrap();
     assert_eq!(
