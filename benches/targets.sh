@@ -9,6 +9,8 @@
 # KEEP names a folder for the workloads and results.
 set -euo pipefail
 
+slice=${SLICE:-1}
+relays=$((48 / slice > 8 ? 48 / slice : 8))
 groups="citywide --groups --probes 100"
 one="citywide --senders one --busy-members 0 --probes 100"
 full="--lossy --full-uplinks --mesh-mbit ${MESH_MBIT:-30}"
@@ -31,6 +33,9 @@ rows=(
     "restarted       | $groups | --restart-agents"
     "away            | $groups --away-percent 33 |"
     "second-wave     | $groups --second-wave 60 --probes-over 120 |"
+    "correction      | $groups --correction 10 |"
+    "lone-at-start   | $groups --probes-over 2 |"
+    "outage          | silence --probes 100 --probes-over 1 --after 1 --faults-at 0 --kill $relays --restart-after 121 | --cold"
     "silence         | silence --probes 300 | --cold"
     "five-dead       | citywide --probes 300 --kill 5 | --cold"
     "rota            | citywide --probes 100 | --cold --selection rota"
@@ -71,8 +76,6 @@ fi
 
 folder=${KEEP:-$(mktemp -d)}
 [[ -n ${KEEP:-} ]] || trap 'rm -rf "$folder"' EXIT
-slice=${SLICE:-1}
-relays=$((48 / slice > 8 ? 48 / slice : 8))
 
 status=0
 for name in "${names[@]}"; do

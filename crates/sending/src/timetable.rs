@@ -19,6 +19,9 @@ const AGE_SHARE: u64 = 8;
 const LONGEST_WINDOW: Duration = Duration::from_secs(240);
 /// Nobody waits for a key, so its first windows are this long.
 const KEY_WINDOW: Duration = Duration::from_secs(60);
+/// People schedule alerts for the same few times, so those start with windows of this many rounds.
+const ROUND_TIME_WINDOW_ROUNDS: u16 = 15;
+const ROUND_TIME_MS: u64 = 300_000;
 /// For this long, what shows an express or urgent alert has a try every three or four rounds.
 const PRESSING_FOR: Duration = Duration::from_secs(3600);
 /// The share of rounds that have one, times 2³². It is 1 in 3.618, which no simple fraction is near,
@@ -40,6 +43,18 @@ pub enum Rank {
     Key,
 }
 
+/// How close together a timetable's first tries are.
+#[derive(Clone, Copy, Debug)]
+pub enum Opening {
+    /// One in every round.
+    Prompt,
+    /// For an alert that was scheduled and is not urgent. If its time is a round one, such as the hour,
+    /// it has one try in each half minute: many organizers' would otherwise fill the same pages.
+    Scheduled,
+    /// For a key that has waited a secret time with this mean.
+    Key(Duration),
+}
+
 /// So many columns of one rank in one bucket.
 #[derive(Clone, Copy, Debug)]
 pub struct Need {
@@ -53,6 +68,8 @@ pub struct Need {
 pub struct Timetables {
     pub send_ms: u64,
     lanes: u16,
+    /// In rounds.
+    least_window: u16,
     /// In order of bucket.
     runs: Vec<Run>,
 }
@@ -121,6 +138,20 @@ impl Rank {
     }
 }
 
+impl Opening {
+    /// The first window's length, in rounds.
+    pub fn least_window(self, send_ms: u64, round_ms: u64) -> u16 {
+        match self {
+            Self::Scheduled if send_ms.is_multiple_of(ROUND_TIME_MS) => ROUND_TIME_WINDOW_ROUNDS,
+            Self::Prompt | Self::Scheduled => 1,
+            Self::Key(mean_delay) => {
+                let rounds = rounds_in(KEY_WINDOW.min(mean_delay), round_ms);
+                rounds.try_into().unwrap_or(u16::MAX)
+            }
+        }
+    }
+}
+
 /// How many of her `listed` lanes count at the full pace.
 pub fn usable_lanes(directory: &Directory, listed: u16) -> u16 {
     match directory.selection() {
@@ -135,13 +166,14 @@ impl Bookings {
         &mut self,
         directory: &Directory,
         listed_lanes: u16,
-        send_ms: u64,
+        (send_ms, opening): (u64, Opening),
         needs: impl IntoIterator<Item = Need>,
     ) -> Timetables {
         self.latest_ms = self.latest_ms.max(send_ms);
         let mut booked = Timetables {
             send_ms,
             lanes: usable_lanes(directory, listed_lanes).max(1),
+            least_window: opening.least_window(send_ms, directory.settings.round_ms.into()),
             runs: Vec::new(),
         };
         for need in needs.into_iter().filter(|it| it.columns > 0) {
@@ -211,20 +243,8 @@ impl Timetables {
         Tries {
             start: self.start(directory, bucket),
             lanes: self.lanes,
-            least_window: 1,
+            least_window: self.least_window,
             runs: runs.into(),
-        }
-    }
-
-    /// As [`Self::tries`], for a key that has waited a secret time with this mean.
-    pub fn key_tries(&self, directory: &Directory, bucket: Bucket, mean_delay: Duration) -> Tries {
-        let rounds = rounds_in(
-            KEY_WINDOW.min(mean_delay),
-            directory.settings.round_ms.into(),
-        );
-        Tries {
-            least_window: rounds.try_into().unwrap_or(u16::MAX),
-            ..self.tries(directory, bucket)
         }
     }
 
@@ -294,8 +314,8 @@ impl Tries {
         let least = u64::from(self.least_window);
         let longest = rounds_in(LONGEST_WINDOW, dice.round_ms).max(least);
         let pressing = match run.rank {
-            Rank::Express | Rank::Urgent => rounds_in(PRESSING_FOR, dice.round_ms),
-            Rank::Text | Rank::Following | Rank::Key => 0,
+            Rank::Express | Rank::Urgent if least == 1 => rounds_in(PRESSING_FOR, dice.round_ms),
+            _ => 0,
         };
         let mut age = round.0.saturating_sub(due.0);
         loop {

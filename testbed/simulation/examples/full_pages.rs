@@ -15,7 +15,7 @@ use lantern_notification::{Alert, AlertId, COHORT_MEMBERS, Content, Kind, Packer
 use lantern_protocol::committee::{MIN_COLUMNS, most_lanes};
 use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{Bucket, Directory, Round, Settings, founding, sizing};
-use lantern_sending::{Bookings, Dice, Need, Rank, Tries};
+use lantern_sending::{Bookings, Dice, Need, Opening, Rank, Tries};
 use lantern_workload::Recipe;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -44,6 +44,15 @@ struct Options {
     /// The share of sends that are scheduled on the hour.
     #[arg(long, default_value_t = 50)]
     on_the_hour_percent: u32,
+    /// As when a program sends them on the hour, and the agent is not told beforehand.
+    #[arg(long)]
+    prompt: bool,
+    /// Notifications in the day, for each thousand members.
+    #[arg(long, default_value_t = 50)]
+    per_thousand: u32,
+    /// How many of the buckets to play.
+    #[arg(long, default_value_t = 256)]
+    buckets: u16,
     #[arg(long, default_value_t = sizing::DEFAULT_UPLINK_MBIT)]
     fit_mbit: u32,
     /// Every page is a budget's smallest, as it is until claims have raised the pace.
@@ -74,6 +83,7 @@ struct Day {
     /// What the adversary's lanes leave of a page.
     room: usize,
     lanes: Vec<usize>,
+    sends: usize,
     buckets: BTreeMap<Bucket, Vec<Job>>,
 }
 
@@ -92,8 +102,9 @@ fn day(options: &Options, seed: u64) -> Day {
         &mut StdRng::seed_from_u64(seed),
     );
     let recipe = format!(
-        "workload day --seed {seed} --members {members} --organizers {}",
-        options.organizers
+        "workload day --seed {seed} --members {members} --organizers {} --notifications {}",
+        options.organizers,
+        members / 1000 * options.per_thousand
     );
     let workload = Recipe::parse_from(recipe.split(' '))
         .generate()
@@ -114,10 +125,14 @@ fn day(options: &Options, seed: u64) -> Day {
         (members.iter()).for_each(|it| *counts.entry(bucket(it)).or_default() += 1);
         counts
     };
-    let mut sends: Vec<(u64, usize, Need)> = Vec::new();
+    let mut sends: Vec<(u64, Opening, usize, Need)> = Vec::new();
     for send in &workload.sends {
         let is_scheduled = rng.random_ratio(options.on_the_hour_percent, 100);
         let at_ms = send.at_ms - u64::from(is_scheduled) * (send.at_ms % HOUR_MS);
+        let opening = match is_scheduled && !send.urgent && !options.prompt {
+            true => Opening::Scheduled,
+            false => Opening::Prompt,
+        };
         let content = Content::new(AlertId(0), Kind::Safety, START_MS, &send.text);
         let (alert, to) = (
             Alert::new(content).expect("a text"),
@@ -132,6 +147,7 @@ fn day(options: &Options, seed: u64) -> Day {
             let columns = alert.estimated_columns(count, width) as u32;
             (
                 at_ms,
+                opening,
                 organizers[&send.organizer],
                 Need {
                     bucket,
@@ -160,26 +176,33 @@ fn day(options: &Options, seed: u64) -> Day {
                         rank: Rank::Key,
                         columns: 1,
                     };
-                    (made_ms + delay.as_millis() as u64, organizer, need)
+                    (
+                        made_ms + delay.as_millis() as u64,
+                        Opening::Key(KEY_DELAY),
+                        organizer,
+                        need,
+                    )
                 }));
             }
         }
     }
+    sends.retain(|it| it.3.bucket.0 < options.buckets);
     sends.sort_by_key(|it| it.0);
     let mut bookings = vec![Bookings::default(); lanes.len()];
     let mut buckets = BTreeMap::<_, Vec<_>>::new();
-    for (at_ms, organizer, need) in sends {
-        let booked =
-            bookings[organizer].book(directory, lanes[organizer], START_MS + at_ms, [need]);
+    for (at_ms, opening, organizer, need) in sends {
+        let booked = bookings[organizer].book(
+            directory,
+            lanes[organizer],
+            (START_MS + at_ms, opening),
+            [need],
+        );
         let is_key = need.rank == Rank::Key;
         buckets.entry(need.bucket).or_default().push(Job {
             organizer,
             is_key,
             columns: need.columns as usize,
-            tries: match is_key {
-                true => booked.key_tries(directory, need.bucket, KEY_DELAY),
-                false => booked.tries(directory, need.bucket),
-            },
+            tries: booked.tries(directory, need.bucket),
         });
     }
     let page = if options.at_rest {
@@ -195,6 +218,7 @@ fn day(options: &Options, seed: u64) -> Day {
         directory: Directory::clone(directory),
         room: (page - most).into(),
         lanes: lanes.into_iter().map(|it| it.min(most).into()).collect(),
+        sends: workload.sends.len(),
         buckets,
     }
 }
@@ -247,7 +271,10 @@ fn main() {
         let day = planted::with(&flaws, || day(&options, seed));
         if seed == options.seed {
             let Settings { pace, buckets, .. } = day.directory.settings;
-            print!("{buckets} buckets, {pace} columns, room for {}", day.room);
+            print!(
+                "{buckets} buckets, {pace} columns, room for {}, {} sends",
+                day.room, day.sends
+            );
         }
         alerts += day
             .buckets

@@ -11,8 +11,8 @@ use lantern_protocol::founding::Local;
 use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{
-    Batch, Bookings, Dice, LinkState, Links, Notice, Notification, Now, Output, Recipients, Sender,
-    Source, Timetables, Transport, Trouble,
+    Batch, Bookings, Dice, LinkState, Links, Notice, Notification, Now, Opening, Output,
+    Recipients, Sender, Source, Timetables, Transport, Trouble,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -172,7 +172,10 @@ impl Agent {
         let columns = |n| alert.estimated_columns(n, directory.settings.column_bytes.into());
         let unsaved = self.unsaved(number);
         let needs = (unsaved.iter()).flat_map(|(bucket, it)| it.needs(*bucket, priority, columns));
-        let timetables = self.disk.bookings.book(directory, lanes, send_ms, needs);
+        let timetables =
+            self.disk
+                .bookings
+                .book(directory, lanes, (send_ms, Opening::Prompt), needs);
         self.disk.alerts.push((alert, priority, timetables));
         self.enqueue(number);
     }

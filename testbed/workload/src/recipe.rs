@@ -72,6 +72,9 @@ pub struct Recipe {
     /// Send everything again, with new texts, this many seconds later.
     #[arg(long, value_name = "SECONDS")]
     pub second_wave: Option<u32>,
+    /// The largest organizer writes urgently to her whole roster this many seconds after the sends.
+    #[arg(long, value_name = "SECONDS")]
+    pub correction: Option<u32>,
     /// Leave this many seconds of quiet before the sends.
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub after: u32,

@@ -202,6 +202,10 @@ impl Writer<'_> {
         if recipe.groups {
             self.workload.add_groups(&mut self.rng);
         }
+        if let Some(later) = recipe.correction {
+            let (at_ms, roster) = (u64::from(later) * 1000, self.workload.roster(0).to_vec());
+            self.add_send(at_ms, 0, roster, true, &recipe.text_bytes);
+        }
         let sends = &mut self.workload.sends;
         let probes = sends.split_off(surge);
         if let Some(later) = recipe.second_wave {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lantern_notification::AlertId;
 use lantern_protocol::Directory;
-use lantern_sending::{Bookings, Need, Timetables};
+use lantern_sending::{Bookings, Need, Opening, Timetables};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
@@ -80,11 +80,11 @@ impl Booked {
         &mut self,
         (number, id): (u32, AlertId),
         (directory, lanes): (&Directory, u16),
-        (send_ms, now_ms): (u64, u64),
+        (send_ms, opening, now_ms): (u64, Opening, u64),
         needs: Vec<Need>,
     ) -> Timetables {
         let send_ms = send_ms.max(self.queues.since_ms.min(now_ms));
-        let booked = (self.bookings(now_ms)).book(directory, lanes, send_ms, needs);
+        let booked = (self.bookings(now_ms)).book(directory, lanes, (send_ms, opening), needs);
         self.unwritten.insert(number, Entry(id, booked.clone()));
         self.is_changed = true;
         booked

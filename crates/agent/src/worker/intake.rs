@@ -1,6 +1,9 @@
 //! Accepting or refusing drafts, and saying what one would do.
 
+use lantern_protocol::Selection;
+
 use super::Worker;
+use super::timetables::opening;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::submission::Submission;
 use crate::outbox::{Counts, Stored};
@@ -246,7 +249,12 @@ impl Worker {
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
         let rounds = delay + columns.div_ceil(lanes.into()) as u64;
-        Ok(rounds * u64::from(settings.round_ms))
+        let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
+        let window = match self.sender.directory().selection() {
+            Selection::Committee => opening.least_window(alert.send_ms, round_ms),
+            Selection::Rota => 1,
+        };
+        Ok((rounds + u64::from(window) - 1) * round_ms)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use lantern_notification::Packer;
 use lantern_protocol::fresh;
-use lantern_sending::{KeyDelivery, Need, Notification, Rank};
+use lantern_sending::{KeyDelivery, Need, Notification, Opening, Rank};
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -226,9 +226,13 @@ impl Worker {
                 rank: Rank::Key,
                 columns: 1,
             };
-            let booked =
-                (self.outbox.booked.bookings(now_ms)).book(directory, lanes, now_ms, [need]);
-            let tries = booked.key_tries(directory, bucket, delay);
+            let booked = (self.outbox.booked.bookings(now_ms)).book(
+                directory,
+                lanes,
+                (now_ms, Opening::Key(delay)),
+                [need],
+            );
+            let tries = booked.tries(directory, bucket);
             self.sender.enqueue_key(bucket, delivery, tries);
         }
     }

@@ -5,7 +5,7 @@
 
 use lantern_notification::AlertId;
 use lantern_protocol::{Bucket, RecordFormat};
-use lantern_sending::{Recipients, Timetables};
+use lantern_sending::{Opening, Recipients, Timetables};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -96,7 +96,11 @@ impl Worker {
         let mut versions = self.directories.iter();
         let short = versions.find(|it| it.settings.record_format == RecordFormat::Short);
         let usable_ms = short.map_or(0, |it| it.settings.round_start_ms(it.activation));
-        let times = (send_ms.max(usable_ms.min(now_ms)), now_ms);
+        let times = (
+            send_ms.max(usable_ms.min(now_ms)),
+            opening(alert, send_ms),
+            now_ms,
+        );
         let booked = &mut self.outbox.booked;
         Ok(booked.book(
             (number, alert.id),
@@ -104,5 +108,13 @@ impl Worker {
             times,
             needs.collect(),
         ))
+    }
+}
+
+/// An alert that goes as it is accepted, or is renewed, starts at the very time that it is booked for.
+pub(super) fn opening(alert: &Stored, send_ms: u64) -> Opening {
+    match !alert.urgent && send_ms == alert.send_ms && alert.started_ms != Some(send_ms) {
+        true => Opening::Scheduled,
+        false => Opening::Prompt,
     }
 }

@@ -168,6 +168,9 @@ impl<'a> Evidence<'a> {
             wait_lone_live: waits((workload, absences), deliveries, |row| {
                 row.live && is_lone(workload, row)
             }),
+            wait_urgent: waits((workload, absences), deliveries, |row| {
+                row.send.is_some_and(|it| workload.sends[it].urgent) && !is_lone(workload, row)
+            }),
             wait_small_organizers: waits((workload, absences), deliveries, |row| {
                 let by = |send: usize| small.contains(&workload.sends[send].organizer);
                 row.send.is_some_and(by) && !is_lone(workload, row)

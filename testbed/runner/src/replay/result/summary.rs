@@ -36,6 +36,7 @@ pub struct Summary {
     pub wait_all: Waits,
     pub wait_live: Waits,
     pub wait_lone_live: Waits,
+    pub wait_urgent: Waits,
     pub wait_small_organizers: Waits,
     pub wait_saved: Waits,
     pub saved_to_shown: Waits,
@@ -185,6 +186,7 @@ impl fmt::Display for Summary {
         writeln!(f, "wait, all: {}", self.wait_all)?;
         writeln!(f, "wait, live: {}", self.wait_live)?;
         writeln!(f, "wait, lone: {}", self.wait_lone_live)?;
+        writeln!(f, "wait, other urgent: {}", self.wait_urgent)?;
         writeln!(f, "wait, small organizers: {}", self.wait_small_organizers)?;
         writeln!(f, "until saved: {}", self.wait_saved)?;
         writeln!(f, "saved to shown: {}", self.saved_to_shown)?;
