@@ -44,6 +44,15 @@ impl Stamper {
         self.answered.remove(&relay);
     }
 
+    /// So that a change just before a clean stop is witnessed too.
+    pub fn stop(&self, peers: &Peers) {
+        self.answered.iter().for_each(|it| self.send(*it, peers));
+    }
+
+    fn send(&self, relay: RelayId, peers: &Peers) {
+        peers.send(relay, &ToRelay::Stamp(self.stamps.seal()));
+    }
+
     pub fn tick(&mut self, peers: &Peers) {
         self.answered.retain(|relay| peers.is_linked(*relay));
         if let (1.., relays) = peers.counts() {
@@ -55,7 +64,7 @@ impl Stamper {
         let mut later = self.answered.range((self.last, Bound::Unbounded));
         if let Some(relay) = later.next().or(self.answered.first()) {
             self.last = Bound::Excluded(*relay);
-            peers.send(*relay, &ToRelay::Stamp(self.stamps.seal()));
+            self.send(*relay, peers);
         }
     }
 }
