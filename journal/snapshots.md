@@ -38,10 +38,11 @@ Two guards, since either alone leaves something out.
 | Reseeding when a caller makes a generator | Some are kept for the life of the process |
 | A counter on the disk | The disk goes back with the memory, and a write for each column would show which are real |
 
+A snapshot also holds columns that were signed and had not gone. Offered in both lives, they would be seen twice, and so known for real. An agent whose wall
+clock has moved over 10 s since she last read it signs them all again. She offers nothing under a clock that is further out than that.
+
 ## What is left
 
-- A snapshot also holds things that were already drawn: signed columns that wait for an offer, a relay's noise for the next sum, and links' keys and packet
-  numbers. A copy that is resumed uses them a second time. Relays then see those columns twice, and so know them for real. Restart a resumed agent before
-  it reaches the network.
+- A relay's noise for its next sum, and links' keys and packet numbers, are drawn ahead, and a resumed copy uses them again. A link is the transport's to end.
 - If the kernel repeats and the clock agrees to the nanosecond, only the first guard holds.
 - No real hypervisor was tried. The tests copy a generator's state.

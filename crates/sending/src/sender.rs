@@ -11,12 +11,12 @@ use lantern_protocol::{
 };
 use rand::{CryptoRng, RngExt};
 
-use crate::Now;
 use crate::handoff::{Handoff, Plan, Taken};
 use crate::queue::{Backlog, KeyDelivery, Notification, PLANNED_ROUNDS, Queue, Recipients, Source};
 use crate::table::{Coming, Published, Table};
 use crate::timetable::{Dice, Timetables, Tries, usable_lanes};
 use crate::traffic::{leaves_out, outage_ms};
+use crate::{CLOCK_TOLERANCE_MS, Now};
 
 /// How much of a round a receipt may take. The rest is for making a copy before the next offer.
 const OVERDUE_TENTHS: u64 = 7;
@@ -53,6 +53,8 @@ pub struct Sender {
     offers: Vec<Option<(Round, u64)>>,
     /// How far the wall clock was last ahead of the steady one.
     wall_lead_ms: u64,
+    /// The wall clock at that reading.
+    read_ms: Option<u64>,
 }
 
 /// Someone who may see an alert that is not saved for her. The bucket says where a
@@ -112,6 +114,7 @@ impl Sender {
             planned: vec![None; settings.shards.into()],
             offers: vec![None; settings.shards.into()],
             wall_lead_ms: 0,
+            read_ms: None,
             directory: directory.clone(),
         };
         sender.adopt(&directory);
@@ -436,6 +439,14 @@ impl Sender {
 
     fn read(&mut self, now: Now) -> u64 {
         self.wall_lead_ms = now.unix_ms.wrapping_sub(now.steady_ms);
+        let last_ms = self.read_ms.replace(now.unix_ms);
+        // She may have been resumed from a snapshot, and then has offered these bytes in another life.
+        if last_ms.is_some_and(|last_ms| now.unix_ms > last_ms + CLOCK_TOLERANCE_MS) {
+            self.tables.iter_mut().for_each(Table::discard_ready);
+            for shard in self.directory.settings.all_shards() {
+                self.plan(shard, now.unix_ms);
+            }
+        }
         now.unix_ms
     }
 

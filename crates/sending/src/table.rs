@@ -186,6 +186,11 @@ impl Table {
         times_ms.filter(|time_ms| *time_ms > now_ms).min()
     }
 
+    /// Has every column that waits signed again.
+    pub fn discard_ready(&mut self) {
+        self.columns.iter_mut().for_each(|it| it.ready = None);
+    }
+
     pub fn cancel(&mut self, alert: AlertId) {
         self.queue.cancel(alert);
     }

@@ -88,3 +88,21 @@ fn in_a_mailing_only_urgent_alerts_and_other_kinds_go_express() {
         [20, 30, 50]
     );
 }
+
+#[test]
+fn an_agent_that_may_have_been_resumed_offers_nothing_that_it_signed_before() {
+    for (paused_ms, is_kept) in [(2000, true), (60_000, false)] {
+        let mut bench = Bench::new(1);
+        bench.send(to("0", "lone")).unwrap();
+        bench.work();
+        let (settings, round) = (bench.local.directory.settings.clone(), bench.round.next());
+        let (worker, mut now) = (bench.worker(), crate::worker::clock::read());
+        worker.sender.handle_time(now);
+        now.unix_ms += paused_ms;
+        worker.sender.handle_time(now);
+        let take = |shard| (worker.handoff).take((shard, round, None), 3, settings.column_bytes);
+        assert_eq!(settings.all_shards().find_map(take).is_some(), is_kept);
+        bench.drain();
+        assert_eq!(bench.texts("0"), ["lone"]);
+    }
+}
