@@ -1,6 +1,6 @@
 //! What bytes sent to a phone cost on a relay's uplink.
 
-use crate::{CertifiedPage, Settings};
+use crate::{CertifiedPage, Directory, Selection, Settings};
 
 /// A TLS 1.3 record's header, type and tag, and the most that it carries.
 const RECORD_HEADER_BYTES: usize = 22;
@@ -24,4 +24,20 @@ pub fn with_packets(bytes: usize) -> usize {
 pub fn stream_bytes_per_s(settings: &Settings) -> f64 {
     let page = with_packets(CertifiedPage::wire_bytes(settings, settings.pace));
     page as f64 * 1000.0 / f64::from(settings.round_ms)
+}
+
+/// About what each relay sends to relays and agents: its part of six copies of every offered column,
+/// and one copy of every page for the followers.
+pub fn mesh_kbit(directory: &Directory) -> u64 {
+    let (settings, lanes) = (
+        &directory.settings,
+        directory.organizers.iter().map(|it| it.lanes),
+    );
+    let offered = match directory.selection() {
+        Selection::Committee => lanes.map(u64::from).sum(),
+        Selection::Rota => u64::from(settings.pace),
+    };
+    let columns = 6 * offered / directory.relays.len().max(1) as u64 + u64::from(settings.pace);
+    let round_bytes = columns * u64::from(settings.column_bytes) * u64::from(settings.buckets);
+    8 * round_bytes / u64::from(settings.round_ms)
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use lantern_feed::{Load, follower};
 use lantern_link::Order;
 use lantern_protocol::{Release, Shard};
 use lantern_relay_core::ToPeer;
@@ -15,6 +16,9 @@ pub const SILENCE_LIMIT: Duration = Duration::from_secs(6);
 
 /// For directories and the budget's messages.
 pub const IN_ORDER: Order = Order::Within(0);
+
+/// Added to a shard's number, for its pages on their way to a follower.
+const FOLLOWING: u32 = 1 << 17;
 
 /// For a shard's Raft messages, or its receipts.
 pub fn in_shard_order(shard: Shard) -> Order {
@@ -35,6 +39,7 @@ pub enum Call {
     },
     Round(ToPeer),
     Budget(Bytes),
+    Follow(Shard, follower::Message),
 }
 
 impl Call {
@@ -43,6 +48,8 @@ impl Call {
             Self::Raft { shard, .. } => in_shard_order(*shard),
             Self::Budget(_) => IN_ORDER,
             Self::Ping { .. } | Self::Round(_) => Order::Any,
+            // Older pages chain only to the one that was sent before them.
+            Self::Follow(shard, _) => Order::Within(FOLLOWING + u32::from(shard.0)),
         }
     }
 }
@@ -52,8 +59,7 @@ impl Call {
 pub enum Reply {
     Pong {
         clock_ms: u64,
-        /// The percentage of the pace that its uplink carries.
-        share: u8,
+        load: Load,
     },
     /// The file of the version after the one that a ping named.
     Directory(Bytes),

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use lantern_feed::Load;
 use lantern_link::{Sender, Stats, encode};
-use lantern_protocol::RelayId;
-use lantern_serve::Share;
+use lantern_protocol::{Directory, RelayId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -21,7 +21,7 @@ pub struct Peer {
     pub sender: Sender,
     /// Its clock minus ours, give or take the time that a frame takes.
     pub clock_offset_ms: i64,
-    pub share: Share,
+    pub load: Load,
 }
 
 impl Peers {
@@ -50,11 +50,19 @@ impl Peers {
         linked.values().map(|peer| peer.clock_offset_ms).collect()
     }
 
-    /// What each of these relays can carry, for those that are linked.
-    pub fn shares(&self, relays: &[RelayId]) -> Vec<Share> {
-        let linked = self.linked.lock();
-        let shares = relays.iter().filter_map(|id| Some(linked.get(id)?.share));
-        shares.collect()
+    /// The load of each working relay that is linked, and this one's if it is given, with their weights.
+    pub fn loads(&self, directory: &Directory, own: Option<(RelayId, Load)>) -> Vec<(Load, u64)> {
+        let linked = self
+            .linked
+            .lock()
+            .iter()
+            .map(|(id, peer)| (*id, peer.load))
+            .collect::<Vec<_>>();
+        let weighed = |(id, load)| {
+            let relay = directory.relay(id).filter(|relay| !relay.joining)?;
+            Some((load, directory.weight(relay)))
+        };
+        linked.into_iter().chain(own).filter_map(weighed).collect()
     }
 
     pub fn insert(&self, relay: RelayId, peer: Peer) {

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::budget::SavedSums;
 use crate::contacts::Contacts;
+use crate::following::{self, Following};
 use crate::mesh::{self, Mesh};
 use crate::operate::{self, Counters, Monitor};
 use crate::peers::Peers;
@@ -51,17 +52,19 @@ struct Relay {
     contacts: Contacts,
     shards: Shards,
     sums: SavedSums,
+    following: Following,
     counters: Arc<Counters>,
 }
 
 /// Runs until SIGINT or SIGTERM, or until a replica's disk fails.
 pub fn run(home: Home, options: Options) -> Result<(), Error> {
     let _lock = home.lock()?;
-    let relay = Relay::load(home)?;
+    let (following, followed) = Following::new();
+    let relay = Relay::load(home, following)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(relay.run_tasks(options));
+    let outcome = runtime.block_on(relay.run_tasks(options, followed));
     drop(runtime);
     relay.contacts.save();
     drop(relay.shards.clear());
@@ -69,7 +72,7 @@ pub fn run(home: Home, options: Options) -> Result<(), Error> {
 }
 
 impl Relay {
-    fn load(home: Home) -> Result<Self, Error> {
+    fn load(home: Home, following: Following) -> Result<Self, Error> {
         let (identity, versions, peers) =
             (home.identity()?, Versions::load(&home)?, Peers::default());
         let entry = home::listed(&versions.get(), &identity)?.clone();
@@ -79,6 +82,7 @@ impl Relay {
             contacts: Contacts::load(&home, versions.clone()),
             counters: Arc::default(),
             identity: Arc::new(identity),
+            following,
             entry,
             home,
             versions,
@@ -86,7 +90,7 @@ impl Relay {
         })
     }
 
-    async fn run_tasks(&self, options: Options) -> Result<(), Error> {
+    async fn run_tasks(&self, options: Options, followed: following::Inputs) -> Result<(), Error> {
         let mesh_at = (options.mesh_listen).map_or_else(|| local(&self.entry.mesh_address), Ok)?;
         let public_at =
             (options.public_listen).map_or_else(|| local(&self.entry.public_address), Ok)?;
@@ -105,6 +109,9 @@ impl Relay {
             self.public(&monitor),
             limits,
         )?);
+
+        monitor.server.get_or_init(|| Arc::downgrade(&server));
+        self.follow(followed, &server)?;
 
         let meter = self.meter(&server);
         let acceptor = Acceptor::with_udp(&credentials, udp, Some(meter.clone()))?;
@@ -131,6 +138,17 @@ impl Relay {
         }
     }
 
+    fn follow(&self, inputs: following::Inputs, server: &Arc<Server>) -> std::io::Result<()> {
+        let handles = following::Handles {
+            me: self.entry.id,
+            versions: self.versions.clone(),
+            peers: self.peers.clone(),
+            server: Arc::downgrade(server),
+        };
+        let shards = self.shards.clone();
+        inputs.start(handles, move |shard| shards.next_page(shard))
+    }
+
     fn monitor(&self) -> Arc<Monitor> {
         Arc::new(Monitor {
             me: self.entry.id,
@@ -139,6 +157,8 @@ impl Relay {
             peers: self.peers.clone(),
             shards: self.shards.clone(),
             sums: self.sums.clone(),
+            following: self.following.clone(),
+            server: Default::default(),
             contacts: self.contacts.clone(),
             agents: self.counters.agents.clone(),
         })
@@ -159,6 +179,7 @@ impl Relay {
             versions: self.versions.clone(),
             peers: self.peers.clone(),
             shards: self.shards.clone(),
+            following: self.following.clone(),
             contacts: self.contacts.clone(),
             rounds,
             server: server.clone(),
@@ -185,6 +206,7 @@ impl Relay {
             home: self.home.clone(),
             runtime_dir,
             shards: self.shards.clone(),
+            following: self.following.clone(),
             server,
         })
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lantern_feed::Load;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Bucket, Directories, PageNumber, Pass, RelayId};
 use lantern_serve::{Source, Unavailable};
@@ -40,18 +41,24 @@ impl Source for Public {
         Some(serde_json::to_value(contacts).expect("contacts are plain data"))
     }
 
+    fn uplink_kbit(&self) -> Option<u64> {
+        let directories = self.versions.get();
+        let in_force = directories.at_time(now_ms());
+        in_force.uplink_kbit(in_force.relay(self.me)?)
+    }
+
+    fn loads(&self) -> Vec<(Load, u64)> {
+        (self.monitor.peers).loads(self.versions.get().at_time(now_ms()), None)
+    }
+
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable> {
-        // A certified page is right however stale its replica is, and may be the only copy in reach.
-        let held = holder(self, bucket)?;
-        let pages = held.replica.archive().pages();
-        match pages.is_empty() && !held.is_current() {
-            true => Err(Unavailable::CatchingUp),
-            false => Ok(pages),
-        }
+        holder(self, bucket)?.pages().ok_or(Unavailable::CatchingUp)
     }
 
     fn is_current(&self, bucket: Bucket) -> bool {
-        holder(self, bucket).is_ok_and(|held| held.is_current())
+        let shard = self.versions.get().latest().settings.shard_of(bucket);
+        shard.is_some_and(|shard| self.monitor.following.is_current(shard))
+            || holder(self, bucket).is_ok_and(|held| held.is_current())
     }
 
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {

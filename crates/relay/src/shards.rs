@@ -1,6 +1,7 @@
 //! The replicas that this relay runs, and where their events go.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
+use crate::following::Following;
 use crate::message::Call;
 use crate::peers::Peers;
 use crate::versions::Versions;
@@ -37,6 +39,7 @@ pub struct Keeper {
     pub home: Home,
     pub runtime_dir: Option<PathBuf>,
     pub shards: Shards,
+    pub following: Following,
     pub server: Arc<Server>,
 }
 
@@ -65,12 +68,20 @@ struct Router {
     peers: Peers,
     changed: Arc<Notify>,
     shard: Shard,
+    following: Following,
     server: Arc<Server>,
     progress: watch::Sender<Progress>,
     ended: mpsc::UnboundedSender<Ended>,
 }
 
 impl Held {
+    /// A certified page is right however stale its replica is, and may be the only copy in reach.
+    /// `None` if there is none, and the replica cannot tell whether there should be.
+    pub fn pages(&self) -> Option<Range<u64>> {
+        let pages = self.replica.archive().pages();
+        (!pages.is_empty() || self.is_current()).then_some(pages)
+    }
+
     pub fn is_current(&self) -> bool {
         self.lag().is_none()
     }
@@ -105,6 +116,11 @@ impl Shards {
 
     pub fn get(&self, shard: Shard) -> Option<Arc<Held>> {
         self.held.read().get(&shard).cloned()
+    }
+
+    /// The number of the page to come, if the replica holds any or knows that there is none.
+    pub fn next_page(&self, shard: Shard) -> Option<u64> {
+        Some(self.get(shard)?.pages()?.end)
     }
 
     pub fn all(&self) -> BTreeMap<Shard, Arc<Held>> {
@@ -192,6 +208,7 @@ impl Keeper {
                     peers: self.shards.peers.clone(),
                     changed: self.shards.changed.clone(),
                     shard,
+                    following: self.following.clone(),
                     server: self.server.clone(),
                     progress,
                     ended: ended.clone(),
@@ -225,6 +242,12 @@ impl Router {
             Event::Send { to, message } => self.peers.send(to, &Call::Raft { shard, message }),
             Event::Certified(certified) => {
                 let number = certified.number;
+                let pages = certified.pages.iter().map(|(_, page)| page.clone());
+                (self.following).handle_certified(
+                    shard,
+                    (number.0, certified.round),
+                    pages.collect(),
+                );
                 for (bucket, page) in certified.pages {
                     self.server.publish(bucket, number, page);
                 }

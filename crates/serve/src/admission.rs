@@ -8,6 +8,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 
+use lantern_feed::Network;
+
 /// Enough that a full relay has under two connections in each.
 const COUNTS: usize = 1 << 16;
 const FEW_CONNECTIONS: u32 = 64;
@@ -52,6 +54,12 @@ impl Admission {
             let admission = self.clone();
             Place { admission, network }
         })
+    }
+}
+
+impl Place {
+    pub fn network(&self) -> Network {
+        Network(self.network as u32)
     }
 }
 

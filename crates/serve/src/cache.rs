@@ -1,19 +1,20 @@
 //! What every phone asks for at once, kept in memory in front of the relay's archive.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lantern_feed::{Class, Pages, Recent};
 use lantern_protocol::{Bucket, Changes, PageNumber};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::source::Source;
+use crate::response::{Refusal, within};
+use crate::source::{Source, Unavailable};
 
-/// Enough for a phone that reconnects and rereads its look-back window.
-const RECENT_PAGES: usize = 64;
+const NOT_RECENT: Refusal = Refusal::NotFound("only a replica keeps that page");
 
 pub(crate) struct PageCache {
     pub source: Arc<dyn Source>,
@@ -23,32 +24,38 @@ pub(crate) struct PageCache {
     changes: Mutex<HashMap<u32, Option<Bytes>>>,
 }
 
-/// Consecutive pages, ending with the newest.
-#[derive(Clone, Default)]
-pub(crate) struct Recent {
-    first: u64,
-    pages: VecDeque<Bytes>,
+/// The pages of a bucket that the relay can serve.
+pub(crate) struct Held {
+    pub numbers: Range<u64>,
+    /// Otherwise they are only the recent ones, and a replica has those before.
+    pub is_replica: bool,
 }
 
-impl Recent {
-    pub fn get(&self, number: u64) -> Option<&Bytes> {
-        self.pages.get(number.checked_sub(self.first)? as usize)
-    }
-
-    /// The number of the page that will come next.
-    pub fn end(&self) -> u64 {
-        self.first + self.pages.len() as u64
-    }
-
-    /// Takes the page before the oldest, if there is room.
-    fn prepend(&mut self, number: u64, page: Bytes) -> bool {
-        let fits =
-            self.pages.is_empty() || number + 1 == self.first && self.pages.len() < RECENT_PAGES;
-        if fits {
-            self.first = number;
-            self.pages.push_front(page);
+impl Held {
+    /// Returns `number` if that page is held or about to be.
+    pub fn within(&self, number: u64) -> Result<u64, Refusal> {
+        match within(&self.numbers, number) {
+            Err(Refusal::Pruned { .. }) if !self.is_replica => Err(NOT_RECENT),
+            outcome => outcome,
         }
-        fits
+    }
+
+    pub fn class_of(&self, number: u64) -> Class {
+        Class::of_age(self.numbers.end.saturating_sub(number))
+    }
+}
+
+impl Pages for PageCache {
+    fn held(&self, bucket: Bucket) -> Range<u64> {
+        (self.recent(bucket)).map_or(0..0, |recent| recent.borrow().held())
+    }
+
+    fn page(&self, bucket: Bucket, number: u64) -> Option<Bytes> {
+        self.recent(bucket)?.borrow().get(number).cloned()
+    }
+
+    fn is_current(&self, bucket: Bucket) -> bool {
+        self.source.is_current(bucket)
     }
 }
 
@@ -78,25 +85,25 @@ impl PageCache {
         changes.or_else(|| Some(directory.bytes().clone()))
     }
 
-    pub fn put(&self, bucket: Bucket, number: PageNumber, page: Bytes) {
-        let Some(recent) = self.recent(bucket) else {
-            return;
+    pub fn servable(&self, bucket: Bucket) -> Result<Held, Refusal> {
+        let (numbers, is_replica) = match (self.source.pages(bucket), self.recent(bucket)) {
+            (Err(Unavailable::NotHeld), Some(recent)) => (recent.borrow().held(), false),
+            (archived, _) => (archived?, true),
         };
-        recent.send_if_modified(|recent| {
-            if number.0 < recent.end() {
-                return false;
-            }
-            if number.0 > recent.end() {
-                recent.first = number.0;
-                recent.pages.clear();
-            }
-            if recent.pages.len() == RECENT_PAGES {
-                recent.first += 1;
-                recent.pages.pop_front();
-            }
-            recent.pages.push_back(page);
-            true
-        });
+        match is_replica || !numbers.is_empty() || self.source.is_current(bucket) {
+            true => Ok(Held {
+                numbers,
+                is_replica,
+            }),
+            false => Err(Refusal::CatchingUp),
+        }
+    }
+
+    /// Returns whether it is the bucket's newest page.
+    pub fn put(&self, bucket: Bucket, number: PageNumber, page: Bytes) -> bool {
+        let insert = |recent: &mut Recent| recent.insert(number.0, page);
+        self.recent(bucket).map(|it| it.send_if_modified(insert));
+        self.held(bucket).end == number.next().0
     }
 
     pub fn forget(&self, bucket: Bucket) {
@@ -108,29 +115,23 @@ impl PageCache {
         self.recent.get(usize::from(bucket.0))
     }
 
-    /// A page that is in memory.
-    pub fn cached(&self, bucket: Bucket, number: u64) -> Option<Bytes> {
-        self.recent(bucket)?.borrow().get(number).cloned()
-    }
-
     /// Whether the bucket's newest pages are in memory, once those from before the relay's start
     /// have been read back.
     pub async fn recall(self: &Arc<Self>, bucket: Bucket, newest: Range<u64>) -> bool {
         let (cache, first) = (self.clone(), newest.start);
         let read_back = move || {
             for number in newest.rev() {
-                let page = cache.page(bucket, number).ok()?;
-                (cache.recent(bucket)?).send_if_modified(|recent| recent.prepend(number, page));
+                cache.put(bucket, PageNumber(number), cache.read(bucket, number).ok()?);
             }
-            cache.cached(bucket, first)
+            cache.page(bucket, first)
         };
-        self.cached(bucket, first).is_some()
+        self.page(bucket, first).is_some()
             || matches!(tokio::task::spawn_blocking(read_back).await, Ok(Some(_)))
     }
 
     /// One page, from memory or else from disk. May block.
-    pub fn page(&self, bucket: Bucket, number: u64) -> io::Result<Bytes> {
-        match self.cached(bucket, number) {
+    pub fn read(&self, bucket: Bucket, number: u64) -> io::Result<Bytes> {
+        match self.page(bucket, number) {
             Some(page) => Ok(page),
             None => self.source.read(bucket, PageNumber(number)),
         }
@@ -147,10 +148,10 @@ impl PageCache {
     ) -> io::Result<(Vec<u8>, u64)> {
         let cache = self.clone();
         let read = move || {
-            let mut pages = vec![cache.page(bucket, from)?];
+            let mut pages = vec![cache.read(bucket, from)?];
             let mut total = pages[0].len();
             while total < bytes && (pages.len() as u64) < count {
-                let Ok(page) = cache.page(bucket, from + pages.len() as u64) else {
+                let Ok(page) = cache.read(bucket, from + pages.len() as u64) else {
                     break;
                 };
                 total += page.len();

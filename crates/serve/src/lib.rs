@@ -1,13 +1,12 @@
 //! Serves pages to phones over HTTPS, on threads of its own so that phones cannot starve a round.
 //!
-//! `listen` admits connections and `routes` answers requests. A stream that has caught up leaves
-//! the async runtime for `fanout`, where a page costs each phone one encryption and one write.
-//! Both take turns on the `uplink`.
+//! `listen` admits connections and `routes` answers requests. A feed or a stream leaves the async
+//! runtime for `fanout`, where a page costs each phone one encryption and one write. Both wait for the
+//! `uplink`, in the order that [`lantern_feed`] decides.
 //! Nothing here keeps or logs a phone's address.
 
 mod admission;
 mod cache;
-mod counters;
 mod fanout;
 mod light;
 mod listen;
@@ -21,4 +20,3 @@ mod uploads;
 
 pub use server::{Limits, Server, Stats};
 pub use source::{Source, Unavailable};
-pub use uplink::Share;

@@ -3,7 +3,7 @@
 //! Every wait has a deadline, and a phone past the limit is told when to come back.
 
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use lantern_feed::{Allowance, Class, Network};
 use lantern_protocol::Bucket;
 use rustix::net::sockopt;
 use tokio::io::AsyncWriteExt;
@@ -23,12 +24,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::admission::{Admission, Place};
-use crate::fanout::{Fanout, Subscriber};
+use crate::fanout::{Fanout, Subscriber, Subscription};
 use crate::light;
 use crate::response::{NO_STORE, Refusal, binary};
 use crate::routes::{Answer, Routes};
 use crate::shared::{IDLE_LIMIT, Shared};
-use crate::uplink::{Allowance, NoRoom};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// The kernel ends a connection that accepts no bytes for this long.
@@ -44,8 +44,7 @@ const STREAM_HEAD: &str = "HTTP/1.1 200 OK\r\ncontent-type: application/octet-st
 const BACKLOG_STEP_BYTES: usize = 32 << 10;
 /// A stream this near the newest page is fed from memory, with time to spare before its pages leave it.
 const JOIN_PAGES: u64 = 32;
-/// What a relay sends to open and close a connection, and the head of a response.
-const HANDSHAKE_BYTES: usize = 2000;
+const TURNED_AWAY: Network = Network(u32::MAX);
 const RESPONSE_HEAD_BYTES: usize = 160;
 
 type Stream = TlsStream<TcpStream>;
@@ -83,7 +82,7 @@ impl Listener {
             if let Some(place) = self.admission.admit(address.ip()) {
                 tokio::spawn(serve(socket, self.clone(), place));
             } else {
-                self.routes.shared.counters.count_shed();
+                self.routes.shared.count_shed();
                 // Waiting for a permit would keep out those for whom there is room.
                 if let Ok(permit) = turning_away.clone().try_acquire_owned() {
                     tokio::spawn(timeout(
@@ -93,12 +92,6 @@ impl Listener {
                 }
             }
         }
-    }
-
-    async fn handshake(&self, socket: TcpStream) -> io::Result<Stream> {
-        let stream = self.tls.accept(socket).await?;
-        self.routes.shared.uplink.charge(HANDSHAKE_BYTES);
-        Ok(stream)
     }
 }
 
@@ -116,7 +109,9 @@ async fn turn_away(
     listener: Arc<Listener>,
     _: OwnedSemaphorePermit,
 ) -> io::Result<()> {
-    let stream = TokioIo::new(listener.handshake(socket).await?);
+    // All who are turned away share one network's part of the link.
+    listener.routes.shared.uplink.handshake(TURNED_AWAY).await;
+    let stream = TokioIo::new(listener.tls.accept(socket).await?);
     let service = service_fn(|_| async { Ok::<_, Infallible>(Refusal::Overloaded.response()) });
     let connection = http().keep_alive(false).serve_connection(stream, service);
     connection.await.map_err(io::Error::other)
@@ -124,36 +119,50 @@ async fn turn_away(
 
 async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::Result<()> {
     let shared = &listener.routes.shared;
-    let mut stream = timeout(HANDSHAKE_LIMIT, listener.handshake(socket)).await??;
-    let allowance = Mutex::default();
-    match exchange(&mut stream, &listener.routes, &allowance).await {
+    timeout(HANDSHAKE_LIMIT, shared.uplink.handshake(place.network())).await?;
+    let mut stream = timeout(HANDSHAKE_LIMIT, listener.tls.accept(socket)).await??;
+    let allowance = Mutex::new(Allowance::new(place.network()));
+    let takeover = exchange(&mut stream, &listener.routes, &allowance).await;
+    let (bucket, subscription) = match takeover {
+        Some(Answer::Feed(bucket, request)) => {
+            // It goes with the first frame.
+            stream
+                .get_mut()
+                .1
+                .writer()
+                .write_all(stream_head().as_bytes())?;
+            (bucket, Subscription::Feed(request))
+        }
         Some(Answer::Stream {
             bucket,
             from,
             chained,
         }) => {
             let backlog = send_backlog(&mut stream, shared, bucket, from, allowance.into_inner());
-            if let Some((next, end)) = backlog.await {
-                let (socket, mut tls) = stream.into_inner();
-                tls.set_buffer_limit(None);
-                let subscriber = Subscriber {
-                    socket: socket.into_std()?,
-                    tls,
-                    next,
-                    // A backlog goes whole, so that a phone can show a page that does not follow its last.
-                    chained_from: if chained { end } else { u64::MAX },
-                    _place: place,
-                };
-                listener.fanout.join(bucket, subscriber);
-                return Ok(());
-            }
+            let Some((next, end)) = backlog.await else {
+                return stream.shutdown().await;
+            };
+            // A backlog goes whole, so that a phone can show a page that does not follow its last.
+            let chained_from = if chained { end } else { u64::MAX };
+            (bucket, Subscription::Stream { next, chained_from })
         }
         Some(Answer::Light(bucket)) => {
-            _ = light::converse(&mut stream, &listener.routes.light(), bucket).await
+            let light = listener.routes.light();
+            _ = light::converse(&mut stream, &light, bucket, allowance.into_inner()).await;
+            return stream.shutdown().await;
         }
-        _ => {}
-    }
-    stream.shutdown().await
+        _ => return stream.shutdown().await,
+    };
+    let (socket, mut tls) = stream.into_inner();
+    tls.set_buffer_limit(None);
+    let socket = socket.into_std()?;
+    (listener.fanout).join(bucket, subscription, Subscriber { socket, tls, place });
+    Ok(())
+}
+
+fn stream_head() -> String {
+    let date = httpdate::fmt_http_date(SystemTime::now());
+    format!("{STREAM_HEAD}date: {date}\r\n\r\n")
 }
 
 /// Answers requests until the connection ends, or one of them wants the socket for itself.
@@ -165,7 +174,7 @@ async fn exchange(
     let (wants_socket, mut socket_wanted) = mpsc::channel(1);
     let service = service_fn(|request| async {
         match paced_answer(routes, request, &mut *allowance.lock().await).await {
-            Answer::Response(response) => Ok::<_, Infallible>(response),
+            Answer::Response(response, _) => Ok::<_, Infallible>(response),
             takeover => {
                 // hyper is dropped below, before it has written a response.
                 let _ = wants_socket.send(takeover).await;
@@ -185,13 +194,9 @@ async fn paced_answer(
     allowance: &mut Allowance,
 ) -> Answer {
     let (shared, is_head) = (&routes.shared, request.method() == Method::HEAD);
-    allowance.rest().await;
-    let (response, is_urgent) = match routes.answer(request).await {
-        Answer::Response(response) => (response, false),
-        Answer::Status(response) => (response, true),
-        Answer::Stream { .. } | Answer::Light(_) if is_head => {
-            (binary(Bytes::new(), NO_STORE), false)
-        }
+    let (response, class) = match routes.answer(request).await {
+        Answer::Response(response, class) => (response, class),
+        _ if is_head => (binary(Bytes::new(), NO_STORE), Class::Newest),
         takeover => return takeover,
     };
     let body_bytes = if is_head {
@@ -200,17 +205,8 @@ async fn paced_answer(
         response.body().size_hint().lower()
     };
     let bytes = RESPONSE_HEAD_BYTES + body_bytes as usize;
-    let admitted = match is_urgent {
-        true => shared.uplink.urgent(allowance, bytes).await,
-        false => shared.uplink.answer(allowance, bytes).await,
-    };
-    Answer::Response(admitted.map_or_else(
-        |NoRoom| {
-            shared.counters.count_shed();
-            Refusal::Overloaded.response()
-        },
-        |()| response,
-    ))
+    shared.uplink.answer(allowance, class, bytes).await;
+    Answer::Response(response, class)
 }
 
 /// Sends what is on disk at the phone's own speed. If the stream may go on, returns the page to send
@@ -222,26 +218,20 @@ async fn send_backlog(
     mut next: u64,
     mut allowance: Allowance,
 ) -> Option<(u64, u64)> {
-    let date = httpdate::fmt_http_date(SystemTime::now());
-    let head = format!("{STREAM_HEAD}date: {date}\r\n\r\n");
-    stream.write_all(head.as_bytes()).await.ok()?;
+    stream.write_all(stream_head().as_bytes()).await.ok()?;
     let cache = &shared.cache;
     loop {
         stream.flush().await.ok()?;
-        allowance.rest().await;
-        let end = cache.source.pages(bucket).ok()?.end;
-        let is_near = end.saturating_sub(next) <= JOIN_PAGES && cache.source.is_current(bucket);
+        let held = cache.servable(bucket).ok()?;
+        let (end, class) = (held.numbers.end, held.class_of(next));
+        let is_near = end.saturating_sub(next) <= JOIN_PAGES;
         if next >= end || is_near && cache.recall(bucket, next..end).await {
             return Some((next, end));
         }
-        let run = cache.run(bucket, next, end - next, BACKLOG_STEP_BYTES);
-        let (pages, count) = run.await.ok()?;
-        if let Err(NoRoom) = shared.uplink.answer(&mut allowance, pages.len()).await {
-            shared.counters.count_shed();
-            return None;
-        }
+        let run_bytes = BACKLOG_STEP_BYTES.min(shared.uplink.dispatcher().longest_run(class));
+        let (pages, count) = cache.run(bucket, next, end - next, run_bytes).await.ok()?;
+        (shared.uplink.answer(&mut allowance, class, pages.len())).await;
         stream.write_all(&pages).await.ok()?;
-        shared.counters.count_served(pages.len());
         next += count;
     }
 }

@@ -84,7 +84,7 @@ impl Refusal {
             Self::Pruned { first } => {
                 json!({ "error": "that page has been pruned", "first": first })
             }
-            Self::CatchingUp => error("this replica is catching up"),
+            Self::CatchingUp => error("this relay is catching up"),
             Self::Overloaded => error("this relay is full"),
         };
         let (status, retry_s) = self.status();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use lantern_feed::{Counts, Load};
 use lantern_link::Credentials;
 use lantern_protocol::{Bucket, PageNumber};
 use rustix::process::{Resource, getrlimit};
@@ -16,7 +17,6 @@ use crate::listen::{self, Listener};
 use crate::routes::Routes;
 use crate::shared::Shared;
 use crate::source::Source;
-use crate::uplink::Share;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -28,18 +28,15 @@ pub struct Limits {
     pub uplink_bits_per_s: Option<u64>,
 }
 
-/// Counts since the start. None depends on what is real.
+/// None depends on what is real.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     /// Open now, streams included.
     pub connections: u64,
-    /// Bytes of response bodies.
-    pub served_bytes: u64,
     /// Connections and requests turned away for lack of room, and streams that fell behind.
     pub shed: u64,
-    /// Streams that were ended so that their phones would try a replica with more room.
-    pub moved_on: u64,
-    pub share: Share,
+    pub counts: Counts,
+    pub load: Load,
 }
 
 /// Dropping it closes the listener and every connection.
@@ -75,7 +72,10 @@ impl Server {
             .on_thread_start(yield_to_rounds)
             .enable_all()
             .build()?;
-        let shared = Arc::new(Shared::new(source, limits.uplink_bits_per_s));
+        let shared = Arc::new(Shared::new(
+            source,
+            limits.uplink_bits_per_s.map(|it| it / 1000),
+        ));
         let admission = Arc::new(Admission::new(limits.connections));
         let (fanout, _fanout_thread) = Fanout::start(shared.clone())?;
         let socket = {
@@ -96,10 +96,17 @@ impl Server {
         })
     }
 
-    /// Call it for every newly certified page. It does not block.
+    /// Call it for every newly certified page, and for an older one that leads up to those in
+    /// memory. It does not block.
     pub fn publish(&self, bucket: Bucket, number: PageNumber, page: Bytes) {
-        self.listener.routes.shared.cache.put(bucket, number, page);
-        self.listener.fanout.published(bucket, number);
+        if self.listener.routes.shared.cache.put(bucket, number, page) {
+            self.listener.fanout.published(bucket);
+        }
+    }
+
+    /// One page, from memory or else from the relay's replica. May block.
+    pub fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {
+        self.listener.routes.shared.cache.read(bucket, number.0)
     }
 
     /// Call it when a repair has made pages of these buckets void, before publishing their successors.
@@ -117,16 +124,19 @@ impl Server {
         self.listener.routes.shared.uplink.make_way(wire_bytes);
     }
 
+    /// As last measured, without waiting for the threads that serve.
+    pub fn load(&self) -> Load {
+        *self.listener.routes.shared.load.lock()
+    }
+
     pub fn stats(&self) -> Stats {
-        let Shared {
-            counters, uplink, ..
-        } = &*self.listener.routes.shared;
+        let shared = &self.listener.routes.shared;
+        let counts = shared.uplink.dispatcher().counts();
         Stats {
             connections: self.listener.admission.open() as u64,
-            served_bytes: counters.served_bytes.load(Relaxed),
-            shed: counters.shed.load(Relaxed),
-            moved_on: counters.moved_on.load(Relaxed),
-            share: uplink.share(),
+            shed: shared.shed.load(Relaxed) + counts.dropped,
+            counts,
+            load: self.load(),
         }
     }
 }

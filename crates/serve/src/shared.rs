@@ -1,15 +1,17 @@
 //! What all connections draw on: the pages, the uplink and the memory for long bodies.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lantern_feed::{Conditions, Load, load};
 use lantern_protocol::Bucket;
 use lantern_protocol::clock::now_ms;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cache::PageCache;
-use crate::counters::Counters;
 use crate::response::Refusal;
 use crate::source::Source;
 use crate::uplink::Uplink;
@@ -24,7 +26,11 @@ const ROOM_KIB: usize = 128 << 10;
 pub(crate) struct Shared {
     pub cache: Arc<PageCache>,
     pub uplink: Uplink,
-    pub counters: Counters,
+    /// The volunteer's figure, which overrides the directory's.
+    own_uplink_kbit: Option<u64>,
+    pub load: Mutex<Load>,
+    /// Connections and requests turned away for lack of room.
+    pub shed: AtomicU64,
     room_kib: Arc<Semaphore>,
 }
 
@@ -33,14 +39,39 @@ pub(crate) struct Shared {
 pub(crate) struct Room(Option<OwnedSemaphorePermit>);
 
 impl Shared {
-    pub fn new(source: Arc<dyn Source>, uplink_bits_per_s: Option<u64>) -> Self {
+    pub fn new(source: Arc<dyn Source>, own_uplink_kbit: Option<u64>) -> Self {
         let directories = source.directories();
+        let conditions = Conditions {
+            settings: &directories.at_time(now_ms()).settings,
+            uplink_kbit: own_uplink_kbit.or(source.uplink_kbit()),
+            surplus: 0.0,
+        };
         Self {
-            uplink: Uplink::new(uplink_bits_per_s, &directories.at_time(now_ms()).settings),
+            uplink: Uplink::new(&conditions),
+            own_uplink_kbit,
             cache: Arc::new(PageCache::new(source)),
-            counters: Counters::default(),
+            load: Mutex::default(),
+            shed: 0.into(),
             room_kib: Arc::new(Semaphore::new(ROOM_KIB)),
         }
+    }
+
+    /// Tells the dispatcher the time, and what it needs of the directory and the other relays.
+    pub fn review(&self) {
+        let (source, own) = (&self.cache.source, *self.load.lock());
+        let directories = source.directories();
+        let conditions = Conditions {
+            settings: &directories.at_time(now_ms()).settings,
+            uplink_kbit: self.own_uplink_kbit.or(source.uplink_kbit()),
+            surplus: load::surplus(own, &source.loads()),
+        };
+        let mut dispatcher = self.uplink.dispatcher();
+        dispatcher.handle_time(&conditions, &*self.cache, self.uplink.now_us());
+        *self.load.lock() = dispatcher.load();
+    }
+
+    pub fn count_shed(&self) {
+        self.shed.fetch_add(1, Relaxed);
     }
 
     /// Refuses to let a phone wait here for pages that may never come.
@@ -62,7 +93,7 @@ impl Shared {
 
     pub fn reserve(&self, bytes: usize) -> Result<Room, Refusal> {
         self.try_reserve(bytes).ok_or_else(|| {
-            self.counters.count_shed();
+            self.count_shed();
             Refusal::Overloaded
         })
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lantern_feed::Load;
 use lantern_protocol::{Bucket, Directories, PageNumber};
 
 /// What the relay gives the server to serve.
@@ -17,9 +18,17 @@ pub trait Source: Send + Sync + 'static {
     fn organizers(&self, _: &lantern_protocol::Pass) -> Option<serde_json::Value> {
         None
     }
-    /// The numbers of the bucket's certified pages. Must not block.
+    /// What the directory says that the relay's link carries. `None` has no limit.
+    fn uplink_kbit(&self) -> Option<u64> {
+        None
+    }
+    /// The other live relays' loads, each with its weight. Must not block.
+    fn loads(&self) -> Vec<(Load, u64)> {
+        Vec::new()
+    }
+    /// The numbers of the certified pages in the relay's replica of the bucket. Must not block.
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable>;
-    /// Whether this replica is in touch with its shard, so that new pages will come. Must not block.
+    /// Whether the relay is in touch with the bucket's shard, so that new pages will come. Must not block.
     fn is_current(&self, bucket: Bucket) -> bool;
     /// One certified page in its wire form. May block.
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes>;

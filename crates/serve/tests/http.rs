@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use client::*;
 use fixture::{Fixture, page};
+use lantern_protocol::feed::Signal;
 use lantern_protocol::page::CONTEXT_BYTES;
+use lantern_protocol::{Bucket, PageNumber};
 use lantern_serve::Limits;
 
 #[test]
@@ -34,7 +36,7 @@ fn a_chained_stream_leaves_out_the_context_of_new_pages_unless_the_width_changes
     client.read_exact(&mut chained).unwrap();
     assert!(chained == page(1, BYTES)[CONTEXT_BYTES..]);
     let wider = page(u64::MAX, BYTES);
-    (fixture.server).publish(fixture::BUCKET, lantern_protocol::PageNumber(2), wider);
+    (fixture.server).publish(fixture::BUCKET, PageNumber(2), wider);
     expect_page(&mut client, u64::MAX);
 }
 
@@ -108,7 +110,8 @@ fn bad_requests_get_a_status_that_no_cache_keeps() {
         ("/v1/buckets/3/pages?from=18446744073709551615", 404),
         ("/v1/buckets/3/pages?count=0", 400),
         ("/v1/buckets/3/stream?from=-1", 400),
-        ("/v1/buckets/4/head", 404),
+        ("/v1/buckets/3/feed?back=7", 400),
+        ("/v1/buckets/256/head", 404),
         ("/v1/buckets/65535/pages/0", 404),
         ("/v1/buckets/65536/head", 400),
         ("/v1/directory/0", 404),
@@ -138,17 +141,60 @@ fn a_phone_past_the_limit_is_told_when_to_come_back() {
     expect_page(&mut admitted, 0);
 }
 
+/// The pulls take 20 s of the link, and the status would wait that long behind them.
 #[test]
-fn a_relay_that_refuses_pulls_still_gives_its_status() {
+fn a_full_link_refuses_no_pull_and_gives_its_status_first() {
     let limits = Limits {
-        uplink_bits_per_s: Some(10_000),
+        uplink_bits_per_s: Some(200_000),
         ..Limits::default()
     };
     let fixture = Fixture::start(BYTES, limits);
     (0..40).for_each(|_| fixture.publish());
-    let answers = ["/v1/buckets/3/pages", "/v1/status", "/v1/buckets/3/pages"];
-    let codes = answers.map(|path| get(&fixture, path).0[9..12].to_owned());
-    assert_eq!(codes, ["200", "200", "503"]);
+    let pulls = b"GET /v1/buckets/3/pages?from=7&count=1 HTTP/1.1\r\n\r\n".repeat(10);
+    let mut crowd: Vec<_> = (0..8).map(|_| send(&fixture, &pulls)).collect();
+    assert!(get(&fixture, "/v1/status").0.contains(" 200 "));
+    assert!(fixture.server.stats().counts.backlog_bytes < 40 * BYTES as u64);
+    for client in &mut crowd {
+        assert!(head(client).contains(" 200 "));
+        expect_page(client, 7);
+    }
+    assert_eq!(fixture.server.stats().shed, 0);
+}
+
+#[test]
+fn a_feed_starts_with_the_newest_page_and_a_restarted_replica_reads_its_backlog_back() {
+    let fixture = with_pages(0);
+    fixture.pages.next.store(300, SeqCst);
+    let mut client = ask(&fixture, "/v1/buckets/3/feed?from=297&back=0-142");
+    assert!(head(&mut client).contains(" 200 "));
+    let mut start = [0; 17];
+    client.read_exact(&mut start).unwrap();
+    let (first, next) = (140, 300);
+    assert_eq!(Signal::decode(&start), Some(Signal::Start { first, next }));
+    for number in [299, 298, 297, 141, 140] {
+        expect_page(&mut client, number);
+    }
+    let mut tick = [0; 9];
+    client.read_exact(&mut tick).unwrap();
+    assert_eq!(Signal::decode(&tick), Some(Signal::Tick { next }));
+}
+
+#[test]
+fn a_follower_serves_its_recent_pages_and_never_calls_one_pruned() {
+    let fixture = with_pages(0);
+    let status = |path| get(&fixture, &format!("/v1/buckets/4/{path}")).0[9..12].to_owned();
+    fixture.pages.behind.store(true, SeqCst);
+    assert_eq!(["head", "feed", "light"].map(status), ["503", "503", "404"]);
+    for number in [50, 51, 49] {
+        (fixture.server).publish(Bucket(4), PageNumber(number), page(number, BYTES));
+    }
+    let older = ["pages/48", "pages?from=48", "stream?from=48"];
+    assert_eq!(older.map(status), ["404"; 3]);
+    let all = [49, 50, 51].map(|number| page(number, BYTES));
+    assert!(get(&fixture, "/v1/buckets/4/pages?from=49").1 == all.concat());
+    let head = serde_json::from_slice::<serde_json::Value>(&get(&fixture, "/v1/buckets/4/head").1);
+    let expected = serde_json::json!({"first": 49, "next": 52, "current": false, "replica": false});
+    assert_eq!(head.unwrap(), expected);
 }
 
 #[test]
@@ -164,7 +210,7 @@ fn a_stream_that_is_behind_catches_up_on_an_idle_link_without_a_new_page() {
 }
 
 #[test]
-fn after_a_restart_a_stream_that_is_nearly_level_is_not_refused_with_the_pulls() {
+fn after_a_restart_a_stream_that_is_nearly_level_does_not_wait_for_the_pulls() {
     let limits = Limits {
         uplink_bits_per_s: Some(1_000_000),
         ..Limits::default()
@@ -191,7 +237,7 @@ fn on_a_thin_uplink_a_run_of_pages_holds_streams_up_only_briefly() {
     };
     let fixture = Fixture::start(BYTES, limits);
     (0..100).for_each(|_| fixture.publish());
-    assert_eq!(get(&fixture, "/v1/buckets/3/pages").1.len(), 6 * BYTES);
+    assert_eq!(get(&fixture, "/v1/buckets/3/pages").1.len(), 2 * BYTES);
 }
 
 #[test]
@@ -210,7 +256,7 @@ fn no_page_is_spent_on_a_closed_stream_when_the_uplink_is_limited() {
         fixture.publish();
         expect_page(&mut staying, number);
     }
-    assert!(fixture.server.stats().served_bytes <= 4 * BYTES as u64);
+    assert!(fixture.server.stats().counts.served_bytes <= 4 * BYTES as u64);
 }
 
 #[test]
@@ -258,10 +304,6 @@ fn pages_that_a_repair_made_void_leave_the_memory_and_their_streams_end() {
     fixture.server.forget([fixture::BUCKET].into_iter());
     assert!(rest(client).is_empty());
     let mut client = stream(&fixture, "?from=2");
-    (fixture.server).publish(
-        fixture::BUCKET,
-        lantern_protocol::PageNumber(2),
-        page(77, BYTES),
-    );
+    (fixture.server).publish(fixture::BUCKET, PageNumber(2), page(77, BYTES));
     expect_page(&mut client, 77);
 }

@@ -156,15 +156,12 @@ fn plain_http_gives_the_same_digests_and_columns() {
 }
 
 #[test]
-fn on_a_link_that_is_full_of_pulls_a_tick_is_answered_but_not_a_flood_of_them() {
-    let limits = Limits {
-        uplink_bits_per_s: Some(5_000),
-        ..Limits::default()
-    };
-    let (archive, _servers) = Archive::serve(1, PAGES, PACE, limits).unwrap();
-    (archive.client(0).get("/v1/buckets/0/pages?from=0&count=10")).unwrap();
+fn a_light_readers_tick_is_in_the_newest_class_and_a_flood_of_them_is_backlog() {
+    let (archive, servers) = Archive::serve(1, PAGES, PACE, Limits::default()).unwrap();
     let (mut client, ask) = (archive.client(0), Ask::Follow(FOLLOW));
     client.ask(BUCKET, &ask).unwrap();
-    let refused = (0..60).find_map(|_| client.ask(BUCKET, &ask).err());
-    assert!(matches!(refused, Some(Trouble::Busy(_))));
+    assert_eq!(servers[0].stats().counts.backlog_bytes, 0);
+    (0..2000).for_each(|_| _ = client.ask(BUCKET, &ask).unwrap());
+    let counts = servers[0].stats().counts;
+    assert!(2 * counts.backlog_bytes > counts.served_bytes, "{counts:?}");
 }

@@ -10,7 +10,6 @@ use lantern_link::{Dialler, Link, Order, Receiver, Sender, Traffic, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{PublicKey, RelayId, Release};
 use lantern_relay_core::Input;
-use lantern_serve::Share;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{interval, sleep, timeout};
 
@@ -102,14 +101,11 @@ async fn read_replies(
     loop {
         match timeout(SILENCE_LIMIT, link.receive()).await?? {
             // The first pong shows that the other relay has admitted this one.
-            Reply::Pong {
-                clock_ms,
-                share: percent,
-            } => {
+            Reply::Pong { clock_ms, load } => {
                 let peer = Peer {
                     sender: sender.clone(),
                     clock_offset_ms: clock_ms.wrapping_sub(now_ms()) as i64,
-                    share: Share { percent },
+                    load,
                 };
                 mesh.peers.insert(relay, peer);
             }

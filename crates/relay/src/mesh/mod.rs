@@ -17,6 +17,7 @@ use lantern_serve::Server;
 use tokio::sync::mpsc;
 
 use crate::contacts::Contacts;
+use crate::following::Following;
 use crate::peers::Peers;
 use crate::rounds::Arrival;
 use crate::shards::Shards;
@@ -32,6 +33,7 @@ pub struct Mesh {
     pub contacts: Contacts,
     pub shards: Shards,
     pub rounds: mpsc::Sender<Arrival>,
+    pub following: Following,
     pub server: Arc<Server>,
 }
 

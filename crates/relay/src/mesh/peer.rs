@@ -26,7 +26,7 @@ pub async fn read_calls(
                     Order::Any,
                     encode(&Reply::Pong {
                         clock_ms: now_ms(),
-                        share: mesh.server.stats().share.percent,
+                        load: mesh.server.load(),
                     }),
                 );
                 if let Some(next) = mesh.versions.get().version(directory.saturating_add(1)) {
@@ -35,6 +35,7 @@ pub async fn read_calls(
             }
             Call::Raft { shard, message } => mesh.shards.deliver(relay, shard, message),
             Call::Budget(message) => mesh.pass_on(Input::PeerBudget(relay, message)).await,
+            Call::Follow(shard, message) => mesh.following.handle_peer(relay, shard, message),
             Call::Round(message) => {
                 mesh.pass_on(Input::Peer(relay, message)).await;
             }

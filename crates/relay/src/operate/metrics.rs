@@ -85,24 +85,66 @@ impl Counters {
 pub(super) fn render(counters: &Counters, status: &Status, phones: Stats) -> String {
     let mut registry = Registry::with_prefix("lantern");
     counters.register(&mut registry);
-    let served = ConstCounter::new(phones.served_bytes);
-    registry.register("served_bytes", "Bytes served to phones", served);
-    let shed = ConstCounter::new(phones.shed);
-    registry.register("phones_shed", "Phones told to come back later", shed);
-    let moved_on = ConstCounter::new(phones.moved_on);
-    registry.register(
-        "phones_moved_on",
-        "Streams ended to even out load",
-        moved_on,
-    );
-    let share = ConstGauge::new(f64::from(phones.share.percent) / 100.0);
-    registry.register("pace_carried", "The part that the uplink carries", share);
+    register_uplink(&mut registry, phones);
     register_gauges(&mut registry, status, phones.connections);
     register_shards(&mut registry, &status.shards);
 
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
     text
+}
+
+fn register_uplink(registry: &mut Registry, phones: Stats) {
+    let Stats { counts, load, .. } = phones;
+    let counters = [
+        (
+            "served_bytes",
+            "Bytes served to phones",
+            counts.served_bytes,
+        ),
+        (
+            "served_backlog_bytes",
+            "Those that were backlog",
+            counts.backlog_bytes,
+        ),
+        (
+            "uplink_sent_bytes",
+            "All bytes sent, with packets' headers",
+            counts.wire_bytes,
+        ),
+        ("handshakes", "Handshakes with phones", counts.handshakes),
+        ("phones_shed", "Phones told to come back later", phones.shed),
+        (
+            "phones_moved_on",
+            "Phones asked to move",
+            counts.asked_to_move,
+        ),
+    ];
+    for (name, help, count) in counters {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+    let carried = f64::from(load.carried_percent(1.0)) / 100.0;
+    let gauges = [
+        ("pace_carried", "The part that the uplink carries", carried),
+        (
+            "uplink_fill",
+            "What the newest pages take of the room that the mesh leaves",
+            load.fill(),
+        ),
+        (
+            "uplink_lag_seconds",
+            "How long they wait",
+            f64::from(load.lag_ms) / 1e3,
+        ),
+        (
+            "backlog_bytes",
+            "Backlog that phones are waiting for",
+            counts.owed_bytes as f64,
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
 }
 
 fn register_gauges(registry: &mut Registry, status: &Status, phones: u64) {
@@ -124,6 +166,11 @@ fn register_gauges(registry: &mut Registry, status: &Status, phones: u64) {
             "relays",
             "Other relays linked",
             count(vitals.relays_reached as u64),
+        ),
+        (
+            "shards_followed",
+            "Other shards whose newest pages are here",
+            count(status.shards_followed as u64),
         ),
         ("phones", "Connections from phones", count(phones)),
         (

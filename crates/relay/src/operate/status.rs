@@ -2,8 +2,12 @@
 //!
 //! Organizers' contacts are the exception: they go only to the holder of the federation's [`Pass`].
 
+use std::sync::{OnceLock, Weak};
+
+use lantern_feed::Load;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{LastContact, Pass, PublicKey, RelayId, Round, Shard};
+use lantern_serve::Server;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +15,7 @@ use super::vitals::Vitals;
 use crate::Home;
 use crate::budget::SavedSums;
 use crate::contacts::Contacts;
+use crate::following::Following;
 use crate::peers::Peers;
 use crate::shards::{Held, Shards};
 use crate::versions::Versions;
@@ -23,6 +28,9 @@ pub(crate) struct Monitor {
     pub peers: Peers,
     pub shards: Shards,
     pub sums: SavedSums,
+    pub following: Following,
+    /// Set once the server, which reads this status, has started.
+    pub server: OnceLock<Weak<Server>>,
     pub contacts: Contacts,
     pub agents: Gauge,
 }
@@ -54,6 +62,11 @@ pub struct Status {
     #[serde(flatten)]
     pub vitals: Vitals,
     pub shards: Vec<ShardStatus>,
+    /// The other shards of which it has the newest pages.
+    #[serde(default)]
+    pub shards_followed: usize,
+    #[serde(default)]
+    pub load: Load,
     /// What is wrong and what to do about it. Empty when the relay is healthy.
     pub problems: Vec<String>,
 }
@@ -99,6 +112,11 @@ impl Status {
             problems.extend(found.map(|problem| format!("shard {shard}: {problem}")));
         }
 
+        problems.extend(monitor.following.forked().iter().map(|shard| {
+            format!("shard {shard}: two histories have been certified, so a replica has lied; tell the administrator")
+        }));
+
+        let server = monitor.server.get().and_then(Weak::upgrade);
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,
             replica: held.replica.status(),
@@ -115,6 +133,8 @@ impl Status {
             noisy_sums: monitor.sums.get().iter().collect(),
             vitals,
             shards: shards.collect(),
+            shards_followed: monitor.following.current_shards(),
+            load: server.map(|server| server.load()).unwrap_or_default(),
             problems,
         }
     }

@@ -16,7 +16,7 @@ pub(crate) async fn digests(light: &Light, bucket: Bucket, from: u64) -> Result<
     let held = light.shared.cache.source.pages(bucket)?;
     let numbers = within(&held, from)?..held.end.clamp(from, from + MAX_RUN_PAGES);
     let pages = light.sums.pages(bucket, numbers, held.end).await?;
-    Ok(respond(light, Run::encode(&pages).0))
+    Ok(respond(Run::encode(&pages).0))
 }
 
 pub(crate) async fn columns(
@@ -31,12 +31,11 @@ pub(crate) async fn columns(
     let body = timeout(BODY_LIMIT, Limited::new(body, MAX_QUERY_BYTES).collect()).await;
     let body = body.ok().and_then(Result::ok).ok_or_else(malformed)?;
     let query = Query::decode(body.to_bytes());
-    Ok(respond(light, light.sums.answer(bucket, query).await?))
+    Ok(respond(light.sums.answer(bucket, query).await?))
 }
 
 /// Without headers, which a light reader would pay for. A response with a query string and no
 /// freshness is not cached.
-fn respond(light: &Light, body: Bytes) -> Response {
-    light.shared.counters.count_served(body.len());
+fn respond(body: Bytes) -> Response {
     Response::new(body.into())
 }

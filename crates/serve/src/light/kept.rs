@@ -71,7 +71,7 @@ impl Kept {
             if held.is_some() {
                 return held;
             }
-            let page = CertifiedPage::decode(self.cache.page(bucket, number).ok()?).ok()?;
+            let page = CertifiedPage::decode(self.cache.read(bucket, number).ok()?).ok()?;
             let directory = directories.version(page.page.header.directory)?;
             let page = Arc::new(Prepared::new(page, directory));
             if Self::is_recent(number, next) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lantern_link::{dial, tls};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::light::{Ask, Frame, Pass, Refused, Reply, UPGRADE};
-use lantern_protocol::{Bucket, RelayEntry, RelayId};
+use lantern_protocol::{Bucket, RelayEntry, RelayId, egress};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
 use tokio::sync::{mpsc, oneshot};
@@ -133,7 +133,7 @@ async fn ask(
                 owed.insert(id, answer);
             }
         }
-        shared.uplink.charge(frames.len());
+        shared.uplink.make_way(egress::with_packets(frames.len()));
         send(&mut stream, &frames).await?;
     }
     Ok(())

@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use lantern_feed::{Allowance, Network};
 use lantern_protocol::light::{Ask, Frame, Pass, Query, Reply, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
@@ -14,7 +15,6 @@ use super::service::Light;
 use super::tickets::InUse;
 use crate::response::Refusal;
 use crate::shared::Room;
-use crate::uplink::Allowance;
 
 /// A frame, and what it holds until it is sent.
 type Answered = (Vec<u8>, Option<(InUse, Room)>);
@@ -22,6 +22,7 @@ type Answered = (Vec<u8>, Option<(InUse, Room)>);
 pub(super) async fn serve(
     stream: impl AsyncRead + AsyncWrite,
     light: &Light,
+    network: Network,
     first: Pass,
 ) -> io::Result<()> {
     let (mut reading, mut writing) = tokio::io::split(stream);
@@ -30,7 +31,7 @@ pub(super) async fn serve(
         let mut ask = Ask::Pass(first);
         while let (Ask::Pass(pass), Ok(place)) = (ask, answers.clone().reserve_owned().await) {
             let light = light.clone();
-            tokio::spawn(async move { drop(place.send(frame(&light, pass).await)) });
+            tokio::spawn(async move { drop(place.send(frame(&light, network, pass).await)) });
             ask = timeout(IDLE_LIMIT, receive(&mut reading, MAX_ASK_BYTES)).await??;
         }
         Ok(())
@@ -52,16 +53,20 @@ pub(super) async fn serve(
     }
 }
 
-async fn frame(light: &Light, pass: Pass) -> Answered {
+async fn frame(light: &Light, network: Network, pass: Pass) -> Answered {
     let id = pass.id;
-    let (sums, held) = match answer(light, pass).await {
+    let (sums, held) = match answer(light, network, pass).await {
         Ok((sums, held)) => (Ok(sums), Some(held)),
         Err(refusal) => (Err(refused(&refusal)), None),
     };
     (Reply::Passed(id, sums).frame(), held)
 }
 
-async fn answer(light: &Light, pass: Pass) -> Result<(Bytes, (InUse, Room)), Refusal> {
+async fn answer(
+    light: &Light,
+    network: Network,
+    pass: Pass,
+) -> Result<(Bytes, (InUse, Room)), Refusal> {
     let (key, in_use) = light.tickets.redeem(pass.ticket)?;
     let share = Share {
         key,
@@ -71,6 +76,7 @@ async fn answer(light: &Light, pass: Pass) -> Result<(Bytes, (InUse, Room)), Ref
     let query = Query::private(pass.fetch, share);
     let sums = light.sums.answer(pass.bucket, query).await?;
     let room = light.shared.reserve(sums.len())?;
-    light.admit(&mut Allowance::default(), sums.len()).await?;
+    // The link stands for many phones, so each answer has an allowance of its own.
+    light.admit(&mut Allowance::new(network), sums.len()).await;
     Ok((sums, (in_use, room)))
 }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use lantern_feed::{Allowance, Class};
+
 use super::links::Links;
 use super::sums::Sums;
 use super::tickets::Tickets;
-use crate::response::Refusal;
-use crate::shared::Shared;
-use crate::uplink::Allowance;
+use crate::shared::{OWN_BYTES, Shared};
 
 /// A reply this small goes ahead of backlogs, a few at a time. It is about what a stream gets.
 const TICK_BYTES: usize = 4 << 10;
@@ -31,23 +31,17 @@ impl Light {
     }
 
     /// Waits until the uplink has room for a reply.
-    pub(super) async fn admit(
-        &self,
-        allowance: &mut Allowance,
-        bytes: usize,
-    ) -> Result<(), Refusal> {
-        let Shared {
-            uplink, counters, ..
-        } = &*self.shared;
-        let admitted = match bytes <= TICK_BYTES {
-            true => uplink.urgent(allowance, bytes).await,
-            false => uplink.answer(allowance, bytes).await,
+    pub(super) async fn admit(&self, allowance: &mut Allowance, bytes: usize) {
+        let class = match bytes {
+            ..=TICK_BYTES => Class::Newest,
+            _ if bytes <= OWN_BYTES => Class::Recent,
+            _ => Class::Old,
         };
-        admitted
-            .map(|()| counters.count_served(bytes))
-            .map_err(|_| {
-                counters.count_shed();
-                Refusal::Overloaded
-            })
+        self.shared.uplink.answer(allowance, class, bytes).await;
+    }
+
+    /// The bytes at which a run of digests should end.
+    pub(super) fn longest_run(&self) -> usize {
+        (self.shared.uplink.dispatcher().longest_run(Class::Old)).max(OWN_BYTES / 2)
     }
 }

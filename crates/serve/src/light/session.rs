@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use lantern_feed::Allowance;
 use lantern_protocol::Bucket;
 use lantern_protocol::light::{
     Ask, Fetch, Follow, Frame, Introduction, Pass, Query, Reply, Share, UPGRADE,
@@ -16,13 +17,13 @@ use super::partner;
 use super::service::Light;
 use super::sums::malformed;
 use crate::response::Refusal;
-use crate::uplink::Allowance;
 
 /// Answers until the phone hangs up, falls silent, is refused or has its ticket.
 pub(crate) async fn converse(
     stream: &mut TlsStream<TcpStream>,
     light: &Light,
     bucket: Bucket,
+    mut allowance: Allowance,
 ) -> io::Result<()> {
     let head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade";
     send(
@@ -30,9 +31,8 @@ pub(crate) async fn converse(
         format!("{head}\r\nupgrade: {UPGRADE}\r\n\r\n").as_bytes(),
     )
     .await?;
-    let (mut allowance, mut introduction) = (Allowance::default(), None);
+    let mut introduction = None;
     let refusal = loop {
-        allowance.rest().await;
         let reply = match timeout(IDLE_LIMIT, receive(stream, MAX_ASK_BYTES)).await? {
             Ok(Ask::Follow(follow)) => digests(light, bucket, follow).await,
             Ok(Ask::Fetch(new, fetch)) => {
@@ -44,18 +44,18 @@ pub(crate) async fn converse(
                 let (ticket, key) = light.tickets.issue();
                 return send(stream, &Reply::Met(ticket, key).frame()).await;
             }
-            Ok(Ask::Pass(pass)) => return Box::pin(partner::serve(stream, light, pass)).await,
+            Ok(Ask::Pass(pass)) => {
+                return Box::pin(partner::serve(stream, light, allowance.network, pass)).await;
+            }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(malformed()),
             Err(error) => return Err(error),
         };
-        let admitted = async {
-            let frame = reply?.frame();
-            let room = light.shared.reserve(frame.len())?;
-            light.admit(&mut allowance, frame.len()).await?;
-            Ok((frame, room))
-        };
-        match admitted.await {
-            Ok((frame, _room)) => send(stream, &frame).await?,
+        let frame = reply.map(|reply| reply.frame());
+        match frame.and_then(|frame| Ok((light.shared.reserve(frame.len())?, frame))) {
+            Ok((_room, frame)) => {
+                light.admit(&mut allowance, frame.len()).await;
+                send(stream, &frame).await?;
+            }
             Err(refusal) => break refusal,
         }
     };
@@ -67,7 +67,7 @@ async fn digests(light: &Light, bucket: Bucket, follow: Follow) -> Result<Reply,
     let next = light.sums.held_up_to(bucket, &before).await?;
     let span = follow.span(next).ok_or_else(malformed)?;
     let pages = light.sums.pages(bucket, span, next).await?;
-    let (digests, sent) = follow.answer(&pages, light.shared.uplink.longest_run());
+    let (digests, sent) = follow.answer(&pages, light.longest_run());
     Ok(Reply::Digests {
         digests,
         more: follow.from + (sent as u64) < next,

@@ -83,7 +83,7 @@ impl Sums {
             within(&held, numbers.end - 1)?;
             self.shared.expect_more(bucket)?;
             let mut recent = recent.subscribe();
-            let published = recent.wait_for(|recent| recent.end() >= numbers.end);
+            let published = recent.wait_for(|recent| recent.held().end >= numbers.end);
             let published = timeout(WAIT_LIMIT, published).await;
             published.map(drop).or(Err(Refusal::CatchingUp))?;
         }

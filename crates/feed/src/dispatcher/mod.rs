@@ -1,0 +1,496 @@
+//! What a relay sends to phones next, and when.
+//!
+//! Everything for phones waits in one [`Queue`], behind what the mesh sends, and leaves it as fast as
+//! the [`Uplink`] takes it. A full link makes phones wait, and refuses none.
+//!
+//! Call [`Dispatcher::poll`] after any input and at [`Dispatcher::due_us`], and
+//! [`Dispatcher::handle_time`] about ten times a second.
+
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use lantern_protocol::feed::{self, Request};
+use lantern_protocol::{Bucket, Settings, egress};
+
+use crate::allowance::Allowance;
+use crate::demand::Demand;
+use crate::load::Load;
+use crate::queue::{Class, Network, Queue};
+use crate::uplink::Uplink;
+use stream::{Moving, Part, Stream};
+
+const MEASURE_EVERY_US: u64 = 1_000_000;
+/// The part of its surplus that a relay asks to move in each second. They take about 3 s to go.
+const MOVE_PER_S: f64 = 0.2;
+/// New pages wait for the whole of an answer, so a run of pages takes at most this much of the link.
+const LONGEST_RUN_S: f64 = 0.05;
+/// What a relay sends to open and close a connection.
+const HANDSHAKE_BYTES: usize = 2000;
+
+/// The pages in the relay's memory.
+pub trait Pages {
+    fn held(&self, bucket: Bucket) -> Range<u64>;
+    fn page(&self, bucket: Bucket, number: u64) -> Option<Bytes>;
+    /// Whether the relay is in touch with the bucket's shard, so that new pages will come.
+    fn is_current(&self, bucket: Bucket) -> bool;
+}
+
+/// Whoever waits to send an answer of its own.
+pub trait Waiter {
+    fn is_gone(&self) -> bool;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(u64);
+
+#[derive(Debug, PartialEq)]
+pub enum Output<W> {
+    /// Signals, and then a page. One of them may be empty.
+    Write(StreamId, Vec<u8>, Bytes),
+    /// The stream is forgotten. Close its connection.
+    End(StreamId),
+    /// The answer may go.
+    Grant(W),
+}
+
+pub struct Conditions<'a> {
+    pub settings: &'a Settings,
+    /// `None` has no limit.
+    pub uplink_kbit: Option<u64>,
+    /// From [`crate::load::surplus`].
+    pub surplus: f64,
+}
+
+/// None depends on what is real. All but the last are since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// Pages, signals and answers.
+    pub served_bytes: u64,
+    /// The part of those that was not in the newest class.
+    pub backlog_bytes: u64,
+    /// All that was put on the link, with the mesh, handshakes and packets' headers.
+    pub wire_bytes: u64,
+    pub handshakes: u64,
+    pub asked_to_move: u64,
+    /// Streams that fell behind by more than is in memory.
+    pub dropped: u64,
+    /// Backlog that phones have asked for and not had.
+    pub owed_bytes: u64,
+}
+
+pub struct Dispatcher<W> {
+    uplink: Uplink,
+    queue: Queue<Item<W>>,
+    demand: Demand,
+    streams: BTreeMap<StreamId, Stream>,
+    audiences: BTreeMap<Bucket, Audience>,
+    ended: VecDeque<StreamId>,
+    streams_begun: u64,
+    /// What one stream takes at the full pace.
+    stream_bytes_per_s: f64,
+    tick_after_us: u64,
+    measured_at_us: u64,
+    /// The fraction of a phone that is due to be asked to move.
+    moves_due: f64,
+    load: Load,
+    counts: Counts,
+}
+
+#[derive(Default)]
+struct Audience {
+    streams: BTreeSet<StreamId>,
+    tick_at_us: u64,
+}
+
+struct Item<W> {
+    what: What<W>,
+    class: Class,
+    network: Network,
+    queued_at_us: u64,
+}
+
+enum What<W> {
+    Stream(StreamId, Part),
+    Answer(W, usize),
+    Handshake(W),
+}
+
+impl<W: Waiter> Dispatcher<W> {
+    pub fn new(conditions: &Conditions, now_us: u64) -> Self {
+        let mut dispatcher = Self {
+            uplink: Uplink::default(),
+            queue: Queue::default(),
+            demand: Demand::default(),
+            streams: BTreeMap::new(),
+            audiences: BTreeMap::new(),
+            ended: VecDeque::new(),
+            streams_begun: 0,
+            stream_bytes_per_s: 0.0,
+            tick_after_us: 0,
+            measured_at_us: now_us,
+            moves_due: 0.0,
+            load: Load::default(),
+            counts: Counts::default(),
+        };
+        dispatcher.follow(conditions);
+        dispatcher
+    }
+
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    pub fn streams(&self, bucket: Bucket) -> impl Iterator<Item = StreamId> {
+        let audience = self.audiences.get(&bucket).into_iter();
+        audience.flat_map(|audience| audience.streams.iter().copied())
+    }
+
+    /// The bytes at which an answer's run of pages should end. It shrinks as others wait.
+    pub fn longest_run(&self, class: Class) -> usize {
+        let link =
+            (self.uplink.bytes_per_s()).map_or(usize::MAX, |it| (LONGEST_RUN_S * it) as usize);
+        link.saturating_sub(self.queue.bytes(class))
+    }
+
+    pub fn handle_feed(
+        &mut self,
+        (bucket, network): (Bucket, Network),
+        request: &Request,
+        pages: &impl Pages,
+        now_us: u64,
+    ) -> StreamId {
+        let stream = Stream::feed(bucket, network, request, pages.held(bucket));
+        self.begin(stream, pages, now_us)
+    }
+
+    /// A plain stream, whose page `next` is in memory or still to come. Pages from `chained_from` on
+    /// go without their context.
+    pub fn handle_stream(
+        &mut self,
+        (bucket, network): (Bucket, Network),
+        (next, chained_from): (u64, u64),
+        pages: &impl Pages,
+        now_us: u64,
+    ) -> StreamId {
+        let stream = Stream::plain(bucket, network, next, chained_from);
+        self.begin(stream, pages, now_us)
+    }
+
+    /// The bucket has a new newest page.
+    pub fn handle_page(&mut self, bucket: Bucket, pages: &impl Pages, now_us: u64) {
+        let held = pages.held(bucket);
+        self.audiences.entry(bucket).or_default().tick_at_us = now_us + self.tick_after_us;
+        let bytes = Self::page_bytes(bucket, &held, pages);
+        for id in Vec::from_iter(self.streams(bucket)) {
+            // It comes back with its cursor.
+            if self.streams[&id].next < held.start {
+                self.counts.dropped += 1;
+                self.end(id);
+            } else {
+                self.enqueue(id, Part::Live, bytes, now_us);
+            }
+        }
+    }
+
+    /// The bucket's pages in memory are void, so its streams end.
+    pub fn handle_void(&mut self, bucket: Bucket) {
+        Vec::from_iter(self.streams(bucket))
+            .into_iter()
+            .for_each(|id| self.end(id));
+    }
+
+    pub fn handle_closed(&mut self, id: StreamId) {
+        if let Some(stream) = self.streams.remove(&id) {
+            self.demand.add_streams(stream.network, -1);
+            self.audiences
+                .entry(stream.bucket)
+                .or_default()
+                .streams
+                .remove(&id);
+        }
+    }
+
+    /// The stream's socket took only part of a write.
+    pub fn handle_blocked(&mut self, id: StreamId) {
+        self.streams
+            .entry(id)
+            .and_modify(|stream| stream.is_blocked = true);
+    }
+
+    /// It has taken the rest.
+    pub fn handle_writable(&mut self, id: StreamId, pages: &impl Pages, now_us: u64) {
+        self.streams
+            .entry(id)
+            .and_modify(|stream| stream.is_blocked = false);
+        self.requeue(id, pages, now_us);
+    }
+
+    /// An answer of this many bytes is ready. Returns the waiter if it need not wait.
+    pub fn handle_answer(
+        &mut self,
+        allowance: &mut Allowance,
+        (wanted, bytes): (Class, usize),
+        waiter: W,
+        now_us: u64,
+    ) -> Option<W> {
+        let class = allowance.class((wanted, bytes), self.stream_bytes_per_s, now_us);
+        let network = allowance.network;
+        if class == Class::Newest {
+            self.demand.add_pull(network, egress::with_packets(bytes));
+        }
+        self.wait(What::Answer(waiter, bytes), (class, network), bytes, now_us)
+    }
+
+    /// A phone has connected. Returns the waiter if its handshake need not wait.
+    pub fn handle_handshake(&mut self, network: Network, waiter: W, now_us: u64) -> Option<W> {
+        let place = (Class::Newest, network);
+        self.wait(What::Handshake(waiter), place, HANDSHAKE_BYTES, now_us)
+    }
+
+    /// The relay has sent these bytes, with their packets' headers, to relays and agents.
+    pub fn handle_mesh(&mut self, wire_bytes: usize, now_us: u64) {
+        self.counts.wire_bytes += wire_bytes as u64;
+        self.demand.add_mesh(wire_bytes);
+        self.uplink.make_way(wire_bytes, now_us);
+    }
+
+    pub fn handle_time(&mut self, conditions: &Conditions, pages: &impl Pages, now_us: u64) {
+        self.follow(conditions);
+        let overdue = (self.audiences.iter()).filter(|(_, audience)| audience.tick_at_us <= now_us);
+        for bucket in Vec::from_iter(overdue.map(|(bucket, _)| *bucket)) {
+            if pages.is_current(bucket) {
+                self.tick(
+                    bucket,
+                    now_us + 1000 * conditions.settings.page_gap_ms(),
+                    now_us,
+                );
+            }
+        }
+        for bucket in Vec::from_iter(self.audiences.keys().copied()) {
+            if !pages.is_current(bucket) {
+                self.end_plain_streams(bucket, pages.held(bucket).end);
+            }
+        }
+        if now_us >= self.measured_at_us + MEASURE_EVERY_US {
+            let elapsed_s =
+                (now_us - std::mem::replace(&mut self.measured_at_us, now_us)) as f64 / 1e6;
+            self.measure(pages, elapsed_s);
+            self.ask_to_move(conditions.surplus, elapsed_s);
+        }
+    }
+
+    /// When [`Self::poll`] will next have something.
+    pub fn due_us(&self) -> Option<u64> {
+        (!self.queue.is_empty()).then(|| self.uplink.idle_at_us())
+    }
+
+    pub fn poll(&mut self, pages: &impl Pages, now_us: u64) -> Option<Output<W>> {
+        if let Some(id) = self.ended.pop_front() {
+            return Some(Output::End(id));
+        }
+        while self.uplink.idle_at_us() <= now_us {
+            let item = self.queue.pop()?;
+            if item.class == Class::Newest {
+                (self.demand).add_wait(item.network, now_us.saturating_sub(item.queued_at_us));
+            }
+            let output = match item.what {
+                What::Stream(id, part) => self.write(id, part, pages, now_us),
+                what => self.grant(what, item.class, now_us).map(Output::Grant),
+            };
+            if output.is_some() {
+                return output;
+            }
+        }
+        None
+    }
+
+    fn follow(&mut self, conditions: &Conditions) {
+        self.uplink.kbit = conditions.uplink_kbit;
+        self.stream_bytes_per_s = egress::stream_bytes_per_s(conditions.settings);
+        self.tick_after_us = 1000 * feed::tick_after_ms(conditions.settings);
+    }
+
+    fn begin(&mut self, stream: Stream, pages: &impl Pages, now_us: u64) -> StreamId {
+        self.streams_begun += 1;
+        let id = StreamId(self.streams_begun);
+        self.demand.add_streams(stream.network, 1);
+        let audience = self.audiences.entry(stream.bucket).or_default();
+        audience.streams.insert(id);
+        self.streams.insert(id, stream);
+        self.requeue(id, pages, now_us);
+        id
+    }
+
+    fn end(&mut self, id: StreamId) {
+        self.handle_closed(id);
+        self.ended.push_back(id);
+    }
+
+    fn page_bytes(bucket: Bucket, held: &Range<u64>, pages: &impl Pages) -> usize {
+        let newest = pages.page(bucket, held.end.saturating_sub(1));
+        newest.map_or(0, |page| page.len())
+    }
+
+    fn requeue(&mut self, id: StreamId, pages: &impl Pages, now_us: u64) {
+        let Some(stream) = self.streams.get(&id) else {
+            return;
+        };
+        let (bucket, held) = (stream.bucket, pages.held(stream.bucket));
+        let wanted = [Part::Live, Part::Backlog].map(|it| stream.wants(it, &held).then_some(it));
+        for part in wanted.into_iter().flatten() {
+            self.enqueue(id, part, Self::page_bytes(bucket, &held, pages), now_us);
+        }
+    }
+
+    fn enqueue(&mut self, id: StreamId, part: Part, bytes: usize, now_us: u64) {
+        let stream = self
+            .streams
+            .get_mut(&id)
+            .expect("callers have looked it up");
+        if stream.is_blocked || std::mem::replace(&mut stream.is_queued[part as usize], true) {
+            return;
+        }
+        let place = (part.class(), stream.network);
+        self.push(What::Stream(id, part), place, bytes, now_us);
+    }
+
+    fn push(
+        &mut self,
+        what: What<W>,
+        (class, network): (Class, Network),
+        bytes: usize,
+        now_us: u64,
+    ) {
+        let item = Item {
+            what,
+            class,
+            network,
+            queued_at_us: now_us,
+        };
+        (self.queue).push(class, network, egress::with_packets(bytes.max(1)), item);
+    }
+
+    fn wait(
+        &mut self,
+        what: What<W>,
+        place: (Class, Network),
+        bytes: usize,
+        now_us: u64,
+    ) -> Option<W> {
+        if self.queue.is_empty() && self.uplink.idle_at_us() <= now_us {
+            return self.grant(what, place.0, now_us);
+        }
+        self.push(what, place, bytes, now_us);
+        None
+    }
+
+    fn grant(&mut self, what: What<W>, class: Class, now_us: u64) -> Option<W> {
+        match what {
+            What::Answer(waiter, bytes) if !waiter.is_gone() => {
+                self.serve(class, bytes, now_us);
+                Some(waiter)
+            }
+            What::Handshake(waiter) if !waiter.is_gone() => {
+                self.counts.handshakes += 1;
+                self.send(HANDSHAKE_BYTES, now_us);
+                Some(waiter)
+            }
+            _ => None,
+        }
+    }
+
+    fn write(
+        &mut self,
+        id: StreamId,
+        part: Part,
+        pages: &impl Pages,
+        now_us: u64,
+    ) -> Option<Output<W>> {
+        let stream = self.streams.get_mut(&id)?;
+        stream.is_queued[part as usize] = false;
+        if stream.is_blocked {
+            return None;
+        }
+        if stream.next < pages.held(stream.bucket).start {
+            self.counts.dropped += 1;
+            self.handle_closed(id);
+            return Some(Output::End(id));
+        }
+        let (signals, page) = stream.take(part, pages);
+        self.requeue(id, pages, now_us);
+        let bytes = signals.len() + page.len();
+        (bytes > 0).then(|| {
+            self.serve(part.class(), bytes, now_us);
+            Output::Write(id, signals, page)
+        })
+    }
+
+    fn serve(&mut self, class: Class, bytes: usize, now_us: u64) {
+        self.counts.served_bytes += bytes as u64;
+        if class != Class::Newest {
+            self.counts.backlog_bytes += bytes as u64;
+        }
+        self.send(bytes, now_us);
+    }
+
+    fn send(&mut self, bytes: usize, now_us: u64) {
+        let wire_bytes = egress::with_packets(bytes);
+        self.counts.wire_bytes += wire_bytes as u64;
+        self.uplink.send(wire_bytes, now_us);
+    }
+
+    fn tick(&mut self, bucket: Bucket, again_at_us: u64, now_us: u64) {
+        self.audiences.entry(bucket).or_default().tick_at_us = again_at_us;
+        for id in Vec::from_iter(self.streams(bucket)) {
+            if let Some(feed) = self.streams.get_mut(&id).and_then(|it| it.feed.as_mut()) {
+                feed.tick_due = true;
+                self.enqueue(id, Part::Live, 0, now_us);
+            }
+        }
+    }
+
+    /// They have no ticks, so only their end sends those phones to another relay.
+    fn end_plain_streams(&mut self, bucket: Bucket, end: u64) {
+        for id in Vec::from_iter(self.streams(bucket)) {
+            if self.streams[&id].feed.is_none() && self.streams[&id].next >= end {
+                self.end(id);
+            }
+        }
+    }
+
+    fn measure(&mut self, pages: &impl Pages, elapsed_s: f64) {
+        self.load = (self.demand).measure(&self.uplink, self.stream_bytes_per_s, elapsed_s);
+        self.queue.sweep(|item| match &item.what {
+            What::Stream(id, _) => self.streams.contains_key(id),
+            What::Answer(waiter, _) | What::Handshake(waiter) => !waiter.is_gone(),
+        });
+        let owed = self.audiences.iter().map(|(bucket, audience)| {
+            let held = pages.held(*bucket);
+            let owed = (audience.streams.iter()).map(|id| self.streams[id].backlog_pages(&held));
+            owed.sum::<u64>() * Self::page_bytes(*bucket, &held, pages) as u64
+        });
+        let answers = self.queue.bytes(Class::Old) as u64;
+        self.counts.owed_bytes = owed.sum::<u64>() + answers;
+    }
+
+    /// The oldest feeds go first. A phone is asked once, so one that stays is not asked in another's place.
+    fn ask_to_move(&mut self, surplus: f64, elapsed_s: f64) {
+        let too_many = surplus * self.streams.len() as f64;
+        self.moves_due = self.moves_due.fract() + too_many * (MOVE_PER_S * elapsed_s).min(1.0);
+        let feeds = self.streams.values_mut().filter_map(|it| it.feed.as_mut());
+        let staying = feeds.filter(|feed| feed.moving == Moving::No);
+        for feed in staying.take(self.moves_due as usize) {
+            feed.moving = Moving::ToBeAsked;
+            self.counts.asked_to_move += 1;
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What one phone is still to be sent.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lantern_protocol::Bucket;
+use lantern_protocol::feed::{MAX_NEWEST, Request, Signal};
+use lantern_protocol::page::{self, CONTEXT_BYTES};
+
+use super::Pages;
+use crate::queue::{Class, Network};
+
+/// A stream has at most one item of each kind in the queue.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Part {
+    Live,
+    Backlog,
+}
+
+pub(super) struct Stream {
+    pub bucket: Bucket,
+    pub network: Network,
+    /// The page to send next in order.
+    pub next: u64,
+    /// Pages from this one on go without their context.
+    chained_from: u64,
+    /// `None` for a plain stream, which is all in order and has no signals.
+    pub feed: Option<Feed>,
+    pub is_queued: [bool; 2],
+    /// Its socket is full.
+    pub is_blocked: bool,
+}
+
+pub(super) struct Feed {
+    /// The pages that the start skipped, and then those that the phone named. Each is sent from its end.
+    backlog: [Range<u64>; 2],
+    start: Option<Signal>,
+    pub tick_due: bool,
+    pub moving: Moving,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Moving {
+    No,
+    ToBeAsked,
+    Asked,
+}
+
+impl Part {
+    pub fn class(self) -> Class {
+        match self {
+            Self::Live => Class::Newest,
+            Self::Backlog => Class::Recent,
+        }
+    }
+}
+
+impl Stream {
+    pub fn plain(bucket: Bucket, network: Network, next: u64, chained_from: u64) -> Self {
+        Self {
+            bucket,
+            network,
+            next,
+            chained_from,
+            feed: None,
+            is_queued: [false; 2],
+            is_blocked: false,
+        }
+    }
+
+    pub fn feed(bucket: Bucket, network: Network, request: &Request, held: Range<u64>) -> Self {
+        let newest = held.end.saturating_sub(request.newest.clamp(1, MAX_NEWEST));
+        let next = newest.max(held.start).max(request.from.unwrap_or(0));
+        let from = request.from.unwrap_or(next);
+        let in_memory = |pages: Range<u64>| pages.start.max(held.start)..pages.end.min(held.end);
+        let feed = Feed {
+            backlog: [from..next, request.back.start..request.back.end.min(from)].map(in_memory),
+            start: Some(Signal::Start {
+                first: held.start,
+                next: held.end,
+            }),
+            tick_due: false,
+            moving: Moving::No,
+        };
+        Self {
+            feed: Some(feed),
+            ..Self::plain(bucket, network, next, next.saturating_add(1))
+        }
+    }
+
+    pub fn backlog_pages(&self, held: &Range<u64>) -> u64 {
+        let in_memory = |pages: &Range<u64>| pages.end.saturating_sub(pages.start.max(held.start));
+        match &self.feed {
+            Some(feed) => feed.backlog.iter().map(in_memory).sum(),
+            None => (held.end.saturating_sub(self.next)).saturating_sub(MAX_NEWEST),
+        }
+    }
+
+    /// Whether this part has something to send. A plain stream that is far behind has only backlog,
+    /// apart from the one page that each new page earns it.
+    pub fn wants(&self, part: Part, held: &Range<u64>) -> bool {
+        match (part, &self.feed) {
+            (Part::Live, Some(feed)) => {
+                self.next < held.end || feed.start.is_some() || feed.tick_due
+            }
+            (Part::Live, None) => self.next < held.end && self.backlog_pages(held) == 0,
+            (Part::Backlog, Some(Feed { start: Some(_), .. })) => false,
+            (Part::Backlog, _) => self.backlog_pages(held) > 0,
+        }
+    }
+
+    /// The signals and the page to write now. Either may be empty.
+    pub fn take(&mut self, part: Part, pages: &impl Pages) -> (Vec<u8>, Bytes) {
+        if let (Part::Backlog, Some(feed)) = (part, &mut self.feed) {
+            let number = feed.backlog.iter_mut().find_map(Range::next_back);
+            let page = number.and_then(|number| pages.page(self.bucket, number));
+            return (Vec::new(), page.unwrap_or_default());
+        }
+        let page = self.take_next(pages);
+        let mut signals = Vec::new();
+        if let Some(feed) = &mut self.feed {
+            signals.extend(feed.start.take());
+            if std::mem::take(&mut feed.tick_due) && page.is_none() {
+                let next = pages.held(self.bucket).end;
+                signals.push(Signal::Tick { next });
+            }
+            if feed.moving == Moving::ToBeAsked {
+                feed.moving = Moving::Asked;
+                signals.push(Signal::Move);
+            }
+        }
+        let signals = signals.into_iter().flat_map(Signal::encode);
+        (signals.collect(), page.unwrap_or_default())
+    }
+
+    fn take_next(&mut self, pages: &impl Pages) -> Option<Bytes> {
+        let (number, page) = (self.next, pages.page(self.bucket, self.next)?);
+        self.next += 1;
+        // The phone works the context out from the page before, width included.
+        let before = number
+            .checked_sub(1)
+            .filter(|_| number >= self.chained_from);
+        let before = before.and_then(|before| pages.page(self.bucket, before));
+        match before.is_some_and(|it| page::column_bytes(&it) == page::column_bytes(&page)) {
+            true => Some(page.slice(CONTEXT_BYTES..)),
+            false => Some(page),
+        }
+    }
+}

@@ -1,0 +1,283 @@
+use std::collections::HashMap;
+
+use lantern_protocol::feed::Signal;
+use lantern_protocol::page::CONTEXT_BYTES;
+
+use super::*;
+use crate::Recent;
+
+const BUCKET: Bucket = Bucket(0);
+const SECOND: u64 = 1_000_000;
+
+#[derive(Debug, PartialEq)]
+enum Frame {
+    Signal(Signal),
+    Whole(u64),
+    Chained(u64),
+    End,
+}
+
+struct Memory(Recent, bool);
+
+/// A relay with one bucket and the default pace.
+struct Relay {
+    dispatcher: Dispatcher<u64>,
+    memory: Memory,
+    settings: Settings,
+    uplink_kbit: u64,
+    surplus: f64,
+    now_us: u64,
+    frames: HashMap<StreamId, Vec<(u64, Frame)>>,
+    granted_at_us: HashMap<u64, u64>,
+}
+
+impl Waiter for u64 {
+    fn is_gone(&self) -> bool {
+        false
+    }
+}
+
+impl Pages for Memory {
+    fn held(&self, _: Bucket) -> Range<u64> {
+        self.0.held()
+    }
+
+    fn page(&self, _: Bucket, number: u64) -> Option<Bytes> {
+        self.0.get(number).cloned()
+    }
+
+    fn is_current(&self, _: Bucket) -> bool {
+        self.1
+    }
+}
+
+impl Relay {
+    /// Its link is a gigabit's share for this many phones, and it has published pages up to 200.
+    fn new(phones: u64) -> Self {
+        let settings = Settings {
+            pace: 20,
+            ..Settings::sized_for(48, 600_000)
+        };
+        let conditions = Conditions {
+            settings: &settings,
+            uplink_kbit: Some(24 * phones),
+            surplus: 0.0,
+        };
+        let mut relay = Self {
+            dispatcher: Dispatcher::new(&conditions, 0),
+            memory: Memory(Recent::default(), true),
+            settings,
+            uplink_kbit: 24 * phones,
+            surplus: 0.0,
+            now_us: 0,
+            frames: HashMap::new(),
+            granted_at_us: HashMap::new(),
+        };
+        (0..200).for_each(|_| relay.publish());
+        relay
+    }
+
+    fn page_bytes(&self) -> usize {
+        lantern_protocol::CertifiedPage::wire_bytes(&self.settings, 20)
+    }
+
+    fn publish(&mut self) {
+        let number = self.memory.0.held().end;
+        let mut page = vec![0; self.page_bytes() - 8];
+        page.extend(number.to_be_bytes());
+        self.memory.0.insert(number, page.into());
+        (self.dispatcher).handle_page(BUCKET, &self.memory, self.now_us);
+    }
+
+    fn feed(&mut self, network: u32, from: u64, newest: u64, back: Range<u64>) -> StreamId {
+        let from = Some(from);
+        let (place, request) = ((BUCKET, Network(network)), Request { from, newest, back });
+        (self.dispatcher).handle_feed(place, &request, &self.memory, self.now_us)
+    }
+
+    fn run(&mut self, time_us: u64) {
+        for _ in 0..time_us / 2000 {
+            while let Some(output) = self.dispatcher.poll(&self.memory, self.now_us) {
+                self.note(output);
+            }
+            self.now_us += 2000;
+            let conditions = Conditions {
+                settings: &self.settings,
+                uplink_kbit: Some(self.uplink_kbit),
+                surplus: self.surplus,
+            };
+            if self.now_us.is_multiple_of(100_000) {
+                (self.dispatcher).handle_time(&conditions, &self.memory, self.now_us);
+            }
+        }
+    }
+
+    fn run_rounds(&mut self, rounds: u64) {
+        for _ in 0..rounds {
+            self.publish();
+            self.run(2 * SECOND);
+        }
+    }
+
+    fn note(&mut self, output: Output<u64>) {
+        let (id, mut frames) = match &output {
+            Output::Grant(waiter) => {
+                self.granted_at_us.insert(*waiter, self.now_us);
+                return;
+            }
+            Output::End(id) => (*id, vec![Frame::End]),
+            Output::Write(id, ..) => (*id, Vec::new()),
+        };
+        if let Output::Write(_, signals, page) = output {
+            let mut rest = &signals[..];
+            while let Some(first) = rest.first() {
+                let signal = rest.split_off(..Signal::framed_bytes(*first).unwrap());
+                frames.push(Frame::Signal(Signal::decode(signal.unwrap()).unwrap()));
+            }
+            let number = page.last_chunk().copied().map(u64::from_be_bytes);
+            frames.extend(number.map(match self.page_bytes() - page.len() {
+                CONTEXT_BYTES => Frame::Chained,
+                _ => Frame::Whole,
+            }));
+        }
+        let timed = frames.into_iter().map(|frame| (self.now_us, frame));
+        self.frames.entry(id).or_default().extend(timed);
+    }
+
+    fn take(&mut self, id: StreamId) -> Vec<Frame> {
+        let frames = self.frames.remove(&id).into_iter().flatten();
+        frames.map(|(_, frame)| frame).collect()
+    }
+
+    /// The longest that any page from 200 on took to reach one of these, if all came.
+    fn longest_wait_us(&self, ids: &[StreamId]) -> Option<u64> {
+        let wait = |id, page: u64| {
+            let is_it = |it: &&(u64, Frame)| matches!(it.1, Frame::Whole(n) | Frame::Chained(n) if n == page);
+            Some(self.frames[id].iter().find(is_it)?.0 - (page - 200) * 2 * SECOND)
+        };
+        let pages = 200..self.memory.0.held().end;
+        let waits = ids
+            .iter()
+            .flat_map(|id| pages.clone().map(move |page| wait(id, page)));
+        waits.collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+}
+
+fn start(first: u64, next: u64) -> Frame {
+    Frame::Signal(Signal::Start { first, next })
+}
+
+#[test]
+fn a_feed_gives_the_newest_pages_and_then_its_backlog_newest_first() {
+    use Frame::{Chained, Whole};
+    let mut relay = Relay::new(1000);
+    let phone = relay.feed(0, 195, 2, 0..42);
+    relay.run(SECOND);
+    relay.publish();
+    relay.run(SECOND);
+    let (live, backlog): (Vec<_>, Vec<_>) =
+        (relay.take(phone).into_iter()).partition(|it| !matches!(it, Whole(..198)));
+    assert_eq!(
+        live,
+        [start(40, 200), Whole(198), Chained(199), Chained(200)]
+    );
+    assert_eq!(backlog, [197, 196, 195, 41, 40].map(Whole));
+}
+
+#[test]
+fn a_feed_gets_a_tick_for_each_missing_page_unless_the_relay_has_lost_touch() {
+    let mut relay = Relay::new(1000);
+    let phone = relay.feed(0, 200, 1, 0..0);
+    relay.run(5 * SECOND);
+    relay.memory.1 = false;
+    relay.run(5 * SECOND);
+    let tick = || Frame::Signal(Signal::Tick { next: 200 });
+    let expected = [
+        (0, start(40, 200)),
+        (2_300_000, tick()),
+        (4_300_000, tick()),
+    ];
+    assert_eq!(relay.frames[&phone], expected);
+}
+
+#[test]
+fn phones_that_return_delay_no_new_page_and_read_their_backlog_at_the_floor() {
+    let mut relay = Relay::new(300);
+    let mut phones = Vec::from_iter((0..200).map(|it| relay.feed(it, 200, 1, 0..0)));
+    phones.extend((200..300).map(|it| relay.feed(it, 170, 1, 0..0)));
+    // A page for every phone takes 83% of a round, so 3,000 more take 49 rounds.
+    relay.run_rounds(48);
+    assert!(relay.dispatcher.counts().owed_bytes > 0);
+    relay.run_rounds(3);
+    assert_eq!(relay.dispatcher.counts().owed_bytes, 0);
+    assert!(relay.longest_wait_us(&phones).unwrap() < 2_400_000);
+    assert_eq!(relay.dispatcher.load().carried_percent(1.0), 100);
+}
+
+#[test]
+fn one_client_with_hundreds_of_feeds_and_pulls_slows_neither_others_nor_the_pace() {
+    let mut relay = Relay::new(300);
+    (0..600).for_each(|_| _ = relay.feed(0, 40, 5, 0..0));
+    for waiter in 0..600 {
+        let (greedy, answer) = (&mut Allowance::new(Network(0)), (Class::Newest, 20_000));
+        relay.dispatcher.handle_answer(greedy, answer, waiter, 0);
+    }
+    let phones = Vec::from_iter((1..=300).map(|it| relay.feed(it, 200, 1, 0..0)));
+    relay.run_rounds(20);
+    assert!(relay.longest_wait_us(&phones).unwrap() < 2 * SECOND);
+    assert_eq!(relay.dispatcher.load().carried_percent(1.0), 100);
+}
+
+#[test]
+fn too_many_phones_lower_what_is_carried_and_some_are_asked_to_move_but_still_served() {
+    let mut relay = Relay::new(100);
+    let phones = Vec::from_iter((0..150).map(|it| relay.feed(it, 200, 1, 0..0)));
+    relay.surplus = 0.1;
+    relay.run_rounds(2);
+    assert!((50..80).contains(&relay.dispatcher.load().carried_percent(1.0)));
+    relay.surplus = 0.0;
+    relay.run(4 * SECOND);
+    let is_asked = |id: &&StreamId| {
+        relay.frames[*id]
+            .iter()
+            .any(|it| it.1 == Frame::Signal(Signal::Move))
+    };
+    assert_eq!(phones.iter().filter(is_asked).count(), 12);
+    assert!(relay.longest_wait_us(&phones).is_some());
+}
+
+#[test]
+fn pages_wait_for_the_mesh_but_not_for_a_flood_of_it() {
+    for (mesh_bytes, least_us, most_us) in [(300, 80_000, 100_000), (300_000, 800_000, SECOND)] {
+        let mut relay = Relay::new(1000);
+        relay.run(SECOND);
+        (0..1000).for_each(|_| relay.dispatcher.handle_mesh(mesh_bytes, SECOND));
+        let allowance = &mut Allowance::new(Network(0));
+        assert_eq!(
+            (relay.dispatcher).handle_answer(allowance, (Class::Newest, 9), 7, SECOND),
+            None
+        );
+        relay.run(2 * SECOND);
+        assert!((least_us..most_us).contains(&(relay.granted_at_us[&7] - SECOND)));
+    }
+}
+
+#[test]
+fn a_blocked_stream_costs_the_link_nothing_and_ends_when_its_page_leaves_memory() {
+    let mut relay = Relay::new(1000);
+    let [slow, stuck] = [0, 1].map(|it| relay.feed(it, 200, 1, 0..0));
+    relay.run(SECOND);
+    relay.dispatcher.handle_blocked(slow);
+    relay.dispatcher.handle_blocked(stuck);
+    relay.run_rounds(2);
+    relay
+        .dispatcher
+        .handle_writable(slow, &relay.memory, relay.now_us);
+    relay.run(100_000);
+    assert_eq!(
+        relay.take(slow)[1..],
+        [Frame::Whole(200), Frame::Chained(201)]
+    );
+    relay.run_rounds(feed::RECENT_PAGES);
+    assert_eq!(relay.take(stuck)[1..], [Frame::End]);
+}

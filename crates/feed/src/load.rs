@@ -1,0 +1,154 @@
+//! What follows from the loads that relays report to each other: the pace, and who has too many phones.
+//!
+//! Relays are weighed by the directory and not by what they claim, and every figure is a quantile, so
+//! no one relay moves it. Backlog is in none of them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::uplink::USABLE;
+
+/// A pace that is lowered leaves this much of the room in use, so that queues shrink.
+const FILL_WHEN_SHORT: f64 = 0.97;
+/// A relay whose newest pages wait this long is short whatever its link says: of processor, perhaps.
+const LAGGING_MS: u32 = 3000;
+/// A short relay's lag is worked off over this time. Leaders act about 4 s later, so less would oscillate.
+const DRAIN_MS: f64 = 10_000.0;
+/// A relay asks phones to move once it is this full, and this much fuller than most.
+const FULL: f64 = 0.96;
+const FULLER: f64 = 1.03;
+/// The part of its phones that a lagging relay counts as too many.
+const LAGGING_SURPLUS: f64 = 0.1;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// `None` has no limit.
+    pub uplink_kbit: Option<u32>,
+    /// What goes to relays and agents.
+    pub mesh_kbit: u32,
+    /// What the newest pages would take at the full pace.
+    pub phones_kbit: u32,
+    /// How long they wait, for a typical network.
+    pub lag_ms: u32,
+}
+
+impl Load {
+    /// What the mesh leaves for phones.
+    fn room_kbit(&self) -> f64 {
+        let room = |link| (USABLE * f64::from(link) - f64::from(self.mesh_kbit)).max(1.0);
+        self.uplink_kbit.map_or(f64::INFINITY, room)
+    }
+
+    /// The part of that which the newest pages take at the full pace.
+    pub fn fill(&self) -> f64 {
+        f64::from(self.phones_kbit) / self.room_kbit()
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.lag_ms >= LAGGING_MS
+    }
+
+    /// The percentage of rounds that it can carry, if pages have this part of the full pace.
+    pub fn carried_percent(&self, page_part: f64) -> u8 {
+        let fill = self.fill() * page_part;
+        if fill <= 1.0 && !self.is_lagging() {
+            return 100;
+        }
+        (100.0 * (FILL_WHEN_SHORT / fill.max(1.0) - f64::from(self.lag_ms) / DRAIN_MS)) as u8
+    }
+}
+
+/// The percentage of rounds to publish: under 100 once over a third of the live relays by weight,
+/// and at least two, cannot carry the newest pages.
+pub fn carried_percent(live: &[(Load, u64)], page_part: f64) -> u8 {
+    let carried = |(load, weight): &(Load, u64)| (load.carried_percent(page_part), *weight);
+    let mut carried: Vec<_> = live.iter().map(carried).collect();
+    carried.sort_unstable();
+    let second = carried
+        .get(1)
+        .or(carried.first())
+        .map(|(percent, _)| *percent);
+    quantile(carried, 1.0 / 3.0).max(second).unwrap_or(100)
+}
+
+/// The part of its phones that a relay should ask to move. None if the others are as full.
+pub fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
+    let median = |of: fn(&Load) -> u64| {
+        let weighed = live.iter().map(|(load, weight)| (of(load), *weight));
+        quantile(weighed.collect(), 0.5).unwrap_or(0)
+    };
+    let usual = median(|load| (1e3 * load.fill()) as u64) as f64 / 1e3;
+    let too_full = 1.0 - FULL.max(FULLER * usual) / own.fill();
+    let lags_alone = own.is_lagging() && median(|load| load.is_lagging().into()) == 0;
+    too_full.max(if lags_alone { LAGGING_SURPLUS } else { 0.0 })
+}
+
+/// How many of the live relays, largest first, could be lost before the rest cannot carry all phones.
+pub fn spare_relays(live: &[Load]) -> usize {
+    let phones_kbit: f64 = live.iter().map(|load| f64::from(load.phones_kbit)).sum();
+    let mut rooms: Vec<f64> = live.iter().map(Load::room_kbit).collect();
+    rooms.sort_by(f64::total_cmp);
+    let totals = rooms.iter().scan(0.0, |total, room| {
+        *total += room;
+        Some(*total)
+    });
+    (totals.filter(|total| *total >= phones_kbit).count()).saturating_sub(1)
+}
+
+/// The least value that, with all below it, has over this part of the weight.
+pub(crate) fn quantile<T: Ord>(mut weighed: Vec<(T, u64)>, part: f64) -> Option<T> {
+    weighed.sort_unstable();
+    let total: u64 = weighed.iter().map(|(_, weight)| weight).sum();
+    let mut below = 0;
+    let passes = |(_, weight): &(T, u64)| {
+        below += weight;
+        below as f64 > part * total as f64
+    };
+    Some(weighed.into_iter().find(passes)?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A gigabit relay, with this many times its usual phones.
+    fn relay(crowd: f64) -> (Load, u64) {
+        let load = Load {
+            uplink_kbit: Some(1_000_000),
+            mesh_kbit: 25_000,
+            phones_kbit: (819_000.0 * crowd) as u32,
+            lag_ms: 40,
+        };
+        (load, 1)
+    }
+
+    #[test]
+    fn five_deaths_keep_the_pace_and_a_dark_third_lowers_it() {
+        assert_eq!(carried_percent(&[relay(48.0 / 43.0); 43], 1.0), 100);
+        assert_eq!(carried_percent(&[relay(1.5); 32], 1.0), 75);
+        assert_eq!(carried_percent(&[relay(1.5); 32], 0.2), 100);
+        assert_eq!(spare_relays(&[relay(1.0).0; 48]), 7);
+    }
+
+    #[test]
+    fn neither_a_third_of_the_relays_nor_any_one_lowers_the_pace() {
+        let with_short = |short, all| {
+            let crowds = (0..all).map(|index| relay(if index < short { 9.0 } else { 1.0 }));
+            carried_percent(&Vec::from_iter(crowds), 1.0)
+        };
+        let federations = [(16, 48), (1, 2), (17, 48), (1, 1)];
+        assert_eq!(
+            federations.map(|(short, all)| with_short(short, all) < 100),
+            [false, false, true, true]
+        );
+    }
+
+    #[test]
+    fn phones_are_asked_to_move_only_if_others_have_more_room() {
+        let moved = |own, others| (100.0 * surplus(relay(own).0, &[relay(others); 9])) as u8;
+        assert_eq!(
+            [moved(1.1, 0.5), moved(1.5, 1.5), moved(1.5, 1.0)],
+            [0, 0, 24]
+        );
+        assert_eq!(surplus(Load::default(), &[]), 0.0);
+    }
+}
