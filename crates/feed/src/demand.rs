@@ -1,13 +1,16 @@
 //! Measuring what phones ask of the link to stay level, so that no one client can inflate it.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use crate::load::Load;
 use crate::queue::Network;
 use crate::uplink::Uplink;
 
-/// One network counts for at most this part of the link. It may take more while there is room.
+/// One network counts for at most this part of the link, unless this many others ask as much. It may
+/// take more while there is room. Either way, it takes six networks to fill the spare sixth of a link.
 const NETWORK_AT_MOST: f64 = 1.0 / 32.0;
+const OTHERS: usize = 5;
 /// Rates are averaged over about this time: two rounds, since the mesh's traffic comes in lumps.
 const MEMORY_S: f64 = 4.0;
 
@@ -61,16 +64,22 @@ impl Demand {
     /// `stream_bytes_per_s` is what one stream takes at the full pace.
     pub fn measure(&mut self, uplink: &Uplink, stream_bytes_per_s: f64, elapsed_s: f64) -> Load {
         let most = (uplink.bytes_per_s()).map_or(f64::MAX, |link| link * NETWORK_AT_MOST);
-        // On a link so thin that one phone passes the limit, each still counts as a phone.
-        let most = most.max(stream_bytes_per_s);
-        let (mut bytes_per_s, mut waits) = (0, Vec::new());
-        self.networks.retain(|_, asked| {
-            let streams = f64::from(asked.streams) * stream_bytes_per_s;
-            let counted = most.min(streams + asked.pulls.update(elapsed_s)) as u64;
-            bytes_per_s += counted;
-            waits.extend(asked.longest_wait_us.take().map(|wait| (wait, counted + 1)));
-            counted > 0
+        let mut asked = Vec::with_capacity(self.networks.len());
+        self.networks.retain(|_, network| {
+            let streams = f64::from(network.streams) * stream_bytes_per_s;
+            let bytes_per_s = (streams + network.pulls.update(elapsed_s)) as u64;
+            asked.push((Reverse(bytes_per_s), network.longest_wait_us.take()));
+            bytes_per_s > 0
         });
+        let shared = (asked.len() > OTHERS).then(|| asked.select_nth_unstable(OTHERS).1.0.0);
+        let most = (most as u64).max(shared.unwrap_or(0));
+        let counted = asked
+            .iter()
+            .map(|(bytes_per_s, wait)| (*wait, most.min(bytes_per_s.0)));
+        let bytes_per_s = counted.clone().map(|(_, counted)| counted).sum();
+        let waits = counted
+            .filter_map(|(wait, counted)| Some((wait?, counted + 1)))
+            .collect();
         let kbit = |bytes_per_s: u64| (bytes_per_s / 125).try_into().unwrap_or(u32::MAX);
         Load {
             uplink_kbit: uplink.kbit.map(|link| link.try_into().unwrap_or(u32::MAX)),
