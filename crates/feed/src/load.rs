@@ -47,9 +47,9 @@ impl Load {
         self.lag_ms >= LAGGING_MS
     }
 
-    /// The percentage of rounds that it can carry, if pages have this part of the full pace.
-    pub fn carried_percent(&self, page_part: f64) -> u8 {
-        let fill = self.fill() * page_part;
+    /// The percentage of rounds that it can carry at the full pace.
+    pub fn carried_percent(&self) -> u8 {
+        let fill = self.fill();
         if fill <= 1.0 && !self.is_lagging() {
             return 100;
         }
@@ -59,8 +59,8 @@ impl Load {
 
 /// The percentage of rounds to publish: under 100 once over a third of the live relays by weight,
 /// and at least two, cannot carry the newest pages.
-pub fn carried_percent(live: &[(Load, u64)], page_part: f64) -> u8 {
-    let carried = |(load, weight): &(Load, u64)| (load.carried_percent(page_part), *weight);
+pub fn carried_percent(live: &[(Load, u64)]) -> u8 {
+    let carried = |(load, weight): &(Load, u64)| (load.carried_percent(), *weight);
     let mut carried: Vec<_> = live.iter().map(carried).collect();
     carried.sort_unstable();
     let second = carried
@@ -123,9 +123,8 @@ mod tests {
 
     #[test]
     fn five_deaths_keep_the_pace_and_a_dark_third_lowers_it() {
-        assert_eq!(carried_percent(&[relay(48.0 / 43.0); 43], 1.0), 100);
-        assert_eq!(carried_percent(&[relay(1.5); 32], 1.0), 75);
-        assert_eq!(carried_percent(&[relay(1.5); 32], 0.2), 100);
+        assert_eq!(carried_percent(&[relay(48.0 / 43.0); 43]), 100);
+        assert_eq!(carried_percent(&[relay(1.5); 32]), 75);
         assert_eq!(spare_relays(&[relay(1.0).0; 48]), 7);
     }
 
@@ -133,7 +132,7 @@ mod tests {
     fn neither_a_third_of_the_relays_nor_any_one_lowers_the_pace() {
         let with_short = |short, all| {
             let crowds = (0..all).map(|index| relay(if index < short { 9.0 } else { 1.0 }));
-            carried_percent(&Vec::from_iter(crowds), 1.0)
+            carried_percent(&Vec::from_iter(crowds))
         };
         let federations = [(16, 48), (1, 2), (17, 48), (1, 1)];
         assert_eq!(

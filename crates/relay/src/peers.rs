@@ -50,8 +50,8 @@ impl Peers {
         linked.values().map(|peer| peer.clock_offset_ms).collect()
     }
 
-    /// The load of each working relay that is linked, and this one's if it is given, with their weights.
-    pub fn loads(&self, directory: &Directory, own: Option<(RelayId, Load)>) -> Vec<(Load, u64)> {
+    /// The load of each working relay that is linked, and this one's, with their weights.
+    pub fn loads(&self, directory: &Directory, own: (RelayId, Load)) -> Vec<(Load, u64)> {
         let linked = self
             .linked
             .lock()
@@ -62,7 +62,11 @@ impl Peers {
             let relay = directory.relay(id).filter(|relay| !relay.joining)?;
             Some((load, directory.weight(relay)))
         };
-        linked.into_iter().chain(own).filter_map(weighed).collect()
+        linked
+            .into_iter()
+            .chain([own])
+            .filter_map(weighed)
+            .collect()
     }
 
     pub fn insert(&self, relay: RelayId, peer: Peer) {

@@ -47,8 +47,8 @@ impl Source for Public {
         in_force.uplink_kbit(in_force.relay(self.me)?)
     }
 
-    fn loads(&self) -> Vec<(Load, u64)> {
-        (self.monitor.peers).loads(self.versions.get().at_time(now_ms()), None)
+    fn loads(&self, own: Load) -> Vec<(Load, u64)> {
+        (self.monitor.peers).loads(self.versions.get().at_time(now_ms()), (self.me, own))
     }
 
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable> {

@@ -91,7 +91,7 @@ impl Driver {
         let statuses = held.map(|(shard, it)| (shard, it.replica.status()));
         self.handle(Input::Replicas(statuses.collect()));
         self.handle(Input::Directories(self.handles.versions.get()));
-        self.handle(Input::Carried(self.handles.carried_percent()));
+        self.handle(Input::Carried(self.handles.server.carried_percent()));
         // A finished draw wakes nothing, so that no frame's time shows how long it took.
         while let Some(Ok(noise)) = self.draws.try_join_next() {
             self.handle(Input::Noise(noise));
@@ -162,17 +162,5 @@ impl Driver {
                 failure.inspect(|cause| tracing::info!(%shard, %round, cause, "lost a round"));
             }
         }
-    }
-}
-
-impl Handles {
-    /// How much of the pace the uplinks carry: the least that a third of the linked relays fall to.
-    fn carried_percent(&self) -> u8 {
-        let directories = self.versions.get();
-        let relays = Vec::from_iter(directories.latest().relays.iter().map(|it| it.id));
-        let mut shares = self.peers.shares(&relays);
-        shares.push(self.server.stats().share);
-        shares.sort();
-        shares[shares.len() / 3].percent
     }
 }

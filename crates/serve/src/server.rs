@@ -129,6 +129,11 @@ impl Server {
         *self.listener.routes.shared.load.lock()
     }
 
+    /// The percentage of rounds that the federation's uplinks carry at the full pace. It does not block.
+    pub fn carried_percent(&self) -> u8 {
+        self.listener.routes.shared.carried_percent.load(Relaxed)
+    }
+
     pub fn stats(&self) -> Stats {
         let shared = &self.listener.routes.shared;
         let counts = shared.uplink.dispatcher().counts();

@@ -1,7 +1,7 @@
 //! What all connections draw on: the pages, the uplink and the memory for long bodies.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +29,7 @@ pub(crate) struct Shared {
     /// The volunteer's figure, which overrides the directory's.
     own_uplink_kbit: Option<u64>,
     pub load: Mutex<Load>,
+    pub carried_percent: AtomicU8,
     /// Connections and requests turned away for lack of room.
     pub shed: AtomicU64,
     room_kib: Arc<Semaphore>,
@@ -51,6 +52,7 @@ impl Shared {
             own_uplink_kbit,
             cache: Arc::new(PageCache::new(source)),
             load: Mutex::default(),
+            carried_percent: 100.into(),
             shed: 0.into(),
             room_kib: Arc::new(Semaphore::new(ROOM_KIB)),
         }
@@ -59,11 +61,12 @@ impl Shared {
     /// Tells the dispatcher the time, and what it needs of the directory and the other relays.
     pub fn review(&self) {
         let (source, own) = (&self.cache.source, *self.load.lock());
-        let directories = source.directories();
+        let (directories, live) = (source.directories(), source.loads(own));
+        (self.carried_percent).store(load::carried_percent(&live), Relaxed);
         let conditions = Conditions {
             settings: &directories.at_time(now_ms()).settings,
             uplink_kbit: self.own_uplink_kbit.or(source.uplink_kbit()),
-            surplus: load::surplus(own, &source.loads()),
+            surplus: load::surplus(own, &live),
         };
         let mut dispatcher = self.uplink.dispatcher();
         dispatcher.handle_time(&conditions, &*self.cache, self.uplink.now_us());

@@ -22,8 +22,8 @@ pub trait Source: Send + Sync + 'static {
     fn uplink_kbit(&self) -> Option<u64> {
         None
     }
-    /// The other live relays' loads, each with its weight. Must not block.
-    fn loads(&self) -> Vec<(Load, u64)> {
+    /// The live relays' loads, with this one's as given, each with its weight. Must not block.
+    fn loads(&self, _own: Load) -> Vec<(Load, u64)> {
         Vec::new()
     }
     /// The numbers of the certified pages in the relay's replica of the bucket. Must not block.

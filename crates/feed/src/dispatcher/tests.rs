@@ -211,7 +211,7 @@ fn phones_that_return_delay_no_new_page_and_read_their_backlog_at_the_floor() {
     relay.run_rounds(3);
     assert_eq!(relay.dispatcher.counts().owed_bytes, 0);
     assert!(relay.longest_wait_us(&phones).unwrap() < 2_400_000);
-    assert_eq!(relay.dispatcher.load().carried_percent(1.0), 100);
+    assert_eq!(relay.dispatcher.load().carried_percent(), 100);
 }
 
 #[test]
@@ -225,7 +225,7 @@ fn one_client_with_hundreds_of_feeds_and_pulls_slows_neither_others_nor_the_pace
     let phones = Vec::from_iter((1..=300).map(|it| relay.feed(it, 200, 1, 0..0)));
     relay.run_rounds(20);
     assert!(relay.longest_wait_us(&phones).unwrap() < 2 * SECOND);
-    assert_eq!(relay.dispatcher.load().carried_percent(1.0), 100);
+    assert_eq!(relay.dispatcher.load().carried_percent(), 100);
 }
 
 #[test]
@@ -234,7 +234,7 @@ fn too_many_phones_lower_what_is_carried_and_some_are_asked_to_move_but_still_se
     let phones = Vec::from_iter((0..150).map(|it| relay.feed(it, 200, 1, 0..0)));
     relay.surplus = 0.1;
     relay.run_rounds(2);
-    assert!((50..80).contains(&relay.dispatcher.load().carried_percent(1.0)));
+    assert!((50..80).contains(&relay.dispatcher.load().carried_percent()));
     relay.surplus = 0.0;
     relay.run(4 * SECOND);
     let is_asked = |id: &&StreamId| {

@@ -123,7 +123,7 @@ fn register_uplink(registry: &mut Registry, phones: Stats) {
     for (name, help, count) in counters {
         registry.register(name, help, ConstCounter::new(count));
     }
-    let carried = f64::from(load.carried_percent(1.0)) / 100.0;
+    let carried = f64::from(load.carried_percent()) / 100.0;
     let gauges = [
         ("pace_carried", "The part that the uplink carries", carried),
         (
