@@ -8,7 +8,7 @@ use serde_json::Value;
 use support::command;
 
 #[test]
-fn relays_that_are_short_of_uplink_publish_less_and_lose_nothing() {
+fn relays_that_are_short_of_uplink_skip_at_most_half_the_rounds_and_lose_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path();
     let workload = "workload trickle --members 2000 --organizers 4 --over 6 --out .";
@@ -24,11 +24,9 @@ fn relays_that_are_short_of_uplink_publish_less_and_lose_nothing() {
     assert_eq!(summary["saved"], 600, "{summary}");
     assert_eq!(summary["wait_all"]["count"], 600, "{summary}");
     let settings = serde_json::from_value(summary["settings"].clone()).unwrap();
-    let pages = |columns| {
-        let size = CertifiedPage::wire_bytes(&settings, columns).to_string();
-        summary["page_bytes"][size].as_u64().unwrap_or(0)
-    };
-    let half = 15_u16.div_ceil(2);
-    assert!((half..15).map(pages).sum::<u64>() > pages(15), "{summary}");
-    assert_eq!((0..half).map(pages).sum::<u64>(), 0, "{summary}");
+    let full = CertifiedPage::wire_bytes(&settings, 15).to_string();
+    let sizes = summary["page_bytes"].as_object().unwrap();
+    assert!(sizes.keys().eq([&full]), "{summary}");
+    let [rounds, skipped] = ["rounds", "lost_rounds"].map(|name| summary[name].as_u64().unwrap());
+    assert!((rounds / 8..=rounds / 2).contains(&skipped), "{summary}");
 }
