@@ -376,9 +376,7 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
     let mut agent = link(&mesh, RelayId(5), &keys.organizers[0]).await;
     greet(&mut agent).await;
     assert_eq!(expect(&mut agent, welcome).await, Some(None));
-    agent.sender.send(&ToRelay::Stamp([7; 32])).await.unwrap();
-    let round = round_now(&mesh);
-    for round in [round, Round(u64::MAX)] {
+    let mut offer = async |round| {
         let (shard, offer) = (Shard(0), Offer::Columns(Bytes::new()));
         let offer = ToRelay::Offer {
             shard,
@@ -390,7 +388,16 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
             matches!(frame, ToAgent::Refused { round: it, .. } if it == round).then_some(())
         };
         expect(&mut agent, refused).await.unwrap();
+        contacts(&mesh, pass).unwrap()[0].1.last_offer
+    };
+    for untimely in [Round(1), Round(u64::MAX)] {
+        assert_eq!(offer(untimely).await, None);
     }
+    let mut round = None;
+    for _ in 0..20 {
+        round = round.or(offer(round_now(&mesh).next()).await);
+    }
+    agent.sender.send(&ToRelay::Stamp([7; 32])).await.unwrap();
     let saved = || std::fs::read(mesh.relay_dir(5).join("contacts")).ok();
     eventually(|| saved().filter(|file| file.windows(32).any(|it| it == [7; 32])));
     mesh.kill(5).unwrap();
@@ -399,8 +406,12 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
     let [(who, contact)] = eventually(|| contacts(&mesh, pass))[..] else {
         panic!("there is one organizer");
     };
-    let known = (who, contact.release, contact.last_offer);
-    assert_eq!(known, (key, Some(Release::this()), Some(round)));
+    let known = (
+        who,
+        contact.release,
+        round.is_some() && contact.last_offer >= round,
+    );
+    assert_eq!(known, (key, Some(Release::this()), true));
     assert_eq!(contacts(&mesh, Pass::new(&keys.organizers[0])), None);
     let public = client(&mesh, 5).get("/v1/status").unwrap();
     assert!(!String::from_utf8_lossy(&public).contains(&key.to_string()));

@@ -240,7 +240,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let relays = &directories.latest().relays;
     let start = |id| stores.start(&format!("relay --dir r{id} run"));
     let mut processes: Vec<_> = relays.iter().map(|relay| start(relay.id)).collect();
-    stores.wait_for("fed status");
+    stores.wait_for("fed status --relays");
     for relay in &relays[..REPLICAS] {
         let mut client = Client::new(relay, PATIENCE);
         for file in fs::read_dir(stores.path("pages")).unwrap() {

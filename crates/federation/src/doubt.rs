@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use lantern_protocol::{OrganizerId, RelayId, Shard};
+use lantern_protocol::{OrganizerId, RelayId, Release, Shard};
 
 /// Why a change looks like a slip. Nothing is signed unless she says that she means it.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -34,7 +34,7 @@ pub enum Doubt {
     },
     #[error(
         "relay {relay} has all of shard {shard}, and relays {} are down or lack pages: wait for \
-         `lantern fed status` to exit 0", ids(.missing)
+         `lantern fed status --relays` to exit 0", ids(.missing)
     )]
     LastCopies {
         relay: RelayId,
@@ -43,6 +43,30 @@ pub enum Doubt {
     },
     #[error("relays {} run an earlier release, which cannot take this version", ids(.0))]
     OldRelays(Vec<RelayId>),
+    #[error(
+        "the last version was signed by a release before {0}. Its phones, relays and agents cannot \
+         read what this one signs, and its program could never use this folder again"
+    )]
+    LocksOut(Release),
+    #[error(
+        "shards {} would stop, for lack of a majority or of helpers{}", ids(.shards),
+        if .silent.is_empty() { String::new() } else { format!(", while relays {} are down", ids(.silent)) }
+    )]
+    StopsShards {
+        shards: Vec<Shard>,
+        silent: Vec<RelayId>,
+    },
+    #[error("a key that has been shut out would be listed again, as {0}")]
+    ListsAgain(String),
+    #[error(
+        "relays {} have left, moved or been given shards since that version, which would be undone; \
+         --keep-relays leaves all relays as they are", ids(.0)
+    )]
+    RelaysGoBack(Vec<RelayId>),
+    #[error(
+        "version {0} takes effect in the same round as version {1}, whose change would go with it"
+    )]
+    Bundled(u32, u32),
     #[error("relays {} do not answer, and may hold a branch that parted earlier", ids(.0))]
     SilentReplicas(Vec<RelayId>),
     #[error("a repair cannot be withdrawn, and agents must send again what the void pages held")]
@@ -58,6 +82,14 @@ pub enum Remark {
     KeepRunning(RelayId),
     /// The directory does not say how many phones there are, so the pace was fitted to this many.
     AssumedMembers(u32),
+    /// A recovery has made this version void.
+    PlanDropped(u32),
+    /// A recovery has kept her revocation. Version `back_to` lists her device.
+    KeptOut {
+        id: OrganizerId,
+        name: String,
+        back_to: u32,
+    },
 }
 
 /// A list as commands take it.

@@ -6,8 +6,9 @@ use crate::change::Change;
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::outline::Outline;
-use crate::request;
 use crate::survey::Survey;
+use crate::timeline::Timeline;
+use crate::{harm, releases, request};
 
 pub struct Draft {
     /// The first makes the change. The others are the plans that still follow it.
@@ -31,10 +32,29 @@ impl Draft {
     /// For `change` to take effect `delay_s` from now.
     pub fn new(survey: &Survey, change: Change, delay_s: u32) -> Result<Self, Error> {
         let mut outline = Outline::new(survey, delay_s);
+        outline.doubts = releases::check(survey, matches!(change, Change::Upgrade(_)))?;
         let mut versions = change.versions(&mut outline)?;
+        let mut closed = survey.in_force().oldest_named;
         for next in &mut versions {
-            next.oldest_named = survey.closable(next).or(next.oldest_named);
+            closed = closed.max(next.oldest_named).max(survey.closable(next));
+            next.oldest_named = closed;
         }
+        let (before, mut after) = (
+            Timeline::of(&survey.directories),
+            Timeline::of(&survey.directories),
+        );
+        after.0.extend(&versions);
+        for next in &versions {
+            if lacks_partners(next) && !lacks_partners(before.at(next.activation)) {
+                return Err(Error::BudgetNeedsTwo);
+            }
+        }
+        // These two say for themselves which revocations they undo.
+        if !matches!(change, Change::Withdraw(_) | Change::Recover(_)) {
+            let from = versions[0].activation;
+            (outline.doubts).extend(harm::returning_key(&after, from, |it| before.shut_out(it)));
+        }
+        (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
         Ok(Self {
             versions,
             doubts: outline.doubts,
@@ -60,9 +80,20 @@ impl Draft {
     }
 }
 
+/// Whether a rebalance would end with one cooperative, which cannot keep a budget's sums.
+fn lacks_partners(directory: &Directory) -> bool {
+    let mut staying = directory.relays.iter().filter(|relay| !relay.retiring);
+    let first = staying.next().map(|relay| &relay.cooperative);
+    directory.settings.budget.is_some() && staying.all(|it| Some(&it.cooperative) == first)
+}
+
 fn add(directories: &mut Directories, next: Directory, signer: &Identity) -> Result<(), Error> {
-    request::check_addresses(&next, &directories.at(next.activation).relays)?;
-    next.check_lanes()?;
+    let displaced = directories.at(next.activation);
+    request::check_addresses(&next, &displaced.relays)?;
+    // A fault that is there already must not stop a revocation.
+    if displaced.check_lanes().is_ok() || next.slots() > displaced.slots() {
+        next.check_lanes()?;
+    }
     directories.add(next.sign(signer)?)?;
     Ok(())
 }

@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use lantern_protocol::committee::{MIN_COLUMNS, TooManyLanes};
 use lantern_protocol::founding::RequestError;
 use lantern_protocol::founding::address::AddressError;
-use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Shard};
+use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Release, Shard};
 
+use crate::change::SHORT_DELAY_S;
 use crate::doubt::ids;
 use crate::network::Unheard;
 
@@ -106,6 +107,23 @@ pub enum Error {
     #[error(transparent)]
     Unheard(#[from] Unheard),
 
+    #[error(
+        "the relays run a release before {0}, and could not read what this one signs; use their \
+         release's program until they are upgraded"
+    )]
+    OldRelays(Release),
+    #[error("a budget needs two cooperatives that stay; first run `lantern fed set --epsilon 0`")]
+    BudgetNeedsTwo,
+
+    #[error(
+        "shard {0} lacks a committee, which no repair can give it: start a relay, or retire those that \
+         are gone, or run `lantern fed set --selection rota`"
+    )]
+    NoCommittee(Shard),
+    #[error("shard {0}'s replicas wait for relays {relays}, and would after a repair too; start one", relays = ids(.1))]
+    AwaitsRelays(Shard, Vec<RelayId>),
+    #[error("a repair stops the shard until it takes effect, so --in is at most {SHORT_DELAY_S}")]
+    SlowRepair,
     #[error("there is no such shard")]
     NoSuchShard,
     #[error("shard {0} has no majority that answers; start relays {relays} first", relays = ids(.1))]

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use lantern_protocol::{Directories, DirectoryStore, Identity, PublicKey, files};
+use lantern_protocol::{Directories, DirectoryStore, Identity, Pass, PublicKey, files};
 
 use crate::error::Error;
 
@@ -66,6 +66,23 @@ impl Folder {
         File::open(&self.0)?.sync_all()
     }
 
+    /// From the signing key, or from the file that is carried to a machine without it.
+    pub fn pass(&self) -> Option<Pass> {
+        let stored = || {
+            fs::read_to_string(self.pass_path())
+                .ok()?
+                .trim()
+                .parse()
+                .ok()
+        };
+        self.key().ok().map(|key| Pass::new(&key)).or_else(stored)
+    }
+
+    pub(crate) fn store_pass(&self, key: &Identity) -> Result<(), Error> {
+        let line = format!("{}\n", Pass::new(key));
+        files::replace(&self.pass_path(), line.as_bytes()).map_err(self.failed())
+    }
+
     pub fn directories(&self) -> Result<Directories, Error> {
         self.store().load().map_err(Error::NoDirectories)
     }
@@ -115,6 +132,10 @@ impl Folder {
 
     pub fn key_path(&self) -> PathBuf {
         self.0.join("federation.key")
+    }
+
+    fn pass_path(&self) -> PathBuf {
+        self.0.join("status.pass")
     }
 
     fn spare_path(&self, key: PublicKey) -> PathBuf {

@@ -71,6 +71,7 @@ pub fn found(folder: &Folder, args: &Founding) -> Result<SignedDirectory, Error>
     for (id, asking) in (0..u16::try_from(relays.len()).or(Err(Error::NoIdLeft))?).zip(&relays) {
         listed.push(request::relay(RelayId(id), asking, &listed)?);
     }
+    args.tuning.set_uplinks(&mut listed)?;
     let settings = args.settings(&listed, members)?;
     let lanes = |roster| sizing::lanes_among(&settings, roster, members);
     let organizers = (0..).zip(&organizers);
@@ -97,6 +98,7 @@ pub fn found(folder: &Folder, args: &Founding) -> Result<SignedDirectory, Error>
     }
     let directory = first.sign(&key)?;
     folder.store_from(1, &Directories::new(directory.clone())?)?;
+    folder.store_pass(&key)?;
     Ok(directory)
 }
 
@@ -120,7 +122,7 @@ impl Founding {
         settings.replicas = sizing::replicas(cooperatives.len());
         settings.round_ms = self.round_ms.unwrap_or(settings.round_ms);
         settings.members = Some(members);
-        self.tuning.size(&mut settings, relays.len());
+        self.tuning.size(&mut settings, relays);
         self.tuning.apply(&mut settings)?;
         Ok(settings)
     }

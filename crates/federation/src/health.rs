@@ -1,17 +1,22 @@
-//! How near each shard is to stopping, or to losing pages.
+//! How near each shard is to stopping or to losing pages, and who cannot take part.
 
 use std::collections::HashSet;
 
 use lantern_protocol::committee::SEATS;
-use lantern_protocol::{Directories, Directory, RelayId, Selection, Shard};
+use lantern_protocol::{Directory, RelayId, Selection, Shard, sizing};
 use serde::Serialize;
 
-use crate::network::ReplicaReport;
+use crate::contact::{self, OrganizerHealth};
+use crate::error::Error;
+use crate::folder::Folder;
+use crate::network::{Network, ReplicaReport};
 use crate::survey::Survey;
 use crate::sync;
 
 /// 1 is for a mesh that needs attention, and 2 for a mistake in the arguments.
 const EXIT_STOPPED: u8 = 3;
+const EXIT_CANNOT_SEND: u8 = 4;
+pub(crate) const NO_COMMITTEE: &str = "a committee needs live relays of four cooperatives";
 /// A shard has stopped once it has missed this many pages in a row, over at least this long. An
 /// election costs less.
 const STOPPED_PAGES: u64 = 5;
@@ -23,12 +28,19 @@ pub struct Health {
     pub problems: Vec<String>,
     pub relays: Vec<RelayHealth>,
     pub shards: Vec<ShardHealth>,
+    /// `None` without the federation's pass.
+    pub organizers: Option<Vec<OrganizerHealth>>,
+    /// How many organizers can send nothing. Without the pass, how many at least.
+    pub cannot_send: usize,
+    pub has_old_records: bool,
 }
 
 #[derive(Serialize)]
 pub struct RelayHealth {
     pub relay: RelayId,
     pub release: Option<String>,
+    /// With this machine, or else with another relay.
+    pub last_contact_ms: Option<u64>,
     pub problem: Option<String>,
     /// Of all its shards together.
     pub missing_pages: u64,
@@ -56,26 +68,53 @@ impl Health {
         let shards = survey.in_force().settings.all_shards();
         Self {
             problems: Vec::new(),
+            organizers: None,
+            cannot_send: 0,
+            has_old_records: false,
             relays: Vec::from_iter(relays.into_iter().map(|relay| relay_health(survey, relay))),
             shards: Vec::from_iter(shards.map(|shard| shard_health(survey, shard))),
         }
     }
 
-    /// Also says how the folder's versions stand to the relays'.
-    pub fn with_folder(survey: &Survey, held: &Directories) -> Self {
-        let mut health = Self::of(survey);
-        let stale = sync::staleness(held, &survey.directories);
+    /// Asks the relays, also about the folder's versions and the organizers.
+    pub fn take(folder: &Folder, network: &dyn Network) -> Result<Self, Error> {
+        let held = folder.directories()?;
+        let survey = Survey::take(held.clone(), network);
+        let mut health = Self::of(&survey);
+        let stale = sync::staleness(&held, &survey.directories);
         health.problems.extend(stale.map(|stale| stale.to_string()));
-        health
+        let are_rounds_held = health.shards.iter().any(|it| it.stopped.is_none());
+        let ask = |pass| contact::organizers(&survey, network, &pass, are_rounds_held);
+        health.organizers = folder.pass().and_then(ask);
+        let directory = survey.in_force();
+        health.has_old_records = directory.settings.record_format != sizing::FORMAT;
+        health.cannot_send = match &health.organizers {
+            Some(organizers) => organizers.iter().filter(|it| it.problem.is_some()).count(),
+            None => {
+                let linked = survey.answered().map(|it| it.report.agents).max();
+                let is_upgraded = survey.answered().any(|it| it.report.peers.is_some());
+                let linked = linked.filter(|_| !(is_upgraded && health.has_old_records));
+                (directory.organizers.len()).saturating_sub(linked.unwrap_or(0))
+            }
+        };
+        Ok(health)
     }
 
-    pub fn exit_code(&self) -> u8 {
+    /// As if every organizer could send.
+    pub fn relays_exit_code(&self) -> u8 {
         let degraded = !self.problems.is_empty()
             || self.relays.iter().any(|relay| relay.problem.is_some())
             || self.shards.iter().any(|shard| !shard.missing.is_empty());
         match self.shards.iter().any(|shard| shard.stopped.is_some()) {
             true => EXIT_STOPPED,
             false => degraded.into(),
+        }
+    }
+
+    pub fn exit_code(&self) -> u8 {
+        match self.relays_exit_code() {
+            0 if self.cannot_send > 0 => EXIT_CANNOT_SEND,
+            code => code,
         }
     }
 }
@@ -87,9 +126,16 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
         .filter_map(|it| it.missing_pages)
         .fold(0, u64::saturating_add);
     let warnings = report.iter().flat_map(|report| &report.problems);
+    let heard = contact::relay(survey, relay);
+    let last_release = || Some(heard?.release?.to_string());
     RelayHealth {
         relay,
-        release: report.map(|report| report.release.clone()),
+        release: report
+            .map(|report| report.release.clone())
+            .or_else(last_release),
+        last_contact_ms: report
+            .map(|_| survey.now_ms())
+            .or(heard.map(|it| it.heard_ms)),
         problem: problem(survey, relay).or_else(|| {
             (missing_pages > 0)
                 .then(|| format!("it lacks {missing_pages} pages, and is copying them"))
@@ -102,7 +148,12 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
 fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
     let answer = match survey.answers.get(&relay)? {
         Ok(answer) => answer,
-        Err(error) if survey.in_force().relay(relay).is_some_and(|it| !it.joining) => {
+        Err(error)
+            if survey
+                .in_force()
+                .relay(relay)
+                .is_some_and(|it| it.retiring || !it.joining) =>
+        {
             return Some(error.to_string());
         }
         Err(error) => {
@@ -126,9 +177,14 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
             "it holds another version {held} than the other relays; its volunteer must stop it and \
              replace its directories folder with theirs"
         ))
+    } else if held < newest {
+        Some(format!(
+            "it lacks directory version {newest}; run `lantern fed publish`"
+        ))
     } else {
-        (held < newest)
-            .then(|| format!("it lacks directory version {newest}; run `lantern fed publish`"))
+        let why =
+            "it answers here, but no other relay hears it; check its release and its mesh port";
+        contact::is_cut_off(survey, relay).then(|| why.into())
     }
 }
 
@@ -149,7 +205,7 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let stopped = if following.len() < majority {
         Some("no majority of its replicas is current")
     } else if spare_helpers < 0 {
-        Some("a committee needs live relays of four cooperatives")
+        Some(NO_COMMITTEE)
     } else {
         has_stalled(survey, &following).then_some("it makes no pages; see its leader's log")
     };
@@ -166,7 +222,7 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
 }
 
 /// Live cooperatives beyond those that a round needs. A rota needs only the leader.
-fn spare_helpers(survey: &Survey) -> i32 {
+pub(crate) fn spare_helpers(survey: &Survey) -> i32 {
     let directory = survey.in_force();
     let live = directory
         .working_relays()
@@ -190,7 +246,7 @@ fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
 #[cfg(test)]
 mod tests {
     use lantern_protocol::clock::now_ms;
-    use lantern_protocol::{Round, Settings, founding};
+    use lantern_protocol::{Directories, Round, Settings, founding};
     use serde_json::json;
 
     use super::*;

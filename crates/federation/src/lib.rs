@@ -9,21 +9,25 @@
 //! 4. [`sync::publish`] sends it to the relays.
 
 pub mod change;
+pub mod contact;
 mod doubt;
 mod draft;
 mod error;
 mod folder;
 pub mod found;
+mod harm;
 pub mod health;
 pub mod network;
 mod outline;
 mod plan;
 pub mod rebalance;
+mod releases;
 pub mod repair;
 pub mod request;
 mod session;
 mod survey;
 pub mod sync;
+mod timeline;
 
 pub use change::Change;
 pub use doubt::{Doubt, Remark, ids};

@@ -1,9 +1,11 @@
 //! The relays, as the administrator reaches them: over HTTP in the program, and in memory in tests.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use lantern_protocol::{
-    Bucket, CertifiedPage, Hash, PageNumber, RelayEntry, RelayId, Round, Shard, SignedDirectory,
+    Bucket, CertifiedPage, Hash, LastContact, PageNumber, Pass, PublicKey, RelayEntry, RelayId,
+    Round, Shard, SignedDirectory,
 };
 use serde::Deserialize;
 
@@ -11,10 +13,13 @@ pub trait Network: Sync {
     /// This machine's clock.
     fn now_ms(&self) -> u64;
     fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_>;
+    /// Runs the jobs numbered up to `count`, so that dead relays cost one wait between them.
+    fn at_once(&self, count: usize, job: &(dyn Fn(usize) + Sync));
 }
 
 pub trait Connection {
     fn report(&mut self) -> Result<Report, Unheard>;
+    fn organizers(&mut self, pass: &Pass) -> Result<Vec<(PublicKey, LastContact)>, Unheard>;
     /// That version, or the newest.
     fn directory(&mut self, version: Option<u32>) -> Result<SignedDirectory, Unheard>;
     fn publish(&mut self, directory: &SignedDirectory) -> Result<(), Unheard>;
@@ -33,6 +38,11 @@ pub struct Unheard(pub String);
 pub struct Report {
     pub release: String,
     pub clock_ms: u64,
+    /// The agents that are linked to it.
+    #[serde(default)]
+    pub agents: usize,
+    /// Releases up to 0.3.0 keep no contacts.
+    pub peers: Option<Vec<(RelayId, LastContact)>>,
     pub shards: Vec<ReplicaReport>,
     pub problems: Vec<String>,
 }
@@ -40,6 +50,8 @@ pub struct Report {
 #[derive(Debug, Deserialize)]
 pub struct ReplicaReport {
     pub shard: Shard,
+    #[serde(default)]
+    role: String,
     pub current: bool,
     pub leader: Option<RelayId>,
     pub next_page: u64,
@@ -64,26 +76,24 @@ pub struct Dispute {
     pub sent_by: Option<RelayId>,
 }
 
-impl Report {
-    /// Releases up to 0.2.0 know only long records, and do not count the pages that they lack.
-    pub fn is_of_an_old_release(&self) -> bool {
-        self.shards.iter().any(|it| it.missing_pages.is_none())
+impl ReplicaReport {
+    /// Whether it has shown that it holds all that it may have acknowledged.
+    pub fn is_sound(&self) -> bool {
+        self.role != "recovering"
     }
 }
 
-/// Asks them all at once, so that dead relays cost one wait between them. Answers keep their order.
-pub(crate) fn each<T: Send>(
+/// The answers keep the relays' order.
+pub(crate) fn each<T: Send + Sync>(
     network: &dyn Network,
     relays: &[RelayEntry],
     ask: impl Fn(&mut dyn Connection) -> T + Sync,
 ) -> Vec<T> {
-    std::thread::scope(|scope| {
-        let ask = &ask;
-        let start = |relay| scope.spawn(move || ask(&mut *network.dial(relay)));
-        let threads: Vec<_> = relays.iter().map(start).collect();
-        let answers = threads.into_iter().map(|thread| thread.join());
-        answers
-            .map(|answer| answer.expect("asking does not panic"))
-            .collect()
-    })
+    let answers = Vec::from_iter(relays.iter().map(|_| OnceLock::new()));
+    let ask = |index: usize| _ = answers[index].set(ask(&mut *network.dial(&relays[index])));
+    network.at_once(relays.len(), &ask);
+    answers
+        .into_iter()
+        .filter_map(OnceLock::into_inner)
+        .collect()
 }

@@ -4,6 +4,7 @@ use lantern_protocol::{Directories, Directory, Round};
 
 use crate::doubt::{Doubt, Remark};
 use crate::survey::Survey;
+use crate::timeline::Timeline;
 
 pub(crate) struct Outline<'a> {
     pub survey: &'a Survey,
@@ -27,10 +28,7 @@ impl<'a> Outline<'a> {
         &self.survey.directories
     }
 
-    /// The versions that have been in force or will be. What only a void one lists never happened.
-    pub fn effective(&self) -> impl DoubleEndedIterator<Item = &'a Directory> + use<'a> {
-        let directories = self.directories();
-        let versions = directories.iter().map(|it| &**it);
-        versions.filter(|it| directories.at(it.activation).version == it.version)
+    pub fn effective(&self) -> std::vec::IntoIter<&'a Directory> {
+        Timeline::of(self.directories()).effective().into_iter()
     }
 }

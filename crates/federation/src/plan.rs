@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_protocol::{Directories, Directory, OrganizerEntry, RelayEntry, Round, Settings};
+use lantern_protocol::{
+    Directories, Directory, OrganizerEntry, RelayEntry, RelayId, Round, Settings,
+};
 
 use crate::error::Error;
 
@@ -74,7 +76,8 @@ macro_rules! redo {
 
 impl Redo for Directory {
     fn redo(&mut self, before: &Self, after: &Self) {
-        redo!(self, before, after: name, oldest_named);
+        redo!(self, before, after: name);
+        self.oldest_named = self.oldest_named.max(after.oldest_named);
         self.settings.redo(&before.settings, &after.settings);
         let relays = [&before.relays[..], &after.relays];
         redo_list(&mut self.relays, relays, |it| (it.id, it.card));
@@ -83,9 +86,24 @@ impl Redo for Directory {
         for (now, (before, after)) in
             (self.shards.iter_mut()).zip(before.shards.iter().zip(&after.shards))
         {
-            if before != after {
-                now.clone_from(after);
-            }
+            now.redo(before, after);
+        }
+        let pace = self.settings.pace;
+        (self.organizers.iter_mut()).for_each(|it| it.lanes = it.lanes.min(pace));
+        self.settle_selection();
+    }
+}
+
+/// A shard's replicas.
+impl Redo for Vec<RelayId> {
+    fn redo(&mut self, before: &Self, after: &Self) {
+        let left = before.iter().find(|it| !after.contains(it));
+        let joined = after.iter().find(|it| !before.contains(it));
+        let place = self.iter().position(|it| Some(it) == left);
+        match place.zip(joined) {
+            Some((place, joined)) if self != before => self[place] = *joined,
+            _ if before != after => self.clone_from(after),
+            _ => {}
         }
     }
 }

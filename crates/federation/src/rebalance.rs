@@ -4,9 +4,9 @@
 //! when the one before is complete, so it can be stopped and run again at any point.
 
 use lantern_protocol::founding::placement;
-use lantern_protocol::{Directory, RelayId};
+use lantern_protocol::{Directory, RelayId, Shard};
 
-use crate::health::Health;
+use crate::health::{Health, NO_COMMITTEE};
 use crate::survey::Survey;
 
 #[derive(Debug, PartialEq)]
@@ -56,6 +56,17 @@ fn unfinished(survey: &Survey) -> Option<String> {
     let is_gone = |relay: RelayId| {
         survey.answer(relay).is_none() && directory.relay(relay).is_some_and(|it| it.retiring)
     };
+    // A handover to a relay that died before it could vote never ends. The next step takes another.
+    let is_stuck = |shard: Shard| {
+        let replicas = directory.replicas(shard);
+        let mut reports = replicas.iter().filter_map(|it| survey.replica(*it, shard));
+        reports.any(|report| {
+            report.current
+                && replicas
+                    .iter()
+                    .any(|it| is_gone(*it) && !report.voters.contains(it))
+        })
+    };
     let health = Health::of(survey);
     let lacking = health
         .relays
@@ -68,18 +79,27 @@ fn unfinished(survey: &Survey) -> Option<String> {
     for relay in health.relays.iter().filter(|it| !is_gone(it.relay)) {
         let (id, held) = (relay.relay, survey.answer(relay.relay).into_iter());
         if let Some(problem) = &relay.problem {
-            return Some(format!("relay {id}: {problem}"));
+            let remedy = format!("; if it is gone for good, run `lantern fed retire-relay {id}`");
+            let remedy = if survey.is_silent(id) { &remedy } else { "" };
+            return Some(format!("relay {id}: {problem}{remedy}"));
         }
         let mut held = held.flat_map(|answer| &answer.report.shards);
-        if let Some(left) = held.find(|it| !directory.replicas(it.shard).contains(&id)) {
+        if let Some(left) =
+            held.find(|it| !directory.replicas(it.shard).contains(&id) && !is_stuck(it.shard))
+        {
             return Some(format!("relay {id} is handing over shard {}", left.shard));
         }
     }
-    health.shards.iter().find_map(|shard| {
-        let missing = shard.missing.iter().find(|relay| !is_gone(**relay));
-        match (missing, shard.stopped) {
-            (Some(relay), _) => Some(format!("relay {relay} is joining shard {}", shard.shard)),
-            (None, stopped) => Some(format!("shard {}: {}", shard.shard, stopped?)),
-        }
-    })
+    health
+        .shards
+        .iter()
+        .filter(|it| !is_stuck(it.shard))
+        .find_map(|shard| {
+            let missing = shard.missing.iter().find(|relay| !is_gone(**relay));
+            // Only relays that are gone can be what a committee lacks, and the next step does without them.
+            match (missing, shard.stopped.filter(|why| *why != NO_COMMITTEE)) {
+                (_, Some(why)) => Some(format!("shard {}: {why}", shard.shard)),
+                (relay, None) => Some(format!("relay {} is joining shard {}", relay?, shard.shard)),
+            }
+        })
 }

@@ -49,6 +49,7 @@ impl<'a> Session<'a> {
         let directories = draft.sign(before, &signers)?;
         (self.folder).store_from(before.latest().version + 1, &directories)?;
         self.folder.signing_key(signers.signing.public_key())?;
+        self.folder.store_pass(&signers.signing)?;
         Ok(directories)
     }
 

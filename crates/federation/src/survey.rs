@@ -83,6 +83,17 @@ impl Survey {
         self.answers.get(&relay)?.as_ref().ok()
     }
 
+    /// Whether it was asked and did not answer, though others did.
+    pub fn is_silent(&self, relay: RelayId) -> bool {
+        self.answers.get(&relay).is_some_and(Result::is_err) && self.answered().next().is_some()
+    }
+
+    /// The newest of the versions that some relay holds. `None` if none was heard.
+    pub fn published(&self) -> Option<u32> {
+        let known = self.answered().filter(|it| it.agrees(&self.directories));
+        known.map(|answer| answer.newest.0).max()
+    }
+
     pub fn answered(&self) -> impl Iterator<Item = &Answer> {
         self.answers.values().flatten()
     }

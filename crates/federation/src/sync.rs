@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::{Card, Directories, PublicKey, RelayEntry, RelayId};
+use lantern_protocol::{Card, Directories, PublicKey, RelayEntry, RelayId, Round};
 
+use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::folder::Folder;
+use crate::harm;
 use crate::network::{self, Network, Unheard};
 use crate::survey::{self, Survey};
+use crate::timeline::Timeline;
 
 /// How the folder's versions stand to those that a survey ended with.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -43,6 +46,30 @@ pub fn survey(held: &Directories, network: &dyn Network) -> Result<Survey, Error
         Some(Stale::Rival(version)) => Err(Error::Rival(version)),
         Some(Stale::Behind(_)) | None => Ok(survey),
     }
+}
+
+/// What the versions that no relay holds would spoil, as things are now. They may have been signed
+/// offline, or long ago.
+pub fn doubts(survey: &Survey) -> Vec<Doubt> {
+    let (directories, now) = (&survey.directories, survey.round());
+    let Some(published) = survey.published() else {
+        return Vec::new();
+    };
+    let (before, after) = (
+        Timeline::up_to(directories, published),
+        Timeline::of(directories),
+    );
+    // A recovery has asked about the keys that were shut out before its time.
+    let mut new = after.0.array_windows().skip(published as usize - 1);
+    let recovery = new.rfind(|[last, next]| last.keys().recovery == Some(next.keys().signed_by));
+    let asked = recovery.map(|[_, it]| before.shut_out(Round(it.activation.0.saturating_sub(1))));
+    let shut_out = &before.shut_out(now) - &asked.unwrap_or_default();
+    let returning = harm::returning_key(&after, now, |_| shut_out.clone());
+    Vec::from_iter(
+        returning
+            .into_iter()
+            .chain(harm::stopped_shards(survey, &before, &after)),
+    )
 }
 
 /// Sends the relays that answered what they lack. Says for each relay whether it has it all now.

@@ -16,7 +16,7 @@ pub struct LastContact {
     pub heard_ms: u64,
     /// None until it has said, which releases up to 0.3.0 never do.
     pub release: Option<Release>,
-    /// The newest round for which an agent sent this relay an offer.
+    /// The newest round for which an agent sent this relay an offer in time.
     pub last_offer: Option<Round>,
 }
 

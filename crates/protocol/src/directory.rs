@@ -92,7 +92,8 @@ pub struct RelayEntry {
     /// It is handing over its shards, and stays listed until it has.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retiring: bool,
-    /// It may link, and has no duty yet, since it may not have been started.
+    /// It may link, and has no duty, since it may not have been started. If it is retiring too, it
+    /// was silent, and has been relieved of its duties.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joining: bool,
     /// `None` is the federation's usual uplink: see [`Directory::uplink_kbit`].

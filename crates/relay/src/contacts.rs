@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{LastContact, PublicKey, Release, Round, files};
+use lantern_protocol::{LastContact, PublicKey, Release, Round, Shard, files};
+use lantern_round::Schedule;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -20,8 +21,6 @@ use crate::versions::Versions;
 
 const FORMAT: u8 = 1;
 const SAVE_PERIOD: Duration = Duration::from_secs(10);
-/// No invite is for a round further ahead than this, so a later one is a wrong clock's.
-const MOST_ROUNDS_AHEAD: u64 = 2;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Entry {
@@ -72,9 +71,11 @@ impl Contacts {
         self.note(key, |contact| contact.release = Some(release));
     }
 
-    pub fn note_offer(&self, key: PublicKey, round: Round) {
-        let now = self.versions.get().latest().settings.round_at(now_ms());
-        let round = Some(round).filter(|round| round.0 <= now.0 + MOST_ROUNDS_AHEAD);
+    /// An offer that no round could take is only a sign of life.
+    pub fn note_offer(&self, key: PublicKey, shard: Shard, round: Round) {
+        let schedule = Schedule::of(self.versions.get().latest(), shard, round);
+        let is_in_time = (schedule.earliest_ms()..=schedule.last_close_ms).contains(&now_ms());
+        let round = is_in_time.then_some(round);
         self.note(key, |it| it.last_offer = it.last_offer.max(round));
     }
 

@@ -19,7 +19,7 @@ use crate::clock::Now;
 use crate::error::Error;
 use crate::node::{COMPACT_EVERY, Node, Setup, TICK_MS};
 use crate::recovery::Trust;
-use crate::status::{Event, Refusal, Status};
+use crate::status::{Event, Refusal, Role, Status};
 use crate::store::{Archive, DiskStore, Image, Store, StoreError};
 
 /// Inputs that may wait while the thread is in a sync, in all and from one peer. Later ones are
@@ -85,6 +85,17 @@ impl Replica {
     /// `on_event` runs on the replica's thread, and must neither block nor drop the replica.
     pub fn start(
         config: Config,
+        on_event: impl FnMut(Event) + Send + 'static,
+    ) -> Result<Self, Error> {
+        Self::start_after(None, config, on_event)
+    }
+
+    /// Takes over the folder from a replica of this process that has been stopped, as for a repair.
+    /// No disk was swapped in between, so one that was sound needs no survey, which a bare majority
+    /// could never finish.
+    pub fn start_after(
+        stopped: Option<&Self>,
+        config: Config,
         mut on_event: impl FnMut(Event) + Send + 'static,
     ) -> Result<Self, Error> {
         let Config {
@@ -95,7 +106,11 @@ impl Replica {
             identity,
             directories,
         } = config;
-        let (store, image) = DiskStore::open(&dir, bookmark.as_deref(), &directories, shard)?;
+        let (store, mut image) = DiskStore::open(&dir, bookmark.as_deref(), &directories, shard)?;
+        let was_sound = stopped.is_some_and(|it| it.status().role != Role::Recovering);
+        if was_sound && image.promises.trust == Trust::Unproven {
+            image.promises.trust = Trust::Sound;
+        }
         if image.promises.trust == Trust::Lost {
             tracing::warn!(%shard, "the log is missing, damaged or a copy; recovering from peers");
         }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use lantern_federation::change::{Fit, Recovery, Tuning};
+use lantern_federation::change::{Fit, Kbit, Recovery, Tuning};
 use lantern_federation::request::read;
 use lantern_federation::{Change, Folder};
 use lantern_protocol::{OrganizerId, RelayId};
@@ -37,6 +37,9 @@ pub enum Command {
     AddRelay {
         #[arg(required = true)]
         requests: Vec<PathBuf>,
+        /// Its uplink, if that differs from the federation's --fit-mbit.
+        #[arg(long, value_name = "MBIT_PER_S")]
+        uplink: Option<Kbit>,
         #[command(flatten)]
         how: How,
     },
@@ -51,10 +54,13 @@ pub enum Command {
     ReplaceRelay {
         relay: RelayId,
         request: PathBuf,
+        /// Its uplink, if that differs from the federation's --fit-mbit.
+        #[arg(long, value_name = "MBIT_PER_S")]
+        uplink: Option<Kbit>,
         #[command(flatten)]
         how: How,
     },
-    /// Change the pace, the selection, the budget or retention.
+    /// Change the pace, the selection, the budget, retention or a relay's uplink.
     Set {
         #[command(flatten)]
         tuning: Tuning,
@@ -88,7 +94,8 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Replace a lost or stolen signing key, with the recovery key in FILE. Plans are dropped.
+    /// Replace a lost or stolen signing key, with the recovery key in FILE. Plans are dropped, but for
+    /// revocations.
     Recover {
         #[command(flatten)]
         recovery: Recovery,
@@ -107,16 +114,24 @@ impl Command {
                 request,
                 how,
             } => (Change::ReplaceOrganizer(organizer, read(&request)?), how),
-            Self::AddRelay { requests, how } => {
+            Self::AddRelay {
+                requests,
+                uplink,
+                how,
+            } => {
                 let requests = requests.iter().map(|path| read(path));
-                (Change::AddRelays(requests.collect::<Result<_, _>>()?), how)
+                (
+                    Change::AddRelays(requests.collect::<Result<_, _>>()?, uplink),
+                    how,
+                )
             }
             Self::RetireRelay { relays, how } => (Change::RetireRelays(relays), how),
             Self::ReplaceRelay {
                 relay,
                 request,
+                uplink,
                 how,
-            } => (Change::ReplaceRelay(relay, read(&request)?), how),
+            } => (Change::ReplaceRelay(relay, read(&request)?, uplink), how),
             Self::Set { tuning, how } => (Change::Set(tuning), how),
             Self::Upgrade { fit, how } => (Change::Upgrade(fit), how),
             Self::Withdraw { version, how } => (Change::Withdraw(version), how),
@@ -132,9 +147,9 @@ impl Command {
 pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
     let (change, how) = command.read()?;
     let session = signing::begin(folder, offline)?;
-    let signed = signing::make(folder, &session, change.clone(), &how)?;
+    signing::make(folder, &session, change.clone(), &how)?;
     match change {
-        Change::AddRelays(_) => println!(
+        Change::AddRelays(..) => println!(
             "Give each volunteer the directories folder, for `lantern relay run` without `found`.\n\
              Then run `lantern fed rebalance`."
         ),
@@ -143,7 +158,7 @@ pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
         ),
         Change::Withdraw(version) => {
             println!("Version {version} is withdrawn, so this will not happen:");
-            describe::print_version(&signed, version);
+            describe::print_plan(&session.survey, version);
         }
         Change::RotateKey | Change::Recover(_) => println!(
             "{} is the new key: back it up. The old one can sign nothing once this is published.",

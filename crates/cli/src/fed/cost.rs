@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lantern_budget::Terms;
+use lantern_federation::change::fitted;
 use lantern_phone::Light;
 use lantern_protocol::committee::{MIN_COLUMNS, most_lanes};
 use lantern_protocol::page::CONTEXT_BYTES;
@@ -31,13 +32,8 @@ pub fn print(directory: &Directory, members: Option<u64>) {
     );
     print_reading(directory, members);
     print_upload(directory);
-    print_fit(
-        &Settings {
-            members,
-            ..settings.clone()
-        },
-        directory.relays.len(),
-    );
+    let (fitted, relays) = fitted(settings, &directory.relays);
+    print_fit(&Settings { members, ..fitted }, relays);
     print_hidden(directory, members);
 }
 
@@ -51,7 +47,10 @@ pub fn print_fit(settings: &Settings, relays: usize) {
         );
         if filled > TOO_FULL {
             let remedy = match settings.pace > MIN_COLUMNS {
-                true => format!("run `lantern fed set --fit-mbit {mbit}`"),
+                true => format!(
+                    "run `lantern fed set --members {}` to fit the pace again",
+                    settings.members.unwrap_or(0)
+                ),
                 false => "no page is smaller, so get faster links".into(),
             };
             println!(
@@ -200,6 +199,22 @@ fn print_hidden(directory: &Directory, members: Option<u64>) {
         None => format!("each phone's bucket, out of {buckets}"),
     };
     println!("\nA relay learns who takes part, and {place}.");
+    if directory.selection() == Selection::Committee {
+        let resting = settings.budget.map(|it| it.floor_columns(settings));
+        for columns in [settings.pace]
+            .into_iter()
+            .chain(resting.filter(|it| *it < settings.pace))
+        {
+            match directory.organizers_to_fill(columns) {
+                Some(count) => println!(
+                    "A page of {columns} columns fills, which organizers can tell, only if {count} or more send to one bucket at once."
+                ),
+                None => {
+                    println!("All organizers together cannot fill a page of {columns} columns.")
+                }
+            }
+        }
+    }
     match settings.budget {
         None => println!("At ε = 0, silence and a citywide alert look the same to it."),
         Some(budget) => println!(

@@ -1,6 +1,7 @@
 //! What a version of the directory changes, in words.
 
-use lantern_protocol::{Directories, Directory};
+use lantern_federation::Survey;
+use lantern_protocol::{Directories, Directory, RelayEntry};
 use serde_json::Value;
 
 use crate::terminal::plain;
@@ -11,6 +12,15 @@ pub fn print_version(directories: &Directories, version: u32) {
     let after = directories.version(version).expect("the version is here");
     let before = earlier.rev().find(|it| it.activation <= after.activation);
     print(before.unwrap_or(after), after);
+}
+
+/// Prints what a planned version would change when its time came.
+pub fn print_plan(survey: &Survey, version: u32) {
+    let timeline = Vec::from_iter(survey.directories.current_and_coming(survey.now_ms()));
+    let step = timeline
+        .array_windows()
+        .find(|[_, it]| it.version == version);
+    step.inspect(|[before, after]| print(before, after));
 }
 
 pub fn print(before: &Directory, after: &Directory) {
@@ -69,6 +79,10 @@ fn relays(before: &Directory, after: &Directory) -> Vec<String> {
             lines.push(format!(
                 "relay {id}, of {name}, joins at {mesh} and {public}, with key {key}"
             ));
+            lines.extend(
+                is.uplink_kbit
+                    .map(|_| format!("its uplink is {}", uplink(is))),
+            );
             continue;
         };
         if (&was.mesh_address, &was.public_address) != (mesh, public) {
@@ -79,6 +93,12 @@ fn relays(before: &Directory, after: &Directory) -> Vec<String> {
         }
         if was.joining && !is.joining {
             lines.push(format!("relay {id} is put to work"));
+        }
+        if is.joining && !was.joining {
+            lines.push(format!("relay {id} is relieved of its duties"));
+        }
+        if was.uplink_kbit != is.uplink_kbit {
+            lines.push(format!("relay {id}'s uplink is now {}", uplink(is)));
         }
         if was.retiring != is.retiring {
             let does = if is.retiring { "begins" } else { "ceases" };
@@ -98,6 +118,11 @@ fn relays(before: &Directory, after: &Directory) -> Vec<String> {
         ));
     }
     lines
+}
+
+pub fn uplink(relay: &RelayEntry) -> String {
+    let own = |kbit| format!("{} Mbit/s", f64::from(kbit) / 1000.0);
+    relay.uplink_kbit.map_or("the usual".into(), own)
 }
 
 fn settings(before: &Directory, after: &Directory) -> Vec<String> {

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use lantern_federation::network::{Connection, Network, Report, Unheard};
 use lantern_phone::Client;
-use lantern_protocol::{Bucket, CertifiedPage, PageNumber, RelayEntry, SignedDirectory, clock};
+use lantern_protocol::{
+    Bucket, CertifiedPage, LastContact, PageNumber, Pass, PublicKey, RelayEntry, SignedDirectory,
+    clock,
+};
 
 use crate::terminal::plain;
 
@@ -20,6 +23,12 @@ struct Relay(Client);
 impl Network for Http {
     fn now_ms(&self) -> u64 {
         clock::now_ms()
+    }
+
+    fn at_once(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        std::thread::scope(|scope| {
+            (0..count).for_each(|index| _ = scope.spawn(move || job(index)))
+        });
     }
 
     fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_> {
@@ -42,6 +51,10 @@ impl Connection for Relay {
             *text = plain(text);
         }
         Ok(report)
+    }
+
+    fn organizers(&mut self, pass: &Pass) -> Result<Vec<(PublicKey, LastContact)>, Unheard> {
+        self.json(&format!("/v1/organizers/{pass}"))
     }
 
     fn directory(&mut self, version: Option<u32>) -> Result<SignedDirectory, Unheard> {

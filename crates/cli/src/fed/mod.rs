@@ -54,15 +54,13 @@ enum Command {
     /// Bring a shard whose replicas differ back to one log, and name the liar. It signs and publishes.
     Repair(repair::Args),
     /// Send the signed directories to the relays, which pass them on.
-    Publish,
+    Publish(signing::Confirm),
     /// Get the versions that the relays hold and this folder lacks.
     Fetch(sync::Fetch),
-    /// Show each shard's margin. Exits 0 if all is well, 1 if a relay or replica is missing or
-    /// behind, and 3 if a shard makes no pages.
-    Status {
-        #[arg(long)]
-        json: bool,
-    },
+    /// Show each shard's margin, and each relay's and organizer's last contact. Exits 0 if all is well,
+    /// 1 if a relay or replica is missing or behind, 3 if a shard makes no pages, and 4 if the only
+    /// fault is that an organizer can send nothing.
+    Status(status::Args),
     /// List what is in force and what is planned, and what the settings cost and hide.
     Show {
         /// How many members there are, which gives a relay's uplink and the crowd in a bucket.
@@ -84,12 +82,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Change(change) => change::run(&folder, args.offline, change)?,
         Command::Rebalance(how) => rebalance::run(&folder, args.offline, &how)?,
         Command::Repair(repair) => repair::run(&folder, args.offline, repair)?,
-        Command::Publish => sync::publish(&lantern_federation::sync::survey(
-            &folder.directories()?,
-            &Http,
-        )?)?,
+        Command::Publish(confirm) => {
+            let survey = lantern_federation::sync::survey(&folder.directories()?, &Http)?;
+            sync::publish_unless_harmful(&survey, &confirm)?
+        }
         Command::Fetch(fetch) => sync::fetch(&folder, fetch)?,
-        Command::Status { json } => return status::run(&folder, json),
+        Command::Status(args) => return status::run(&folder, args),
         Command::Show { json: true, .. } => {
             println!(
                 "{:#}",

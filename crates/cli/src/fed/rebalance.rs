@@ -23,7 +23,7 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
             "no relay answered; without a network, pass --offline to sign one step"
         );
         match rebalance::next(survey, delay_s) {
-            Next::Publish => sync::publish(survey)?,
+            Next::Publish => sync::publish_unless_harmful(survey, &how.confirm)?,
             Next::Wait(reason) if reason == said => {}
             Next::Wait(reason) => {
                 println!("Waiting: {reason}.");
@@ -36,7 +36,7 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
                     continue;
                 }
                 println!(
-                    "Publish it. Once it is in force and `lantern fed status` exits 0, run this again."
+                    "Publish it. Once it is in force and `lantern fed status` finds no replica missing but on dead relays, run this again."
                 );
                 return Ok(());
             }

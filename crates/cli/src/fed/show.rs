@@ -8,6 +8,9 @@ use super::http::Http;
 use super::{cost, describe};
 use crate::terminal::{plain, time};
 
+pub const UPGRADE_NOTICE: &str = "Careful: this federation has the old records, so upgraded agents hold \
+    their alerts. Once phones and relays are upgraded, run `lantern fed upgrade`.";
+
 pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     let held = folder.directories()?;
     let survey = match offline {
@@ -16,10 +19,7 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     };
     let directories = &survey.directories;
     // A version that no relay holds is not in force, whatever its time.
-    let known = survey
-        .answered()
-        .filter(|answer| answer.agrees(directories));
-    let published = known.map(|answer| answer.newest.0).max();
+    let published = survey.published();
     let is_published = |version: u32| published.is_none_or(|newest| version <= newest);
     let versions = directories.iter().filter(|it| is_published(it.version));
     let public = lantern_protocol::Directories::from_versions(versions.cloned().map(Ok))?;
@@ -39,23 +39,15 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
         );
         describe::print_version(directories, signed.version);
     }
-    print_upgrade_notice(timeline[0]);
+    if timeline[0].settings.record_format != sizing::FORMAT {
+        println!("\n{UPGRADE_NOTICE}");
+    }
     if let Some(stale) = sync::staleness(&held, directories) {
         println!("\nThis is what the relays hold. Careful: {stale}.");
     } else if published.is_none() {
         println!("\nNo relay was heard. This is what the folder holds, published or not.");
     }
     Ok(())
-}
-
-/// It is no fault of the relays, which are upgraded while it holds.
-pub fn print_upgrade_notice(directory: &Directory) {
-    if directory.settings.record_format != sizing::FORMAT {
-        println!(
-            "\nCareful: this federation has the old records, so upgraded agents hold their alerts. \
-             Once phones and relays are upgraded, run `lantern fed upgrade`."
-        );
-    }
 }
 
 /// With each key, for comparing with what its owner reads out.
@@ -80,7 +72,9 @@ pub fn list(directory: &Directory) {
                 _ => "",
             },
         );
-        println!("relay {id:<8} {key}  {address}  {name}{stage}");
+        let uplink =
+            (relay.uplink_kbit).map_or(String::new(), |_| format!(", {}", describe::uplink(relay)));
+        println!("relay {id:<8} {key}  {address}  {name}{uplink}{stage}");
     }
     for entry in &directory.organizers {
         let (id, key, lanes) = (entry.id, entry.card.signing, entry.lanes);
@@ -109,5 +103,5 @@ pub fn print_waves(directory: &Directory) {
     for (number, wave) in (1..).zip(waves) {
         println!("wave {number}: {}", ids(wave));
     }
-    println!("Start each wave once `lantern fed status` exits 0.");
+    println!("Start each wave once `lantern fed status --relays` exits 0.");
 }

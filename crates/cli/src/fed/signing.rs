@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 
 use anyhow::{Result, bail, ensure};
+use lantern_federation::change::fitted;
 use lantern_federation::{Change, Doubt, Draft, Folder, Remark, Session, Survey};
 use lantern_protocol::Directories;
 
@@ -39,7 +40,7 @@ pub fn make(folder: &Folder, session: &Session, change: Change, how: &How) -> Re
     how.confirm.despite(&draft.doubts)?;
     let directories = session.sign(&draft)?;
     print_signed(folder, &session.survey, &directories);
-    draft.remarks.iter().for_each(print_remark);
+    (draft.remarks.iter()).for_each(|remark| print_remark(remark, &session.survey));
     Ok(directories)
 }
 
@@ -77,8 +78,9 @@ fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {
         }
         describe::print_version(directories, signed.version);
         let before = survey.directories.at(signed.activation);
-        if (&before.settings, before.relays.len()) != (&signed.settings, signed.relays.len()) {
-            cost::print_fit(&signed.settings, signed.relays.len());
+        let [was, is] = [before, signed].map(|it| fitted(&it.settings, &it.relays));
+        if was != is {
+            cost::print_fit(&is.0, is.1);
         }
     }
     if let Some(error_ms) = survey.clock_error_ms() {
@@ -87,7 +89,7 @@ fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {
     }
 }
 
-fn print_remark(remark: &Remark) {
+fn print_remark(remark: &Remark, survey: &Survey) {
     match remark {
         Remark::RestartRelay(relay) => println!(
             "Relay {relay}'s volunteer must restart it at the new addresses when the change takes effect."
@@ -95,6 +97,17 @@ fn print_remark(remark: &Remark) {
         Remark::KeepRunning(relay) => {
             println!("Keep relay {relay} running until `lantern fed rebalance` has finished.")
         }
+        Remark::PlanDropped(version) => {
+            println!(
+                "Version {version} is dropped. If it was yours, make again what is not signed above:"
+            );
+            describe::print_plan(survey, *version);
+        }
+        Remark::KeptOut { id, name, back_to } => println!(
+            "The revocation of organizer {id}, {}, stands. If it was the thief's, recover again with \
+             --back-to {back_to} --list-again {id}.",
+            terminal::plain(name)
+        ),
         Remark::AssumedMembers(count) => println!(
             "The uplink is taken to carry {count} phones, as many as the peak. If there are more, pass --members."
         ),

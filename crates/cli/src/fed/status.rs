@@ -4,22 +4,31 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use lantern_federation::health::Health;
-use lantern_federation::{Folder, Survey, ids};
+use lantern_federation::{Folder, ids};
 
 use super::http::Http;
+use super::show::UPGRADE_NOTICE;
+use crate::terminal::{plain, time};
 
-pub fn run(folder: &Folder, json: bool) -> Result<ExitCode> {
-    let held = folder.directories()?;
-    let survey = Survey::take(held.clone(), &Http);
-    let health = Health::with_folder(&survey, &held);
-    match json {
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    json: bool,
+    /// Leave the organizers out of the exit code.
+    #[arg(long)]
+    relays: bool,
+}
+
+pub fn run(folder: &Folder, args: Args) -> Result<ExitCode> {
+    let health = Health::take(folder, &Http)?;
+    match args.json {
         true => println!("{:#}", serde_json::to_value(&health)?),
-        false => {
-            print(&health);
-            super::show::print_upgrade_notice(survey.in_force());
-        }
+        false => print(&health),
     }
-    Ok(health.exit_code().into())
+    Ok(ExitCode::from(match args.relays {
+        true => health.relays_exit_code(),
+        false => health.exit_code(),
+    }))
 }
 
 fn print(health: &Health) {
@@ -32,16 +41,50 @@ fn print(health: &Health) {
             .map_or(String::new(), |why| format!("  STOPPED: {why}"));
         println!("{number:<6} {margin:<7} {leader:<7} {pages:<11} {missing}{stopped}");
     }
-    println!();
+    println!("\n{:14} {:<8} {:<24} state", "", "release", "last contact");
     for relay in &health.relays {
-        let release = relay.release.as_deref().unwrap_or("-");
-        let problem = relay.problem.as_deref().unwrap_or("up");
-        println!("relay {:<4} {release:<8} {problem}", relay.relay);
+        let state = relay.problem.as_deref().unwrap_or("up");
+        let who = format!("relay {}", relay.relay);
+        print_row(&who, relay.release.as_deref(), relay.last_contact_ms, state);
         for warning in &relay.warnings {
-            println!("{:19} it says: {warning}", "");
+            println!("{:48} it says: {warning}", "");
         }
+    }
+    for organizer in health.organizers.iter().flatten() {
+        let state = format!(
+            "{}: {}",
+            plain(&organizer.name),
+            organizer.problem.unwrap_or("up")
+        );
+        let who = format!("organizer {}", organizer.organizer);
+        print_row(
+            &who,
+            organizer.release.as_deref(),
+            organizer.last_contact_ms,
+            &state,
+        );
+    }
+    if health.organizers.is_none() {
+        println!(
+            "\nNo relay told of each organizer. That takes release 0.4.0 or later, and the signing key \
+             or its status.pass in this folder."
+        );
+    }
+    if let count @ 1.. = health.cannot_send {
+        println!("\nCareful: {count} of the organizers can send nothing.");
     }
     for problem in &health.problems {
         println!("\nCareful: {problem}.");
     }
+    if health.has_old_records {
+        println!("\n{UPGRADE_NOTICE}");
+    }
+}
+
+fn print_row(who: &str, release: Option<&str>, contact_ms: Option<u64>, state: &str) {
+    let (release, contact) = (
+        release.unwrap_or("-"),
+        contact_ms.map_or("never".into(), time),
+    );
+    println!("{who:<14} {release:<8} {contact:<24} {state}");
 }

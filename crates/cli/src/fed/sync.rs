@@ -6,6 +6,7 @@ use lantern_protocol::{Directories, PublicKey};
 
 use super::describe;
 use super::http::Http;
+use super::signing::Confirm;
 use crate::terminal::plain;
 
 #[derive(clap::Args)]
@@ -16,6 +17,11 @@ pub struct Fetch {
     /// That relay's key, from its volunteer.
     #[arg(long, value_name = "KEY", requires = "from")]
     relay_key: Option<PublicKey>,
+}
+
+pub fn publish_unless_harmful(survey: &Survey, confirm: &Confirm) -> Result<()> {
+    confirm.despite(&sync::doubts(survey))?;
+    publish(survey)
 }
 
 pub fn publish(survey: &Survey) -> Result<()> {

@@ -33,7 +33,7 @@ fn a_stale_copy_of_the_folder_catches_up_or_says_that_it_must() {
         fetched.contains("again:\n  organizer 0, Ana, is shut out"),
         "{fetched}"
     );
-    world.ok("fed --dir airgapped status");
+    world.ok("fed --dir airgapped status --relays");
 
     world.ok("fed --dir stale revoke 0 --in 2");
     world.ok("fed --dir stale publish");
@@ -80,7 +80,9 @@ fn the_key_is_rotated_stolen_lost_and_recovered_and_nobody_enrols_again() {
         relay.public_address, relay.card.signing
     ));
     world.refused("fed recover first.key", "not the recovery key");
-    world.change(&format!("recover second.key --back-to {trusted}"));
+    world.change(&format!(
+        "recover second.key --back-to {trusted} --list-again 0"
+    ));
     let shown = world.ok("fed show");
     assert!(
         !shown.contains("Eve") && !shown.contains("Planned"),
@@ -92,6 +94,31 @@ fn the_key_is_rotated_stolen_lost_and_recovered_and_nobody_enrols_again() {
     world.start("phone", "member --dir phone run");
     world.deliver("ana", "recovered");
     assert_eq!(world.inbox(), ["rotated", "recovered"]);
+}
+
+#[test]
+fn a_recovery_lets_no_revoked_laptop_back_in_unless_she_names_it() {
+    let mut world = World::founded_with(4, "--buckets 1 --recovery-key safe.key");
+    world.ok("org --dir bo init --name Bo --roster 50");
+    world.change("add-organizer bo/request.json");
+    world.start_agent("bo");
+    world.enrol("bo");
+    for line in ["revoke 0 --in 4", "publish", "recover safe.key", "publish"] {
+        world.ok(&format!("fed {line}"));
+    }
+    world.wait_for_page_after(3);
+    world.run("org --dir ana send --to m1 thief");
+    world.deliver("bo", "recovered");
+
+    let said = world.ok("fed recover safe.key --back-to 2 --in 2");
+    assert!(said.contains("--list-again 0"), "{said}");
+    world.ok("fed publish");
+    world.wait_for_page_after(4);
+    world.deliver("bo", "undone");
+    assert_eq!(world.inbox(), ["recovered", "undone"]);
+
+    world.change("recover safe.key --back-to 2 --list-again 0");
+    world.deliver("ana", "found");
 }
 
 #[test]

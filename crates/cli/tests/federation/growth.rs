@@ -18,17 +18,7 @@ fn rebalance_with_crashes(world: &mut World, relay: usize) {
     world.kill("rebalance");
     world.kill(&format!("r{relay}"));
     world.start_relay(relay);
-    rebalance(world);
-}
-
-fn rebalance(world: &mut World) {
-    world.start("rebalance", "fed rebalance --in 1");
-    let log = world.path("rebalance.log");
-    world.wait_for("the last step", || {
-        fs::read_to_string(&log).unwrap().contains("Done.")
-    });
-    world.kill("rebalance");
-    world.wait_until_clean();
+    world.rebalance();
 }
 
 fn grow_and_shrink(world: &mut World) {
@@ -136,12 +126,12 @@ fn one_replica_becomes_three_and_then_one_on_a_newcomer() {
         world.hand_directories_to(relay);
         world.start_relay(relay);
     }
-    rebalance(&mut world);
+    world.rebalance();
     assert_eq!(world.newest().settings.replicas, 3);
     world.deliver("ana", "three");
 
     world.change("retire-relay 0 1");
-    rebalance(&mut world);
+    world.rebalance();
     assert_eq!(world.newest().settings.replicas, 1);
     (0..2).for_each(|relay| world.kill(&format!("r{relay}")));
     world.deliver("ana", "one-again");

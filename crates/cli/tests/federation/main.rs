@@ -1,11 +1,13 @@
 //! A federation's life on real processes, through the documented commands alone.
 
+mod dead;
 mod folders;
 mod growth;
 mod mistakes;
 mod organizers;
 mod relays;
 mod repair;
+mod status;
 #[path = "../support/mod.rs"]
 mod support;
 mod world;

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{Identity, Selection, sizing};
+use lantern_protocol::{Directory, Identity, Selection, sizing};
 use serde_json::Value;
 
 use crate::support::{command, printed};
@@ -124,6 +124,63 @@ fn a_slip_in_an_id_or_a_command_replaces_nobody_unasked() {
     world.init_relay_of(2, "C1");
     world.refused("fed replace-relay 0 r2/request.json", "which runs relay 1");
     world.refused("fed retire-relay 0", "at least two");
+}
+
+#[test]
+fn a_folder_of_an_old_release_is_left_readable_by_it_unless_she_says_otherwise() {
+    let world = signed();
+    let mut old = Directory::clone(&world.newest());
+    old.settings.parcel_buckets = Some(1);
+    let key = Identity::load(&world.path("federation/federation.key")).unwrap();
+    world.store().save(&old.sign(&key).unwrap()).unwrap();
+    for line in [
+        "revoke 1",
+        "--offline revoke 1",
+        "rotate-key",
+        "set --pace 9",
+    ] {
+        world.refused(&format!("fed {line}"), "never use this folder again");
+    }
+    assert_eq!(world.newest().version, 1);
+    world.ok("fed revoke 1 --yes");
+    world.ok("fed set --pace 9");
+}
+
+#[test]
+fn relays_have_uplinks_of_their_own_and_the_pace_fits_their_sum() {
+    let mut world = World::new();
+    (0..7).for_each(|relay| world.init_relay(relay));
+    world.ok("org --dir ana init --name Ana --roster 250000");
+    world.ok("fed init");
+    let relays: String = (0..6).map(|n| format!("r{n}/request.json ")).collect();
+    let found = format!("fed found --name M --peak 600000 {relays} ana/request.json");
+    world.refused(&format!("{found} --uplink 6=100"), "no such id");
+    let said = world.ok(&format!("{found} --uplink 0=1500 --uplink 1=500"));
+    assert!(
+        said.contains("c1, 500 Mbit/s") && said.contains("cannot fill a page"),
+        "{said}"
+    );
+    let pace = world.newest().settings.pace;
+    assert!(
+        world
+            .ok("fed set --uplink 0=usual --uplink 2=2.5")
+            .contains("now 2.5 Mbit/s")
+    );
+    assert!(world.newest().settings.pace < pace);
+    world.ok("fed add-relay r6/request.json --uplink 250");
+    let uplinks = Vec::from_iter(world.newest().relays.iter().map(|it| it.uplink_kbit));
+    assert_eq!(
+        uplinks,
+        [
+            None,
+            Some(500_000),
+            Some(2500),
+            None,
+            None,
+            None,
+            Some(250_000)
+        ]
+    );
 }
 
 #[test]

@@ -99,7 +99,9 @@ impl World {
     }
 
     pub fn wait_until_clean(&self) {
-        self.wait_for("a clean status", || self.run("fed status").status.success());
+        self.wait_for("a clean status", || {
+            self.run("fed status --relays").status.success()
+        });
     }
 
     pub fn init_relay(&mut self, relay: usize) {
@@ -163,6 +165,16 @@ impl World {
         self.ok(&format!("fed {line} --in 2"));
         self.ok("fed publish");
         self.wait_for_page_after(version);
+    }
+
+    pub fn rebalance(&mut self) {
+        self.start("rebalance", "fed rebalance --in 1");
+        let log = self.path("rebalance.log");
+        self.wait_for("the last step", || {
+            fs::read_to_string(&log).unwrap().contains("Done.")
+        });
+        self.kill("rebalance");
+        self.wait_until_clean();
     }
 
     pub fn wait_for_page_after(&self, version: u32) {

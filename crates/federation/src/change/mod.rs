@@ -10,26 +10,28 @@ use std::path::PathBuf;
 use lantern_protocol::founding::{Request, placement};
 use lantern_protocol::{Directory, OrganizerId, RelayId};
 pub use recovery::Recovery;
-pub use tuning::{Chosen, Fit, Tuning};
+pub use tuning::{Chosen, Fit, Kbit, Tuning, fitted};
 
+use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::outline::Outline;
 use crate::plan;
 use crate::repair::{self, Mending};
+use crate::timeline::Timeline;
 
 /// Time to carry a version to a machine that is online, and publish it.
 const ORDINARY_DELAY_S: u32 = 120;
 /// For what must not wait. A version that is published late takes effect as it arrives.
-pub const SHORT_DELAY_S: u32 = 10;
+pub(crate) const SHORT_DELAY_S: u32 = 10;
 
 #[derive(Clone, Debug)]
 pub enum Change {
     AddOrganizer(Request),
     Revoke(OrganizerId),
     ReplaceOrganizer(OrganizerId, Request),
-    AddRelays(Vec<Request>),
+    AddRelays(Vec<Request>, Option<Kbit>),
     RetireRelays(Vec<RelayId>),
-    ReplaceRelay(RelayId, Request),
+    ReplaceRelay(RelayId, Request, Option<Kbit>),
     Set(Tuning),
     /// To short records.
     Upgrade(Fit),
@@ -61,7 +63,15 @@ impl Change {
     pub(crate) fn versions(&self, outline: &mut Outline) -> Result<Vec<Directory>, Error> {
         let directories = outline.directories();
         if let Self::Repair(mendings) = self {
+            if outline.from > outline.survey.round_in(SHORT_DELAY_S) {
+                return Err(Error::SlowRepair);
+            }
             outline.from = repair::earliest(mendings).max(outline.from);
+        }
+        // Two moves in one round would be one step too long to sign again, after a revocation.
+        let moves_shards = matches!(self, Self::ReplaceRelay(..) | Self::Step | Self::Repair(_));
+        while moves_shards && directories.at(outline.from).activation == outline.from {
+            outline.from = outline.from.next();
         }
         let mut next = directories.at(outline.from).taking_effect(outline.from);
         match self {
@@ -70,17 +80,32 @@ impl Change {
             Self::ReplaceOrganizer(id, request) => {
                 organizers::replace(&mut next, *id, request, outline)?
             }
-            Self::AddRelays(requests) => relays::add(&mut next, requests, outline)?,
-            Self::RetireRelays(ids) => relays::retire(&mut next, ids)?,
-            Self::ReplaceRelay(id, request) => relays::replace(&mut next, *id, request, outline)?,
+            Self::AddRelays(requests, uplink) => {
+                relays::add(&mut next, requests, *uplink, outline)?
+            }
+            Self::RetireRelays(ids) => relays::retire(&mut next, ids, outline)?,
+            Self::ReplaceRelay(id, request, uplink) => {
+                relays::replace(&mut next, *id, (request, *uplink), outline)?
+            }
             Self::Set(tuning) => tuning.retune(&mut next, outline)?,
             Self::Upgrade(fit) => fit.upgrade(&mut next, outline)?,
-            Self::Step => next = placement::step(&next).unwrap_or(next),
+            Self::Step => {
+                relays::relieve(&mut next, outline.survey);
+                next = placement::step(&next).unwrap_or(next);
+            }
             Self::Repair(mendings) => repair::mend(&mut next, mendings, outline),
             Self::RotateKey | Self::NameRecoveryKey { .. } => {}
             Self::Withdraw(version) => {
                 let now = outline.survey.round();
-                return plan::withdraw(directories, now, outline.from, *version);
+                let versions = plan::withdraw(directories, now, outline.from, *version)?;
+                let round = directories
+                    .version(*version)
+                    .expect("it is planned")
+                    .activation;
+                let displaced = Timeline::up_to(directories, *version - 1).at(round);
+                let bundled = Doubt::Bundled(*version, displaced.version);
+                (outline.doubts).extend((displaced.activation == round).then_some(bundled));
+                return Ok(versions);
             }
             Self::Recover(recovery) => return recovery.versions(outline),
         }

@@ -1,30 +1,130 @@
 //! Taking the federation back with the recovery key.
+//!
+//! Nothing says which versions the thief signed. So a recovery drops whatever could let someone in,
+//! and keeps whatever shuts a device out, until the administrator names it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use lantern_protocol::Directory;
+use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, RecordFormat, RelayEntry, Round};
 
+use super::Fit;
+use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::outline::Outline;
+use crate::timeline::Timeline;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct Recovery {
     pub file: PathBuf,
-    /// Undo all that was signed after this version.
+    /// Undo all that was signed after this version, except that revoked devices stay shut out.
     #[arg(long, value_name = "VERSION")]
     pub back_to: Option<u32>,
+    /// Organizers whose devices the thief has shut out, or planned to.
+    #[arg(long, value_name = "ID", num_args = 1..)]
+    pub list_again: Vec<OrganizerId>,
+    /// Leave the relays and their shards as they are now.
+    #[arg(long, requires = "back_to")]
+    pub keep_relays: bool,
 }
 
 impl Recovery {
     pub(super) fn versions(&self, outline: &mut Outline) -> Result<Vec<Directory>, Error> {
         let (survey, directories) = (outline.survey, outline.directories());
-        let trusted = match self.back_to {
-            Some(version) => directories.version(version).ok_or(Error::NoSuchVersion)?,
-            None => survey.in_force(),
-        };
+        let (current, all) = (survey.in_force(), Timeline::of(directories));
+        let last = self.back_to.unwrap_or(current.version);
+        directories.version(last).ok_or(Error::NoSuchVersion)?;
+        let trusted = Timeline::up_to(directories, last);
         // The thief's plans become void only if this takes effect no later than they do.
-        let coming = directories.current_and_coming(survey.now_ms()).skip(1);
-        let from = coming.map(|it| it.activation).fold(outline.from, Ord::min);
-        Ok(vec![trusted.taking_effect(from)])
+        let plans = directories.current_and_coming(survey.now_ms()).skip(1);
+        let from = (plans.clone().map(|it| it.activation)).fold(outline.from, Ord::min);
+        (outline.remarks).extend(plans.map(|plan| Remark::PlanDropped(plan.version)));
+
+        let restored = trusted.at(survey.round());
+        if self
+            .list_again
+            .iter()
+            .any(|id| restored.organizer(*id).is_none())
+        {
+            return Err(Error::NoSuchId);
+        }
+        let mut first = restored.taking_effect(from);
+        self.keep_what_cannot_go_back(&mut first, current, outline)?;
+
+        let mut revocations = Vec::new();
+        for entry in (restored.organizers.iter()).filter(|it| !self.list_again.contains(&it.id)) {
+            let rounds = [&all, &trusted].map(|it| revocation(it, entry, restored.activation));
+            if let Some(round) = rounds.into_iter().flatten().min() {
+                revocations.push((entry.id, round.max(from)));
+                let (id, name, back_to) = (entry.id, entry.name.clone(), restored.version);
+                outline.remarks.push(Remark::KeptOut { id, name, back_to });
+            }
+        }
+        let rounds = BTreeSet::from_iter(revocations.iter().map(|it| it.1).chain([from]));
+        let version = |round: Round| {
+            let mut next = first.taking_effect(round);
+            (next.organizers).retain(|it| {
+                !revocations
+                    .iter()
+                    .any(|(id, at)| *id == it.id && *at <= round)
+            });
+            next
+        };
+        Ok(rounds.into_iter().map(version).collect())
     }
+
+    /// Pages have moved on, whoever signed for it: to other replicas, and to new records.
+    fn keep_what_cannot_go_back(
+        &self,
+        next: &mut Directory,
+        current: &Directory,
+        outline: &mut Outline,
+    ) -> Result<(), Error> {
+        let is_as_now = |relay: &RelayEntry| {
+            let place = |it: &RelayEntry| {
+                (
+                    it.card.signing,
+                    it.mesh_address.clone(),
+                    it.public_address.clone(),
+                    it.cooperative.clone(),
+                )
+            };
+            current
+                .relay(relay.id)
+                .is_some_and(|now| place(now) == place(relay))
+        };
+        let changed = next
+            .relays
+            .iter()
+            .filter(|it| !is_as_now(it))
+            .map(|it| it.id);
+        let holders = current.shards.iter().flatten().copied();
+        let differing =
+            BTreeSet::from_iter(changed.chain(holders.filter(|id| next.relay(*id).is_none())));
+        if self.keep_relays {
+            next.relays = current.taking_effect(next.activation).relays;
+        }
+        if self.keep_relays || differing.is_empty() {
+            next.shards.clone_from(&current.shards);
+            next.settings.replicas = current.settings.replicas;
+            for relay in &mut next.relays {
+                let now = current.relay(relay.id).expect("none differs");
+                relay.joining = now.joining && (relay.retiring || !now.retiring);
+            }
+            next.settle_selection();
+        } else {
+            (outline.doubts).push(Doubt::RelaysGoBack(differing.into_iter().collect()));
+        }
+        match (next.settings.record_format, current.settings.record_format) {
+            (RecordFormat::Long, RecordFormat::Short) => Fit::default().shorten(next),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The first round, from `since` on, in which the device is not listed.
+fn revocation(timeline: &Timeline, device: &OrganizerEntry, since: Round) -> Option<Round> {
+    let lacks =
+        |round: &Round| (timeline.at(*round).organizer_with_key(&device.card.signing)).is_none();
+    timeline.moments(since).into_iter().find(lacks)
 }

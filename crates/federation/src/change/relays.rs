@@ -3,33 +3,50 @@
 use lantern_protocol::founding::Request;
 use lantern_protocol::{Directory, RelayEntry, RelayId};
 
-use super::tuning;
+use super::tuning::{self, Kbit};
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::outline::Outline;
+use crate::survey::Survey;
 use crate::{health, request};
 
-pub fn add(next: &mut Directory, requests: &[Request], outline: &Outline) -> Result<(), Error> {
+pub fn add(
+    next: &mut Directory,
+    requests: &[Request],
+    uplink: Option<Kbit>,
+    outline: &Outline,
+) -> Result<(), Error> {
     for request in requests {
-        list(next, request, outline)?.joining = true;
+        let new = list(next, request, outline)?;
+        (new.joining, new.uplink_kbit) = (true, uplink.map(|it| it.0));
     }
     Ok(())
 }
 
-pub fn retire(next: &mut Directory, relays: &[RelayId]) -> Result<(), Error> {
+pub fn retire(next: &mut Directory, relays: &[RelayId], outline: &Outline) -> Result<(), Error> {
     for id in relays {
         entry(next, *id)?.retiring = true;
     }
     if next.relays.iter().filter(|relay| !relay.retiring).count() < 2 {
         return Err(Error::TooFewRelays);
     }
+    relieve(next, outline.survey);
     tuning::refit(next)
+}
+
+/// Takes all duties from the relays that are retiring and silent. Rounds then stop waiting for a
+/// committee that needs them, and their shards move first.
+pub fn relieve(next: &mut Directory, survey: &Survey) {
+    for relay in &mut next.relays {
+        relay.joining |= relay.retiring && survey.is_silent(relay.id);
+    }
+    next.settle_selection();
 }
 
 pub fn replace(
     next: &mut Directory,
     old: RelayId,
-    request: &Request,
+    (request, uplink): (&Request, Option<Kbit>),
     outline: &mut Outline,
 ) -> Result<(), Error> {
     let was = entry(next, old)?.clone();
@@ -38,8 +55,9 @@ pub fn replace(
         let moved = entry(next, old)?;
         moved.cooperative = asking.cooperative;
         (moved.mesh_address, moved.public_address) = (asking.mesh_address, asking.public_address);
+        moved.uplink_kbit = uplink.map(|it| it.0).or(was.uplink_kbit);
         outline.remarks.push(Remark::RestartRelay(old));
-        return Ok(());
+        return uplink.map_or(Ok(()), |_| tuning::refit(next));
     }
     let sibling = (next.relays.iter()).find(|it| it.cooperative == asking.cooperative);
     if let Some(sibling) = sibling.filter(|it| it.cooperative != was.cooperative) {
@@ -51,7 +69,7 @@ pub fn replace(
         });
     }
     let new = list(next, request, outline)?;
-    new.joining = was.joining;
+    (new.joining, new.uplink_kbit) = (was.joining && !was.retiring, uplink.map(|it| it.0));
     let new = new.id;
     outline.doubts.extend(last_copies(old, outline));
     let replicas = next.shards.iter_mut().flatten();
@@ -65,10 +83,13 @@ pub fn replace(
     } else {
         next.relays.retain(|relay| relay.id != old);
     }
-    Ok(())
+    match uplink.is_some() || was.uplink_kbit.is_some() {
+        true => tuning::refit(next),
+        false => Ok(()),
+    }
 }
 
-pub(super) fn entry(next: &mut Directory, id: RelayId) -> Result<&mut RelayEntry, Error> {
+fn entry(next: &mut Directory, id: RelayId) -> Result<&mut RelayEntry, Error> {
     let relay = next.relays.iter_mut().find(|relay| relay.id == id);
     relay.ok_or(Error::NoSuchId)
 }

@@ -1,9 +1,13 @@
 //! The settings that any version of the directory may change.
 
-use lantern_protocol::committee::MIN_COLUMNS;
-use lantern_protocol::{Budget, Directory, RecordFormat, RelayId, Selection, Settings, sizing};
+use std::str::FromStr;
 
-use crate::doubt::{Doubt, Remark};
+use lantern_protocol::committee::MIN_COLUMNS;
+use lantern_protocol::{
+    Budget, Directory, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
+};
+
+use crate::doubt::Remark;
 use crate::error::Error;
 use crate::outline::Outline;
 
@@ -16,6 +20,10 @@ pub struct Tuning {
     pub peak: Option<u32>,
     #[command(flatten)]
     pub fit: Fit,
+    /// One relay's uplink, where it differs from --fit-mbit, or ID=usual. Phones choose relays in
+    /// proportion. It may be given many times.
+    #[arg(long, value_name = "ID=MBIT_PER_S")]
+    pub uplink: Vec<Uplink>,
     /// Columns in a page, in place of what the peak and the uplink give.
     #[arg(long)]
     pub pace: Option<u16>,
@@ -47,9 +55,64 @@ pub enum Chosen {
     Rota,
 }
 
+/// An uplink, which is typed in Mbit/s.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Kbit(pub u32);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Uplink(RelayId, Option<Kbit>);
+
+impl FromStr for Kbit {
+    type Err = &'static str;
+
+    fn from_str(mbit: &str) -> Result<Self, Self::Err> {
+        let mbit = mbit.parse().ok().filter(|it| (0.001..=1e6).contains(it));
+        let kbit = mbit.map(|mbit: f64| Self((mbit * 1000.0).round() as u32));
+        kbit.ok_or("an uplink is from 0.001 to 1000000 Mbit/s")
+    }
+}
+
+impl FromStr for Uplink {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts = text
+            .split_once('=')
+            .and_then(|(id, mbit)| Some((id.parse().ok()?, mbit)));
+        match parts.ok_or("give a relay's id and its Mbit/s, as in 3=250")? {
+            (relay, "usual") => Ok(Self(relay, None)),
+            (relay, mbit) => Ok(Self(relay, Some(mbit.parse()?))),
+        }
+    }
+}
+
+/// The settings of a federation whose relays all had the mean uplink of those that stay, and how many
+/// stay. Phones spread in proportion, so it carries the same pace.
+pub fn fitted(settings: &Settings, relays: &[RelayEntry]) -> (Settings, usize) {
+    let staying = Vec::from_iter(relays.iter().filter(|relay| !relay.retiring));
+    let uplink_mbit = settings.uplink_mbit.map(|usual| {
+        let kbit = staying
+            .iter()
+            .map(|it| it.uplink_kbit.map_or(u64::from(usual) * 1000, u64::from));
+        (kbit.sum::<u64>() / staying.len().max(1) as u64 / 1000).max(1) as u32
+    });
+    (
+        Settings {
+            uplink_mbit,
+            ..settings.clone()
+        },
+        staying.len(),
+    )
+}
+
+fn fitting_pace(settings: &Settings, relays: &[RelayEntry], wanted: u16) -> u16 {
+    let (settings, relays) = fitted(settings, relays);
+    sizing::fitting_pace(&settings, relays, wanted)
+}
+
 impl Fit {
     /// Takes the largest pace up to `wanted` that fits.
-    fn apply(&self, settings: &mut Settings, relays: usize, wanted: u16) {
+    fn apply(&self, settings: &mut Settings, relays: &[RelayEntry], wanted: u16) {
         let uplink_mbit = self.fit_mbit.or(settings.uplink_mbit);
         settings.uplink_mbit = uplink_mbit.or(Some(sizing::DEFAULT_UPLINK_MBIT));
         settings.members = self.members.or(settings.members);
@@ -57,7 +120,7 @@ impl Fit {
             members: settings.members.or(Some(settings.peak.into())),
             ..settings.clone()
         };
-        settings.pace = sizing::fitting_pace(&assumed, relays, wanted);
+        settings.pace = fitting_pace(&assumed, relays, wanted);
     }
 
     /// Moves a federation of an earlier release to short records.
@@ -72,13 +135,6 @@ impl Fit {
         if directory.settings.record_format != RecordFormat::Long {
             return Err(Error::Upgraded);
         }
-        let is_old = |relay: &RelayId| {
-            (outline.survey.answer(*relay)).is_some_and(|it| it.report.is_of_an_old_release())
-        };
-        let old = Vec::from_iter(outline.survey.answers.keys().copied().filter(is_old));
-        outline
-            .doubts
-            .extend((!old.is_empty()).then_some(Doubt::OldRelays(old)));
         self.shorten(directory)?;
         outline.remarks.extend(assumed_members(&directory.settings));
         Ok(())
@@ -101,7 +157,7 @@ fn assumed_members(settings: &Settings) -> Option<Remark> {
 /// Lowers the pace if it no longer fits the relays that stay.
 pub fn refit(directory: &mut Directory) -> Result<(), Error> {
     keeping_shares(directory, |settings, relays| {
-        settings.pace = sizing::fitting_pace(settings, relays, settings.pace).min(settings.pace);
+        settings.pace = fitting_pace(settings, relays, settings.pace).min(settings.pace);
         Ok(())
     })
 }
@@ -109,11 +165,10 @@ pub fn refit(directory: &mut Directory) -> Result<(), Error> {
 /// Each organizer keeps her share of the pace, since the directory does not hold roster sizes.
 fn keeping_shares(
     directory: &mut Directory,
-    edit: impl FnOnce(&mut Settings, usize) -> Result<(), Error>,
+    edit: impl FnOnce(&mut Settings, &[RelayEntry]) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let was = u32::from(directory.settings.pace);
-    let staying = directory.relays.iter().filter(|relay| !relay.retiring);
-    edit(&mut directory.settings, staying.count())?;
+    edit(&mut directory.settings, &directory.relays)?;
     for entry in &mut directory.organizers {
         let lanes = u32::from(entry.lanes) * u32::from(directory.settings.pace) / was;
         entry.lanes =
@@ -131,6 +186,10 @@ impl Tuning {
         if *self == Self::default() {
             return Err(Error::NoSetting);
         }
+        self.set_uplinks(&mut directory.relays)?;
+        if !self.uplink.is_empty() {
+            refit(directory)?;
+        }
         keeping_shares(directory, |settings, relays| {
             if self.peak.is_some() || self.fit != Fit::default() {
                 self.size(settings, relays);
@@ -140,8 +199,16 @@ impl Tuning {
         })
     }
 
+    pub(crate) fn set_uplinks(&self, relays: &mut [RelayEntry]) -> Result<(), Error> {
+        for Uplink(id, uplink) in &self.uplink {
+            let relay = relays.iter_mut().find(|relay| relay.id == *id);
+            relay.ok_or(Error::NoSuchId)?.uplink_kbit = uplink.map(|it| it.0);
+        }
+        Ok(())
+    }
+
     /// Takes the pace that the peak needs, or the largest that fits.
-    pub(crate) fn size(&self, settings: &mut Settings, relays: usize) {
+    pub(crate) fn size(&self, settings: &mut Settings, relays: &[RelayEntry]) {
         settings.peak = self.peak.unwrap_or(settings.peak);
         self.fit.apply(settings, relays, sizing::pace(settings));
     }

@@ -5,7 +5,7 @@ mod evidence;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::{
-    Bucket, Directories, Directory, Hash, PageNumber, RelayId, Repair, Round, Shard,
+    Bucket, Directories, Directory, Hash, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
 };
 
 pub use self::evidence::Finding;
@@ -64,7 +64,7 @@ pub(crate) fn mend(next: &mut Directory, mendings: &[Mending], outline: &mut Out
         if silent.len() > 1 {
             outline.doubts.push(Doubt::SilentReplicas(silent.clone()));
         }
-        unseat(next, repair.shard, &finding.liars);
+        unseat(next, repair.shard, &finding.liars, outline.survey);
         next.repairs.push(repair.clone());
     }
     outline.doubts.push(Doubt::RepairIsFinal);
@@ -80,14 +80,23 @@ fn examine_shard(
     let (mut replicas, accounts) = Replicas::ask(survey, network, shard);
     let finding = evidence::examine(&accounts, |relay, number| replicas.fetch(relay, number));
     let is_disputed = accounts.iter().any(|account| account.dispute.is_some());
-    let is_stalled = is_named && health::shard_health(survey, shard).stopped.is_some();
-    if finding.fork.is_none() && !is_disputed && !is_stalled {
+    let differ = finding.fork.is_some() || is_disputed;
+    let stopped = health::shard_health(survey, shard).stopped;
+    if !(differ || is_named && stopped.is_some()) {
         return Ok(None);
     }
     let mut silent = directory.replicas(shard).to_vec();
     silent.retain(|relay| accounts.iter().all(|it| it.relay != *relay));
     if accounts.len() < directory.settings.majority() {
         return Err(Error::NoMajority(shard, silent));
+    }
+    let sound = accounts
+        .iter()
+        .filter(|it| is_sound(survey, it.relay, shard));
+    if !differ && !silent.is_empty() && sound.count() < directory.settings.majority() {
+        return Err(Error::AwaitsRelays(shard, silent));
+    } else if !differ && health::spare_helpers(survey) < 0 {
+        return Err(Error::NoCommittee(shard));
     }
     let mut repair = Repair {
         shard,
@@ -110,17 +119,26 @@ fn examine_shard(
     }))
 }
 
-/// Retires the liars. The first one's place in the shard goes to the least busy relay that may have
-/// it, since a version may replace only one replica.
-fn unseat(next: &mut Directory, shard: Shard, liars: &BTreeSet<RelayId>) {
-    (next.relays.iter_mut()).for_each(|relay| relay.retiring |= liars.contains(&relay.id));
+fn is_sound(survey: &Survey, relay: RelayId, shard: Shard) -> bool {
+    (survey.replica(relay, shard)).is_some_and(|it| it.is_sound())
+}
+
+/// Retires the liars, while two relays stay. The first one's place in the shard goes to the least
+/// busy relay that may have it, since a version may replace only one replica. The newcomer has no log,
+/// so that waits for a rebalance unless a majority can go on without either.
+fn unseat(next: &mut Directory, shard: Shard, liars: &BTreeSet<RelayId>, survey: &Survey) {
+    let stays = |relay: &&RelayEntry| !relay.retiring && !liars.contains(&relay.id);
+    if next.relays.iter().filter(stays).count() >= 2 {
+        (next.relays.iter_mut()).for_each(|relay| relay.retiring |= liars.contains(&relay.id));
+    }
+    let honest = next.replicas(shard).iter().filter(|it| !liars.contains(it));
+    if honest.filter(|it| is_sound(survey, **it, shard)).count() < next.settings.majority() {
+        return;
+    }
     let may_hold =
         |id: &RelayId| (next.replicas(shard).iter()).all(|other| next.are_independent(*id, *other));
-    let staying = next
-        .relays
-        .iter()
-        .filter(|relay| !relay.retiring)
-        .map(|relay| relay.id);
+    let staying = next.working_relays().filter(stays).map(|relay| relay.id);
+    let staying = staying.filter(|relay| survey.answer(*relay).is_some());
     let successor = staying
         .filter(may_hold)
         .min_by_key(|id| next.shards_held_by(*id).count());

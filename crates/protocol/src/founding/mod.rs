@@ -9,7 +9,7 @@ pub use request::{Request, RequestError, Role};
 
 use crate::{
     Card, Directory, DirectoryError, Identity, OrganizerEntry, OrganizerId, RelayEntry, RelayId,
-    Round, Settings, SignedDirectory,
+    Round, Selection, Settings, SignedDirectory,
 };
 
 impl RelayEntry {
@@ -41,6 +41,13 @@ impl OrganizerEntry {
 }
 
 impl Directory {
+    /// Stops insisting on a committee if the relays can no longer seat one.
+    pub fn settle_selection(&mut self) {
+        if self.settings.selection == Some(Selection::Committee) && !self.can_seat_a_committee() {
+            self.settings.selection = None;
+        }
+    }
+
     /// Version 1, ready to be signed.
     pub fn first(
         name: String,

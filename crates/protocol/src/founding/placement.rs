@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::HashSet;
 
-use crate::{Directory, RelayEntry, RelayId, Selection, Settings, sizing};
+use crate::{Directory, RelayEntry, RelayId, Settings, sizing};
 
 /// Spaces each shard's replicas evenly around the list of relays. A relay's shards are then evenly
 /// spaced over the round, and neighbours in the list, which often fail together, share few shards.
@@ -55,17 +55,17 @@ pub fn step(directory: &Directory) -> Option<Directory> {
     if next == *directory {
         next.relays.retain(|relay| !relay.retiring);
     }
-    if next.settings.selection == Some(Selection::Committee) && !next.can_seat_a_committee() {
-        next.settings.selection = None;
-    }
+    next.settle_selection();
     (next != *directory).then_some(next)
 }
 
-/// Shards held. A retiring relay counts as fuller than any other.
+/// Shards held. A retiring relay counts as fuller than any other, and one that has no duty as the
+/// fullest: it may be dead, so a majority must not come to rest on it.
 fn load(directory: &Directory, relay: RelayId) -> usize {
-    match directory.relay(relay).is_none_or(|relay| relay.retiring) {
-        true => usize::MAX,
-        false => directory.shards_held_by(relay).count(),
+    match directory.relay(relay).map(|it| (it.retiring, it.joining)) {
+        None | Some((true, true)) => usize::MAX,
+        Some((true, false)) => usize::MAX - 1,
+        Some((false, _)) => directory.shards_held_by(relay).count(),
     }
 }
 

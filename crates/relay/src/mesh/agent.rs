@@ -66,7 +66,7 @@ pub async fn read_requests(
                 round,
                 offer,
             } => {
-                mesh.contacts.note_offer(agent, round);
+                mesh.contacts.note_offer(agent, shard, round);
                 mesh.pass_on(Input::Offer(agent, shard, round, offer)).await;
             }
             ToRelay::Follow { shard, from } => {

@@ -71,7 +71,7 @@ impl Testbed {
             }
         };
         self.lantern(&format!(
-            "fed --dir . --offline {command} --in {}",
+            "fed --dir . --offline {command} --yes --in {}",
             self.ahead_s + NOTICE_S
         ))?;
         let directories = DirectoryStore::new(self.mesh.directories_dir()).load()?;
@@ -83,7 +83,7 @@ impl Testbed {
         (self.record.budgeted).extend(newest.settings.budget.is_some().then_some(newest.version));
         self.history.set(directories);
         // `publish` waits for relays that are paused or cut off, and the script must not.
-        let mut publish = self.command("fed --dir . publish");
+        let mut publish = self.command("fed --dir . publish --yes");
         let mut publish = (self.mesh).spawn(publish.stdout(Stdio::null()).stderr(Stdio::null()))?;
         std::thread::spawn(move || publish.wait());
         Ok(())
@@ -108,9 +108,9 @@ impl Testbed {
         };
         // One relay is enough: they pass it on.
         if !(0..self.directory().relays.len()).any(holds) {
-            self.lantern("fed --dir . publish")?;
+            self.lantern("fed --dir . publish --yes")?;
         }
-        let mut status = self.command("fed --dir . status");
+        let mut status = self.command("fed --dir . status --relays");
         // It needs the mesh's time, and no fault has hold of a phone's shim between episodes.
         self.shims[&Node::Phone(0)].preload(&mut status);
         succeed(status)?;

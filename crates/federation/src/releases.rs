@@ -1,0 +1,35 @@
+//! Whether everyone can read what this release signs.
+
+use lantern_protocol::{RelayId, Release};
+
+use crate::doubt::Doubt;
+use crate::error::Error;
+use crate::survey::Survey;
+
+/// Earlier releases need fields that are no longer written. Raise it with any change of that kind.
+const OLDEST_READER: Release = Release(0, 3, 0);
+
+/// `is_upgrade` means that the administrator has asked to leave the old releases behind.
+pub fn check(survey: &Survey, is_upgrade: bool) -> Result<Vec<Doubt>, Error> {
+    let is_old = |relay: &RelayId| {
+        let release = survey
+            .answer(*relay)
+            .map(|it| it.report.release.parse::<Release>());
+        release.is_some_and(|it| it.is_ok_and(|it| it < OLDEST_READER))
+    };
+    let old = Vec::from_iter(survey.answers.keys().copied().filter(is_old));
+    // A few get only a question, so that no relay can stop a revocation by what it claims to be.
+    if !old.is_empty() && old.len() == survey.answered().count() {
+        return Err(Error::OldRelays(OLDEST_READER));
+    }
+    let mut doubts = Vec::from_iter((!old.is_empty()).then_some(Doubt::OldRelays(old)));
+    let latest = survey.directories.latest();
+    let are_all_heard = latest
+        .relays
+        .iter()
+        .all(|it| survey.answer(it.id).is_some());
+    if latest.settings.parcel_buckets.is_some() && !(is_upgrade && are_all_heard) {
+        doubts.push(Doubt::LocksOut(OLDEST_READER));
+    }
+    Ok(doubts)
+}

@@ -1,0 +1,41 @@
+//! An administrator's random life: any commands in any order, from folders of any age, while relays
+//! die and come back. `LANTERN_SEEDS=0..5000` lives more of them.
+//!
+//! She says no to every question that warns of harm. So whatever harm comes was done unasked.
+
+mod administrator;
+mod mesh;
+mod rules;
+mod whims;
+
+use std::collections::BTreeMap;
+
+use administrator::Administrator;
+use rayon::prelude::*;
+
+const COMMANDS: usize = 40;
+
+fn live(seed: u64) -> Result<(), (String, Vec<String>)> {
+    let mut life = Administrator::new(seed);
+    let lived = (0..COMMANDS).try_for_each(|_| whims::act(&mut life));
+    (lived.and_then(|()| life.tidy_up())).map_err(|rule| (rule, life.diary))
+}
+
+#[test]
+fn no_order_of_commands_makes_things_worse_unasked() {
+    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is FIRST..END");
+    let mut broken: BTreeMap<String, Vec<(u64, Vec<String>)>> = BTreeMap::new();
+    let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
+    for (seed, lived) in seeds.map(|seed| (seed, live(seed))).collect::<Vec<_>>() {
+        if let Err((rule, diary)) = lived {
+            broken.entry(rule).or_default().push((seed, diary));
+        }
+    }
+    for (rule, lives) in &broken {
+        let (seed, diary) = lives.iter().min_by_key(|(_, it)| it.len()).unwrap();
+        let (count, diary) = (lives.len(), diary.join("\n    "));
+        println!("BROKEN in {count} lives: {rule}. The shortest is seed {seed}:\n    {diary}");
+    }
+    assert!(broken.is_empty(), "{:?}", broken.keys());
+}

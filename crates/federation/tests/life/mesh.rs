@@ -1,0 +1,283 @@
+//! Relays and agents in memory, with no more of their behaviour than an administrator can see or spoil.
+//!
+//! Relays that run pass versions on at once, so the mesh has one history.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Mutex;
+
+use lantern_federation::network::{Connection, Network, Report, Unheard};
+use lantern_protocol::committee::SEATS;
+use lantern_protocol::{
+    Bucket, CertifiedPage, Directories, Directory, LastContact, PageNumber, Pass, PublicKey,
+    RecordFormat, RelayEntry, RelayId, Release, Round, Selection, Shard, SignedDirectory,
+};
+use serde_json::json;
+
+#[derive(Clone)]
+pub struct Mesh {
+    pub now_ms: u64,
+    pub published: Directories,
+    /// Relays and agents that do not run. All others do, from when they are first listed.
+    pub down: BTreeSet<PublicKey>,
+    /// The relays run release 0.2.0, and take no version that this one signs.
+    pub is_old: bool,
+    pub shards: Vec<Group>,
+}
+
+#[derive(Clone)]
+pub struct Group {
+    voters: Vec<RelayId>,
+    /// Made voters by a repair, with no log. They vote once the others can vouch for them.
+    blank: Vec<RelayId>,
+    /// The version that its newest page names, and that page's round.
+    newest: (u32, Round),
+    /// Has told the others different things, which stops the shard until a repair.
+    pub liar: Option<RelayId>,
+}
+
+pub struct Wires(pub Mutex<Mesh>);
+
+struct Wire<'a>(&'a Wires, PublicKey);
+
+impl Mesh {
+    pub fn new(first: SignedDirectory, is_old: bool) -> Self {
+        let group = |voters: &Vec<RelayId>| Group {
+            voters: voters.clone(),
+            blank: Vec::new(),
+            newest: (1, Round(0)),
+            liar: None,
+        };
+        let mut mesh = Self {
+            now_ms: 1_000_000,
+            shards: first.shards.iter().map(group).collect(),
+            published: Directories::new(first).unwrap(),
+            down: BTreeSet::new(),
+            is_old,
+        };
+        mesh.wait(1);
+        mesh
+    }
+
+    pub fn in_force(&self) -> &Directory {
+        self.published.at_time(self.now_ms)
+    }
+
+    pub fn round(&self) -> Round {
+        self.in_force().settings.round_at(self.now_ms)
+    }
+
+    /// Whether it runs, and is still admitted.
+    pub fn is_up(&self, relay: RelayId) -> bool {
+        let entry = self.in_force().relay(relay);
+        entry.is_some_and(|it| !self.down.contains(&it.card.signing))
+    }
+
+    pub fn can_send(&self, organizer: &PublicKey) -> bool {
+        let is_short = self.in_force().settings.record_format == RecordFormat::Short;
+        !self.down.contains(organizer) && (self.is_old || is_short)
+    }
+
+    fn are_most_up(&self, relays: &[RelayId], but: &[RelayId]) -> bool {
+        let up = relays
+            .iter()
+            .filter(|it| self.is_up(**it) && !but.contains(it));
+        up.count() > relays.len() / 2
+    }
+
+    pub fn has_majority(&self, shard: Shard) -> bool {
+        let group = &self.shards[usize::from(shard.0)];
+        self.are_most_up(&group.voters, &group.blank)
+    }
+
+    /// Whether enough of those who may sign its pages are up.
+    pub fn has_most_replicas(&self, shard: Shard) -> bool {
+        self.are_most_up(self.in_force().replicas(shard), &[])
+    }
+
+    pub fn makes_pages(&self, shard: Shard) -> bool {
+        let (directory, group) = (self.in_force(), &self.shards[usize::from(shard.0)]);
+        let helpers = directory.working_relays().filter(|it| self.is_up(it.id));
+        let cooperatives = BTreeSet::from_iter(helpers.map(|it| &it.cooperative));
+        self.has_majority(shard)
+            && self.has_most_replicas(shard)
+            && group.liar.is_none()
+            && (directory.selection() == Selection::Rota || cooperatives.len() >= SEATS)
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        let end_ms = self.now_ms + seconds * 1000;
+        while self.now_ms < end_ms {
+            let mut coming = self.published.current_and_coming(self.now_ms).skip(1);
+            let next = coming
+                .next()
+                .map(|it| it.settings.round_start_ms(it.activation));
+            drop(coming);
+            self.hand_over();
+            self.now_ms = next.map_or(end_ms, |next_ms| next_ms.min(end_ms));
+            self.hand_over();
+        }
+    }
+
+    /// Lets every plan take effect.
+    pub fn wait_for_plans(&mut self) {
+        self.wait(100_000);
+    }
+
+    fn hand_over(&mut self) {
+        let directory = self.in_force().clone();
+        for shard in directory.settings.all_shards() {
+            let (index, wanted) = (usize::from(shard.0), directory.replicas(shard));
+            let mut group = self.shards[index].clone();
+            let silent = group.voters.iter().filter(|it| !self.is_up(**it)).count();
+            if silent == 0 || silent + group.blank.len() <= group.voters.len() / 2 {
+                group.blank.retain(|it| !self.is_up(*it));
+            }
+            let is_ready = |relay: &RelayId| group.voters.contains(relay) || self.is_up(*relay);
+            if self.are_most_up(&group.voters, &group.blank)
+                && self.are_most_up(wanted, &[])
+                && wanted.iter().all(is_ready)
+            {
+                group.voters = wanted.to_vec();
+            }
+            self.shards[index] = group;
+            if self.makes_pages(shard) {
+                self.shards[index].newest = (directory.version, self.round());
+            }
+        }
+    }
+
+    fn take(&mut self, next: &SignedDirectory) -> Result<(), Unheard> {
+        if self.is_old && next.settings.parcel_buckets.is_none() {
+            return Err(Unheard("the directory is damaged".into()));
+        }
+        let is_new = self.published.add(next.clone());
+        if is_new.map_err(|error| Unheard(error.to_string()))? {
+            for repair in &next.repairs {
+                let group = &mut self.shards[usize::from(repair.shard.0)];
+                let voters = next.replicas(repair.shard).to_vec();
+                let has_log = |it: &RelayId| group.voters.contains(it) && !group.blank.contains(it);
+                group.blank = voters.iter().copied().filter(|it| !has_log(it)).collect();
+                (group.voters, group.liar) = (voters, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn contact(&self, key: &PublicKey) -> LastContact {
+        let heard_ms = if self.down.contains(key) {
+            0
+        } else {
+            self.now_ms
+        };
+        LastContact {
+            heard_ms,
+            release: Some(Release::this()),
+            last_offer: Some(self.in_force().settings.round_at(heard_ms)),
+        }
+    }
+
+    fn report(&self, key: &PublicKey) -> serde_json::Value {
+        let directory = self.in_force();
+        let me = directory.relay_with_key(key).map(|it| it.id);
+        let replica = |(shard, group): (Shard, &Group)| {
+            let me = me
+                .filter(|me| group.voters.contains(me) || directory.replicas(shard).contains(me))?;
+            let is_blank = group.blank.contains(&me) || !group.voters.contains(&me);
+            let liar = group.liar.filter(|liar| *liar != me);
+            let honest = group
+                .voters
+                .iter()
+                .filter(|it| Some(**it) != liar && self.is_up(**it));
+            let told = hex_of(honest.take_while(|it| **it != me).count() as u8 % 2);
+            Some(json!({
+                "shard": shard, "voters": group.voters, "next_page": 0,
+                "role": if is_blank { "recovering" } else { "follower" },
+                "current": self.has_majority(shard) && !is_blank,
+                "page_directory": group.newest.0, "last_round": group.newest.1,
+                "missing_pages": (!self.is_old).then_some(0),
+                "dissenters": Vec::from_iter(liar),
+                "dispute": liar.map(|liar| json!({"page": 0, "hash": told, "sent_by": liar})),
+            }))
+        };
+        let shards = directory.settings.all_shards().zip(&self.shards);
+        let release = if self.is_old {
+            "0.2.0"
+        } else {
+            env!("CARGO_PKG_VERSION")
+        };
+        let agents = directory.organizers.iter();
+        let peers = directory.relays.iter().filter(|it| Some(it.id) != me);
+        let peers = Vec::from_iter(peers.map(|it| (it.id, self.contact(&it.card.signing))));
+        json!({
+            "peers": (!self.is_old).then_some(peers),
+            "release": release, "clock_ms": self.now_ms, "problems": [],
+            "agents": agents.filter(|it| !self.down.contains(&it.card.signing)).count(),
+            "shards": Vec::from_iter(shards.filter_map(replica)),
+        })
+    }
+}
+
+fn hex_of(byte: u8) -> String {
+    format!("{byte:02x}").repeat(32)
+}
+
+impl Network for Wires {
+    fn now_ms(&self) -> u64 {
+        self.0.lock().unwrap().now_ms
+    }
+
+    fn at_once(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(job);
+    }
+
+    fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_> {
+        Box::new(Wire(self, relay.card.signing))
+    }
+}
+
+impl Wire<'_> {
+    /// A relay is started once a version that lists it has been published.
+    fn with<T>(&self, ask: impl FnOnce(&mut Mesh) -> Result<T, Unheard>) -> Result<T, Unheard> {
+        let mut mesh = self.0.0.lock().unwrap();
+        let is_listed = |it: &SignedDirectory| it.relay_with_key(&self.1).is_some();
+        match mesh.published.iter().any(is_listed) && !mesh.down.contains(&self.1) {
+            true => ask(&mut mesh),
+            false => Err(Unheard("connection refused".into())),
+        }
+    }
+}
+
+impl Connection for Wire<'_> {
+    fn report(&mut self) -> Result<Report, Unheard> {
+        self.with(|mesh| Ok(serde_json::from_value(mesh.report(&self.1)).unwrap()))
+    }
+
+    fn organizers(&mut self, pass: &Pass) -> Result<Vec<(PublicKey, LastContact)>, Unheard> {
+        self.with(|mesh| {
+            let is_taken = !mesh.is_old && pass.is_from(&mesh.published.latest().keys().signing);
+            let keys = mesh.in_force().organizers.iter().map(|it| it.card.signing);
+            let contacts = keys.map(|key| (key, mesh.contact(&key))).collect();
+            is_taken.then_some(contacts).ok_or(Unheard("404".into()))
+        })
+    }
+
+    fn directory(&mut self, version: Option<u32>) -> Result<SignedDirectory, Unheard> {
+        self.with(|mesh| {
+            let version = version.unwrap_or(mesh.published.latest().version);
+            (mesh.published.version(version).cloned()).ok_or(Unheard("no such version".into()))
+        })
+    }
+
+    fn publish(&mut self, directory: &SignedDirectory) -> Result<(), Unheard> {
+        self.with(|mesh| mesh.take(directory))
+    }
+
+    fn held(&mut self, _: Bucket) -> Result<Range<u64>, Unheard> {
+        self.with(|_| Ok(0..0))
+    }
+
+    fn page(&mut self, _: Bucket, _: PageNumber) -> Option<CertifiedPage> {
+        None
+    }
+}

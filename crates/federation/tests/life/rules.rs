@@ -1,0 +1,141 @@
+//! What must be true of every command, whatever came before it. None of this asks the crate.
+
+use std::collections::BTreeSet;
+
+use lantern_federation::Change;
+use lantern_protocol::{Directories, Directory, PublicKey, RecordFormat, Round};
+
+use crate::mesh::Mesh;
+
+/// A rule that was broken, in words that are the same each time.
+pub type Verdict = Result<(), String>;
+
+pub fn require(holds: bool, rule: &str) -> Verdict {
+    holds.then_some(()).ok_or(rule.into())
+}
+
+pub fn keys(directory: &Directory) -> BTreeSet<PublicKey> {
+    let relays = directory.relays.iter().map(|it| it.card.signing);
+    relays.chain(devices(directory)).collect()
+}
+
+fn devices(directory: &Directory) -> BTreeSet<PublicKey> {
+    (directory.organizers.iter().map(|it| it.card.signing)).collect()
+}
+
+/// The keys that have been listed in some round up to this one, and are not listed in it.
+pub fn shut_out(directories: &Directories, round: Round) -> BTreeSet<PublicKey> {
+    let rounds = directories.iter().map(|it| it.activation);
+    let ever = (rounds.filter(|it| *it <= round)).flat_map(|it| keys(directories.at(it)));
+    &BTreeSet::from_iter(ever) - &keys(directories.at(round))
+}
+
+/// The keys that a version was said to take off the list, when it was signed.
+fn said_to_remove(directories: &Directories, version: u32) -> BTreeSet<PublicKey> {
+    let signed = directories.version(version).unwrap();
+    let mut earlier = directories.iter().take(version as usize - 1).rev();
+    let displaced = earlier.find(|it| it.activation <= signed.activation);
+    &keys(displaced.unwrap()) - &keys(signed)
+}
+
+/// Judges the versions that one command has signed, with no question asked about them.
+pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directories) -> Verdict {
+    let first = after.version(before.latest().version + 1).unwrap();
+    let may_return = match change {
+        Change::Withdraw(version) => said_to_remove(before, *version),
+        // Relays that were only going to leave have done no wrong.
+        Change::Recover(_) => &keys(before.at(now)) - &devices(before.at(now)),
+        _ => BTreeSet::new(),
+    };
+    let rule = match change {
+        Change::Recover(recovery) if recovery.back_to.is_some() => "--back-to lists a key again",
+        Change::Recover(_) => "recover drops a revocation",
+        Change::Withdraw(_) => "withdraw takes back another change's revocation",
+        _ => "a change lists a key again",
+    };
+    let moments = after.iter().map(|it| it.activation.max(first.activation));
+    for round in moments {
+        let back = &shut_out(before, round) & &keys(after.at(round));
+        require(back.is_subset(&may_return), rule)?;
+        let directory = after.at(round);
+        let mut lanes = directory.organizers.iter().map(|it| it.lanes);
+        let fit = lanes.all(|lanes| lanes <= directory.settings.pace);
+        require(fit, "an organizer has more lanes than a page has columns")?;
+    }
+    let (was, is) = (before.at(Round(u64::MAX)), after.at(Round(u64::MAX)));
+    let stays_upgraded = before.at(now).settings.record_format == RecordFormat::Long
+        || is.settings.record_format == RecordFormat::Short;
+    require(stays_upgraded, "a change goes back to the old records")?;
+    let stays_closed = is.oldest_named >= before.at(now).oldest_named;
+    require(
+        stays_closed,
+        "relays that have left can certify pages again",
+    )?;
+    let lost = &devices(was) - &devices(is);
+    match change {
+        Change::Revoke(id) => {
+            let key = before
+                .at(first.activation)
+                .organizer(*id)
+                .unwrap()
+                .card
+                .signing;
+            let is_out =
+                !keys(after.at(first.activation)).contains(&key) && !keys(is).contains(&key);
+            require(is_out, "a revocation does not hold")?;
+            require(lost.iter().all(|it| *it == key), "a change drops a plan")
+        }
+        Change::Withdraw(_) | Change::Recover(_) | Change::ReplaceOrganizer(..) => Ok(()),
+        Change::Set(_) => require(lost.is_empty(), "a change drops a plan"),
+        _ => require(
+            lost.is_empty() && was.settings.retention_rounds == is.settings.retention_rounds,
+            "a change drops a plan",
+        ),
+    }
+}
+
+/// Judges a publication by what follows from it, if no relay starts or stops.
+pub fn published(before: &Mesh, after: &Mesh) -> Verdict {
+    let (mut without, mut with) = (before.clone(), after.clone());
+    let new = after.published.iter().skip(before.published.iter().len());
+    let repaired = Vec::from_iter(new.flat_map(|it| &it.repairs).map(|it| it.shard));
+    let rounds = after.published.iter().map(|it| it.activation);
+    for round in BTreeSet::from_iter(rounds.map(|it| it.max(after.round().next()))) {
+        let then_ms = after.in_force().settings.round_start_ms(round);
+        let seconds = then_ms.saturating_sub(with.now_ms).div_ceil(1000);
+        without.wait(seconds);
+        with.wait(seconds);
+        let back = &shut_out(&before.published, before.round()) & &keys(with.in_force());
+        require(back.is_empty(), "publish lists a key again")?;
+        for shard in with.in_force().settings.all_shards() {
+            let is_spoilt = before.has_majority(shard)
+                && without.has_majority(shard)
+                && !with.has_majority(shard);
+            match repaired.contains(&shard) {
+                true => require(!is_spoilt, "a repair takes a shard's majority")?,
+                false => require(!is_spoilt, "a change takes a shard's majority")?,
+            }
+            let stops =
+                before.makes_pages(shard) && without.makes_pages(shard) && !with.makes_pages(shard);
+            require(!stops, "a change stops a shard")?;
+        }
+    }
+    Ok(())
+}
+
+pub fn status(mesh: &Mesh, folder: &Directories, exit_code: u8) -> Verdict {
+    let directory = mesh.in_force();
+    let is_going = (directory.settings.all_shards()).all(|shard| mesh.makes_pages(shard));
+    let all_can_send = devices(directory).iter().all(|key| mesh.can_send(key));
+    let all_up = directory.relays.iter().all(|it| mesh.is_up(it.id));
+    let is_level = folder.latest().id() == mesh.published.latest().id();
+    let is_clean = exit_code == 0;
+    require(
+        !is_clean || (is_going && all_up && is_level),
+        "status exits 0 with a fault",
+    )?;
+    require(
+        !is_clean || all_can_send,
+        "status exits 0 while an organizer can send nothing",
+    )
+}

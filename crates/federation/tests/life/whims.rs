@@ -1,0 +1,175 @@
+//! What happens next, drawn at random: a command, a fault, or time.
+
+use lantern_federation::Change;
+use lantern_federation::change::{Chosen, Recovery, Tuning};
+use lantern_protocol::founding::{Request, Role};
+use lantern_protocol::{Card, Directories, Identity, OrganizerId, RelayId, Shard};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::administrator::Administrator;
+use crate::rules::Verdict;
+
+/// Requests come from this few keys, so that some are given twice.
+const KEYS: u8 = 12;
+
+pub fn act(life: &mut Administrator) -> Verdict {
+    let held = life.folder().directories().unwrap();
+    match life.rng.random_range(0..100) {
+        0..45 => {
+            let change = change(life, &held);
+            let delays = [
+                change.usual_delay_s(),
+                change.usual_delay_s(),
+                0,
+                10,
+                60,
+                86_400,
+            ];
+            let (delay_s, offline) = (pick(life, &delays), life.rng.random_ratio(1, 6));
+            match life.sign(change, delay_s, offline)? && life.rng.random_ratio(4, 5) {
+                true => life.publish(),
+                false => Ok(()),
+            }
+        }
+        45..50 => life.publish(),
+        50..53 => life.fetch(),
+        53..59 => life.status().map(drop),
+        59..67 => {
+            let looks = pick(life, &[2, 5, 40]);
+            life.rebalance(looks).map(drop)
+        }
+        67..71 => {
+            let shard = pick(life, &[None, Some(Shard(0)), Some(Shard(0))]);
+            life.repair(shard)
+        }
+        71..74 => {
+            life.copy ^= 1;
+            life.diary.push("use the other folder".into());
+            Ok(())
+        }
+        74..86 => {
+            let seconds = pick(life, &[2, 15, 15, 130, 90_000]);
+            life.wait(seconds);
+            Ok(())
+        }
+        _ => {
+            fault(life);
+            Ok(())
+        }
+    }
+}
+
+fn pick<T: Copy>(life: &mut Administrator, choices: &[T]) -> T {
+    *choices.choose(&mut life.rng).unwrap()
+}
+
+pub fn recover(life: &Administrator, back_to: Option<u32>) -> Change {
+    Change::Recover(Recovery {
+        file: life.recovery_key(),
+        back_to,
+        ..Recovery::default()
+    })
+}
+
+fn change(life: &mut Administrator, held: &Directories) -> Change {
+    let (newest, rng) = (held.latest(), &mut life.rng);
+    let organizer = OrganizerId(rng.random_range(0..6));
+    let relays = Vec::from_iter(newest.relays.iter().map(|it| it.id));
+    let relay = *relays.choose(rng).unwrap();
+    let recent = newest.version.saturating_sub(rng.random_range(0..3)).max(1);
+    match rng.random_range(0..24) {
+        0..2 => Change::AddOrganizer(device(rng)),
+        2..6 => Change::Revoke(organizer),
+        6..8 => Change::ReplaceOrganizer(organizer, device(rng)),
+        8..10 => {
+            let count = rng.random_range(1..3);
+            Change::AddRelays((0..count).map(|_| machine(rng)).collect(), None)
+        }
+        10..12 => {
+            let count = rng.random_range(1..4);
+            Change::RetireRelays(relays.sample(rng, count).copied().collect())
+        }
+        12..14 => Change::ReplaceRelay(relay, machine(rng), None),
+        14..17 => Change::Set(tuning(rng)),
+        17..20 => Change::Withdraw(recent),
+        20 => Change::Upgrade(Default::default()),
+        21 => Change::RotateKey,
+        22 => recover(life, None),
+        _ => {
+            let version = rng.random_range(1..=newest.version);
+            recover(life, Some(version))
+        }
+    }
+}
+
+fn device(rng: &mut StdRng) -> Request {
+    let role = Role::Organizer {
+        name: format!("Organizer {}", rng.random_range(0..8)),
+        roster: *[10, 40_000].choose(rng).unwrap(),
+    };
+    Request::new(role, &Identity::from_seed(&[rng.random_range(0..KEYS); 32]))
+}
+
+fn machine(rng: &mut StdRng) -> Request {
+    let number = KEYS + rng.random_range(0..KEYS);
+    let role = Role::Relay {
+        cooperative: format!("Cooperative {}", rng.random_range(0..16)),
+        mesh_address: format!("r{number}:1"),
+        public_address: format!("r{number}:2"),
+    };
+    Request::new(role, &Identity::from_seed(&[number; 32]))
+}
+
+fn tuning(rng: &mut StdRng) -> Tuning {
+    let mut tuning = Tuning::default();
+    match rng.random_range(0..4) {
+        0 => tuning.pace = Some(rng.random_range(4..40)),
+        1 => {
+            tuning.selection = [Chosen::Auto, Chosen::Committee, Chosen::Rota]
+                .choose(rng)
+                .copied()
+        }
+        2 => tuning.epsilon = [0.0, 1.0].choose(rng).copied(),
+        _ => tuning.retention_days = Some(rng.random_range(0..30)),
+    }
+    tuning
+}
+
+/// The last relay never dies, since the others would lose the history with it.
+fn fault(life: &mut Administrator) {
+    let mut mesh = life.mesh().clone();
+    let (directory, rng) = (mesh.in_force().clone(), &mut life.rng);
+    let up = Vec::from_iter(directory.relays.iter().filter(|it| mesh.is_up(it.id)));
+    let (relay, agent) = (up.choose(rng), directory.organizers.choose(rng));
+    let mut stop = |card: Card| mesh.down.insert(card.signing);
+    let what = match (rng.random_range(0..12), relay, agent) {
+        (0..6, Some(relay), _) if up.len() > 1 => {
+            stop(relay.card);
+            format!("relay {} dies", relay.id)
+        }
+        (6, _, Some(agent)) => {
+            stop(agent.card);
+            format!("organizer {} switches off", agent.id)
+        }
+        (7, ..) if directory.settings.replicas >= 3 => {
+            let liar: RelayId = directory.shards[0][0];
+            mesh.shards[0].liar = Some(liar);
+            format!("relay {liar} lies")
+        }
+        (8, ..) => {
+            mesh.is_old = false;
+            "the relays are upgraded".into()
+        }
+        _ => {
+            let back = mesh.down.iter().copied().choose(rng);
+            back.inspect(|key| _ = mesh.down.remove(key));
+            let relay = back.and_then(|key| directory.relay_with_key(&key));
+            format!("{:?} starts again", relay.map(|it| it.id))
+        }
+    };
+    mesh.wait(20);
+    *life.mesh() = mesh;
+    life.diary.push(what);
+}
