@@ -8,17 +8,9 @@ shape: the agent fixed something early, and the world moved on. These choices we
 ## Who may have a cancelled alert
 
 A correction of an alert that was cancelled at 52 of 120 went to all 120. "Those saved" is too few, since columns that are in flight at the cancel
-are saved a round later.
+are saved a round later. Release 0.3.0 marked the whole alert as unsure until its last offers had receipts, which [was too coarse](who-may-have-it.md).
 
-| Option | Why not |
-| --- | --- |
-| Everyone who was handed to a packer | Packers are fed rounds ahead, so it is all 120 again |
-| Ask the packers who is in flight | A record that is saved waits for a text that is in flight, so the answer spans columns. A crash loses it |
-| Add late recipients to the correction | It reopens a correction that has ended, and one that starts with nobody cannot be refused |
-| **Mark the alert as unsure, and lift the mark when its last offers have receipts** | Taken |
-
-The mark is written with the cancel, so a crash leaves it, and the correction then goes to everyone. A correction that is typed within that round waits for it. We first capped that wait at ten rounds by the clock, so a cancel during an outage always ended with a correction to everyone. The cap now counts receipts.
-Too many is the safe error: a phone that lacks the original shows a plain alert.
+A correction that is typed within that round waits for it. We first capped that wait at ten rounds by the clock, so a cancel during an outage always ended with a correction to everyone. The cap now counts receipts.
 
 A correction of an open alert stops the original. We first meant that to hold for any audience, and then saw that a private correction for one person would go to all who were still due.
 So one that names fewer is refused.

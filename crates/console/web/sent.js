@@ -42,9 +42,12 @@ let cards = new Map();
 /** @param {Alert} alert */
 const isOpen = (alert) => alert.state === "scheduled" || alert.state === "queued";
 
-/** One that was replaced is put right through what replaced it. @param {Alert} alert */
-const isCorrectable = ({ state, saved, unsure }) =>
-  state === "queued" || (state !== "replaced" && (saved > 0 || unsure));
+/** One that was replaced is put right through what replaced it, unless that was stopped too.
+ * @param {Alert} alert @param {Alert | null} later */
+function isCorrectable({ state, saved, unsure }, later) {
+  if (state === "replaced" && later && !["cancelled", "expired"].includes(later.state)) return false;
+  return state === "queued" || saved > 0 || unsure;
+}
 
 /** @param {Audience} to @param {number} recipients */
 export async function addressee(to, recipients) {
@@ -135,7 +138,7 @@ async function card(alert, quoted) {
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [
     [alert.state === "scheduled", "Edit", () => rewrite("edit", alert)],
-    [isCorrectable(alert), "Correct", () => rewrite("correct", alert)],
+    [isCorrectable(alert, quoted[1]), "Correct", () => rewrite("correct", alert)],
     [isOpen(alert), "Cancel", () => cancel(alert)],
     [!isOpen(alert) && session.name === null, "Erase", () => erase(alert)],
   ];
@@ -165,7 +168,7 @@ async function fill(list, alerts, kept, listed) {
     id === null ? null : (listed.find((it) => it.alert === id) ?? findAlert(id));
   const upToDate = async (/** @type {Alert} */ alert) => {
     const quoted = await Promise.all([alert.corrects, alert.corrected_by].map(quote));
-    const texts = quoted.map((it) => it?.text);
+    const texts = quoted.map((it) => [it?.text, it?.state]);
     const version = JSON.stringify({ ...alert, saved: alert.saved > 0, texts });
     const element = cards.get(version) ?? (await card(alert, quoted));
     kept.set(version, element);

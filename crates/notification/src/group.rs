@@ -456,7 +456,10 @@ impl Group {
 
     pub fn missed(&mut self, mut load: Load) {
         self.loads_out -= 1;
+        // No page has this head, so the records that waited for it have shown nothing.
+        let earlier = self.requeued_published.len();
         self.unname(&mut load);
+        self.requeued_published.truncate(earlier);
         match load {
             Load::Tail(index) => self.cuts[index].state = CutState::Queued,
             Load::Head { records, .. } | Load::Follower { records, .. } => self.requeue(records),

@@ -1,7 +1,4 @@
 //! From a draft to an alert: whom it is for, when it goes, and whether it breaks a rule.
-//!
-//! A correction goes to those who may have the original. If that is still open it stops, and those
-//! who were due get the correction in its place, at its time.
 
 use lantern_notification::{AlertId, MAX_TEXT_BYTES};
 use lantern_protocol::fresh;
@@ -21,8 +18,6 @@ use crate::store::Store;
 const NAMED_PEOPLE: usize = 3;
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
-/// How many corrections of corrections are followed.
-const LONGEST_SERIES: usize = 1_000;
 /// Merges that one step tries: about ten milliseconds' work.
 const MERGE_SLICE: usize = 2_000;
 
@@ -113,13 +108,13 @@ impl Checker<'_> {
     }
 
     pub fn check(&self, submission: Submission) -> Result<Checked, Error> {
-        let (mut alert, original, audience) = self.plan(&submission)?;
-        check_limits(&alert)?;
-        alert.address(&audience & self.roster.enrolled());
-        let outdated = match (&original, submission.edits) {
-            (Some((_, original)), None) => self.follow_series(&mut alert, original, &audience)?,
+        let (mut alert, mut original, mut audience) = self.plan(&submission)?;
+        let outdated = match (&mut original, submission.edits) {
+            (Some((_, original)), None) => self.join_series(&mut alert, original, &mut audience)?,
             _ => None,
         };
+        check_limits(&alert)?;
+        alert.address(&audience & self.roster.enrolled());
         let (sample, longest) = if alert.merge {
             let mut merges = submission.merges;
             merges.try_on(self.store, &alert.text, &alert.recipients)?;
@@ -198,35 +193,6 @@ impl Checker<'_> {
         Ok((number, alert))
     }
 
-    /// Puts a correction after the others of its original. Returns the latest of them, if it outdates that.
-    fn follow_series(
-        &self,
-        alert: &mut Stored,
-        original: &Stored,
-        audience: &RoaringBitmap,
-    ) -> Result<Option<(u32, Stored)>, Error> {
-        let (mut next, mut latest) = (original.corrected_by, None);
-        // A restore can bring a keyed id back, so the links are not trusted to end.
-        for _ in 0..LONGEST_SERIES {
-            let (number, later) = match next.map(|id| self.outbox.find(self.store, id)) {
-                None | Some(Err(Error::UnknownAlert | Error::Damaged(_))) => break,
-                Some(found) => found?,
-            };
-            alert.urgent |= later.urgent;
-            alert.after_ms = alert.after_ms.max(later.started_ms.unwrap_or(0));
-            (next, latest) = (later.corrected_by, Some((number, later)));
-        }
-        let Some((number, later)) = latest else {
-            return Ok(None);
-        };
-        let theirs = match later.state.is_open() {
-            true => self.audience_now(&later)?,
-            false => later.reached(),
-        };
-        let is_covered = (theirs & self.roster.enrolled()).is_subset(audience);
-        Ok(is_covered.then_some((number, later)))
-    }
-
     fn time(
         &self,
         what: &str,
@@ -263,55 +229,6 @@ impl Checker<'_> {
         self.audience_now(old)
     }
 
-    fn correct(
-        &self,
-        alert: &mut Stored,
-        original: &Stored,
-        draft: &Draft,
-    ) -> Result<RoaringBitmap, Error> {
-        if let (State::Replaced, Some(later)) = (original.state, original.corrected_by) {
-            let reason = format!("the correction {later} took that alert's place; correct that");
-            return Err(Error::Conflict(reason));
-        }
-        alert.corrects = Some(original.id);
-        alert.first = original.first.or(original.corrects);
-        alert.after_ms = original.started_ms.unwrap_or(original.after_ms);
-        // Quiet hours that let the original through must not silence what puts it right.
-        alert.urgent |= original.urgent;
-        let is_original = |id: &AlertId| original.ids().any(|known| known == *id);
-        let follows = matches!(&draft.to, Audience::RecipientsOf(id) if is_original(id));
-        if follows {
-            alert.to = Audience::RecipientsOf(original.id);
-        }
-        if !original.state.is_open() {
-            return match follows {
-                true => Ok(original.reached() & self.roster.present()),
-                false => self.audience(&draft.to),
-            };
-        }
-        let due = self.audience_now(original)?;
-        let audience = match follows {
-            true => due.clone(),
-            false => self.audience(&draft.to)?,
-        };
-        if !(due & self.roster.enrolled()).is_subset(&audience) {
-            return Err(Error::Conflict(
-                "that alert is still to go to others; correct it for all of its recipients, or \
-                 cancel it first"
-                    .into(),
-            ));
-        }
-        alert.expires_ms = alert.expires_ms.or(original.expires_ms);
-        if original.state == State::Scheduled {
-            (alert.instead_of, alert.corrects) = (Some(original.id), original.corrects);
-            alert.send_ms = original.send_ms;
-            if follows {
-                alert.to = original.to.clone();
-            }
-        }
-        Ok(audience)
-    }
-
     /// A list is cut to its first few, and names them by uid, since an id may become another's.
     fn kept(&self, to: &Audience) -> Audience {
         match to {
@@ -322,7 +239,7 @@ impl Checker<'_> {
         }
     }
 
-    fn audience(&self, to: &Audience) -> Result<RoaringBitmap, Error> {
+    pub(super) fn audience(&self, to: &Audience) -> Result<RoaringBitmap, Error> {
         match to {
             Audience::Everyone => Ok(self.roster.present().clone()),
             Audience::Group(name) => self.roster.group(name).cloned(),

@@ -49,7 +49,9 @@ impl Doubts {
     }
 
     pub fn handle_lasting(&mut self, number: u32, people: &RoaringBitmap) {
-        *self.lasting.entry(number).or_default() |= people;
+        if !people.is_empty() {
+            *self.lasting.entry(number).or_default() |= people;
+        }
     }
 
     pub fn handle_end(&mut self, number: u32, alert: &Stored) {

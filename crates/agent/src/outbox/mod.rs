@@ -6,6 +6,7 @@
 pub mod alert;
 mod booked;
 pub mod check;
+mod correction;
 mod doubts;
 pub mod express;
 mod listing;

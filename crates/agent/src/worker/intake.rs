@@ -1,6 +1,7 @@
 //! Accepting or refusing drafts, and saying what one would do.
 
 use lantern_protocol::Selection;
+use roaring::RoaringBitmap;
 
 use super::Worker;
 use super::timetables::opening;
@@ -13,8 +14,8 @@ use crate::{Accepted, Concern, Error, Preview, Refusal, State, Traffic, now_ms, 
 struct Written {
     number: u32,
     alert: Stored,
-    /// The numbers of the alerts that it corrects.
-    corrected: Vec<u32>,
+    /// The numbers of the alerts that it corrects, and who else is now taken to have each.
+    corrected: Vec<(u32, RoaringBitmap)>,
 }
 
 impl Worker {
@@ -95,7 +96,7 @@ impl Worker {
         let mut corrected = Vec::new();
         for (old, mut original) in original.into_iter().chain(checked.outdated) {
             // Once the rows are committed, `admit` needs the one from before.
-            self.outbox.get(&self.store, old)?;
+            let others = &original.unsure - &self.outbox.get(&self.store, old)?.unsure;
             if is_edit {
                 number = old;
             } else {
@@ -104,7 +105,7 @@ impl Worker {
                 }
                 original.corrected_by = Some(alert.id);
                 self.store.put(old, &original)?;
-                corrected.push(old);
+                corrected.push((old, others));
             }
         }
         self.store.put(number, &alert)?;
@@ -141,16 +142,20 @@ impl Worker {
         } else {
             self.outbox.count(*number, alert);
         }
-        (written.corrected.iter()).try_for_each(|old| self.release(*old))?;
+        (written.corrected.iter()).try_for_each(|old| self.release(old.0))?;
         if alert.state == State::Queued {
             (self.claims).note(alert.recipients.len(), &alert.text, alert.merge);
             if !self.paused {
                 self.enqueue(*number, alert)?;
             }
         }
-        for &old in &written.corrected {
-            self.end(old, State::Replaced)?;
-            (self.outbox).change(&self.store, old, |it| it.corrected_by = Some(alert.id))?;
+        for (old, others) in &written.corrected {
+            self.outbox.change(&self.store, *old, |it| {
+                it.corrected_by = Some(alert.id);
+                it.unsure |= others;
+            })?;
+            self.outbox.doubts.handle_lasting(*old, others);
+            self.end(*old, State::Replaced)?;
         }
         Ok(())
     }

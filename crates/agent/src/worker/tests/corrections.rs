@@ -191,3 +191,39 @@ fn a_correction_for_a_few_neither_stops_an_open_alert_nor_reaches_the_rest() {
     assert!(matches!(bench.send(private), Err(Error::Conflict(_))));
     assert_eq!(bench.alert(original).state, State::Scheduled);
 }
+
+#[test]
+fn an_original_can_be_corrected_again_once_what_replaced_it_is_cancelled() {
+    let mut bench = Bench::new(1200);
+    let wrong = bench.sent(to_all("wrong"));
+    (0..3).for_each(|_| bench.round(|_| true));
+    let worse = bench.sent(correction(wrong, "worse"));
+    bench.round(|_| true);
+    bench.worker().cancel(worse).unwrap();
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    assert!(bench.phones_with("worse") < bench.phones_with("wrong"));
+    for id in bench.phones.keys() {
+        assert!(matches!(bench.texts(id)[..], [] | [_, .., "right"]), "{id}");
+    }
+}
+
+#[test]
+fn a_second_correction_reaches_those_who_have_only_the_first() {
+    let mut bench = Bench::new(1200);
+    let wrong = bench.sent(to_all("wrong"));
+    bench.round(|_| true);
+    bench.worker().cancel(wrong).unwrap();
+    let worse = bench.sent(Draft {
+        to: Audience::Everyone,
+        ..correction(wrong, "worse")
+    });
+    bench.drain();
+    let right = bench.sent(later(correction(wrong, "right"), SOON_MS));
+    bench.restart();
+    bench.drain_after(right);
+    assert_eq!(
+        (bench.phones_with("right"), bench.alert(worse).corrected_by),
+        (1200, Some(right))
+    );
+}

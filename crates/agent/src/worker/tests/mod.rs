@@ -5,6 +5,7 @@ mod corrections;
 mod damage;
 mod express;
 mod keys;
+mod life;
 mod outbox;
 mod phones;
 mod restore;

@@ -6,7 +6,7 @@ use super::steps::*;
 use super::*;
 use crate::{AlertDecision, Concern, Decisions, InvitationDecision, Refusal, State};
 
-fn restored(backup: &[u8], device: Option<&Identity>) -> Result<TempDir, Error> {
+pub fn restored(backup: &[u8], device: Option<&Identity>) -> Result<TempDir, Error> {
     let (file, dir) = (tempfile::NamedTempFile::new()?, TempDir::new()?);
     std::fs::write(&file, backup)?;
     let outcome = Agent::restore(file.path(), dir.path(), &Lock::key(LOCK), device);

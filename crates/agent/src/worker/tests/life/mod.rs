@@ -1,0 +1,267 @@
+//! Random lives of an organizer and a colleague, against a [model](model) of who may see which text.
+//!
+//! `LANTERN_SEEDS=A..B cargo test -p lantern-agent --lib life` plays those lives. A failure gives its
+//! seed and its story. A seed fixes the choices, but not the agent's own keys and salts.
+
+mod alerts;
+mod mishaps;
+mod model;
+mod people;
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use super::steps::*;
+use super::*;
+use model::{Aim, Facts, Human, Humans, Model, Phase};
+
+const STEPS: usize = 70;
+const GROUPS: [&str; 3] = ["North", "South", "Stewards"];
+
+struct Life {
+    bench: Bench,
+    rng: StdRng,
+    model: Model,
+    facts: Facts,
+    /// Numbers humans, phones and texts.
+    serial: usize,
+    under_way: Option<Offers>,
+    /// How much of each phone's inbox has been judged.
+    judged: BTreeMap<String, usize>,
+    open_person: Option<people::Form>,
+    open_alert: Option<alerts::Form>,
+    copy: Option<mishaps::Copy>,
+    stamps: Option<Arc<crate::store::Stamps>>,
+    stamp: Option<crate::store::Stamp>,
+    story: Vec<String>,
+    breaches: BTreeSet<&'static str>,
+}
+
+/// One round's, whose receipts are still to come.
+struct Offers {
+    pages: Vec<Vec<u8>>,
+    permits: BTreeSet<(String, String)>,
+}
+
+type Act = fn(&mut Life);
+
+/// Each thing that can happen, and how often.
+const ACTS: [(Act, usize); 22] = [
+    (Life::send, 8),
+    (Life::time_passes, 3),
+    (Life::cancel, 3),
+    (Life::correct, 4),
+    (Life::take_back, 2),
+    (Life::open_alert_form, 2),
+    (Life::edit_alert, 3),
+    (Life::offer, 6),
+    (Life::round, 6),
+    (Life::deliver_keys, 1),
+    (Life::import, 2),
+    (Life::rename_group, 1),
+    (Life::type_a_name, 2),
+    (Life::open_person_form, 2),
+    (Life::save_person_form, 2),
+    (Life::cut_off, 2),
+    (Life::give_phone, 3),
+    (Life::opt_out, 1),
+    (Life::crash, 1),
+    (Life::stop_and_start, 1),
+    (Life::take_copy, 2),
+    (Life::go_back, 2),
+];
+
+impl Life {
+    fn play(seed: u64) -> Self {
+        let mut life = Self {
+            bench: Bench::new(0),
+            rng: StdRng::seed_from_u64(seed),
+            model: Model::default(),
+            facts: Facts::default(),
+            serial: 0,
+            under_way: None,
+            judged: BTreeMap::new(),
+            open_person: None,
+            open_alert: None,
+            copy: None,
+            stamps: None,
+            stamp: None,
+            story: Vec::new(),
+            breaches: BTreeSet::new(),
+        };
+        life.bench.options.key_delay = seed.is_multiple_of(2).then_some(Duration::from_secs(3600));
+        life.start_agent();
+        life.move_in([6, 30, 160][seed as usize % 3]);
+        for _ in 0..STEPS {
+            let acts = ACTS.iter().flat_map(|(act, often)| vec![act; *often]);
+            acts.choose(&mut life.rng).unwrap()(&mut life);
+        }
+        life.finish();
+        life
+    }
+
+    fn next(&mut self) -> usize {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn chance(&mut self, odds: f64) -> bool {
+        self.rng.random_bool(odds)
+    }
+
+    fn tell(&mut self, event: String) {
+        self.story.push(event);
+    }
+
+    fn require(&mut self, holds: bool, breach: &'static str) {
+        if !holds && self.breaches.insert(breach) {
+            self.tell(format!("!!! {breach}"));
+        }
+    }
+
+    /// Some columns lose their place in the page.
+    fn offer(&mut self) {
+        self.publish();
+        self.offer_with([0.4, 0.8, 1.0][self.serial % 3]);
+    }
+
+    fn offer_with(&mut self, odds: f64) {
+        let (permits, rng) = (self.model.permits(&self.facts), &mut self.rng);
+        let mut coins = StdRng::seed_from_u64(rng.random());
+        let pages = self.bench.offer(|_| coins.random_bool(odds));
+        self.under_way = Some(Offers { pages, permits });
+        self.tell("offers".into());
+    }
+
+    fn round(&mut self) {
+        self.offer();
+        self.publish();
+    }
+
+    fn publish(&mut self) {
+        let Some(Offers { pages, permits }) = self.under_way.take() else {
+            return;
+        };
+        let receipts = self.bench.publish(pages);
+        self.tell("pages".into());
+        for label in Vec::from_iter(self.bench.phones.keys().cloned()) {
+            let inbox = &self.bench.phones[&label].inbox;
+            let seen = self.judged.insert(label.clone(), inbox.len()).unwrap_or(0);
+            for content in inbox[seen..].to_vec() {
+                self.judge(&label, &content, &permits);
+            }
+        }
+        self.bench.receive(receipts);
+    }
+
+    fn judge(&mut self, phone: &str, content: &Content, permits: &BTreeSet<(String, String)>) {
+        let (text, found) = (&content.text, self.breaches.len());
+        self.judge_text(phone, content, permits);
+        if self.breaches.len() > found {
+            self.tell(format!("that was {text:.5} on {phone}"));
+        }
+    }
+
+    fn judge_text(&mut self, phone: &str, content: &Content, permits: &BTreeSet<(String, String)>) {
+        let (text, human) = (&content.text, self.facts.owners[phone]);
+        if !permits.contains(&(text.clone(), phone.into())) {
+            let breach = match self.facts.lost_phones.contains(phone) {
+                true => "a phone that was cut off or left behind got an alert",
+                false => "a text reached someone whom it was not for",
+            };
+            self.require(false, breach);
+        }
+        self.facts
+            .holders
+            .entry(text.clone())
+            .or_default()
+            .insert(human);
+        // One receipt can speak for a whole bucket, as a cohort's does.
+        let neighbours = self.neighbours(phone);
+        self.facts
+            .doubted
+            .entry(text.clone())
+            .or_default()
+            .extend(neighbours);
+        let Some(alert) = self.model.alerts.get(text).cloned() else {
+            return;
+        };
+        self.require(
+            content.urgent == alert.urgent,
+            "an urgent alert's correction was not urgent",
+        );
+        if let Aim::Holders(_) = alert.aim {
+            let series = self
+                .model
+                .alerts
+                .iter()
+                .filter(|it| it.1.first == alert.first && it.0 < text);
+            let mut doubted = series.filter_map(|it| self.facts.doubted.get(it.0));
+            let may_have_it = doubted.any(|it| it.contains(&human));
+            self.require(
+                may_have_it,
+                "a correction reached someone who cannot have the original",
+            );
+        }
+        let first = (alert.first != *text).then(|| self.model.alerts[&alert.first].id);
+        self.require(
+            content.corrects == first,
+            "a correction did not name its series",
+        );
+    }
+
+    fn neighbours(&self, phone: &str) -> Humans {
+        let settings = &self.bench.local.directory.settings;
+        let bucket = |label: &str| settings.bucket_of(&self.bench.phones[label].key.public());
+        let there = bucket(phone);
+        let owners = self.facts.owners.iter().filter(|it| bucket(it.0) == there);
+        owners.map(|it| *it.1).collect()
+    }
+
+    fn deliver_keys(&mut self) {
+        if self.bench.options.key_delay.is_some() {
+            self.bench.worker().plan_cohorts();
+            (0..4).for_each(|_| self.round());
+        }
+    }
+
+    fn finish(&mut self) {
+        self.publish();
+        for _ in 0..500 {
+            self.offer_with(1.0);
+            self.publish();
+            self.bench.worker().settle_doubts().unwrap();
+            self.bench.work();
+            if self.bench.worker().outbox.counts.queued == 0 {
+                break;
+            }
+        }
+        for (text, alert) in self.model.alerts.clone() {
+            let holders = self.facts.holders.get(&text).cloned().unwrap_or_default();
+            let is_kept = alert.phase != Phase::Going || alert.owed.is_subset(&holders);
+            self.require(is_kept, "someone never got an alert that was for her");
+        }
+        for phone in self.bench.phones.values() {
+            let ids = BTreeSet::from_iter(phone.inbox.iter().map(|it| it.id));
+            let texts = BTreeSet::from_iter(phone.inbox.iter().map(|it| &it.text));
+            assert_eq!(ids.len(), texts.len(), "a phone tells alerts apart by id");
+        }
+    }
+}
+
+#[test]
+fn in_any_life_each_text_reaches_those_whom_it_is_for_and_nobody_else() {
+    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..12".into());
+    let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is A..B");
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        let life = Life::play(seed);
+        assert!(
+            life.breaches.is_empty(),
+            "seed {seed}:\n{}",
+            life.story.join("\n")
+        );
+    }
+}
