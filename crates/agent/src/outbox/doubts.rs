@@ -19,8 +19,8 @@ use crate::store::Store;
 /// After this many rounds' receipts, a correction stops waiting for a stalled shard and goes to all
 /// who may have the original. While no receipts come it could not go anyway.
 const LONGEST_ROUNDS: u64 = 10;
-/// The fewest of each bucket who are written ahead at a time: about half a column.
-const LEAST_AHEAD: usize = 8;
+/// The fewest of each bucket who are written ahead at a time. A roster of 2,000 then takes one sync.
+const LEAST_AHEAD: usize = 20;
 
 #[derive(Default)]
 pub struct Doubts {
@@ -108,15 +108,29 @@ impl Outbox {
         drafted: Vec<Glimpse>,
     ) -> Result<(), Error> {
         let mut is_wider = false;
-        for (number, mut people) in self.people(store, roster, drafted)? {
-            let alert = self.get(store, number)?;
-            if alert.is_notice || people.is_subset(&alert.unsure) {
+        for (number, [mut people, cohorts]) in by_alert(drafted) {
+            if !self.has(store, number)? {
                 continue;
             }
-            let depths = roster.by_bucket(&people).map(|it| it.1.len());
-            let depth = depths.fold(LEAST_AHEAD, usize::max);
-            let buckets = roster.by_bucket(&alert.unsaved);
-            people |= RoaringBitmap::from_iter(buckets.flat_map(|it| it.1.into_iter().take(depth)));
+            let alert = self.get(store, number)?;
+            people &= &alert.unsaved;
+            let is_written = match cohorts.is_empty() {
+                true => people.is_subset(&alert.unsure),
+                false => alert.unsure.len() == alert.unsaved.len(),
+            };
+            if alert.is_notice || is_written {
+                continue;
+            }
+            if cohorts.is_empty() {
+                let depths = roster.by_bucket(&people).map(|it| it.1.len());
+                let depth = depths.fold(LEAST_AHEAD, usize::max);
+                let buckets = roster.by_bucket(&alert.unsaved);
+                people |=
+                    RoaringBitmap::from_iter(buckets.flat_map(|it| it.1.into_iter().take(depth)));
+            } else {
+                // Cohorts show it to nearly everyone in one round.
+                people = alert.unsaved.clone();
+            }
             self.change(store, number, |alert| alert.unsure |= people)?;
             self.doubts.written_ahead.insert(number);
             is_wider = true;
@@ -202,16 +216,8 @@ impl Outbox {
         roster: &Roster,
         glimpses: Vec<Glimpse>,
     ) -> Result<BTreeMap<u32, RoaringBitmap>, Error> {
-        let mut named = BTreeMap::<u32, [RoaringBitmap; 2]>::new();
-        for (bucket, Notification { alert, person }) in glimpses {
-            let [people, buckets] = named.entry(alert).or_default();
-            match person {
-                Notification::COHORT => buckets.insert(bucket.0.into()),
-                person => people.insert(person),
-            };
-        }
         let mut found = BTreeMap::new();
-        for (number, [people, buckets]) in named {
+        for (number, [people, buckets]) in by_alert(glimpses) {
             if !self.has(store, number)? {
                 continue;
             }
@@ -229,4 +235,17 @@ impl Outbox {
         }
         Ok(found)
     }
+}
+
+/// For each alert, the people, and the buckets of the cohorts.
+fn by_alert(glimpses: Vec<Glimpse>) -> BTreeMap<u32, [RoaringBitmap; 2]> {
+    let mut named = BTreeMap::<u32, [RoaringBitmap; 2]>::new();
+    for (bucket, Notification { alert, person }) in glimpses {
+        let [people, buckets] = named.entry(alert).or_default();
+        match person {
+            Notification::COHORT => buckets.insert(bucket.0.into()),
+            person => people.insert(person),
+        };
+    }
+    named
 }

@@ -199,6 +199,28 @@ fn an_alert_that_is_cancelled_once_a_cohort_has_it_says_that_some_may_have_seen_
 }
 
 #[test]
+fn a_correction_goes_to_the_cohorts_that_saw_an_alert_and_to_no_others() {
+    let mut bench = with_keys();
+    let wrong = bench.sent(to_all("wrong"));
+    let mut pages = bench.offer(|_| true);
+    pages[1..].iter_mut().for_each(Vec::clear);
+    let receipts = bench.publish(pages);
+    bench.receive(receipts);
+    let status = bench.worker().cancel(wrong).unwrap();
+    bench.sent(super::steps::correction(wrong, "right"));
+    bench.drain();
+    let reached = bench.phones_with("wrong");
+    assert!((status.saved as usize + 1..PEOPLE / 2).contains(&reached));
+    assert_eq!((status.saved + status.may_have) as usize, reached);
+    for id in bench.phones.keys() {
+        // A member's own record repeats her cohort's.
+        let mut texts = bench.texts(id);
+        texts.dedup();
+        assert!(matches!(texts[..], [] | ["wrong", "right"]), "{texts:?}");
+    }
+}
+
+#[test]
 fn a_merged_text_shares_its_template_and_never_goes_by_a_cohort() {
     let mut bench = with_keys();
     let odd = [

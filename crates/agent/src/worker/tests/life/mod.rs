@@ -149,7 +149,8 @@ impl Life {
         for label in Vec::from_iter(self.bench.phones.keys().cloned()) {
             let inbox = &self.bench.phones[&label].inbox;
             let seen = self.judged.insert(label.clone(), inbox.len()).unwrap_or(0);
-            for content in inbox[seen..].to_vec() {
+            let arrivals = inbox[seen..].to_vec();
+            for content in arrivals {
                 self.judge(&label, &content, &permits);
             }
         }
