@@ -27,7 +27,8 @@ export const showBackups = coalesced(backups, async () => {
   const last = backup.last_ms
     ? `The last backup was made on ${time(backup.last_ms)}.`
     : "There is no backup yet.";
-  $("p", "backup-state").textContent = `Automatic backups are ${backup.folder ? "on" : "off"}. ${last}`;
+  const state = backup.error ? `failing: ${backup.error}` : backup.folder ? "on" : "off";
+  $("p", "backup-state").textContent = `Automatic backups are ${state}. ${last}`;
 });
 
 /** @param {string} login */
