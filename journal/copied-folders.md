@@ -33,6 +33,8 @@ store never had, proves that a later state existed. One honest relay is enough, 
 - **The agent remembers the marks of this run, and not only the latest.** A relay that answers late, or a machine that is
   resumed from a memory snapshot, then still shows a mark that falls between two of its own.
 - **The automatic backup waits too, and then takes a new name.** The old folder would otherwise overwrite the one newer copy that she has.
+- **A clean stop waits 100 ms, stamps every relay, and waits 100 ms more.** With the database copied while the agent ran, a person removed,
+  and the agent stopped at once, the copy was noticed 5 times in 10 without the waits and 10 in 10 with them, on a crowded machine.
 
 It costs a start 2 s when a relay is dead, and up to two more syncs a second while the store is changing.
 

@@ -97,7 +97,7 @@ impl Links {
                 timer.as_mut().reset(due);
             }
         }
-        self.stamper.stop(&self.peers);
+        self.stamper.stop(&self.peers).await;
         let (through, offered_ms) = (self.core.last_answered(), self.offered_ms());
         self.leases.hand_back(through, offered_ms).await;
     }

@@ -9,13 +9,16 @@ use std::sync::Arc;
 use lantern_protocol::RelayId;
 use lantern_round::ToRelay;
 use lantern_sending::Transport;
-use tokio::time::{Duration, Instant};
+use tokio::time::{Duration, Instant, sleep};
 
 use super::peers::Peers;
 use crate::store::{Stamp, Stamps};
 
 /// How long after the first link a silent relay holds up a start. A later answer still counts.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// At a stop, for the worker to mark its last change, and again for the stamps to leave. It is
+/// fixed, or the end of a link would show whether there was a change.
+const PARTING: Duration = Duration::from_millis(100);
 
 pub struct Stamper {
     stamps: Arc<Stamps>,
@@ -45,8 +48,13 @@ impl Stamper {
     }
 
     /// So that a change just before a clean stop is witnessed too.
-    pub fn stop(&self, peers: &Peers) {
+    pub async fn stop(&self, peers: &Peers) {
+        if self.answered.is_empty() {
+            return;
+        }
+        sleep(PARTING).await;
         self.answered.iter().for_each(|it| self.send(*it, peers));
+        sleep(PARTING).await;
     }
 
     fn send(&self, relay: RelayId, peers: &Peers) {

@@ -77,7 +77,10 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
         let traffic = runtime.block_on(agent.status())?.traffic;
         add_counts(&mut sent.offer_bytes, &traffic.offer_sizes);
         add_counts(&mut sent.receipt_bytes, &traffic.receipt_sizes);
-        runtime.block_on(agent.stop());
+    }
+    let stop = |agent: Agent| runtime.spawn(async move { agent.stop().await });
+    for stopping in Vec::from_iter(agents.into_values().map(stop)) {
+        runtime.block_on(stopping)?;
     }
     drop(runtime);
     sent.answers = ledger.answers(&stage.workload, &clock);
