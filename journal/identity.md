@@ -14,7 +14,7 @@ Release 0.3.0 knew a person by the organizer's id for her, and many organizers u
 
 Looking for relatives found more. A draft, an open form's Remove and an old row's Invite all acted on the id's next holder. A successor whom the file marked as opted out was
 not, if her predecessor had been. Replacing someone who had opted out forgot that, so last year's file brought her back as willing. A removed person's id, often an
-email address, stayed in every alert that had named her.
+email address, stayed in every alert that had named her. And someone whose row held only her id was taken for a note, and removed as missing.
 
 ## The identity
 

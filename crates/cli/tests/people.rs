@@ -218,6 +218,14 @@ fn an_import_does_exactly_what_was_confirmed() {
 }
 
 #[test]
+fn nobody_is_removed_because_her_row_looked_like_a_note() {
+    let her = Organizer::start();
+    her.enrol("ada");
+    let complaint = her.import(&format!("{GARCIA}ada,,,\n"), "--remove-missing");
+    assert!(complaint.unwrap_err().contains("row 3 reads as a note"));
+}
+
+#[test]
 fn an_import_names_everyone_whom_it_would_cut_off() {
     let her = Organizer::start();
     let list = |from, answer| -> String {

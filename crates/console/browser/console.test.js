@@ -16,6 +16,7 @@ import {
   org,
   page,
   paste,
+  printSlips,
   reaches,
   scan,
   see,
@@ -80,7 +81,7 @@ step("a spreadsheet is mapped, previewed and imported, and its text stays text",
 
 step("printed QR codes enrol real phones, once each", async () => {
   await button("Print invitations").click();
-  await button("Print").click();
+  await printSlips();
   const codes = [demo.join("ines", await scan("Inés Muñoz")), demo.join("leila", await scan("ليلى حداد"))];
   const late = demo.join("stranger", await scan("Inés Muñoz"));
   await inspect("invitations");

@@ -13,6 +13,7 @@ import {
   org,
   page,
   paste,
+  printSlips,
   see,
   step,
 } from "./session.js";
@@ -21,13 +22,13 @@ const TENANTS = Array.from(
   { length: 1100 },
   (_, n) => `T${n},Ana${n} Ruiz,,${n < 3 ? "East" : "West"}\n`,
 ).join("");
-const LIST = `Flat ID,Name,Hearing,Tags
+const LIST = `ID,Name,Hearing,Tags
 4B,Maria Garcia,3 March,Arrears
 5A,Sam Okafor,9 May,
-ada,ada,,
-bashir,bashir,,
-chen,chen,,
-${TENANTS}`.replace("Flat ID", "ID");
+ada,,1 June,
+bashir,,1 June,
+chen,,1 June,
+${TENANTS}`;
 
 /** @param {string} search @returns {import("../web/api.js").Listed[]} */
 const found = (search, /** @type {string[]} */ ...more) =>
@@ -66,7 +67,7 @@ step("printing follows the filter, and invites only those who are printed", asyn
   assert.equal(invited(), 0);
   await page.locator("#people-group").selectOption("East");
   await button("Print invitations").click();
-  await button("Print").click();
+  await printSlips();
   await page.getByAltText("QR code for Ana2 Ruiz").waitFor();
   assert.equal(invited(), 3);
   await button("Close").click();

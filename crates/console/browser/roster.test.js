@@ -26,9 +26,9 @@ H1,Imani Tollefsen,3 March,"""Strike, 2030"",North"
 H2,Sam Tollefsen,9 February,north
 H3,Grace Okafor,1 May,North
 H4,Tom Baker,2 May,South
-ada,ada,,
-bashir,bashir,,
-chen,chen,,
+ada,,1 June,
+bashir,,1 June,
+chen,,1 June,
 `;
 
 /** @param {string} name */
@@ -67,6 +67,7 @@ step("a group typed by hand is the same group, and one with a comma stays whole"
   await go("People");
   await button("Edit: Imani Tollefsen").click();
   const groups = page.getByLabel("Groups, with");
+  await groups.waitFor();
   await groups.fill(`${await groups.inputValue()},  SOUTH `);
   await button("Save").click();
   await row("Imani Tollefsen").getByText("South", { exact: true }).waitFor();

@@ -88,6 +88,13 @@ export async function write(audience, text) {
   await page.getByLabel("Message").fill(text);
 }
 
+/** Presses Print, and waits until the browser is asked to. A real print dialog would never close. */
+export async function printSlips() {
+  const asked = page.evaluate(() => new Promise((resolve) => Object.assign(window, { print: resolve })));
+  await button("Print").click();
+  await asked;
+}
+
 /** What a camera would read from a slip. @param {string} name */
 export async function scan(name) {
   const size = 400;

@@ -17,6 +17,7 @@ import { isolated, make, number, own, people, radioGroup } from "./dom.js";
  */
 
 const SHOWN_GROUPS = 12;
+const FEW_QUESTIONS = 4;
 const [SAME, NEW] = ["The same person", "Someone new"];
 const CAUSES = {
   opted_out: "opted out in the file",
@@ -119,9 +120,16 @@ export function describeRenamed({ count, first }) {
   );
   const unlisted =
     count > first.length ? `, and the ${number(count - first.length)} that are not listed` : "";
-  if (count > 1)
-    questions.unshift(
-      radioGroup("renamed", { same: SAME, new: NEW }, `All that you do not decide below${unlisted}`),
-    );
-  return [make("p", { className: "warning" }, why), ...questions];
+  const forAll = radioGroup(
+    "renamed",
+    { same: SAME, new: NEW },
+    `All that you do not decide below${unlisted}`,
+  );
+  // A long list would push the rest of the preview out of sight.
+  const each = make(
+    "div",
+    { className: count > FEW_QUESTIONS ? "stack scrolling tall" : "stack" },
+    ...questions,
+  );
+  return [make("p", { className: "warning" }, why), ...(count > 1 ? [forAll] : []), each];
 }

@@ -36,6 +36,8 @@ struct Index {
     repeats: HashMap<usize, Vec<u32>>,
     /// The number of the first bad row that was skipped.
     bad_row: Option<u32>,
+    /// The numbers of rows that were taken for notes, by what each has under the id's heading.
+    notes: HashMap<String, u32>,
 }
 
 /// What the file says of one person.
@@ -91,6 +93,10 @@ impl List {
         self.index.ids.get(id).is_some()
     }
 
+    pub(super) fn note_with(&self, id: &str) -> Option<u32> {
+        self.index.notes.get(id).copied()
+    }
+
     pub(super) fn skipped_bad_row(&self) -> Option<u32> {
         self.index.bad_row
     }
@@ -137,7 +143,11 @@ impl List {
         }
         for (at, row) in self.table.rows().enumerate().skip(self.layout.first) {
             let reason = match survey.kind(row)? {
-                Kind::Aside(reason) => reason,
+                Kind::Aside(reason) => {
+                    let id = cell::id(row.cell(self.layout.id), self.options.id_digits);
+                    index.notes.extend(id.ok().map(|id| (id, row.number)));
+                    reason
+                }
                 Kind::Bad(reason) => index.skip(row, reason, &self.options)?,
                 Kind::Person => match self.describe(row, &index.spellings) {
                     Err(reason) => index.skip(row, reason, &self.options)?,

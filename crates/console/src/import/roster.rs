@@ -111,7 +111,7 @@ impl Comparison<'_> {
             next = page.next;
             for known in (page.people.into_iter()).filter(|it| !list.has(&it.person.id)) {
                 let Some((index, entry)) = self.twins.take(list, &known.person)? else {
-                    self.miss(known);
+                    self.miss(known)?;
                     continue;
                 };
                 self.is_known[index] = true;
@@ -119,7 +119,7 @@ impl Comparison<'_> {
                     Renamed::Same => self.update(known, entry, false)?,
                     Renamed::New => {
                         let is_out = stays_out(&known, &entry.person);
-                        self.miss(known);
+                        self.miss(known)?;
                         self.add(entry, Change::Replace, is_out)?;
                     }
                 }
@@ -219,11 +219,18 @@ impl Comparison<'_> {
     }
 
     /// Exports often leave out those who have opted out, so their absence is no news.
-    fn miss(&mut self, known: Listed) {
+    fn miss(&mut self, known: Listed) -> Result<(), Error> {
         if known.opted_out {
-            return;
+            return Ok(());
         }
         if self.list.options.remove_missing {
+            if let Some(row) = self.list.note_with(&known.person.id) {
+                return Err(Error::Ambiguous(format!(
+                    "row {row} reads as a note, but {} is on the roster; give the row a name or \
+                     delete it, before removing anyone",
+                    quote(&known.person.id)
+                )));
+            }
             self.report.removed += 1;
             self.cut_off(&known, Cause::Removed);
             known.version.hash(&mut self.plan);
@@ -231,6 +238,7 @@ impl Comparison<'_> {
         }
         let (Person { id, name, .. }, enrolled) = (known.person, known.stage == Stage::Enrolled);
         self.report.missing.add(|| Missing { id, name, enrolled });
+        Ok(())
     }
 
     fn cut_off(&mut self, known: &Listed, cause: Cause) {
