@@ -86,6 +86,20 @@ struct Job {
     unanswered: Option<Round>,
 }
 
+/// The next offer.
+#[derive(Clone, Copy)]
+pub(crate) struct Coming {
+    pub lanes: usize,
+    /// Whose tries it has. `None` where every alert may always use all lanes.
+    pub round: Option<Round>,
+    /// By this machine's clock alone.
+    pub next: Round,
+    /// The start of that round, which decides the day's keys.
+    pub start_ms: u64,
+    pub offer_ms: u64,
+    pub now_ms: u64,
+}
+
 /// When what is left of an alert in one bucket can have been offered.
 pub(crate) struct Outlook {
     pub by_tries: Round,
@@ -333,22 +347,14 @@ impl Queue {
     }
 
     /// `signed` is how many of its columns wait in the table. `None` if the alert is not here.
-    pub fn outlook(
-        &self,
-        id: AlertId,
-        signed: usize,
-        (coming, lanes): (Round, usize),
-    ) -> Option<Outlook> {
+    pub fn outlook(&self, id: AlertId, signed: usize, coming: Coming) -> Option<Outlook> {
         let job = self.jobs.get(&id)?;
         let unfed = job.tries.columns() as usize * job.backlog.len() / job.size.max(1);
         let columns = (unfed + self.packer.queued_columns(id) + signed).max(1);
-        let by_lanes = Round(coming.0 + ((columns - 1) / lanes.max(1)) as u64);
-        let timed = (self.round).map(|_| {
-            (
-                job.tries.last_due(),
-                job.tries.reach(&self.dice, coming, columns),
-            )
-        });
+        let (next, tries) = (coming.next, &job.tries);
+        let by_lanes = Round(next.0 + ((columns - 1) / coming.lanes.max(1)) as u64);
+        let timed =
+            (coming.round).map(|_| (tries.last_due(), tries.reach(&self.dice, next, columns)));
         let (due, reach) = timed.unwrap_or_default();
         let at_best = by_lanes.max(due);
         let by_tries = at_best.max(reach);

@@ -12,8 +12,10 @@ use lantern_protocol::{
 use rand::{CryptoRng, RngExt};
 
 use crate::handoff::{Handoff, Plan, Taken};
-use crate::queue::{Backlog, KeyDelivery, Notification, PLANNED_ROUNDS, Queue, Recipients, Source};
-use crate::table::{Coming, Published, Table};
+use crate::queue::{
+    Backlog, Coming, KeyDelivery, Notification, PLANNED_ROUNDS, Queue, Recipients, Source,
+};
+use crate::table::{Published, Table};
 use crate::timetable::{Dice, Timetables, Tries, usable_lanes};
 use crate::traffic::{leaves_out, outage_ms};
 use crate::{CLOCK_TOLERANCE_MS, Now};
@@ -201,8 +203,7 @@ impl Sender {
     pub fn forecast(&self, alert: AlertId, now_ms: u64) -> Option<Forecast> {
         let times_ms = |(bucket, table): (Bucket, &Table)| {
             let shard = self.shard_of(bucket);
-            let coming = self.directory.next_round(shard, now_ms);
-            let outlook = table.outlook(alert, (coming, self.lanes))?;
+            let outlook = table.outlook(alert, self.coming(shard, now_ms))?;
             Some(
                 [outlook.by_tries, outlook.at_best]
                     .map(|it| self.directory.offer_time_ms(shard, it)),
@@ -430,6 +431,7 @@ impl Sender {
             && !Flaw::TriesEveryRound.is_planted();
         Coming {
             lanes: self.lanes,
+            next: round,
             round: has_timetables.then(|| self.coming_round(shard, now_ms)),
             start_ms: self.directory.settings.round_start_ms(round),
             offer_ms: self.directory.offer_time_ms(shard, round),

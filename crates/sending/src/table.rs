@@ -21,7 +21,7 @@ use rand::CryptoRng;
 
 use crate::class::Claim;
 use crate::handoff::Lane;
-use crate::queue::{Notification, Outlook, Queue, Source, Spent};
+use crate::queue::{Coming, Notification, Outlook, Queue, Source, Spent};
 use crate::timetable::Rank;
 
 /// With this many offers for each lane unanswered, nothing more is signed.
@@ -55,18 +55,6 @@ struct Offered {
     bytes: Bytes,
     /// When its round is taken for lost, if there is still no receipt.
     overdue_ms: u64,
-}
-
-/// The next offer.
-#[derive(Clone, Copy)]
-pub(crate) struct Coming {
-    pub lanes: usize,
-    /// Whose tries it has. `None` where every alert may always use all lanes.
-    pub round: Option<Round>,
-    /// The start of its round, which decides the day's keys.
-    pub start_ms: u64,
-    pub offer_ms: u64,
-    pub now_ms: u64,
 }
 
 /// What a receipt says of one bucket.
@@ -176,7 +164,7 @@ impl Table {
         tokens.map(Notification::from)
     }
 
-    pub fn outlook(&self, alert: AlertId, coming: (Round, usize)) -> Option<Outlook> {
+    pub fn outlook(&self, alert: AlertId, coming: Coming) -> Option<Outlook> {
         let signed = self.columns.iter().filter(|it| it.alerts.contains(&alert));
         self.queue.outlook(alert, signed.count(), coming)
     }

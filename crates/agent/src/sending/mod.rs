@@ -13,7 +13,7 @@ use crate::cohorts::Cohorts;
 use crate::outbox::source::Source;
 use crate::outbox::{self, Stored};
 use crate::roster::Roster;
-use crate::{Error, now_ms, threads};
+use crate::{Error, threads};
 
 /// About how many people's records and merged values, or their notices, fit a column.
 const PERSONAL_EACH_COLUMN: usize = 3;
@@ -79,16 +79,21 @@ pub fn recipients(
 }
 
 /// Columns that are already offered may still be saved.
-pub fn withdraw(sender: &mut Sender, alert: &Stored, roster: &Roster) {
+pub fn withdraw(sender: &mut Sender, alert: &Stored, roster: &Roster, now_ms: u64) {
     let buckets = BTreeSet::from_iter(alert.unsaved.iter().filter_map(|it| roster.bucket(it)));
-    sender.cancel(alert.id, &buckets, now_ms());
+    sender.cancel(alert.id, &buckets, now_ms);
 }
 
 /// Signs for the few buckets that can least wait, on up to `threads` threads.
-pub fn refill(sender: &mut Sender, source: &Source, threads: usize) -> Result<(), Error> {
+pub fn refill(
+    sender: &mut Sender,
+    source: &Source,
+    threads: usize,
+    now_ms: u64,
+) -> Result<(), Error> {
     let buckets = (PIECE_COLUMNS / sender.lanes().max(1)).max(2) * threads;
     let run = |refill: lantern_sending::Refill| refill.run(source, &mut fresh::rng());
-    sender.refill(buckets, now_ms(), |refills, priority| {
+    sender.refill(buckets, now_ms, |refills, priority| {
         let drafted: Result<Vec<_>, Error> = match priority {
             // An express alert is signed here, so that it never queues behind another agent's surge.
             Priority::Express => refills.into_iter().map(run).collect(),

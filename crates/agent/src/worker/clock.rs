@@ -1,7 +1,10 @@
-//! The time by which alerts start, expire and are erased.
+//! The worker's time. It is read once for each piece of work, and all else here takes that reading.
 //!
-//! None of that can be undone, so this machine's clock is believed only as far as certified
-//! receipts bear it out. Between receipts their time runs on, through a suspension too.
+//! Alerts start, expire and are erased by it. None of that can be undone, so this machine's clock is
+//! believed only as far as certified receipts bear it out. Between receipts their time runs on, through
+//! a suspension too.
+
+use std::time::{Duration, Instant};
 
 use lantern_sending::Now;
 use rustix::time::{ClockId, clock_gettime};
@@ -9,15 +12,47 @@ use rustix::time::{ClockId, clock_gettime};
 /// More than a receipt's age when it arrives, together with the error that a clock may have.
 const SLACK_MS: u64 = 20_000;
 
-#[derive(Default)]
 pub struct Clock {
+    /// Its steady time is the machine's uptime.
+    now: Now,
+    instant: Instant,
     /// The certified time at which this machine started.
     booted_ms: Option<u64>,
 }
 
+/// Times a piece of work, to cut it into slices or to space it out. It decides nothing else.
+pub struct Stopwatch(Instant);
+
 impl Clock {
+    pub fn new() -> Self {
+        let uptime = clock_gettime(ClockId::Boottime);
+        Self {
+            now: Now {
+                unix_ms: crate::now_ms(),
+                steady_ms: uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000,
+            },
+            instant: Instant::now(),
+            booted_ms: None,
+        }
+    }
+
+    pub fn read(&mut self) {
+        *self = Self {
+            booted_ms: self.booted_ms,
+            ..Self::new()
+        };
+    }
+
+    /// As if so much time had passed, until the next reading.
+    #[cfg(test)]
+    pub fn advance(&mut self, ms: u64) {
+        self.now.unix_ms += ms;
+        self.now.steady_ms += ms;
+        self.instant += Duration::from_millis(ms);
+    }
+
     pub fn handle_receipt(&mut self, certified_ms: u64) {
-        let booted_ms = certified_ms.saturating_sub(uptime_ms());
+        let booted_ms = certified_ms.saturating_sub(self.now.steady_ms);
         self.booted_ms = self.booted_ms.max(Some(booted_ms));
     }
 
@@ -25,20 +60,37 @@ impl Clock {
         self.booted_ms.is_some()
     }
 
+    /// As far as receipts bear it out.
     pub fn now_ms(&self) -> u64 {
-        let latest = |booted_ms: u64| booted_ms.saturating_add(uptime_ms() + SLACK_MS);
-        crate::now_ms().min(self.booted_ms.map_or(u64::MAX, latest))
+        let latest = |booted_ms: u64| booted_ms.saturating_add(self.now.steady_ms + SLACK_MS);
+        (self.wall_ms()).min(self.booted_ms.map_or(u64::MAX, latest))
+    }
+
+    /// By this machine alone.
+    pub fn wall_ms(&self) -> u64 {
+        self.now.unix_ms
+    }
+
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    pub fn instant(&self) -> Instant {
+        self.instant
+    }
+
+    /// `None` is long past.
+    pub fn has_reached(&self, time: Option<Instant>) -> bool {
+        time.is_none_or(|time| time <= self.instant)
     }
 }
 
-pub fn read() -> Now {
-    Now {
-        unix_ms: crate::now_ms(),
-        steady_ms: uptime_ms(),
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self(Instant::now())
     }
-}
 
-fn uptime_ms() -> u64 {
-    let uptime = clock_gettime(ClockId::Boottime);
-    uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000
+    pub fn elapsed(&self) -> Duration {
+        self.0.elapsed()
+    }
 }

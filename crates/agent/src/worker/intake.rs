@@ -8,7 +8,7 @@ use super::timetables::opening;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::submission::Submission;
 use crate::outbox::{Counts, Stored};
-use crate::{Accepted, Concern, Error, Preview, Refusal, State, Traffic, now_ms, sending};
+use crate::{Accepted, Concern, Error, Preview, Refusal, State, Traffic, sending};
 
 /// An alert that is in the open transaction.
 struct Written {
@@ -25,7 +25,7 @@ impl Worker {
             roster: &self.roster,
             outbox: &self.outbox,
             now_ms: self.clock.now_ms(),
-            wall_ms: now_ms(),
+            wall_ms: self.clock.wall_ms(),
         }
     }
 
@@ -48,7 +48,7 @@ impl Worker {
     }
 
     fn accept_together(&mut self, drafts: Vec<Submission>) -> Vec<Result<Accepted, Error>> {
-        let (count, allowance) = (drafts.len(), self.express);
+        let (count, allowance) = (drafts.len(), self.dispatch.express);
         let (mut written, mut counts) = (Vec::new(), self.outbox.counts);
         let outcomes = self.store.begin().and_then(|()| {
             let take = |draft| match self.write(draft, &mut written, &mut counts) {
@@ -65,7 +65,7 @@ impl Worker {
                 outcomes
             }
             Err(error) => {
-                self.express = allowance;
+                self.dispatch.express = allowance;
                 vec![Err(error); count]
             }
         }
@@ -84,10 +84,11 @@ impl Worker {
         let checked = self.check(submission)?;
         let (mut alert, original) = (checked.alert, checked.original);
         self.check_may_send(alert.send_ms)?;
-        let (mut allowance, per_minute) = (self.express, self.settings().express_per_minute);
+        let (mut allowance, per_minute) =
+            (self.dispatch.express, self.settings().express_per_minute);
         alert.express = alert.state == State::Queued
             && !is_mailing
-            && allowance.take(&alert, per_minute, now_ms());
+            && allowance.take(&alert, per_minute, self.clock.wall_ms());
         // What stops an open alert takes its room, so a wrong text can always be put right.
         if !original.as_ref().is_some_and(|it| it.1.state.is_open()) {
             self.take_room(&alert, counts)?;
@@ -101,7 +102,8 @@ impl Worker {
                 number = old;
             } else {
                 if original.state.is_open() {
-                    (original.state, original.ended_ms) = (State::Replaced, Some(now_ms()));
+                    (original.state, original.ended_ms) =
+                        (State::Replaced, Some(self.clock.wall_ms()));
                 }
                 original.corrected_by = Some(alert.id);
                 self.store.put(old, &original)?;
@@ -110,7 +112,7 @@ impl Worker {
         }
         self.store.put(number, &alert)?;
         (alert.ids()).try_for_each(|id| self.store.index_alert(id.0, number))?;
-        self.express = allowance;
+        self.dispatch.express = allowance;
         let accepted = accepted(&alert, false);
         written.push(Written {
             number,
@@ -144,8 +146,8 @@ impl Worker {
         }
         (written.corrected.iter()).try_for_each(|old| self.release(old.0))?;
         if alert.state == State::Queued {
-            (self.claims).note(alert.recipients.len(), &alert.text, alert.merge);
-            if !self.paused {
+            (self.dispatch.claims).note(alert.recipients.len(), &alert.text, alert.merge);
+            if !self.dispatch.paused {
                 self.enqueue(*number, alert)?;
             }
         }
@@ -249,13 +251,16 @@ impl Worker {
         }
         let fullest = counts.into_iter().max().unwrap_or(0);
         let columns = sending::Columns::of(alert, longest, settings)?.of_records(fullest);
-        let lanes = self.entry(now_ms()).map_or(1, |entry| entry.lanes);
-        let lanes = lantern_sending::usable_lanes(self.sender.directory(), lanes);
+        let lanes = self
+            .listing
+            .entry(self.clock.wall_ms())
+            .map_or(1, |entry| entry.lanes);
+        let lanes = lantern_sending::usable_lanes(self.dispatch.sender.directory(), lanes);
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
         let rounds = delay + columns.div_ceil(lanes.into()) as u64;
         let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
-        let window = match self.sender.directory().selection() {
+        let window = match self.dispatch.sender.directory().selection() {
             Selection::Committee => opening.least_window(alert.send_ms, round_ms),
             Selection::Rota => 1,
         };

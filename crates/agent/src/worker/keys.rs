@@ -6,14 +6,15 @@ use std::time::{Duration, Instant};
 
 use lantern_notification::Packer;
 use lantern_protocol::fresh;
-use lantern_sending::{KeyDelivery, Need, Notification, Opening, Rank};
+use lantern_sending::{Bookings, KeyDelivery, Need, Notification, Opening, Rank, Sender};
 use roaring::RoaringBitmap;
 
-use super::Worker;
+use super::clock::{Clock, Stopwatch};
 use crate::cohorts::{Cohort, Cohorts, Label};
+use crate::roster::Roster;
 use crate::roster::rows::LostPhones;
 use crate::store::{Row, Store, Table};
-use crate::{AudienceKeys, Error, now_ms};
+use crate::{AudienceKeys, Error};
 
 /// With this bit, a notification's alert is a cohort whose key it delivers.
 pub(super) const KEY: u32 = 1 << 31;
@@ -45,8 +46,8 @@ pub(super) struct Keys {
 
 impl Keys {
     /// A cohort's row can outlive a member's phone, but only while the list of lost phones names her.
-    pub fn load(store: &Store) -> Result<Self, Error> {
-        let (mut cohorts, mut has_lost_phones, now) = (Cohorts::default(), false, Instant::now());
+    pub fn load(store: &Store, now: Instant) -> Result<Self, Error> {
+        let (mut cohorts, mut has_lost_phones) = (Cohorts::default(), false);
         store.scan(0, |number, cohort: Option<Cohort>| {
             cohort
                 .into_iter()
@@ -72,14 +73,13 @@ impl Keys {
         })
     }
 
-    pub fn handle_roster_change(&mut self, lost_phones: &RoaringBitmap) {
+    pub fn handle_roster_change(&mut self, lost_phones: &RoaringBitmap, now: Instant) {
         self.cohorts.handle_lost_phones(lost_phones);
         self.has_lost_phones |= !lost_phones.is_empty();
-        self.note_change();
+        self.note_change(now);
     }
 
-    pub fn note_change(&mut self) {
-        let now = Instant::now();
+    pub fn note_change(&mut self, now: Instant) {
         self.changed = Some((self.changed.map_or(now, |(first, _)| first), now));
     }
 
@@ -104,112 +104,62 @@ impl Keys {
         self.has_lost_phones = false;
         Ok(())
     }
-}
 
-impl Worker {
-    fn makes_keys(&self) -> bool {
-        self.options.key_delay.is_some() && !self.paused
+    /// Erases the keys of the days before that of `time_ms`.
+    pub fn forget_before(&mut self, time_ms: u64) {
+        self.forgotten_before_ms = time_ms;
+        self.cohorts.forget_before(time_ms);
     }
 
-    pub(super) fn keys_are_due(&self) -> bool {
-        let (keys, round) = (&self.keys, self.round());
+    pub fn has_keys_before(&self, time_ms: u64) -> bool {
+        self.forgotten_before_ms < time_ms
+    }
+
+    /// It never depends on what alerts there are.
+    pub fn plan_is_due(&self, round: Duration, now: Instant) -> bool {
         let has_rested = |(first, last): (Instant, Instant)| {
-            last.elapsed() >= round || first.elapsed() >= round * LONGEST_WAIT_ROUNDS
+            now >= last + round || now >= first + round * LONGEST_WAIT_ROUNDS
         };
-        keys.forgotten_before_ms < self.ratchet.keep_from_ms
-            || (self.makes_keys()
-                && (!keys.pass.is_empty()
-                    || keys.cohorts.has_due(now_ms())
-                    || keys.changed.is_some_and(has_rested)
-                    || keys.passed.elapsed() >= RENEWAL_INTERVAL))
-    }
-
-    /// One step, which never depends on what alerts there are.
-    pub(super) fn tend_keys(&mut self) -> Result<(), Error> {
-        if self.keys.forgotten_before_ms < self.ratchet.keep_from_ms {
-            self.keys.forgotten_before_ms = self.ratchet.keep_from_ms;
-            self.keys.cohorts.forget_before(self.ratchet.keep_from_ms);
-        } else if self.keys.cohorts.has_due(now_ms()) {
-            self.release_keys();
-        } else {
-            self.plan_cohorts();
-        }
-        Ok(())
+        !self.pass.is_empty()
+            || self.changed.is_some_and(has_rested)
+            || now >= self.passed + RENEWAL_INTERVAL
     }
 
     /// Begins a pass over the audiences, or goes on with one.
-    pub(super) fn plan_cohorts(&mut self) {
-        let started = Instant::now();
-        if self.keys.pass.is_empty() {
-            (self.keys.pass, self.keys.changed, self.keys.passed) =
-                (self.audiences(), None, started);
-            let labels = self.keys.pass.iter().map(|(label, _)| *label).collect();
-            self.keys.cohorts.keep_audiences(&labels);
+    pub fn plan(&mut self, roster: &Roster, store: &Store, clock: &Clock) {
+        let stopwatch = Stopwatch::start();
+        if self.pass.is_empty() {
+            (self.pass, self.changed, self.passed) =
+                (audiences(roster, store), None, clock.instant());
+            let labels = self.pass.iter().map(|(label, _)| *label).collect();
+            self.cohorts.keep_audiences(&labels);
         }
-        while started.elapsed() < PLANNING_SLICE
-            && let Some((label, group)) = self.keys.pass.pop()
+        while stopwatch.elapsed() < PLANNING_SLICE
+            && let Some((label, group)) = self.pass.pop()
         {
             let people = match group {
-                Some(name) => self
-                    .roster
-                    .group(&name)
-                    .map(|it| it & self.roster.enrolled())
-                    .unwrap_or_default(),
-                None => self.roster.enrolled().clone(),
+                Some(name) => {
+                    (roster.group(&name).map(|it| it & roster.enrolled())).unwrap_or_default()
+                }
+                None => roster.enrolled().clone(),
             };
-            for (bucket, people) in self.roster.by_bucket(&people) {
-                self.keys.cohorts.plan(
-                    bucket,
-                    label,
-                    &people,
-                    self.clock.now_ms(),
-                    &mut fresh::rng(),
-                );
+            for (bucket, people) in roster.by_bucket(&people) {
+                (self.cohorts).plan(bucket, label, &people, clock.now_ms(), &mut fresh::rng());
             }
         }
     }
 
-    /// Everyone, and the standing groups. A label is a keyed hash of the name, unless that is taken.
-    fn audiences(&self) -> Vec<(Label, Option<String>)> {
-        let everyone = self.roster.enrolled().len();
-        let mut groups = self.roster.groups();
-        groups.retain(|group| (2..everyone).contains(&group.enrolled));
-        groups.sort_by_key(|group| std::cmp::Reverse(group.enrolled));
-        let (mut memberships, mut taken) = (everyone, BTreeSet::new());
-        let groups = groups
-            .into_iter()
-            .take(usize::from(Label::MAX) / 2)
-            .take_while(|group| {
-                memberships += group.enrolled;
-                memberships <= MOST_AUDIENCES_EACH * everyone
-            });
-        let labelled = |name: Option<String>| {
-            let tag = self
-                .store
-                .tag("audience", name.as_deref().unwrap_or_default().as_bytes());
-            let mut label = Label::from_be_bytes([tag[0], tag[1]]);
-            while !taken.insert(label) {
-                label = label.wrapping_add(1);
-            }
-            (label, name)
-        };
-        std::iter::once(None)
-            .chain(groups.map(|it| Some(it.name)))
-            .map(labelled)
-            .collect()
-    }
-
-    fn release_keys(&mut self) {
-        let each = Packer::key_column_members(self.settings().column_bytes.into());
-        let (lanes, now_ms) = (self.sender.lanes() as u16, now_ms());
-        let (cohorts, delay) = (
-            &mut self.keys.cohorts,
-            self.options.key_delay.unwrap_or_default(),
-        );
-        for column in cohorts.poll_due(each, delay, now_ms, &mut fresh::rng()) {
-            let cohort = cohorts
-                .get(column.cohort)
-                .expect("only live cohorts are due");
+    /// Gives the sender the columns whose secret time has come. `delay` is the mean of those times.
+    pub fn release(
+        &mut self,
+        sender: &mut Sender,
+        bookings: &mut Bookings,
+        delay: Duration,
+        now_ms: u64,
+    ) {
+        let each = Packer::key_column_members(sender.directory().settings.column_bytes.into());
+        for column in (self.cohorts).poll_due(each, delay, now_ms, &mut fresh::rng()) {
+            let cohort = (self.cohorts.get(column.cohort)).expect("only live cohorts are due");
             let members = &cohort.members[column.position.into()..][..column.members.into()];
             let member = |&person: &u32| Notification {
                 alert: KEY | column.cohort,
@@ -220,40 +170,63 @@ impl Worker {
                 position: column.position.into(),
                 members: members.iter().map(member).collect(),
             };
-            let (directory, bucket) = (self.sender.directory(), column.bucket);
+            let (directory, lanes, bucket) =
+                (sender.directory(), sender.lanes() as u16, column.bucket);
             let need = Need {
                 bucket,
                 rank: Rank::Key,
                 columns: 1,
             };
-            let booked = (self.outbox.booked.bookings(now_ms)).book(
-                directory,
-                lanes,
-                (now_ms, Opening::Key(delay)),
-                [need],
-            );
-            let tries = booked.tries(directory, bucket);
-            self.sender.enqueue_key(bucket, delivery, tries);
+            let booked = bookings.book(directory, lanes, (now_ms, Opening::Key(delay)), [need]);
+            sender.enqueue_key(bucket, delivery, booked.tries(directory, bucket));
         }
     }
 
-    pub(super) fn note_delivered(&mut self, deliveries: &[Notification]) {
+    pub fn handle_delivered(&mut self, deliveries: &[Notification], now: Instant) {
         for Notification { alert, person } in deliveries {
             // The cohorts that it replaces can go, and a small one may now be merged with it.
-            if self.keys.cohorts.handle_delivered(alert & !KEY, *person) {
-                self.keys.note_change();
+            if self.cohorts.handle_delivered(alert & !KEY, *person) {
+                self.note_change(now);
             }
         }
     }
 
-    pub(super) fn audience_keys(&self) -> AudienceKeys {
-        let (cohorts, delivering) = self.keys.cohorts.counts();
-        let is_planning = self.keys.changed.is_some() || !self.keys.pass.is_empty();
+    pub fn status(&self, makes_keys: bool) -> AudienceKeys {
+        let (cohorts, delivering) = self.cohorts.counts();
+        let is_planning = self.changed.is_some() || !self.pass.is_empty();
         AudienceKeys {
             cohorts: cohorts as u64,
             delivering: delivering as u64,
-            settled: self.options.key_delay.is_none() || !(is_planning || delivering > 0),
-            records_saved: self.keys.records_saved,
+            settled: !makes_keys || !(is_planning || delivering > 0),
+            records_saved: self.records_saved,
         }
     }
+}
+
+/// Everyone, and the standing groups. A label is a keyed hash of the name, unless that is taken.
+fn audiences(roster: &Roster, store: &Store) -> Vec<(Label, Option<String>)> {
+    let everyone = roster.enrolled().len();
+    let mut groups = roster.groups();
+    groups.retain(|group| (2..everyone).contains(&group.enrolled));
+    groups.sort_by_key(|group| std::cmp::Reverse(group.enrolled));
+    let (mut memberships, mut taken) = (everyone, BTreeSet::new());
+    let groups = groups
+        .into_iter()
+        .take(usize::from(Label::MAX) / 2)
+        .take_while(|group| {
+            memberships += group.enrolled;
+            memberships <= MOST_AUDIENCES_EACH * everyone
+        });
+    let labelled = |name: Option<String>| {
+        let tag = store.tag("audience", name.as_deref().unwrap_or_default().as_bytes());
+        let mut label = Label::from_be_bytes([tag[0], tag[1]]);
+        while !taken.insert(label) {
+            label = label.wrapping_add(1);
+        }
+        (label, name)
+    };
+    std::iter::once(None)
+        .chain(groups.map(|it| Some(it.name)))
+        .map(labelled)
+        .collect()
 }

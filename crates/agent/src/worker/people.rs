@@ -10,7 +10,7 @@ use crate::roster::{self, Changes, Edit, Inviter, import};
 use crate::store::unless_damaged;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, State, Upsert, Upserted, now_ms,
+    PeoplePage, PeopleQuery, Person, State, Upsert, Upserted,
 };
 
 /// Notices go in batches of this many, two at most at a time, so that an alert waits behind few.
@@ -63,16 +63,17 @@ impl Worker {
     /// Every removal, opt-out, cut-off, new phone and change of details comes here once it is on
     /// disk, and before anything more is signed.
     fn roster_changed(&mut self, changes: &Changes) -> Result<(), Error> {
-        self.compaction.is_wanted |= changes.is_removal;
-        self.keys.handle_roster_change(&changes.lost_phone);
+        self.upkeep.compaction.is_wanted |= changes.is_removal;
+        self.keys
+            .handle_roster_change(&changes.lost_phone, self.clock.instant());
         // What is unsaved goes to a new phone, or is dropped if there is none.
         if self.awaits_any(&changes.lost_phone, &self.outbox.open.numbers)?
-            || self.paused != self.must_pause()
+            || self.dispatch.paused != self.must_pause()
         {
             return self.requeue();
         }
-        self.stale_texts =
-            self.stale_texts || self.awaits_any(&changes.details, &self.outbox.merging)?;
+        self.dispatch.stale_texts =
+            self.dispatch.stale_texts || self.awaits_any(&changes.details, &self.outbox.merging)?;
         Ok(())
     }
 
@@ -147,25 +148,25 @@ impl Worker {
     }
 
     pub fn enrol(&mut self, enrolments: Vec<Enrolment>) -> Result<(), Error> {
-        let device = self.device.clone();
+        let device = self.listing.device.clone();
         self.edit(|edit| (enrolments.into_iter()).try_for_each(|it| edit.enrol(it, &device)))
     }
 
     pub fn invite(&mut self, ids: Vec<String>, renew: bool) -> Result<Vec<Invited>, Error> {
-        let organizer = self.check_may_send(now_ms())?;
+        let organizer = self.check_may_send(self.clock.wall_ms())?;
         if self.profile.organizer != Some(organizer) {
             (self.profile).change(&self.store, |it| it.organizer = Some(organizer))?;
         }
         let inviter = Inviter {
             organizer,
-            federation: self.directories.latest().federation.0,
+            federation: self.listing.directories.latest().federation.0,
             now_ms: self.clock.now_ms(),
         };
         self.edit(|edit| (ids.into_iter().map(|id| edit.invite(id, renew, &inviter))).collect())
     }
 
     pub fn take_codes(&mut self, codes: Vec<Found>) -> Result<Vec<Answered>, Error> {
-        let (device, keep_from_ms) = (self.device.clone(), self.ratchet.keep_from_ms);
+        let (device, keep_from_ms) = (self.listing.device.clone(), self.ratchet.keep_from_ms);
         let is_reply = |it: &Found| matches!(it.code, Ok(lantern_notification::Code::Reply(_)));
         if codes.iter().any(is_reply) {
             self.check_reviewed()?;
@@ -189,7 +190,9 @@ impl Worker {
 
     /// `false` while an earlier import is still being applied.
     pub fn begin_import(&mut self) -> Result<bool, Error> {
-        if let Some(error) = (self.store_error.clone()).filter(|_| self.roster.summary.importing) {
+        if let Some(error) =
+            (self.health.store_error.clone()).filter(|_| self.roster.summary.importing)
+        {
             return Err(error);
         }
         import::discard(&self.roster, &self.store)?;
@@ -233,7 +236,7 @@ impl Worker {
     }
 
     pub(super) fn owes_notices(&self) -> bool {
-        !self.paused
+        !self.dispatch.paused
             && !self.roster.summary.untold.is_empty()
             && self.outbox.counts.notices <= NOTICE_BATCH as u64
     }

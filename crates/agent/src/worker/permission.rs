@@ -1,7 +1,7 @@
 //! Whether the agent may send: it must be listed where its phones look, and not be fresh from a
 //! backup, or an older copy of its folder, that its organizer has yet to review.
 
-use lantern_protocol::{OrganizerEntry, OrganizerId, RecordFormat};
+use lantern_protocol::OrganizerId;
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -11,26 +11,20 @@ use crate::roster::rows;
 use crate::store::unless_damaged;
 use crate::{
     AlertDecision, AlertId, AlertsQuery, Decisions, Error, InvitationDecision, Refusal, Review,
-    State, now_ms,
+    State,
 };
 
 /// The most alerts, and the most invitations, that a review lists.
 const LISTED: usize = 1_000;
 
 impl Worker {
-    /// This device's entry in the directory in force at that time, or else in one to come.
-    pub(super) fn entry(&self, time_ms: u64) -> Option<&OrganizerEntry> {
-        let mut versions = self.directories.current_and_coming(time_ms);
-        versions.find_map(|version| version.organizer_with_key(&self.key))
-    }
-
     pub(super) fn check_reviewed(&self) -> Result<(), Error> {
         (self.profile.unreviewed).map_or(Ok(()), |_| Err(Error::Refused(Refusal::NeedsReview)))
     }
 
     pub(super) fn check_may_send(&self, time_ms: u64) -> Result<OrganizerId, Error> {
         self.check_reviewed()?;
-        let entry = self.entry(time_ms);
+        let entry = self.listing.entry(time_ms);
         let listed = entry.ok_or(Error::Refused(Refusal::NotInDirectory))?.id;
         match self.profile.organizer {
             Some(expected) if expected != listed && self.roster.has_followers() => {
@@ -42,15 +36,10 @@ impl Worker {
 
     /// Whether only cover is to be offered. A device that is not listed offers nothing anyway.
     pub(super) fn must_pause(&self) -> bool {
-        let refusal = self.check_may_send(now_ms()).err();
-        self.has_long_records()
+        let refusal = self.check_may_send(self.clock.wall_ms()).err();
+        self.listing.has_long_records(self.clock.wall_ms())
             || self.store.is_in_doubt()
             || refusal.is_some_and(|it| !matches!(it, Error::Refused(Refusal::NotInDirectory)))
-    }
-
-    /// Agents write only short records, so alerts wait until the federation has changed to them.
-    pub(super) fn has_long_records(&self) -> bool {
-        self.directories.at_time(now_ms()).settings.record_format == RecordFormat::Long
     }
 
     pub(super) fn knows_route(&self) -> bool {
@@ -63,7 +52,7 @@ impl Worker {
 
     /// Acts on what relays have said of the store, and marks its changes.
     pub(super) fn follow_stamps(&mut self) -> Result<(), Error> {
-        if self.store.take_news() && self.paused != self.must_pause() {
+        if self.store.take_news() && self.dispatch.paused != self.must_pause() {
             self.requeue()?;
         }
         if let Some(at_ms) = self.store.put_back_to_ms() {
@@ -79,13 +68,13 @@ impl Worker {
     /// Does to a folder that was copied back what a restore does to a backup.
     fn ask_for_review(&mut self, backup_ms: Option<u64>) -> Result<(), Error> {
         self.keys.cohorts.retire_if(|_| true);
-        self.keys.note_change();
+        self.keys.note_change(self.clock.instant());
         self.keys.flush(&self.store)?;
         self.profile.change(&self.store, |it| {
             it.unreviewed.get_or_insert(Unreviewed { backup_ms });
             it.backup_serial = None;
         })?;
-        self.backups = Default::default();
+        self.upkeep.backups = Default::default();
         self.store.write_off_losses()?;
         self.requeue()
     }

@@ -1,17 +1,14 @@
 //! An accepted alert's life: started, saved for each recipient, expired or cancelled.
 
-use std::time::Instant;
-
 use lantern_notification::AlertId;
-use lantern_protocol::fresh;
-use lantern_sending::{Notification, Sender};
+use lantern_sending::Notification;
 use roaring::RoaringBitmap;
 
 use super::Worker;
 use super::keys::KEY;
 use crate::outbox::Stored;
 use crate::store::unless_damaged;
-use crate::{AlertStatus, AlertsPage, AlertsQuery, Error, Event, State, now_ms, sending};
+use crate::{AlertStatus, AlertsPage, AlertsQuery, Error, Event, State, sending};
 
 /// Deadlines of each kind that one step deals with.
 const DEADLINE_SLICE: usize = 2_000;
@@ -45,7 +42,12 @@ impl Worker {
         if !alert.state.is_open() {
             return Ok(());
         }
-        sending::withdraw(&mut self.sender, alert, &self.roster);
+        sending::withdraw(
+            &mut self.dispatch.sender,
+            alert,
+            &self.roster,
+            self.clock.wall_ms(),
+        );
         self.outbox
             .doubts
             .handle_end(number, &self.outbox.read(&self.store, number)?);
@@ -62,7 +64,8 @@ impl Worker {
 
     /// The first alerts that are due to start, and then those that are due to expire.
     pub(super) fn due(&self) -> impl Iterator<Item = u32> {
-        let may_start = !self.paused && self.clock.is_certified() && !self.roster.summary.importing;
+        let may_start =
+            !self.dispatch.paused && self.clock.is_certified() && !self.roster.summary.importing;
         let until = ..=(self.clock.now_ms(), u32::MAX);
         let starts = (self.outbox.starts.range(until))
             .filter(|it| !self.outbox.doubts.waiting.contains(it.1));
@@ -72,7 +75,11 @@ impl Worker {
     }
 
     pub(super) fn meet_deadlines(&mut self) -> Result<(), Error> {
-        if self.outbox.doubts.is_due(self.round(), Instant::now()) {
+        if self
+            .outbox
+            .doubts
+            .is_due(self.round(), self.clock.instant())
+        {
             self.settle_doubts()?;
         }
         let due = Vec::from_iter(self.due());
@@ -92,22 +99,24 @@ impl Worker {
 
     pub(super) fn settle_doubts(&mut self) -> Result<(), Error> {
         self.settle()?;
-        match self.troubled {
+        match self.health.troubled {
             true => Ok(()),
-            false => {
-                (self.outbox).settle_doubts(&self.store, &self.roster, self.sender.unanswered())
-            }
+            false => (self.outbox).settle_doubts(
+                &self.store,
+                &self.roster,
+                self.dispatch.sender.unanswered(),
+            ),
         }
     }
 
     /// Gives up the sender, and with it any answer to the offers that are under way.
     fn close_sender(&mut self) -> Result<(), Error> {
-        self.sender.close(now_ms());
-        if self.troubled {
+        self.dispatch.sender.close(self.clock.wall_ms());
+        if self.health.troubled {
             (self.outbox.doubts).handle_lost_receipts(&self.outbox.open.numbers);
             return Ok(());
         }
-        (self.outbox).note_lasting(&self.store, &self.roster, self.sender.unanswered())
+        (self.outbox).note_lasting(&self.store, &self.roster, self.dispatch.sender.unanswered())
     }
 
     /// Before the last flush, so that the next start doubts no more people than it must.
@@ -130,9 +139,9 @@ impl Worker {
             }
             alert.address(recipients);
             if !is_empty {
-                alert.express = self.express.take(alert, per_minute, now_ms);
+                alert.express = self.dispatch.express.take(alert, per_minute, now_ms);
                 alert.start(now_ms);
-                (self.claims).note(alert.recipients.len(), &alert.text, alert.merge);
+                (self.dispatch.claims).note(alert.recipients.len(), &alert.text, alert.merge);
             }
             alert.clone()
         })?;
@@ -151,15 +160,17 @@ impl Worker {
     }
 
     pub(super) fn settle(&mut self) -> Result<(), Error> {
-        let unsure = std::mem::take(&mut self.unsure);
+        let unsure = std::mem::take(&mut self.dispatch.unsure);
         self.outbox
             .note_lasting(&self.store, &self.roster, unsure)?;
-        let mut saved = std::mem::take(&mut self.saved);
+        let mut saved = std::mem::take(&mut self.dispatch.saved);
         saved.sort_unstable();
         let kind = |it: &Notification| (it.alert, it.person == Notification::COHORT);
         for run in saved.chunk_by(|a, b| kind(a) == kind(b)) {
             match kind(&run[0]) {
-                (number, _) if number & KEY != 0 => self.note_delivered(run),
+                (number, _) if number & KEY != 0 => {
+                    self.keys.handle_delivered(run, self.clock.instant())
+                }
                 (number, _) if !self.outbox.has(&self.store, number)? => {}
                 (_, true) => self.keys.records_saved += run.len() as u64,
                 (number, false) => self.note_saved(number, run.iter().map(|it| it.person))?,
@@ -169,7 +180,7 @@ impl Worker {
     }
 
     fn note_saved(&mut self, number: u32, people: impl Iterator<Item = u32>) -> Result<(), Error> {
-        let at_ms = now_ms();
+        let at_ms = self.clock.wall_ms();
         let (alert, people, finished) = self.outbox.change(&self.store, number, |alert| {
             let people = Vec::from_iter(people.filter(|person| alert.unsaved.remove(*person)));
             alert.unsure -= RoaringBitmap::from_iter(&people);
@@ -201,15 +212,10 @@ impl Worker {
     /// Forgets all work in progress, and queues every unsaved notification again.
     pub(super) fn requeue(&mut self) -> Result<(), Error> {
         self.close_sender()?;
-        (self.troubled, self.stale_texts) = (true, false);
-        self.paused = self.must_pause();
-        let directory = self.directories.at_time(now_ms()).clone();
-        self.sender = Sender::new(
-            directory,
-            &self.device,
-            self.handoff.clone(),
-            &mut fresh::rng(),
-        );
+        self.health.troubled = true;
+        let paused = self.must_pause();
+        self.dispatch
+            .reset(&self.listing, paused, self.clock.wall_ms());
         self.keys.cohorts.handle_reset();
         for number in self.outbox.reset() {
             let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))? else {
@@ -221,14 +227,14 @@ impl Worker {
                 self.resume(number, alert)?;
             }
         }
-        self.troubled = false;
+        self.health.troubled = false;
         Ok(())
     }
 
     /// An older copy of the store cannot know whom an alert has reached since.
     fn doubt_if_restored(&mut self, number: u32, alert: Stored) -> Result<Stored, Error> {
         if self.check_reviewed().is_ok()
-            || (alert.state == State::Scheduled && alert.send_ms > now_ms())
+            || (alert.state == State::Scheduled && alert.send_ms > self.clock.wall_ms())
         {
             return Ok(alert);
         }
@@ -258,7 +264,7 @@ impl Worker {
         match (alert.recipients.is_empty(), alert.unsaved.is_empty()) {
             (true, _) => self.end_unaddressed(number, &alert)?,
             (_, true) => self.end(number, State::Saved)?,
-            _ if self.paused => {}
+            _ if self.dispatch.paused => {}
             _ => self.enqueue(number, &alert)?,
         }
         Ok(())

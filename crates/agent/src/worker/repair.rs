@@ -14,13 +14,13 @@ const CLOCK_SLACK_MS: u64 = 60_000;
 
 impl Worker {
     pub(super) fn has_unread_repairs(&self) -> bool {
-        self.profile.repaired_through < self.directories.latest().version
+        self.profile.repaired_through < self.listing.directories.latest().version
     }
 
     /// The versions are marked as read last, so a crash on the way only repeats it.
     pub(super) fn follow_repairs(&mut self) -> Result<(), Error> {
-        let unread =
-            (self.directories.iter()).filter(|it| it.version > self.profile.repaired_through);
+        let unread = (self.listing.directories.iter())
+            .filter(|it| it.version > self.profile.repaired_through);
         let repairs = Vec::from_iter(unread.flat_map(|it| it.repairs.clone()));
         if !repairs.is_empty() {
             self.outbox.flush(&self.store)?;
@@ -28,7 +28,7 @@ impl Worker {
             self.attempt(Self::requeue);
             reopened?;
         }
-        let latest = self.directories.latest().version;
+        let latest = self.listing.directories.latest().version;
         (self.profile).change(&self.store, |it| it.repaired_through = latest)
     }
 

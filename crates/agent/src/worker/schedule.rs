@@ -60,7 +60,7 @@ impl Worker {
         let mut ticks = interval(self.round() / 10);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // It outlives a pass, to keep its place in line.
-        let mut next_permit = pin!(SigningPermit::wait(self.sender.lanes()));
+        let mut next_permit = pin!(SigningPermit::wait(self.dispatch.sender.lanes()));
         let mut running = true;
         while running {
             let (mut prompt, mut long, mut permit) = (Vec::new(), None, None);
@@ -77,7 +77,8 @@ impl Worker {
             while let Ok(notice) = notices.try_recv() {
                 self.hear(notice);
             }
-            self.sender.handle_time(super::clock::read());
+            self.clock.read();
+            self.dispatch.sender.handle_time(self.clock.now());
             let waiting = std::iter::from_fn(|| queues.prompt.try_recv().ok());
             prompt.extend(waiting.take(STEP_JOBS - 1));
             let has_permit = permit.is_some();
@@ -93,7 +94,7 @@ impl Worker {
                 self = pass.await.expect("the worker does not panic");
             }
             if has_permit || !self.wants_signers() {
-                next_permit.set(SigningPermit::wait(self.sender.lanes()));
+                next_permit.set(SigningPermit::wait(self.dispatch.sender.lanes()));
             }
         }
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use lantern_protocol::Bucket;
-use lantern_protocol::clock::now_ms;
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -22,9 +21,9 @@ const UNADDRESSED_MS: u64 = 24 * 3600 * 1000;
 
 impl Worker {
     pub fn status(&self, traffic: Traffic) -> Result<Status, Error> {
-        let directory = self.sender.directory();
+        let directory = self.dispatch.sender.directory();
         let organizer = directory
-            .organizer_with_key(&self.key)
+            .organizer_with_key(&self.listing.key)
             .map(|entry| Organizer {
                 id: entry.id,
                 name: entry.name.clone(),
@@ -41,8 +40,8 @@ impl Worker {
             },
             federation: directory.name.clone(),
             directory: directory.version,
-            device: self.key,
-            offering: organizer.is_some() && traffic.is_offering(now_ms()),
+            device: self.listing.key,
+            offering: organizer.is_some() && traffic.is_offering(self.clock.wall_ms()),
             problems,
             warnings: self.warnings(&traffic),
             needs_review: self.profile.unreviewed.is_some(),
@@ -53,13 +52,18 @@ impl Worker {
             enrolled: self.roster.enrolled().len(),
             queued: counts.queued + counts.scheduled,
             scheduled: counts.scheduled,
-            audience_keys: self.audience_keys(),
+            audience_keys: self.keys.status(self.options.key_delay.is_some()),
             outbox_bound: self.options.outbox_bound,
-            budget: unless_damaged(budget::spending(&self.store, directory, now_ms()))?.flatten(),
+            budget: unless_damaged(budget::spending(
+                &self.store,
+                directory,
+                self.clock.wall_ms(),
+            ))?
+            .flatten(),
             backup: BackupStatus {
                 folder: self.profile.preferences.backup_folder.clone(),
                 last_ms: self.profile.last_backup.map(|mark| mark.at_ms),
-                error: self.backups.error.clone(),
+                error: self.upkeep.backups.error.clone(),
             },
             outages: self.store.all()?,
         })
@@ -67,7 +71,7 @@ impl Worker {
 
     pub(super) fn problems(&self, traffic: &Traffic) -> Vec<Finding> {
         let mut problems = Vec::new();
-        match self.check_may_send(now_ms()) {
+        match self.check_may_send(self.clock.wall_ms()) {
             Err(Error::Refused(refusal @ Refusal::NeedsReview)) => {
                 let at_ms = self.profile.unreviewed.and_then(|it| it.backup_ms);
                 let text = format!(
@@ -82,18 +86,18 @@ impl Worker {
             }
             _ => {}
         }
-        problems.extend(self.has_long_records().then(|| {
+        problems.extend(self.listing.has_long_records(self.clock.wall_ms()).then(|| {
             let text = "The federation still has the records of release 0.2.0, so alerts wait here. Ask the administrator to change to short records.";
             Finding::new(Concern::LongRecords, text)
         }));
-        problems.extend(self.store_error.as_ref().map(|error| {
+        problems.extend(self.health.store_error.as_ref().map(|error| {
             let text = format!(
                 "The store is failing, so alerts may wait or go twice. {}",
                 sentence(error)
             );
             Finding::new(Concern::Store, text)
         }));
-        let mut of_links = link_problems(traffic, now_ms());
+        let mut of_links = link_problems(traffic, self.clock.wall_ms());
         if let Ok(Some(proxy)) = self.profile.route.proxy()
             && let Some(finding) = of_links.iter_mut().find(|it| it.kind == Concern::NoRelays)
         {
@@ -102,13 +106,14 @@ impl Worker {
             );
         }
         let is_listed = self
+            .dispatch
             .sender
             .directory()
-            .organizer_with_key(&self.key)
+            .organizer_with_key(&self.listing.key)
             .is_some();
         // A wrong clock also makes the wrong directory seem to be in force.
         if !is_listed && !traffic.clock_is_off {
-            of_links = vec![match self.change_of_listing() {
+            of_links = vec![match self.listing.next_change_ms(self.clock.wall_ms()) {
                 Some(at_ms) => {
                     Finding::new(Concern::NotListed, "This device takes over on").at(Some(at_ms))
                 }
@@ -130,8 +135,8 @@ impl Worker {
         problems: &[Finding],
         traffic: &Traffic,
     ) -> BTreeSet<Bucket> {
-        let is_total = self.troubled || problems.iter().any(|it| !it.kind.is_partial());
-        let stopped = stopped_shards(traffic, now_ms());
+        let is_total = self.health.troubled || problems.iter().any(|it| !it.kind.is_partial());
+        let stopped = stopped_shards(traffic, self.clock.wall_ms());
         let shards = (self.settings().all_shards()).filter(|it| is_total || stopped.contains(it));
         BTreeSet::from_iter(shards.flat_map(|it| self.settings().buckets_of(it)))
     }
@@ -157,7 +162,8 @@ impl Worker {
             let text = format!("A scheduled alert will go to nobody, since {} any more.{others} Edit or cancel it. It is due on", why(&alert));
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });
-        let recent = (self.outbox.unaddressed).filter(|it| now_ms() < it.1 + UNADDRESSED_MS);
+        let recent =
+            (self.outbox.unaddressed).filter(|it| self.clock.wall_ms() < it.1 + UNADDRESSED_MS);
         let past = recent.and_then(|it| read(it.0)).map(|alert| {
             let text = "An alert was not sent, since nobody was left to send it to. It was due on";
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
@@ -165,21 +171,14 @@ impl Worker {
         coming.into_iter().chain(past)
     }
 
-    /// When this device next joins or leaves the directory.
-    fn change_of_listing(&self) -> Option<u64> {
-        let mut versions = self.directories.current_and_coming(now_ms());
-        let is_listed = versions.next()?.organizer_with_key(&self.key).is_some();
-        let next = versions.find(|it| it.organizer_with_key(&self.key).is_some() != is_listed)?;
-        Some(next.settings.round_start_ms(next.activation))
-    }
-
     fn warnings(&self, traffic: &Traffic) -> Vec<Finding> {
         let is_listed = self
+            .dispatch
             .sender
             .directory()
-            .organizer_with_key(&self.key)
+            .organizer_with_key(&self.listing.key)
             .is_some();
-        let handover = self.change_of_listing().filter(|_| is_listed).map(|at_ms| {
+        let handover = self.listing.next_change_ms(self.clock.wall_ms()).filter(|_| is_listed).map(|at_ms| {
             let text = "This device leaves the directory, and will not send what is then unsent or scheduled, on";
             Finding::new(Concern::Handover, text).at(Some(at_ms))
         });
@@ -193,14 +192,16 @@ impl Worker {
         // Relays that stall also make offers late, through no fault of this computer's.
         let is_theirs =
             |it: &Finding| matches!(it.kind, Concern::StalledShards | Concern::NoRelays);
-        let relays_fail = link_problems(traffic, now_ms()).iter().any(is_theirs);
+        let relays_fail = link_problems(traffic, self.clock.wall_ms())
+            .iter()
+            .any(is_theirs);
         let thin = traffic.lanes_in_use.filter(|_| !relays_fail).map(|lanes| {
             let text = format!(
                 "Offers reach the relays late: this computer's link is too slow, or its processor too busy. Lanes in use: {lanes}. Large alerts take longer."
             );
             Finding::new(Concern::ThinLink, text)
         });
-        let overdue = self.sender.overdue(now_ms()).len();
+        let overdue = self.dispatch.sender.overdue(self.clock.wall_ms()).len();
         let overdue = (overdue > 0).then(|| {
             let text = format!(
                 "Alerts that the relays have not published in time, and that are now tried less and less often: {overdue}. The list of sent alerts says when each will go, and can renew it. If there has been no outage, tell the administrator."
@@ -264,7 +265,7 @@ impl Worker {
     }
 
     fn backup_warning(&self) -> Option<Finding> {
-        if let Some(error) = &self.backups.error {
+        if let Some(error) = &self.upkeep.backups.error {
             let at_ms = self.profile.last_backup.map(|mark| mark.at_ms);
             let last = at_ms.map_or("", |_| " The last backup is from");
             let text = format!("The automatic backup failed: {error}.{last}");

@@ -4,12 +4,12 @@
 //! Only the organizer can start it afresh.
 
 use lantern_notification::AlertId;
-use lantern_protocol::{Bucket, RecordFormat};
+use lantern_protocol::Bucket;
 use lantern_sending::{Opening, Recipients, Timetables};
 
 use super::Worker;
 use crate::outbox::Stored;
-use crate::{AlertStatus, Error, State, now_ms, sending};
+use crate::{AlertStatus, Error, State, sending};
 
 impl Worker {
     pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
@@ -19,7 +19,7 @@ impl Worker {
             None => self.book(number, alert, &buckets, alert.send_ms)?,
         };
         for (bucket, recipients) in buckets {
-            (self.sender).enqueue(
+            (self.dispatch.sender).enqueue(
                 (alert.id, alert.priority()),
                 bucket,
                 recipients,
@@ -56,27 +56,42 @@ impl Worker {
     /// For an alert that the organizer has cancelled or corrected, whatever has become of it.
     pub(super) fn release(&mut self, number: u32) -> Result<(), Error> {
         let alert = (number, self.outbox.get(&self.store, number)?.id);
-        (self.outbox.booked).release(&self.store, alert, self.sender.directory())
+        (self.outbox.booked).release(&self.store, alert, self.dispatch.sender.directory())
     }
 
     /// Says when what is left of a queued alert will go.
     pub(super) fn forecast(&self, status: &mut AlertStatus) {
-        let forecast = self.sender.forecast(status.alert, now_ms());
+        let forecast = self
+            .dispatch
+            .sender
+            .forecast(status.alert, self.clock.wall_ms());
         if let Some(forecast) = forecast.filter(|_| status.state == State::Queued) {
             (status.expected_ms, status.slowed) = (Some(forecast.offered_ms), forecast.is_slowed);
         }
     }
 
     fn rebook(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
-        (self.outbox.booked).release(&self.store, (number, alert.id), self.sender.directory())?;
+        (self.outbox.booked).release(
+            &self.store,
+            (number, alert.id),
+            self.dispatch.sender.directory(),
+        )?;
         let buckets = self.recipients(number, alert);
         let timetables = self.book(number, alert, &buckets, self.clock.now_ms())?;
-        self.sender.renew(alert.id, &timetables, now_ms());
+        self.dispatch
+            .sender
+            .renew(alert.id, &timetables, self.clock.wall_ms());
         Ok(())
     }
 
     fn recipients(&self, number: u32, alert: &Stored) -> Vec<(Bucket, Recipients)> {
-        sending::recipients(number, alert, &self.roster, &self.keys.cohorts, now_ms())
+        sending::recipients(
+            number,
+            alert,
+            &self.roster,
+            &self.keys.cohorts,
+            self.clock.wall_ms(),
+        )
     }
 
     fn book(
@@ -86,16 +101,14 @@ impl Worker {
         buckets: &[(Bucket, Recipients)],
         send_ms: u64,
     ) -> Result<Timetables, Error> {
-        let (directory, now_ms) = (self.sender.directory(), now_ms());
+        let (directory, now_ms) = (self.dispatch.sender.directory(), self.clock.wall_ms());
         let columns = sending::Columns::of(alert, alert.text.clone(), &directory.settings)?;
         let needs = (buckets.iter()).flat_map(|(bucket, it)| {
             it.needs(*bucket, alert.priority(), |n| columns.of_records(n))
         });
-        let lanes = self.entry(now_ms).map_or(1, |entry| entry.lanes);
+        let lanes = self.listing.entry(now_ms).map_or(1, |entry| entry.lanes);
         // No agent could send before the federation had short records.
-        let mut versions = self.directories.iter();
-        let short = versions.find(|it| it.settings.record_format == RecordFormat::Short);
-        let usable_ms = short.map_or(0, |it| it.settings.round_start_ms(it.activation));
+        let usable_ms = self.listing.short_records_ms().unwrap_or(0);
         let times = (
             send_ms.max(usable_ms.min(now_ms)),
             opening(alert, send_ms),

@@ -96,11 +96,13 @@ fn an_agent_that_may_have_been_resumed_offers_nothing_that_it_signed_before() {
         bench.send(to("0", "lone")).unwrap();
         bench.work();
         let (settings, round) = (bench.local.directory.settings.clone(), bench.round.next());
-        let (worker, mut now) = (bench.worker(), crate::worker::clock::read());
-        worker.sender.handle_time(now);
+        let worker = bench.worker();
+        let mut now = worker.clock.now();
+        worker.dispatch.sender.handle_time(now);
         now.unix_ms += paused_ms;
-        worker.sender.handle_time(now);
-        let take = |shard| (worker.handoff).take((shard, round, None), 3, settings.column_bytes);
+        worker.dispatch.sender.handle_time(now);
+        let take =
+            |shard| (worker.dispatch.handoff).take((shard, round, None), 3, settings.column_bytes);
         assert_eq!(settings.all_shards().find_map(take).is_some(), is_kept);
         bench.drain();
         assert_eq!(bench.texts("0"), ["lone"]);

@@ -41,7 +41,7 @@ fn with_keys() -> Bench {
 impl Bench {
     fn settle_keys(&mut self) {
         for _ in 0..100 {
-            self.worker().plan_cohorts();
+            self.worker().plan_cohorts().unwrap();
             if self.status().audience_keys.settled {
                 return self.worker().flush();
             }
@@ -163,7 +163,7 @@ fn a_phone_that_was_taken_off_gets_nothing_by_its_cohort_even_after_a_crash() {
 #[test]
 fn keys_take_the_last_class_give_way_to_alerts_and_are_not_used_before_they_are_saved() {
     let mut bench = with_groups();
-    bench.worker().plan_cohorts();
+    bench.worker().plan_cohorts().unwrap();
     let mut classes = Vec::new();
     bench.round(|lane| {
         classes.push(lane.class);
@@ -262,7 +262,7 @@ fn alerts_wait_while_the_federation_has_long_records() {
     let mut bench = Bench::new(3);
     let short = bench.local.directory.settings.clone();
     let change = |bench: &mut Bench, ago: u64, settings: Settings| {
-        let latest = bench.worker().directories.latest().clone();
+        let latest = bench.worker().listing.directories.latest().clone();
         let mut next = latest.successor(Round(settings.round_at(now_ms()).0 - ago));
         next.settings = settings;
         let next = next.sign(&bench.local.federation).unwrap();
@@ -278,6 +278,7 @@ fn alerts_wait_while_the_federation_has_long_records() {
         !bench.worker().wants_signers()
             && bench
                 .worker()
+                .dispatch
                 .handoff
                 .take((lantern_protocol::Shard(0), Round(1), None), 3, 402)
                 .is_none()

@@ -12,6 +12,7 @@ mod restore;
 mod roster;
 mod slices;
 mod steps;
+mod timetables;
 mod upkeep;
 
 use std::collections::{BTreeMap, HashSet};
@@ -29,9 +30,10 @@ use tokio::sync::mpsc;
 
 use super::*;
 use crate::outbox::submission::Submission;
+use crate::store::Table;
 use crate::{
     Accepted, Agent, Audience, Draft, Enrolment, Event, Lock, PeopleQuery, Preview, ReplyOutcome,
-    Traffic,
+    Traffic, now_ms,
 };
 
 const LANES: u16 = 3;
@@ -80,12 +82,16 @@ fn to_all(text: &str) -> Draft {
 impl Bench {
     /// People have the ids "0", "1" and so on.
     fn new(people: usize) -> Self {
+        // The tests play rounds faster than the clock, which only a rota allows.
+        Self::with_selection(people, lantern_protocol::Selection::Rota)
+    }
+
+    fn with_selection(people: usize, selection: lantern_protocol::Selection) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
         let mut settings = Settings::sized_for(6, 2000);
         (settings.buckets, settings.shards) = (4, 2);
         settings.pace = LANES + 4;
-        // The test plays rounds faster than the clock, which only a rota allows.
-        settings.selection = Some(lantern_protocol::Selection::Rota);
+        settings.selection = Some(selection);
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); 6];
         let round = settings.round_at(now_ms());
         let local = founding::local(settings, &addresses, &[LANES], &mut rng).unwrap();
@@ -123,7 +129,9 @@ impl Bench {
     }
 
     fn worker(&mut self) -> &mut Worker {
-        self.worker.as_mut().unwrap()
+        let worker = self.worker.as_mut().unwrap();
+        worker.clock.read();
+        worker
     }
 
     /// As after a crash: progress that was not written is lost.
@@ -149,7 +157,7 @@ impl Bench {
     fn pair(&mut self, id: String) -> Enrolment {
         let (key, device) = (
             MemberKey::generate(&mut self.rng),
-            self.worker().device.verifying_key(),
+            self.worker().listing.device.verifying_key(),
         );
         let pair = Pair::from_shared_secret(&key.public(), key.public(), &device, self.enrolled_ms);
         let contact = Contact::new(pair.clone());
@@ -169,7 +177,7 @@ impl Bench {
     fn answer(&mut self, label: &str, invitation: &str) -> String {
         let (key, device) = (
             MemberKey::generate(&mut self.rng),
-            self.worker().device.verifying_key(),
+            self.worker().listing.device.verifying_key(),
         );
         let invitation: Invitation = invitation.parse().unwrap();
         let (pair, reply) = invitation.accept(&key, &device, &mut self.rng).unwrap();
@@ -229,7 +237,7 @@ impl Bench {
         let (settings, round) = (self.local.directory.settings.clone(), self.round);
         let mut pages = vec![Vec::new(); 4];
         for shard in settings.all_shards() {
-            let (offer, handoff) = ((shard, round, None), self.worker().handoff.clone());
+            let (offer, handoff) = ((shard, round, None), self.worker().dispatch.handoff.clone());
             let plan = handoff.take(offer, LANES.into(), settings.column_bytes);
             let buckets = plan.iter().flat_map(|plan| &plan.buckets);
             for (bucket, lanes) in settings.buckets_of(shard).zip(buckets) {
@@ -284,7 +292,7 @@ impl Bench {
                 page.into(),
             ));
         }
-        let device = self.worker().device.verifying_key();
+        let device = self.worker().listing.device.verifying_key();
         for phone in self.phones.values_mut() {
             let log = &self.pages[usize::from(settings.bucket_of(&phone.key.public()).0)];
             let earlier = &log[number.saturating_sub(LOOKBACK_PAGES as _)..number];

@@ -24,7 +24,7 @@ fn household() -> Bench {
     let invitation: Invitation = bench.invite("bo", false).parse().unwrap();
     let (key, device) = (
         bench.phones["ana"].key.clone(),
-        bench.worker().device.verifying_key(),
+        bench.worker().listing.device.verifying_key(),
     );
     let (pair, reply) = invitation.accept(&key, &device, &mut bench.rng).unwrap();
     let phone = Phone {

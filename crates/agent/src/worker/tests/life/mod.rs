@@ -223,7 +223,7 @@ impl Life {
 
     fn deliver_keys(&mut self) {
         if self.bench.options.key_delay.is_some() {
-            self.bench.worker().plan_cohorts();
+            self.bench.worker().plan_cohorts().unwrap();
             (0..4).for_each(|_| self.round());
         }
     }

@@ -1,0 +1,85 @@
+//! The worker's end of the send path: the sender, what it has reported, and the budget's claims.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use lantern_protocol::{Receipt, fresh};
+use lantern_sending::{Glimpse, Handoff, Notification, Sender};
+
+use super::listing::Listing;
+use crate::outbox::express::Allowance;
+use crate::sending::budget::Claims;
+use crate::store::Store;
+
+pub struct Dispatch {
+    pub sender: Sender,
+    pub handoff: Arc<Handoff>,
+    pub express: Allowance,
+    pub claims: Claims,
+    /// Units that the ledger has paid for, for the links to claim.
+    paid_claims: Arc<AtomicU64>,
+    /// What receipts have said that the outbox has yet to take.
+    pub saved: Vec<Notification>,
+    pub unsure: Vec<Glimpse>,
+    /// The sender was given nothing, so that only cover is offered.
+    pub paused: bool,
+    /// Someone's details have changed while a merged text for her is unsaved.
+    pub stale_texts: bool,
+}
+
+impl Dispatch {
+    /// It is paused.
+    pub fn new(
+        listing: &Listing,
+        (handoff, paid_claims): (Arc<Handoff>, Arc<AtomicU64>),
+        now_ms: u64,
+    ) -> Self {
+        Self {
+            sender: sender(listing, &handoff, now_ms),
+            handoff,
+            express: Allowance::default(),
+            claims: Claims::default(),
+            paid_claims,
+            saved: Vec::new(),
+            unsure: Vec::new(),
+            paused: true,
+            stale_texts: false,
+        }
+    }
+
+    /// Forgets all work in progress.
+    pub fn reset(&mut self, listing: &Listing, paused: bool, now_ms: u64) {
+        self.sender = sender(listing, &self.handoff, now_ms);
+        (self.paused, self.stale_texts) = (paused, false);
+    }
+
+    pub fn handle_receipt(&mut self, receipt: &Receipt, listing: &Listing, now_ms: u64) {
+        let saved = (self.sender).handle_receipt(receipt, &listing.directories, now_ms);
+        self.saved.extend(saved);
+        self.unsure.extend(self.sender.take_unsure());
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.saved.is_empty() || !self.unsure.is_empty()
+    }
+
+    /// Under a budget, pays for the alerts that have started, and lets the links claim for them.
+    pub fn pay_claims(&mut self, store: &Store, now_ms: u64) {
+        match self.claims.charge(store, self.sender.directory(), now_ms) {
+            Ok(units) => _ = self.paid_claims.fetch_add(units, Ordering::Relaxed),
+            Err(error) => {
+                tracing::error!(%error, "the ledger was not written, so nothing is claimed")
+            }
+        }
+    }
+}
+
+fn sender(listing: &Listing, handoff: &Arc<Handoff>, now_ms: u64) -> Sender {
+    let directory = listing.directories.at_time(now_ms).clone();
+    Sender::new(
+        directory,
+        &listing.device,
+        handoff.clone(),
+        &mut fresh::rng(),
+    )
+}

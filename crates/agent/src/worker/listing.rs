@@ -1,0 +1,85 @@
+//! This device, and what the federation's directories say of it.
+
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use lantern_protocol::{
+    Directories, Identity, OrganizerEntry, PublicKey, RecordFormat, SignedDirectory,
+};
+
+use crate::store::Store;
+use crate::{Error, device};
+
+pub struct Listing {
+    pub key: PublicKey,
+    pub device: Arc<SigningKey>,
+    pub directories: Directories,
+    /// A version has come that no step has seen.
+    is_new: bool,
+    /// A version could not be written.
+    is_unsaved: bool,
+}
+
+impl Listing {
+    pub fn new(identity: &Identity, directories: Directories) -> Self {
+        Self {
+            key: identity.public_key(),
+            device: Arc::new(SigningKey::from_bytes(identity.seed())),
+            directories,
+            is_new: false,
+            is_unsaved: false,
+        }
+    }
+
+    pub fn add(&mut self, next: SignedDirectory) {
+        (self.directories.add(next)).expect("the links have added the same versions");
+        self.is_new = true;
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.is_unsaved
+    }
+
+    /// Returns whether a version has come since the last call. It is in force even if it is not written.
+    pub fn take_news(&mut self, store: &Store) -> bool {
+        let is_new = std::mem::take(&mut self.is_new);
+        self.is_unsaved |= is_new && self.save(store).is_err();
+        is_new
+    }
+
+    pub fn save(&mut self, store: &Store) -> Result<(), Error> {
+        device::save_directories(store, &self.directories)?;
+        self.is_unsaved = false;
+        Ok(())
+    }
+
+    /// This device's entry in the directory in force at that time, or else in one to come.
+    pub fn entry(&self, time_ms: u64) -> Option<&OrganizerEntry> {
+        let mut versions = self.directories.current_and_coming(time_ms);
+        versions.find_map(|version| version.organizer_with_key(&self.key))
+    }
+
+    /// When this device next joins or leaves the directory.
+    pub fn next_change_ms(&self, now_ms: u64) -> Option<u64> {
+        let mut versions = self.directories.current_and_coming(now_ms);
+        let is_listed = versions.next()?.organizer_with_key(&self.key).is_some();
+        let next = versions.find(|it| it.organizer_with_key(&self.key).is_some() != is_listed)?;
+        Some(next.settings.round_start_ms(next.activation))
+    }
+
+    /// Agents write only short records, so alerts wait until the federation has changed to them.
+    pub fn has_long_records(&self, now_ms: u64) -> bool {
+        self.directories.at_time(now_ms).settings.record_format == RecordFormat::Long
+    }
+
+    /// When it changed to them.
+    pub fn short_records_ms(&self) -> Option<u64> {
+        let mut versions = self.directories.iter();
+        let first = versions.find(|it| it.settings.record_format == RecordFormat::Short)?;
+        Some(first.settings.round_start_ms(first.activation))
+    }
+}

@@ -1,0 +1,97 @@
+//! What keeps an alert's timetables, and what starts them afresh.
+
+use lantern_protocol::Selection;
+
+use super::*;
+use crate::{AlertId, AlertStatus, Concern};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn timetables(bench: &mut Bench, id: AlertId) -> lantern_sending::Timetables {
+    let worker = bench.worker();
+    let number = worker.outbox.find(&worker.store, id).unwrap().0;
+    let found = worker.outbox.booked.find(&worker.store, (number, id));
+    found.unwrap().unwrap()
+}
+
+fn wait_ms(status: &AlertStatus, now_ms: u64) -> u64 {
+    status.expected_ms.unwrap().saturating_sub(now_ms)
+}
+
+#[test]
+fn a_restart_keeps_the_timetables_whether_or_not_they_were_written() {
+    for is_flushed in [true, false] {
+        let mut bench = Bench::with_selection(400, Selection::Committee);
+        bench.worker().flush();
+        let ids = ["one", "two"].map(|text| bench.send(to_all(text)).unwrap().alert);
+        let before = ids.map(|id| timetables(&mut bench, id));
+        if is_flushed {
+            bench.worker().flush();
+        }
+        bench.restart();
+        assert_eq!(ids.map(|id| timetables(&mut bench, id)), before);
+    }
+}
+
+#[test]
+fn after_an_hour_the_status_says_when_an_alert_will_go_and_renewing_it_sends_it_now() {
+    let mut bench = Bench::with_selection(400, Selection::Committee);
+    let id = bench.send(to_all("Meeting")).unwrap().alert;
+    bench.work();
+    let worker = bench.worker();
+    let fresh = worker.alert(id).unwrap();
+    assert!(!fresh.slowed && wait_ms(&fresh, worker.clock.wall_ms()) < 20_000);
+
+    worker.clock.advance(HOUR_MS);
+    worker.dispatch.sender.handle_time(worker.clock.now());
+    let (stalled, now_ms) = (worker.alert(id).unwrap(), worker.clock.wall_ms());
+    assert!(stalled.slowed && (20_000..=480_000).contains(&wait_ms(&stalled, now_ms)));
+    let is_overdue = |worker: &Worker| {
+        let status = worker.status(Traffic::new(0, 10_000, now_ms)).unwrap();
+        status.warnings.iter().any(|it| it.kind == Concern::Overdue)
+    };
+    assert!(is_overdue(worker));
+
+    let renewed = worker.renew(id).unwrap();
+    assert!(!renewed.slowed && wait_ms(&renewed, now_ms) < 20_000 && !is_overdue(worker));
+    worker.cancel(id).unwrap();
+    assert!(matches!(worker.renew(id), Err(Error::Conflict(_))));
+}
+
+#[test]
+fn an_alert_waits_for_her_earlier_ones_unless_they_are_cancelled_or_it_is_urgent() {
+    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let send = |bench: &mut Bench, urgent| {
+        let draft = Draft {
+            urgent,
+            ..to_all("Meeting")
+        };
+        let id = bench.send(draft).unwrap().alert;
+        (
+            id,
+            bench.worker().alert(id).unwrap().expected_ms.unwrap() - now_ms(),
+        )
+    };
+    let (_, alone_ms) = send(&mut bench, false);
+    let (second, behind_ms) = send(&mut bench, false);
+    bench.worker().cancel(second).unwrap();
+    let ((_, again_ms), (_, urgent_ms)) = (send(&mut bench, false), send(&mut bench, true));
+    assert!(behind_ms > alone_ms * 3 / 2, "{alone_ms} {behind_ms}");
+    assert!(again_ms < behind_ms + 4000 && urgent_ms < alone_ms + 4000);
+}
+
+#[test]
+fn only_an_ordinary_alert_for_a_round_time_is_spread_and_its_estimate_says_so() {
+    let mut bench = Bench::with_selection(1, Selection::Committee);
+    let hour_ms = (now_ms() + HOUR_MS).next_multiple_of(HOUR_MS);
+    let cases = [(hour_ms, false), (hour_ms, true), (hour_ms + 60_000, false)];
+    let estimates = cases.map(|(send_ms, urgent)| {
+        let draft = Draft {
+            urgent,
+            send_ms: Some(send_ms),
+            ..to_all("Meeting")
+        };
+        bench.preview(draft).unwrap().estimated_ms.unwrap()
+    });
+    assert_eq!(estimates, [32_000, 4000, 4000]);
+}
