@@ -6,7 +6,7 @@ use std::task::{Poll, ready};
 use lantern_protocol::CertifiedPage;
 
 use crate::error::Trouble;
-use crate::transport::{Connection, Piece, Request, read_page};
+use crate::transport::{Connection, Fed, Piece, Request, read_fed, read_page};
 
 const MAX_EXPLANATION_BYTES: usize = 1024;
 
@@ -17,8 +17,12 @@ pub(crate) struct Line<C: ?Sized = dyn Connection> {
     has_ended: bool,
     has_failed: bool,
     is_light: bool,
-    received_bytes: u64,
-    /// When bytes last came, or 0.
+    signs_of_life: u64,
+    pub asked_ms: u64,
+    /// When the first bytes came of the item that is being read, or else of the last.
+    pub item_ms: u64,
+    pub is_within_item: bool,
+    /// When it last gave a sign of life, or 0.
     pub heard_ms: u64,
     /// When it last waited for a name or a proxy, or 0.
     pub excused_ms: u64,
@@ -33,7 +37,10 @@ impl<C: Connection + ?Sized> Line<C> {
             has_ended: true,
             has_failed: false,
             is_light: false,
-            received_bytes: 0,
+            signs_of_life: 0,
+            asked_ms: 0,
+            item_ms: 0,
+            is_within_item: false,
             heard_ms: 0,
             excused_ms: 0,
         }
@@ -49,7 +56,8 @@ impl<C: Connection + ?Sized> Line<C> {
         self.connection.is_excused()
     }
 
-    pub fn send(&mut self, request: Request<'_>) {
+    pub fn send(&mut self, request: Request<'_>, now_ms: u64) {
+        (self.asked_ms, self.is_within_item) = (now_ms, false);
         (self.body, self.refusal, self.has_ended) = (Vec::new(), None, false);
         self.is_light = matches!(request, Request::Light(..));
         self.connection.send(request);
@@ -59,9 +67,13 @@ impl<C: Connection + ?Sized> Line<C> {
     pub fn body(&mut self, max_bytes: usize, now_ms: u64) -> Poll<Result<Vec<u8>, Trouble>> {
         while !self.has_ended && self.body.len() <= max_bytes {
             ready!(self.fill(now_ms))?;
+            self.note_item(now_ms);
         }
         Poll::Ready(match self.body.len() <= max_bytes {
-            true => Ok(std::mem::take(&mut self.body)),
+            true => {
+                self.is_within_item = false;
+                Ok(std::mem::take(&mut self.body))
+            }
             false => Err(Trouble::Malformed),
         })
     }
@@ -72,12 +84,25 @@ impl<C: Connection + ?Sized> Line<C> {
     }
 
     /// The next of a run of pages. `None` at the end of the run.
-    pub fn page(
+    pub fn page(&mut self, now_ms: u64) -> Poll<Result<Option<CertifiedPage>, Trouble>> {
+        self.item(now_ms, |bytes| read_page(bytes, None))
+    }
+
+    /// The next frame of a feed. `None` at its end.
+    pub fn fed(
         &mut self,
-        context: Option<&[u8]>,
+        context: impl Fn() -> Option<Vec<u8>>,
         now_ms: u64,
-    ) -> Poll<Result<Option<CertifiedPage>, Trouble>> {
-        self.item(now_ms, |bytes| read_page(bytes, context.map(Vec::from)))
+    ) -> Poll<Result<Option<Fed>, Trouble>> {
+        self.item(now_ms, |bytes| read_fed(bytes, &context))
+    }
+
+    /// When it was last asked, heard or excused.
+    pub fn active_ms(&self) -> u64 {
+        match self.is_excused() {
+            true => u64::MAX / 2,
+            false => self.asked_ms.max(self.heard_ms).max(self.excused_ms),
+        }
     }
 
     /// Takes no more from the connection than `read` needs, so a source cannot fill the memory.
@@ -87,10 +112,11 @@ impl<C: Connection + ?Sized> Line<C> {
         read: impl Fn(&mut &[u8]) -> Result<Option<T>, Trouble>,
     ) -> Poll<Result<Option<T>, Trouble>> {
         loop {
+            self.note_item(now_ms);
             let mut rest = &self.body[..];
             match self.refusal.is_none().then(|| read(&mut rest)) {
                 Some(Ok(Some(item))) => {
-                    self.body = rest.to_vec();
+                    (self.body, self.is_within_item) = (rest.to_vec(), false);
                     return Poll::Ready(Ok(Some(item)));
                 }
                 Some(outcome) if self.has_ended => return Poll::Ready(outcome),
@@ -100,14 +126,21 @@ impl<C: Connection + ?Sized> Line<C> {
         }
     }
 
+    fn note_item(&mut self, now_ms: u64) {
+        let has_begun = !self.body.is_empty() && self.refusal.is_none();
+        if has_begun && !std::mem::replace(&mut self.is_within_item, true) {
+            self.item_ms = now_ms;
+        }
+    }
+
     /// Takes one piece. A refusal is an error once its explanation has come.
     fn fill(&mut self, now_ms: u64) -> Poll<Result<(), Trouble>> {
         if self.connection.is_excused() {
             self.excused_ms = now_ms;
         }
         let piece = self.connection.receive();
-        let received_bytes = self.connection.received_bytes();
-        if std::mem::replace(&mut self.received_bytes, received_bytes) < received_bytes {
+        let signs_of_life = self.connection.signs_of_life();
+        if std::mem::replace(&mut self.signs_of_life, signs_of_life) < signs_of_life {
             self.heard_ms = now_ms;
         }
         match piece {

@@ -270,7 +270,7 @@ fn read(
         reads: options.reads,
         cached: options.cache.is_some(),
         network: Box::new(sockets),
-        rng: rand::make_rng(),
+        rng: Box::new(lantern_protocol::fresh::rng()),
         pool: Pool::NONE,
     };
     let mut reader = Reader::new(start, means, control.now_ms());
@@ -278,6 +278,9 @@ fn read(
     while !control.is_stopped() {
         if control.take_push() {
             reader.push();
+        }
+        if control.take_new_network() {
+            reader.change_network();
         }
         let (reports, wake_ms) = reader.step(control.now_ms());
         // A stop cuts the sockets, which is no source's fault.

@@ -56,7 +56,7 @@ impl SimulatedPhone {
             reads,
             cached: false,
             network,
-            rng: StdRng::seed_from_u64(seed),
+            rng: Box::new(StdRng::seed_from_u64(seed)),
             pool: self.pool.clone(),
         };
         let start = self.state.begin_run(reads, moment(now_ms));

@@ -6,6 +6,7 @@ use std::fmt;
 use std::io::Read;
 
 use bytes::Bytes;
+use lantern_protocol::feed::Signal;
 use lantern_protocol::light::{Ask, Frame, Reply};
 use lantern_protocol::page::{CONTEXT_BYTES, HEADER_BYTES, WITHOUT_CONTEXT};
 use lantern_protocol::{Bucket, CertifiedPage, RelayEntry, RelayId};
@@ -27,6 +28,12 @@ pub struct Head {
     pub next: u64,
 }
 
+/// A frame of a feed.
+pub(crate) enum Fed {
+    Page(CertifiedPage),
+    Signal(Signal),
+}
+
 /// Sockets, or a simulation of them.
 pub trait Network {
     /// Connects to the relay, or to the run's cache. A failure comes out of [`Connection::receive`].
@@ -39,8 +46,8 @@ pub trait Connection {
     fn send(&mut self, request: Request<'_>);
     /// The next piece of the answer, or `None` until more has come. An error ends the connection.
     fn receive(&mut self) -> Result<Option<Piece>, Trouble>;
-    /// Grows with any sign of life, even a handshake or part of a TLS record.
-    fn received_bytes(&self) -> u64;
+    /// A count that grows with any, even a handshake or part of a TLS record.
+    fn signs_of_life(&self) -> u64;
     /// Whether the server has said that it takes no more requests.
     fn is_closing(&self) -> bool {
         false
@@ -105,6 +112,23 @@ pub(crate) fn read_page(
     bytes[..HEADER_BYTES].copy_from_slice(&header);
     body.read_exact(&mut bytes[HEADER_BYTES..])?;
     Ok(Some(CertifiedPage::decode(bytes.into())?))
+}
+
+/// `None` at the end of the feed.
+pub(crate) fn read_fed(
+    body: &mut &[u8],
+    context: impl Fn() -> Option<Vec<u8>>,
+) -> Result<Option<Fed>, Trouble> {
+    let Some(first) = body.first() else {
+        return Ok(None);
+    };
+    let Some(bytes) = Signal::framed_bytes(*first) else {
+        return Ok(read_page(body, context())?.map(Fed::Page));
+    };
+    let mut frame = vec![0; bytes];
+    body.read_exact(&mut frame)?;
+    let signal = Signal::decode(&frame).ok_or(Trouble::Malformed)?;
+    Ok(Some(Fed::Signal(signal)))
 }
 
 /// A refusal is a [`Trouble`].

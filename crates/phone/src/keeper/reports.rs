@@ -14,7 +14,7 @@ use super::digests::Digests;
 use super::event::{Event, Fork};
 use super::member::Found;
 use super::state::{Run, State};
-use super::window::Window;
+use super::window::Preview;
 use crate::chain::{ChainedDigest, Cursor, VerifiedPage};
 use crate::clock::Moment;
 use crate::error::Error;
@@ -109,8 +109,13 @@ impl State {
             }
             Report::Preview(pages) => {
                 for page in pages {
-                    self.run.preview.push(page);
-                    let found = self.member.search(&self.run.preview);
+                    // Only the backlog's progress puts off the warning that the phone is cut off.
+                    if self.run.preview.newest() > Some(page.header().number.0) {
+                        self.run.heard = now;
+                    }
+                    let near = self.run.preview.add(&page, &self.window);
+                    let devices = &self.run.preview.devices;
+                    let found = self.member.scan_columns(devices, page.columns(), &near);
                     self.keep(found, now, events);
                 }
             }
@@ -197,8 +202,8 @@ impl State {
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = Some(page.certified().encode());
         self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
-        if (self.run.preview.newest()).is_some_and(|seen| seen.header().number <= number) {
-            self.run.preview = Window::default();
+        if (self.run.preview.newest()).is_some_and(|newest| newest <= number.0) {
+            self.run.preview = Preview::default();
         }
         // Late pages make the estimate low, and a slow clock the other, so neither decides alone.
         let (time_ms, level) = (self.time_ms(now).max(now.wall_ms), self.run.level);

@@ -14,7 +14,7 @@ use super::event::{Event, Fork};
 use super::inbox::{Alert, Inbox, InboxEntry};
 use super::member::{Joined, Member};
 use super::preferences::Preferences;
-use super::window::Window;
+use super::window::{Preview, Window};
 use crate::chain::Cursor;
 use crate::clock::Moment;
 use crate::error::Error;
@@ -46,8 +46,8 @@ pub(crate) struct State {
 /// What lasts for one run and is never stored.
 #[derive(Default)]
 pub(super) struct Run {
-    /// The newest pages, while the cursor is far behind them. They are read again in order.
-    pub preview: Window,
+    /// The newest pages, while the cursor is far behind them. They come again in order.
+    pub preview: Preview,
     /// Indexed by track.
     pub digests: [Digests; 2],
     pub wanted: Wanted,

@@ -1,5 +1,6 @@
 //! Pages and organizers' keys, prepared once for any number of members to scan.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use ed25519_dalek::VerifyingKey;
@@ -15,6 +16,13 @@ pub struct Window {
     pub(crate) pages: Vec<VerifiedPage>,
     pub(super) columns: Vec<Columns>,
     pub(super) devices: Devices,
+}
+
+/// Pages that came before their turn, in any order, as far as new ones may need them.
+#[derive(Default)]
+pub(super) struct Preview {
+    columns: BTreeMap<u64, Columns>,
+    pub devices: Devices,
 }
 
 /// The organizers' keys in one directory. Each is decompressed when a member first needs it.
@@ -48,6 +56,25 @@ impl Window {
 
     pub(crate) fn newest(&self) -> Option<&VerifiedPage> {
         self.pages.last()
+    }
+}
+
+impl Preview {
+    /// Returns the pages at hand in which the rest of an alert in this one may lie.
+    pub fn add(&mut self, page: &VerifiedPage, passed: &Window) -> Vec<Columns> {
+        let number = page.header().number.0;
+        let newest = self.newest().unwrap_or(0).max(number);
+        let is_near = |other: u64| other.abs_diff(number) <= LOOKBACK_PAGES;
+        (self.columns).retain(|other, _| is_near(*other) || *other + LOOKBACK_PAGES >= newest);
+        let others = passed.columns.iter().chain(self.columns.values());
+        let near = others.filter(|it| is_near(it.number())).cloned().collect();
+        self.columns.insert(number, page.columns().clone());
+        self.devices.set(page.directory());
+        near
+    }
+
+    pub fn newest(&self) -> Option<u64> {
+        self.columns.keys().next_back().copied()
     }
 }
 

@@ -108,7 +108,7 @@ impl Client {
             }
         };
         let (events, line) = self.open.insert(open);
-        line.send(request);
+        line.send(request, 0);
         let mut began = Instant::now();
         loop {
             if line.is_excused() {

@@ -52,7 +52,7 @@ impl HttpConnection {
 impl Connection for HttpConnection {
     fn send(&mut self, request: Request<'_>) {
         self.unanswered = match request {
-            Request::Get(path) if self.endpoint.is_cache && self.received_bytes() > 0 => {
+            Request::Get(path) if self.endpoint.is_cache && self.signs_of_life() > 0 => {
                 Some(path.into())
             }
             _ => None,
@@ -85,8 +85,8 @@ impl Connection for HttpConnection {
         }
     }
 
-    fn received_bytes(&self) -> u64 {
-        (self.socket.as_ref()).map_or(0, |socket| socket.received_bytes)
+    fn signs_of_life(&self) -> u64 {
+        (self.socket.as_ref()).map_or(0, |socket| socket.signs_of_life)
     }
 
     fn is_closing(&self) -> bool {

@@ -38,12 +38,19 @@ struct Shared {
 struct Signals {
     stopped: bool,
     pushed: bool,
+    has_new_network: bool,
     proxy: Option<Proxy>,
     reader: Option<Waker>,
     sockets: Vec<Weak<TcpStream>>,
 }
 
 impl Signals {
+    fn change_network(&mut self) {
+        self.has_new_network = self.reader.is_some();
+        self.cut_sockets();
+        self.wake_reader();
+    }
+
     fn wake_reader(&self) {
         self.reader.iter().for_each(Waker::wake);
     }
@@ -96,6 +103,12 @@ impl Control {
         signals.wake_reader();
     }
 
+    /// Call this when the phone has moved to another network. It hangs up, and tries the relays in a
+    /// new order, so that its choice does not link its two addresses.
+    pub fn network_changed(&self) {
+        self.0.signals.lock().change_network();
+    }
+
     /// TCP payload in both directions, TLS included.
     pub fn wire_bytes(&self) -> u64 {
         self.received_bytes() + self.0.sent_bytes.load(Ordering::Relaxed)
@@ -116,7 +129,7 @@ impl Control {
         let mut signals = self.0.signals.lock();
         if signals.proxy != proxy {
             signals.proxy = proxy;
-            signals.cut_sockets();
+            signals.change_network();
         }
     }
 
@@ -131,6 +144,10 @@ impl Control {
     /// A stop or a push wakes this reader, until it is taken away again.
     pub(crate) fn set_reader(&self, reader: Option<Waker>) {
         self.0.signals.lock().reader = reader;
+    }
+
+    pub(crate) fn take_new_network(&self) -> bool {
+        std::mem::take(&mut self.0.signals.lock().has_new_network)
     }
 
     pub(crate) fn take_push(&self) -> bool {

@@ -27,7 +27,7 @@ pub(super) struct Socket {
     /// As it goes on the wire.
     unsent: Vec<u8>,
     control: Control,
-    pub received_bytes: u64,
+    pub signs_of_life: u64,
 }
 
 enum Tcp {
@@ -44,7 +44,7 @@ impl Socket {
             tcp: Tcp::dial(endpoint, waker, control)?,
             unsent: Vec::new(),
             control: control.clone(),
-            received_bytes: 0,
+            signs_of_life: 0,
         })
     }
 
@@ -70,7 +70,7 @@ impl Socket {
         let mut buffer = [0; READ_BYTES];
         let bytes = (&*stream).read(&mut buffer).map_err(still_connecting)?;
         self.control.count_received(bytes);
-        self.received_bytes += bytes as u64;
+        self.signs_of_life += bytes as u64;
         let mut wire = &buffer[..bytes];
         let Some(tls) = &mut self.tls else {
             plain.extend_from_slice(wire);
@@ -111,6 +111,8 @@ impl Socket {
             match (&*stream).write(&self.unsent).map_err(still_connecting) {
                 Ok(bytes) => {
                     self.control.count_sent(bytes);
+                    // The first write succeeds only once the server has taken the connection.
+                    self.signs_of_life = self.signs_of_life.max(1);
                     self.unsent = self.unsent.split_off(bytes);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,

@@ -36,7 +36,7 @@ impl Connection for Scripted {
         }
     }
 
-    fn received_bytes(&self) -> u64 {
+    fn signs_of_life(&self) -> u64 {
         0
     }
 
@@ -50,7 +50,7 @@ fn receive(response: &[u8]) -> Result<(Vec<u8>, bool), Trouble> {
     let [whole, cut_up] = [response.len(), 1 + response.len() / 1000].map(|size| {
         let parts = response.chunks(size).map(Vec::from).collect();
         let mut line = Line::new(Box::new(Scripted(Http::default(), parts)));
-        line.send(Request::Get("/"));
+        line.send(Request::Get("/"), 0);
         match line.body(100, 0) {
             std::task::Poll::Ready(body) => Ok((body?, line.takes(Request::Get("/")))),
             std::task::Poll::Pending => unreachable!(),

@@ -1,4 +1,4 @@
-//! All that a suspended reader waits on: the time of its present step, and a push.
+//! All that a suspended reader waits on: the time of its present step, and the app's signals.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -10,29 +10,46 @@ pub(super) struct Clock {
     pub now_ms: Cell<u64>,
     /// When the reader wants its next step, unless there is news before.
     pub wake_ms: Cell<u64>,
+    pub steps: Cell<u64>,
     pub is_pushed: Cell<bool>,
+    pub has_new_network: Cell<bool>,
 }
 
 impl Clock {
-    /// Tries `attempt` at every step until it gives something. Otherwise it says when to try again.
-    pub async fn until<T>(&self, mut attempt: impl FnMut(u64) -> Result<T, u64>) -> T {
-        poll_fn(|_| match attempt(self.now_ms.get()) {
-            Ok(outcome) => Poll::Ready(outcome),
-            Err(again_ms) => {
-                self.wake_ms.set(again_ms);
-                Poll::Pending
-            }
+    pub fn begin_step(&self, now_ms: u64) {
+        self.now_ms.set(now_ms);
+        self.wake_ms.set(u64::MAX);
+        self.steps.update(|steps| steps + 1);
+    }
+
+    /// If it has not, the reader asks for a step at that time.
+    pub fn has_come(&self, at_ms: u64) -> bool {
+        let has_come = at_ms <= self.now_ms.get();
+        if !has_come {
+            self.wake_ms.update(|wake_ms| wake_ms.min(at_ms));
+        }
+        has_come
+    }
+
+    pub async fn next_step(&self) {
+        let steps = self.steps.get();
+        poll_fn(|_| match self.steps.get() > steps {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
         })
-        .await
+        .await;
     }
 
     pub async fn sleep_until(&self, at_ms: u64) {
-        (self.until(|now_ms| (now_ms >= at_ms).then_some(()).ok_or(at_ms))).await;
+        while !self.has_come(at_ms) {
+            self.next_step().await;
+        }
     }
 
     /// Sleeps until `at_ms` or a push.
     pub async fn doze_until(&self, at_ms: u64) {
-        let is_over = |now_ms| self.is_pushed.take() || now_ms >= at_ms;
-        (self.until(|now_ms| is_over(now_ms).then_some(()).ok_or(at_ms))).await;
+        while !self.is_pushed.take() && !self.has_come(at_ms) {
+            self.next_step().await;
+        }
     }
 }

@@ -1,4 +1,5 @@
-//! The reader's connections, for the dialogues in which it asks one thing and waits for the answer.
+//! The reader's connections: making and keeping them, and dialogues in which it asks one thing and
+//! waits for the answer.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -14,6 +15,9 @@ use crate::transport::{Network, Request, Source};
 
 /// What a server gets once a slow look-up or proxy has reached it.
 const AFTER_EXCUSE_MS: u64 = 3000;
+/// Relays close a connection that has been idle for a minute.
+const SPARE_MS: u64 = 30_000;
+const MAX_SPARES: usize = 4;
 
 /// A request fails at `at_ms`, unless bytes are still coming. Those put it off only so far, or a
 /// server could hold the phone with one now and then.
@@ -28,10 +32,13 @@ pub(super) struct Lines {
     network: Box<dyn Network>,
     clock: Rc<Clock>,
     pub deadline: Deadline,
-    /// The one whose answer is being read is last. There may be one more, to a second opinion.
+    /// The dialogue's is last. There may be one more, to a second opinion.
     open: Vec<(Source, Line)>,
-    /// Dials in a row that got no answer.
+    /// Idle ones, each with the time at which it is closed.
+    spares: Vec<(Source, Line, u64)>,
+    /// Dials that got no answer.
     unanswered: HashMap<RelayId, usize>,
+    pub requests: u64,
     /// When bytes last came.
     pub heard_ms: u64,
 }
@@ -43,20 +50,40 @@ impl Lines {
             clock,
             deadline: Deadline::default(),
             open: Vec::new(),
+            spares: Vec::new(),
+            requests: 0,
             unanswered: HashMap::new(),
             heard_ms: 0,
         }
     }
 
-    /// On the open connection to `source`, or on a new one.
+    /// Begins a dialogue, on the open connection to `source` if there is one.
     pub fn send(&mut self, directories: &Directories, source: Source, request: Request<'_>) {
         let kept = self.open.iter().position(|(to, _)| *to == source);
         let kept = kept.map(|index| self.open.remove(index).1);
-        let kept = kept.filter(|line| line.takes(request));
-        let mut line = kept.unwrap_or_else(|| self.dial(directories, source));
-        line.send(request);
+        let line = self.send_on(kept, directories, source, request);
         self.open.drain(..self.open.len().saturating_sub(1));
         self.open.push((source, line));
+    }
+
+    /// On `kept` if it takes the request, or else on a spare connection or a new one.
+    pub fn send_on(
+        &mut self,
+        kept: Option<Line>,
+        directories: &Directories,
+        source: Source,
+        request: Request<'_>,
+    ) -> Line {
+        let spare = || {
+            self.close_old_spares();
+            let index = self.spares.iter().position(|(to, ..)| *to == source)?;
+            Some(self.spares.remove(index).1)
+        };
+        let kept = kept.or_else(spare).filter(|line| line.takes(request));
+        let mut line = kept.unwrap_or_else(|| self.dial(directories, source));
+        line.send(request, self.clock.now_ms.get());
+        self.requests += 1;
+        line
     }
 
     fn dial(&mut self, directories: &Directories, source: Source) -> Line {
@@ -71,49 +98,61 @@ impl Lines {
         Line::new(self.network.dial(relay))
     }
 
-    /// Closes every connection but any to `kept`.
+    /// Keeps a connection that has failed only in what it answered, to spare a handshake later.
+    pub fn put_back(&mut self, source: Source, line: Line) {
+        self.note_end(source, &line);
+        if line.takes(Request::Get("")) && self.spares.len() < MAX_SPARES {
+            (self.spares).push((source, line, self.clock.now_ms.get() + SPARE_MS));
+        }
+    }
+
+    pub fn close_old_spares(&mut self) {
+        (self.spares).retain(|(.., until_ms)| !self.clock.has_come(*until_ms));
+    }
+
+    fn note_end(&mut self, source: Source, line: &Line) {
+        if let (Source::Relay(id), 0) = (source, line.heard_ms) {
+            *self.unanswered.entry(id).or_default() += 1;
+        }
+    }
+
+    /// Closes every dialogue's connection but any to `kept`, and the spare ones.
     pub fn hang_up(&mut self, kept: Option<Source>) {
         self.open.retain(|(to, _)| Some(*to) == kept);
+        self.spares.clear();
     }
 
     pub async fn body(&mut self, max_bytes: usize) -> Result<Vec<u8>, Trouble> {
         self.wait(|line, now_ms| line.body(max_bytes, now_ms)).await
     }
 
-    pub async fn page(&mut self, context: Option<&[u8]>) -> Result<Option<CertifiedPage>, Trouble> {
-        self.wait(|line, now_ms| line.page(context, now_ms)).await
+    pub async fn page(&mut self) -> Result<Option<CertifiedPage>, Trouble> {
+        self.wait(Line::page).await
     }
 
     async fn wait<T>(
         &mut self,
         read: impl Fn(&mut Line, u64) -> Poll<Result<T, Trouble>>,
     ) -> Result<T, Trouble> {
-        let (source, line) =
-            (self.open.last_mut()).ok_or(io::Error::from(ErrorKind::NotConnected))?;
-        let attempt = |now_ms| {
-            // A source that always has something ready is not excused from the deadline.
-            let was_in_time = now_ms
-                < self
-                    .deadline
-                    .latest_ms
-                    .max(line.excused_ms + AFTER_EXCUSE_MS);
-            if let (true, Poll::Ready(outcome)) =
-                (was_in_time || line.is_excused(), read(line, now_ms))
-            {
-                return Ok(outcome);
+        let (source, mut line) =
+            (self.open.pop()).ok_or(io::Error::from(ErrorKind::NotConnected))?;
+        let outcome = loop {
+            if let Poll::Ready(outcome) = read(&mut line, self.clock.now_ms.get()) {
+                break outcome;
+            } else if self.clock.has_come(self.deadline.given(&line)) {
+                break Err(timed_out());
             }
-            match self.deadline.given(line) {
-                at_ms if now_ms < at_ms => Err(at_ms),
-                _ => Ok(Err(io::Error::from(ErrorKind::TimedOut).into())),
-            }
+            self.clock.next_step().await;
         };
-        let outcome = self.clock.until(attempt).await;
         self.heard_ms = self.heard_ms.max(line.heard_ms);
-        if let (Source::Relay(id), 0) = (source, line.heard_ms) {
-            *self.unanswered.entry(*id).or_default() += 1;
-        }
+        self.note_end(source, &line);
+        self.open.push((source, line));
         outcome
     }
+}
+
+pub(super) fn timed_out() -> Trouble {
+    io::Error::from(ErrorKind::TimedOut).into()
 }
 
 impl Deadline {

@@ -8,8 +8,8 @@ mod clock;
 mod congestion;
 mod light;
 mod lines;
+mod order;
 mod pages;
-mod rotation;
 mod start;
 mod timetable;
 mod visit;
@@ -19,7 +19,6 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Waker};
 
-use crate::error::Trouble;
 use crate::options::Reads;
 use crate::report::{Report, Start};
 use clock::Clock;
@@ -41,14 +40,14 @@ impl Reader {
         Self {
             clock,
             reports,
-            task: Box::pin(reading.run()),
+            task: Box::pin(run(reading)),
         }
     }
 
     /// Does all that can be done at `now_ms`. Returns what the keeper must hear, and when to step
     /// again if no connection has news before.
     pub fn step(&mut self, now_ms: u64) -> (Vec<Report>, u64) {
-        self.clock.now_ms.set(now_ms);
+        self.clock.begin_step(now_ms);
         let polled = (self.task.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
         assert!(polled.is_pending(), "a reader never ends by itself");
         (self.reports.take(), self.clock.wake_ms.get())
@@ -58,27 +57,24 @@ impl Reader {
     pub fn push(&mut self) {
         self.clock.is_pushed.set(true);
     }
+
+    /// The reader hangs up and draws a new order of relays.
+    pub fn change_network(&mut self) {
+        self.clock.has_new_network.set(true);
+    }
 }
 
-impl Reading {
-    async fn run(mut self: Box<Self>) {
-        let mut light = light::Progress::default();
-        loop {
-            if self.follow_repair() {
-                light = light::Progress::default();
-            }
-            self.begin_visit().await;
-            let outcome = match self.reads {
-                Reads::Light(rate) => Box::pin(self.read_light(rate, &mut light)).await,
-                _ => self.read_whole().await,
-            };
-            let outcome = match outcome {
-                Err(Trouble::NeedsDirectory(version)) => self.fetch_directories(version).await,
-                outcome => outcome,
-            };
-            if let Err(trouble) = outcome {
-                self.leave(self.source, trouble).await;
-            }
+async fn run(mut reading: Box<Reading>) {
+    let mut progress = light::Progress::default();
+    loop {
+        if reading.follow_repair() {
+            progress = light::Progress::default();
+        }
+        reading.follow_network();
+        reading.order.forgive(reading.now_ms());
+        match reading.reads {
+            Reads::Light(rate) => Box::pin(reading.visit_lightly(rate, &mut progress)).await,
+            _ => Box::pin(whole::read(&mut reading)).await,
         }
     }
 }

@@ -5,7 +5,6 @@ use lantern_protocol::{CertifiedPage, PageNumber};
 use super::visit::Reading;
 use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
-use crate::options::Reads;
 
 impl Reading {
     /// Fetches `count` pages that chain to each other. Those that came before a failure are kept.
@@ -41,11 +40,8 @@ impl Reading {
         count: u64,
         pages: &mut Vec<CertifiedPage>,
     ) -> Result<(), Trouble> {
-        match self.reads {
-            Reads::Poll => self.get(&format!("pages/{from}")),
-            _ => self.get(&format!("pages?from={from}&count={count}")),
-        }
-        while let Some(page) = self.lines.page(None).await? {
+        self.get(&self.pages_path(from.0, count));
+        while let Some(page) = self.lines.page().await? {
             if pages.len() as u64 == count {
                 return Err(Trouble::WrongPage);
             }
@@ -57,8 +53,16 @@ impl Reading {
         }
     }
 
-    /// Fetches any directories that the page needs, which ends the current response. The page is kept
-    /// meanwhile, because all phones get here together and the uplinks have no room to repeat it.
+    /// A cache keeps single pages only.
+    pub(super) fn pages_path(&self, from: u64, count: u64) -> String {
+        match self.cached {
+            true => format!("pages/{from}"),
+            false => format!("pages?from={from}&count={count}"),
+        }
+    }
+
+    /// Fetches any directories that the page needs. The page is kept meanwhile,
+    /// because all phones get here together and the uplinks have no room to repeat it.
     pub(super) async fn verify(&mut self, page: CertifiedPage) -> Result<VerifiedPage, Trouble> {
         self.fetch_directories(page.page.header.directory).await?;
         self.heed_repair()?;

@@ -14,24 +14,33 @@ const PREVIEW_PAGES: u64 = 5;
 /// What a replica gets to show its newest page to a phone that is reading from another.
 const OPINION_MS: u64 = 1500;
 /// Without a majority's opinion the phone may be following a replica that lags, so it asks again.
-const RECHECK_MS: u64 = 6000;
+pub(super) const RECHECK_MS: u64 = 6000;
 
 impl Reading {
     /// Once in a run, compares the phone's clock with the source's newest page. If they disagree,
     /// either may be wrong, and the newest page of a majority decides.
     pub(super) async fn check_clock(&mut self, head: Head) -> Result<(), Trouble> {
-        let is_checked = self.alive_from.is_some() && !self.must_check_clock_again();
-        if is_checked || head.next <= head.first {
-            return Ok(());
+        if self.must_check_clock() && head.next > head.first {
+            let newest = self.newest_page(head).await?;
+            self.judge_clock(newest, self.congestion.is_suspected())
+                .await;
         }
-        let visited = self.source;
-        let mut best = self.newest_page(head).await?;
-        let mut others = self.rotation.sources().into_iter();
-        let mut opinions = 1;
-        // On a full link the page is late for that reason, and each opinion would cost a handshake.
+        Ok(())
+    }
+
+    pub(super) fn must_check_clock(&self) -> bool {
+        self.alive_from.is_none() || self.must_check_clock_again()
+    }
+
+    /// `best` is the source's newest page, and when it came. On a full link it is late for that
+    /// reason, and each opinion would cost a handshake.
+    pub(super) async fn judge_clock(&mut self, mut best: (Header, u64), is_link_full: bool) {
+        let (visited, replicas) = (self.source, self.replicas());
+        let mut opinions = usize::from(replicas.contains(&visited));
+        let mut others = replicas.iter().copied();
         while !self.schedule(&best.0).fits(best.1)
-            && !self.congestion.is_suspected()
-            && opinions <= self.rotation.len() / 2
+            && !is_link_full
+            && opinions <= replicas.len() / 2
             && let Some(other) = others.find(|other| *other != visited)
         {
             self.source = other;
@@ -49,14 +58,12 @@ impl Reading {
         self.alive_from = Some(page.number.next());
         let (now_ms, fits) = (self.now_ms(), self.schedule(&page).fits(seen_ms));
         let wait_ms = RECHECK_MS.max((now_ms - self.began_ms) / 8);
-        self.recheck_ms =
-            (!fits && opinions <= self.rotation.len() / 2).then_some(now_ms + wait_ms);
+        self.recheck_ms = (!fits && opinions <= replicas.len() / 2).then_some(now_ms + wait_ms);
         match self.schedule(&page) {
             _ if fits => self.tell_the_time(),
             schedule => self.timetable.set_error(schedule.age_ms(seen_ms)),
         }
         self.renew_deadline();
-        Ok(())
     }
 
     /// With the time at which it came.
@@ -85,10 +92,7 @@ impl Reading {
         if self.cursor.is_some() {
             return Ok(());
         }
-        // An old page would start the phone needlessly far back.
-        let newest = (self.newest)
-            .filter(|_| !self.is_overdue() || self.congestion.is_suspected())
-            .ok_or(Trouble::Stale)?;
+        let newest = self.newest.ok_or(Trouble::Stale)?;
         let settings = &self.directories.at(newest.round).settings;
         let newest_ms = settings.round_start_ms(newest.round);
         let keys_ms = (self.first_day_ms).map_or(0, |day_ms| newest_ms.saturating_sub(day_ms));
@@ -103,27 +107,19 @@ impl Reading {
 
     /// A source's word is not enough to skip pages: its oldest page must be certified, and so much
     /// older than the newest that the signed retention lets everything before it go.
-    pub(super) async fn check_pruning(&mut self, head: Head) -> Result<(), Trouble> {
+    pub(super) fn skip_to(&mut self, oldest: &Header) -> Result<(), Trouble> {
         let newest = self.newest.ok_or(Trouble::Withheld)?.round;
         let settings = &self.directories.at(newest).settings;
         let retention = settings.retention_rounds.ok_or(Trouble::Withheld)?;
         let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
-        let (pages, outcome) = self.fetch(head.first, 1).await;
-        outcome?;
-        let age_rounds = newest.0.saturating_sub(pages[0].header().round.0);
+        let age_rounds = newest.0.saturating_sub(oldest.round.0);
         if age_rounds + gap_rounds * (1 + self.edge_pages) < retention {
             return Err(Trouble::Withheld);
         }
-        Ok(())
-    }
-
-    pub(super) async fn skip_pruned(&mut self, head: Head) -> Result<(), Trouble> {
-        if head.first <= self.next() {
-            return Ok(());
+        let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..oldest.number.0;
+        if self.next() < missed.end {
+            self.cursor = Some(Cursor::starting_at(oldest.number));
         }
-        self.check_pruning(head).await?;
-        let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..head.first;
-        self.cursor = Some(Cursor::starting_at(PageNumber(head.first)));
         if !missed.is_empty() {
             self.report(Report::Pruned(missed));
         }

@@ -25,6 +25,8 @@ pub(super) struct Schedule {
 #[derive(Default)]
 pub(super) struct Timetable {
     newest: Option<Schedule>,
+    /// When it came.
+    seen_ms: u64,
     /// Of the phone's clock over the federation's.
     ahead_ms: i64,
     /// The error that the keeper was last told of, and when.
@@ -65,7 +67,7 @@ impl Timetable {
 
     /// Notes a page newer than any before. Returns whether it came on time.
     pub fn saw_page(&mut self, page: Schedule, now_ms: u64) -> bool {
-        self.newest = Some(page);
+        (self.newest, self.seen_ms) = (Some(page), now_ms);
         self.ahead_ms = self.ahead_ms.min(page.age_ms(now_ms));
         let on_time = now_ms < self.overdue_ms();
         if on_time {
@@ -85,6 +87,14 @@ impl Timetable {
             self.ahead_ms = self.least_excuse_ms.take().unwrap_or(self.ahead_ms);
         }
         toured
+    }
+
+    /// For when a majority has no newer page. If the newest seemed late, the clock must be fast.
+    pub fn excuse_newest_page(&mut self) {
+        let excuse_ms = self
+            .newest
+            .map(|page| page.age_ms(self.seen_ms) - page.lag_ms);
+        self.ahead_ms = self.ahead_ms.max(excuse_ms.unwrap_or(i64::MIN));
     }
 
     pub fn failures(&self) -> usize {

@@ -1,22 +1,26 @@
 //! What every way of reading shares: whom to visit, how long to wait, and new directories.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use lantern_notification::LOOKBACK_PAGES;
-use lantern_protocol::{Bucket, Directories, Header, PageNumber, Round, Shard, SignedDirectory};
-use rand::rngs::StdRng;
+use lantern_protocol::{
+    Bucket, Directories, Header, PageNumber, Round, Settings, Shard, SignedDirectory,
+};
+use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::clock::Clock;
 use super::congestion::Congestion;
 use super::lines::Lines;
-use super::rotation::Rotation;
+use super::order::{Listed, Order};
 use super::timetable::{Schedule, Timetable};
 use crate::chain::{Cursor, Link};
 use crate::error::Trouble;
+use crate::line::Line;
 use crate::options::Reads;
 use crate::pool::Pool;
 use crate::report::{Report, Start, Wanted};
@@ -34,7 +38,7 @@ pub(crate) struct Means {
     /// Whether it reads from a cache, and from nowhere else.
     pub cached: bool,
     pub network: Box<dyn Network>,
-    pub rng: StdRng,
+    pub rng: Box<dyn Rng>,
     pub pool: Pool,
 }
 
@@ -43,9 +47,9 @@ pub(super) struct Reading {
     pub(super) lines: Lines,
     reports: Reports,
     pub(super) pool: Pool,
-    pub(super) rng: StdRng,
+    pub(super) rng: Box<dyn Rng>,
     pub(super) reads: Reads,
-    cached: bool,
+    pub(super) cached: bool,
     pub(super) directories: Directories,
     pub(super) bucket: Bucket,
     pub(super) shard: Shard,
@@ -58,13 +62,11 @@ pub(super) struct Reading {
     pub(super) anchor: Option<Cursor>,
     /// The newest page seen in this run.
     pub(super) newest: Option<Header>,
-    /// That of the page before the cursor, if it came in this run.
-    pub(super) column_bytes: Option<u16>,
     /// Replicas prune a page in every round. So many of their oldest are taken to be gone, or a
     /// phone on a slow link would ask for each just too late, for ever.
     pub(super) edge_pages: u64,
     has_been_level: bool,
-    pub(super) rotation: Rotation,
+    pub(super) order: Order,
     pub(super) timetable: Timetable,
     /// The first page that shows the shard to be alive. `None` until the clock has been checked.
     pub(super) alive_from: Option<PageNumber>,
@@ -75,6 +77,8 @@ pub(super) struct Reading {
     pub(super) source: Source,
     pub(super) visit_began_ms: u64,
     pub(super) wanted: Wanted,
+    /// Times in a row that a directory which a page named did not come.
+    directory_failures: u32,
     /// The newest version whose repairs the cursor has followed.
     repaired: u32,
 }
@@ -104,10 +108,10 @@ impl Reading {
             cursor,
             anchor: start.cursor,
             newest: None,
-            column_bytes: None,
+            directory_failures: 0,
             edge_pages: 0,
             has_been_level: false,
-            rotation: Rotation::default(),
+            order: Order::default(),
             timetable: Timetable::default(),
             alive_from: None,
             recheck_ms: None,
@@ -128,8 +132,8 @@ impl Reading {
     }
 
     pub(super) async fn begin_visit(&mut self) {
-        self.rotation.set(self.sources(), &mut self.rng);
-        let best = self.rotation.best(self.now_ms(), |_| true);
+        self.list_sources();
+        let best = self.order.best(self.now_ms(), |it| it.is_replica);
         let (source, at_ms) = best.expect("a shard has a replica");
         self.clock.sleep_until(at_ms).await;
         self.source = source;
@@ -138,11 +142,30 @@ impl Reading {
         self.renew_deadline();
     }
 
-    /// The replicas in force, and those that will be. Until a page has shown the time, that is
+    pub(super) fn follow_network(&mut self) {
+        if self.clock.has_new_network.take() {
+            self.order = Order::default();
+            self.lines.hang_up(None);
+        }
+    }
+
+    pub(super) fn replicas(&self) -> Vec<Source> {
+        self.order.replicas(self.now_ms())
+    }
+
+    pub(super) fn list_sources(&mut self) {
+        self.order.set(self.sources(), &mut self.rng);
+    }
+
+    /// The relays in force, and those that will be. Until a page has shown the time, that is
     /// reckoned from the cursor's round, since the phone's clock could be anything.
-    fn sources(&self) -> Vec<Source> {
+    fn sources(&self) -> Vec<Listed> {
         if self.cached {
-            return vec![Source::Cache];
+            return vec![Listed {
+                source: Source::Cache,
+                weight: 1,
+                is_replica: true,
+            }];
         }
         let settings = &self.directories.latest().settings;
         let now_ms = self.timetable.federation_ms(self.now_ms());
@@ -154,32 +177,59 @@ impl Reading {
             (true, _) => now_ms,
         };
         let versions = self.directories.current_and_coming(since_ms);
-        let mut replicas: Vec<_> = versions.flat_map(|it| it.replicas(self.shard)).collect();
-        replicas.sort();
-        replicas.dedup();
-        replicas.into_iter().copied().map(Source::Relay).collect()
+        let mut listed = BTreeMap::<_, Listed>::new();
+        for version in versions {
+            for relay in &version.relays {
+                let is_replica = version.replicas(self.shard).contains(&relay.id);
+                if is_replica || !(relay.joining || relay.retiring) {
+                    let (source, weight) = (Source::Relay(relay.id), version.weight(relay));
+                    let first = Listed {
+                        source,
+                        weight,
+                        is_replica,
+                    };
+                    listed.entry(relay.id).or_insert(first).is_replica |= is_replica;
+                }
+            }
+        }
+        listed.into_values().collect()
+    }
+
+    /// Rests the source, and tells the keeper why.
+    pub(super) fn blame(&mut self, source: Source, trouble: Trouble) {
+        (self.order).failed(source, &trouble, self.now_ms(), &mut self.rng);
+        self.report(Report::Left(source, trouble));
+    }
+
+    /// The oldest page that is safe to ask of a replica which says that it holds those from `first`.
+    pub(super) fn past_the_edge(&self, Head { first, next }: Head) -> u64 {
+        match first {
+            0 => 0,
+            _ => (first.saturating_add(self.edge_pages)).min(next.saturating_sub(1).max(first)),
+        }
+    }
+
+    pub(super) fn widen_the_edge(&mut self) {
+        self.edge_pages = (2 * self.edge_pages).clamp(1, MAX_EDGE_PAGES);
     }
 
     pub(super) async fn leave(&mut self, source: Source, trouble: Trouble) {
         self.lines.hang_up(None);
-        let now_ms = self.now_ms();
-        self.rotation
-            .failed(source, &trouble, now_ms, &mut self.rng);
         if self.was_slow(&trouble) {
             self.congestion.left_slow_source();
         }
         if matches!(trouble, Trouble::Status(410)) {
-            self.edge_pages = (2 * self.edge_pages).clamp(1, MAX_EDGE_PAGES);
+            self.widen_the_edge();
         }
         let not_held = matches!(trouble, Trouble::Status(404));
         let is_stuck = matches!(trouble, Trouble::Forked | Trouble::Stale);
-        self.report(Report::Left(source, trouble));
-        let toured = self.timetable.source_failed(self.rotation.len());
+        self.blame(source, trouble);
+        let toured = self.timetable.source_failed(self.replicas().len());
         if not_held || (toured && is_stuck) {
             // The shard may have been handed over or repaired, under a directory that no page will name.
             let _ = self.fetch_directory(source).await;
         }
-        if toured && !self.cached {
+        if toured {
             self.look_for_new_replicas().await;
         }
     }
@@ -197,7 +247,7 @@ impl Reading {
     async fn look_for_new_replicas(&mut self) {
         // A silent relay costs a whole visit, so short outages do without.
         const TOURS: usize = 8;
-        if (self.timetable.failures()).is_multiple_of(TOURS * self.rotation.len())
+        if (self.timetable.failures()).is_multiple_of(TOURS * self.replicas().len())
             && let Some(relay) = self.directories.latest().relays.choose(&mut self.rng)
         {
             // Nearly always there is no newer version.
@@ -207,7 +257,9 @@ impl Reading {
 
     pub(super) async fn fetch_directories(&mut self, up_to: u32) -> Result<(), Trouble> {
         while self.directories.latest().version < up_to {
+            self.directory_failures += 1;
             self.fetch_directory(self.source).await?;
+            self.directory_failures = 0;
         }
         Ok(())
     }
@@ -240,13 +292,13 @@ impl Reading {
             }
         });
         self.cursor = self.anchor.map(with_lookback);
-        (self.newest, self.column_bytes, self.alive_from) = (None, None, None);
+        (self.newest, self.alive_from) = (None, None);
         self.lines.hang_up(None);
         true
     }
 
     /// Fetches the version after the newest that the phone has.
-    async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
+    pub(super) async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
         let answer = self.get_next_directory(source, "?changes=1").await?;
         let directory = match self.pool.next_directory(&self.directories, answer) {
             Ok(directory) => directory,
@@ -269,7 +321,8 @@ impl Reading {
         query: &str,
     ) -> Result<Vec<u8>, Trouble> {
         let version = self.directories.latest().version + 1;
-        self.allow(VISIT_MS);
+        // Every phone asks at once, so an answer may have to queue.
+        self.allow(VISIT_MS << self.directory_failures.saturating_sub(1).min(3));
         let path = format!("/v1/directory/{version}{query}");
         (self.lines).send(&self.directories, source, Request::Get(&path));
         self.lines.body(SignedDirectory::MAX_BYTES).await
@@ -280,6 +333,21 @@ impl Reading {
         (self.lines).send(&self.directories, self.source, Request::Get(&path));
     }
 
+    /// Outside any dialogue.
+    pub(super) fn get_on(
+        &mut self,
+        kept: Option<Line>,
+        source: Source,
+        path_in_bucket: &str,
+    ) -> Line {
+        let path = format!("/v1/buckets/{}/{path_in_bucket}", self.bucket);
+        (self.lines).send_on(kept, &self.directories, source, Request::Get(&path))
+    }
+
+    pub(super) fn settings(&self) -> &Settings {
+        &self.directories.latest().settings
+    }
+
     pub(super) async fn ask_for_head(&mut self) -> Result<Head, Trouble> {
         self.get("head");
         Head::parse(&self.lines.body(Head::MAX_BYTES).await?)
@@ -287,10 +355,7 @@ impl Reading {
 
     pub(super) async fn head(&mut self) -> Result<Head, Trouble> {
         let mut head = self.ask_for_head().await?;
-        if head.first > 0 {
-            head.first = (head.first.saturating_add(self.edge_pages))
-                .min(head.next.saturating_sub(1).max(head.first));
-        }
+        head.first = self.past_the_edge(head);
         self.announce(head.next);
         Ok(head)
     }
@@ -310,15 +375,13 @@ impl Reading {
         cursor.advance(link)
     }
 
-    pub(super) fn report_if_level(&mut self) {
-        if !self.has_been_level
-            && self.timetable.has_told()
-            && !self.is_behind_source()
-            && !self.is_overdue()
-        {
-            self.has_been_level = true;
+    /// Call it when the cursor has reached a source's newest page. Returns whether that is recent.
+    pub(super) fn report_if_level(&mut self) -> bool {
+        let is_level = self.timetable.has_told() && !self.is_overdue();
+        if is_level && !std::mem::replace(&mut self.has_been_level, true) {
             self.report(Report::Level);
         }
+        is_level
     }
 
     pub(super) fn saw(&mut self, header: &Header) {
@@ -376,7 +439,7 @@ impl Reading {
         self.lines.deadline = self.congestion.deadline(at_ms);
     }
 
-    fn is_behind_source(&self) -> bool {
+    pub(super) fn is_behind_source(&self) -> bool {
         self.announced.is_none_or(|(end, _)| self.next() < end)
     }
 

@@ -3,7 +3,6 @@
 use super::Trial;
 use super::faults::{Fault, Spell};
 use super::world::{BEGINS_MS, SHARD, World};
-use crate::Event;
 
 fn world() -> World {
     let mut world = World::new(1, |settings| settings.pace = 25);
@@ -19,8 +18,9 @@ fn squeezed(world: &World, percent: u64) -> Trial {
     trial
 }
 
-fn pages_passed(trial: &Trial) -> u64 {
-    trial.state.progress.cursor.unwrap().next.0
+/// New pages go before a backlog, so the cursor of a phone whose link has no room stays behind.
+fn pages_read(trial: &Trial) -> u64 {
+    trial.read_ms.len() as u64
 }
 
 #[test]
@@ -30,15 +30,15 @@ fn on_a_full_link_a_phone_lags_and_wastes_little() {
         for away_ms in [0, 60_000] {
             let mut trial = squeezed(&world, percent);
             trial.run(&world, BEGINS_MS + away_ms..world.now_ms(), 0);
-            let useful_bytes = pages_passed(&trial) * world.pages[0].bytes.len() as u64;
+            let useful_bytes = pages_read(&trial) * world.pages[0].bytes.len() as u64;
             let wasted = 1.0 - useful_bytes as f64 / trial.link.carried_bytes as f64;
             println!(
                 "{percent}%, away {away_ms} ms: {} pages, {wasted:.3} wasted",
-                pages_passed(&trial)
+                pages_read(&trial)
             );
             assert!(wasted < 0.1, "{percent}% after {away_ms} ms");
             assert!(
-                pages_passed(&trial) >= (percent.min(100) * (400_000 - away_ms) / 200_000) * 9 / 10
+                pages_read(&trial) >= (percent.min(100) * (400_000 - away_ms) / 200_000) * 9 / 10
             );
         }
     }
@@ -56,17 +56,11 @@ fn on_a_full_link_a_phone_still_leaves_a_paused_replica() {
             fault: Fault::Paused,
         });
         trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-        let is_page = |(_, event): &&(u64, Event)| matches!(event, Event::Page(_));
-        let times: Vec<u64> = trial
-            .events
-            .iter()
-            .filter(is_page)
-            .map(|(at_ms, _)| *at_ms)
-            .chain([world.now_ms()])
-            .collect();
+        let mut times = Vec::from_iter(trial.read_ms.values().copied().chain([world.now_ms()]));
+        times.sort_unstable();
         assert!(times.windows(2).all(|pair| pair[1] - pair[0] < 10_000));
         // The link carries 190 of the 200 pages, and the switch may cost 10.
-        assert!(pages_passed(&trial) >= 180);
+        assert!(pages_read(&trial) >= 180);
     }
 }
 

@@ -7,10 +7,19 @@ use lantern_protocol::RelayId;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     Dead,
+    /// Nothing answers.
     Paused,
+    /// Its machine takes connections, and nothing more comes.
+    Frozen,
     Busy,
     /// Gets no page after the fault begins, and does not say so.
     Stale,
+    /// The same, but it sends no ticks and says so when asked.
+    OutOfTouch,
+    /// Asks every phone to move.
+    Crowded,
+    /// Sends new pages, and none of the backlog that a feed asks for.
+    WithholdsBacklog,
     /// Gets every page this much late.
     Late {
         ms: u64,

@@ -1,5 +1,6 @@
 //! Light reads: what they deliver, and what each replica sees of them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lantern_notification::{Alert, CohortKey, Content, Priority};
@@ -80,8 +81,7 @@ fn an_alert_to_many_is_shown_within_ten_seconds_however_and_whenever_a_replica_f
     let replicas = world.local.directory.replicas(SHARD);
     for (seed, fault) in (0..).zip(FAULTS) {
         let mut trial = light_trial(&world, seed);
-        for sent in world.sent.values() {
-            let page = sent.page.unwrap();
+        for page in BTreeSet::from_iter(world.sent.values().map(|sent| sent.page.unwrap())) {
             let saved_ms = world.pages[page].saved_ms;
             let from_ms = saved_ms - 1 + trial.rng.random_range(0..6000);
             trial.spells.push(Spell {
@@ -472,7 +472,12 @@ fn away_until(back: usize, reads: Reads, detour_ms: u64) -> (Trial, [AlertId; 2]
 #[test]
 fn a_phone_that_returns_as_its_last_pages_are_pruned_shows_all_that_relays_still_hold() {
     let dozing = Light::dozing(Duration::from_secs(20));
-    for reads in [Reads::Light(Light::default()), Reads::Light(dozing)] {
+    for reads in [
+        Reads::Light(Light::default()),
+        Reads::Light(dozing),
+        Reads::Stream,
+        Reads::Poll,
+    ] {
         let backs = [560, 600, 680, 700, 710, 900];
         for (back, detour_ms) in backs.into_iter().flat_map(|back| [(back, 0), (back, 700)]) {
             let (trial, sent, end_ms) = away_until(back, reads, detour_ms);

@@ -9,6 +9,7 @@ mod enrolments;
 mod faults;
 mod light;
 mod network;
+mod relays;
 mod replicas;
 mod scenarios;
 mod schedules;
@@ -16,6 +17,7 @@ mod storage;
 mod world;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -28,6 +30,7 @@ use crate::clock::Moment;
 use crate::keeper::{Record, State};
 use crate::pool::Pool;
 use crate::reader::{Means, Reader};
+use crate::report::Report;
 use crate::{AlertId, Event, Reads};
 use faults::Spell;
 use network::{Link, Request, Simulated, Wires};
@@ -42,10 +45,14 @@ struct Trial {
     spells: Vec<Spell>,
     phone_ahead_ms: i64,
     first_held: u64,
+    /// When the phone moves to another network.
+    moves_ms: Option<u64>,
     link: Link,
     /// With their true times.
     events: Vec<(u64, Event)>,
     requests: Vec<Request>,
+    /// When each page first reached the keeper, in order or early.
+    read_ms: BTreeMap<u64, u64>,
 }
 
 /// On a phone that is never restarted, and whose clock is `ahead_ms` fast.
@@ -72,21 +79,23 @@ impl Trial {
             spells: Vec::new(),
             phone_ahead_ms: 0,
             first_held: 0,
+            moves_ms: None,
             link: Link::default(),
             events: Vec::new(),
             requests: Vec::new(),
+            read_ms: BTreeMap::new(),
         }
     }
 
     /// Runs the phone until it crashes, which loses the last `unstored_ms` of what it had read.
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
         let (mut true_ms, ahead_ms) = (online.start, self.phone_ahead_ms);
-        let wires = Rc::new(RefCell::new(self.wires(world)));
+        let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
         let means = Means {
             reads: self.reads,
             cached: false,
             network: Box::new(Simulated(wires.clone())),
-            rng: StdRng::seed_from_u64(self.rng.random()),
+            rng: Box::new(StdRng::seed_from_u64(self.rng.random())),
             pool: Pool::NONE,
         };
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
@@ -94,6 +103,9 @@ impl Trial {
         while true_ms < online.end {
             let now = skewed(true_ms, ahead_ms);
             wires.borrow_mut().now_ms = true_ms;
+            if self.moves_ms.take_if(|at_ms| *at_ms <= true_ms).is_some() {
+                reader.change_network();
+            }
             let (reports, wake_ms) = reader.step(now.wall_ms);
             assert!(wake_ms > now.wall_ms, "the reader spins");
             let mut events = Vec::new();
@@ -101,6 +113,11 @@ impl Trial {
                 .into_iter()
                 .filter(|_| true_ms + unstored_ms <= online.end)
             {
+                if let Report::Pages(pages) | Report::Preview(pages) = &report {
+                    for page in pages {
+                        (self.read_ms.entry(page.header().number.0)).or_insert(true_ms);
+                    }
+                }
                 self.state.apply(report, now, &mut events).unwrap();
             }
             (self.events).extend(events.into_iter().map(|event| (true_ms, event)));
@@ -115,7 +132,7 @@ impl Trial {
         self.state.record.may_be_ahead = false;
     }
 
-    fn wires(&mut self, world: &World) -> Wires {
+    fn wires(&mut self, world: &World, until_ms: u64) -> Wires {
         let replicas = Replicas {
             pages: world.pages.clone(),
             directories: world.directories.clone(),
@@ -124,6 +141,7 @@ impl Trial {
             first: self.first_held,
             prunes: self.link.prunes,
             made_up: std::mem::take(&mut self.link.made_up),
+            until_ms,
             at_ms: 0,
             answer: Default::default(),
             introduction: None,

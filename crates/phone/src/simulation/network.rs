@@ -13,7 +13,8 @@ use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
 use crate::error::Trouble;
 use crate::transport::{self, Connection, Network, Piece};
 
-const HANDSHAKE_BYTES: usize = 2000;
+const SYN_ACK_BYTES: usize = 60;
+const HANDSHAKE_BYTES: usize = 1940;
 const SEGMENT_BYTES: usize = 1448;
 
 /// The phone's share of the relays' uplinks, which is the same at all of them.
@@ -31,6 +32,8 @@ pub struct Link {
     pub carried_bytes: u64,
     /// Whole pages that reached the phone.
     pub page_count: usize,
+    /// The relay that sent each of those, and when.
+    pub senders: Vec<(u64, RelayId)>,
     /// When each connection was opened, and to whom.
     pub dials: Vec<(u64, RelayId)>,
 }
@@ -144,6 +147,7 @@ impl Connection for Wire {
             let is_heard = !matches!(self.answer[0].1, Part::Silence | Part::Fails(_));
             if is_heard && self.received_bytes == 0 {
                 (self.answer).push_front((at_ms, Part::Overhead(HANDSHAKE_BYTES)));
+                (self.answer).push_front((at_ms, Part::Overhead(SYN_ACK_BYTES)));
             }
         }
         while let Some((at_ms, part)) = self.answer.front_mut() {
@@ -171,7 +175,10 @@ impl Connection for Wire {
             }
             self.segment_ms = None;
             self.received_bytes += segment as u64;
-            wires.link.page_count += usize::from(matches!(part, Part::Page(_)) && segment == left);
+            if matches!(part, Part::Page(_)) && segment == left {
+                wires.link.page_count += 1;
+                wires.link.senders.push((wires.now_ms, self.relay));
+            }
             match part {
                 Part::Overhead(bytes) => *bytes -= segment,
                 Part::Bytes(bytes) | Part::Page(bytes) => {
@@ -183,7 +190,7 @@ impl Connection for Wire {
         Ok(None)
     }
 
-    fn received_bytes(&self) -> u64 {
+    fn signs_of_life(&self) -> u64 {
         self.received_bytes
     }
 }

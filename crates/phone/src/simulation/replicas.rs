@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lantern_protocol::feed::{self, RECENT_PAGES, Signal};
 use lantern_protocol::light::{
     Ask, Introduction, Key, Prepared, Query, Refused, Reply, Share, Ticket,
 };
@@ -16,7 +17,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::faults::{Fault, Spell};
-use super::world::Published;
+use super::world::{Published, SHARD};
 use crate::error::Trouble;
 
 pub const ROUND_TRIP_MS: u64 = 60;
@@ -35,6 +36,8 @@ pub struct Replicas {
     pub prunes: bool,
     /// Until they are found out, replicas answer from these pages unless asked for a certificate.
     pub made_up: Vec<Arc<Prepared>>,
+    /// The end of the run, up to which feeds are laid out.
+    pub until_ms: u64,
     /// How far the answer in hand has got, and its parts so far.
     pub at_ms: u64,
     pub answer: Answer,
@@ -65,11 +68,15 @@ impl Replicas {
                 return [(at_ms, Part::Fails(io::ErrorKind::ConnectionRefused))].into();
             }
             (Some(Fault::Paused), _) => return [(at_ms, Part::Silence)].into(),
+            (Some(Fault::Frozen), _) => {
+                return [(at_ms, Part::Overhead(1)), (at_ms, Part::Silence)].into();
+            }
             (Some(Fault::Busy), _) => Err(Trouble::Busy(Duration::from_secs(1))),
             (_, None) => {
                 (self.answer).push_back((at_ms, Part::Overhead(RESPONSE_HEAD_BYTES)));
                 self.get(relay, path)
             }
+            (_, Some(_)) if !self.is_replica(relay) => Err(Trouble::Status(404)),
             (_, Some(ask)) => self.reply(relay, ask).map(|reply| {
                 let reply = postcard::to_stdvec(&reply).unwrap();
                 self.push(relay, self.at_ms, reply.into(), Part::Bytes);
@@ -100,7 +107,7 @@ impl Replicas {
             return saved_ms;
         };
         during.end.min(match fault {
-            Fault::Stale | Fault::Paused => u64::MAX,
+            Fault::Stale | Fault::Paused | Fault::Frozen | Fault::OutOfTouch => u64::MAX,
             Fault::Late { ms } => saved_ms + ms,
             Fault::Trickles => 2 * saved_ms - during.start,
             _ => saved_ms,
@@ -108,15 +115,86 @@ impl Replicas {
     }
 
     fn held(&self, relay: RelayId) -> Range<u64> {
-        // No fault holds a page back for longer than this.
-        let long_ago_ms = self.at_ms - 120_000;
+        let spell = self.spell(relay, self.at_ms);
+        let long_ago_ms = spell.map_or(self.at_ms, |spell| spell.during.start);
         let sure = self
             .pages
             .partition_point(|page| page.saved_ms < long_ago_ms) as u64;
         let missing = (sure..).find(|page| self.arrival_ms(relay, *page) > self.at_ms);
         let (next, settings) = (missing.unwrap(), &self.directories.latest().settings);
         let kept = settings.retention_rounds.filter(|_| self.prunes);
-        kept.map_or(self.first, |pages| next.saturating_sub(pages + 1))..next
+        let first = kept.map_or(self.first, |pages| next.saturating_sub(pages + 1));
+        match self.is_replica(relay) {
+            true => first..next,
+            false => first.max(next.saturating_sub(RECENT_PAGES))..next,
+        }
+    }
+
+    fn is_replica(&self, relay: RelayId) -> bool {
+        self.directories.latest().replicas(SHARD).contains(&relay)
+    }
+
+    /// As the relay tells it.
+    fn claimed(&self, relay: RelayId) -> Range<u64> {
+        let held = self.held(relay);
+        match self.fault(relay, self.at_ms) {
+            Some(Fault::ClaimsPruning) => held.end.saturating_sub(1)..held.end,
+            Some(Fault::ClaimsMorePages) => held.start..u64::MAX,
+            _ => held,
+        }
+    }
+
+    /// The backlog is sent at once, unless the relay withholds it.
+    fn feed(&mut self, relay: RelayId, asked: &feed::Request) {
+        let (now_ms, held, claimed) = (self.at_ms, self.held(relay), self.claimed(relay));
+        let first = claimed.start.max(held.end.saturating_sub(RECENT_PAGES));
+        let start = (held.end.saturating_sub(asked.newest).max(first)).max(asked.from.unwrap_or(0));
+        self.signal(
+            relay,
+            now_ms,
+            Signal::Start {
+                first,
+                next: claimed.end,
+            },
+        );
+        self.push_pages(relay, start..held.end, 0);
+        if self.fault(relay, now_ms) != Some(Fault::WithholdsBacklog) {
+            let skipped = asked.from.unwrap_or(start)..start;
+            let backlog = skipped.rev().chain(asked.back.clone().rev());
+            for page in backlog
+                .take_while(|page| *page >= first)
+                .filter(|page| *page < held.end)
+            {
+                self.push_pages(relay, page..page + 1, 0);
+            }
+        }
+        let tick_ms = feed::tick_after_ms(&self.directories.latest().settings);
+        let (mut next, mut last_ms, mut has_asked_to_move) = (held.end, now_ms, false);
+        while last_ms < self.until_ms {
+            let at_ms = self
+                .arrival_ms(relay, next)
+                .clamp(last_ms, last_ms + tick_ms);
+            let fault = self.fault(relay, at_ms);
+            if self.arrival_ms(relay, next) <= at_ms {
+                let skip = if next > start { CONTEXT_BYTES } else { 0 };
+                self.push_pages(relay, next.max(start)..next + 1, skip);
+                next += 1;
+            } else if !matches!(
+                fault,
+                Some(Fault::Paused | Fault::Frozen | Fault::OutOfTouch)
+            ) {
+                self.signal(relay, at_ms, Signal::Tick { next });
+            }
+            if fault == Some(Fault::Crowded) && !std::mem::replace(&mut has_asked_to_move, true) {
+                self.signal(relay, at_ms, Signal::Move);
+            }
+            last_ms = at_ms;
+        }
+        self.answer.push_back((now_ms, Part::Silence));
+    }
+
+    fn signal(&mut self, relay: RelayId, at_ms: u64, signal: Signal) {
+        self.push(relay, at_ms, signal.encode().into(), Part::Bytes);
     }
 
     fn push(&mut self, relay: RelayId, at_ms: u64, bytes: Bytes, whole: fn(Bytes) -> Part) {
@@ -164,8 +242,9 @@ impl Replicas {
         let (now_ms, held) = (self.at_ms, self.held(relay));
         let words: Vec<&str> = path.split(['/', '?', '&', '=']).skip(2).collect();
         let number = |word: &str| word.parse::<u64>().unwrap();
+        let gone = if self.is_replica(relay) { 410 } else { 404 };
         let kept = |word: &str| match number(word) {
-            page if page < held.start => Err(Trouble::Status(410)),
+            page if page < held.start => Err(Trouble::Status(gone)),
             page => Ok(page),
         };
         match words[..] {
@@ -189,24 +268,34 @@ impl Replicas {
                 );
             }
             ["buckets", _, "head"] => {
-                let (first, next) = match self.fault(relay, now_ms) {
-                    Some(Fault::ClaimsPruning) => (held.end.saturating_sub(1), held.end),
-                    Some(Fault::ClaimsMorePages) => (held.start, u64::MAX),
-                    _ => (held.start, held.end),
+                let Range { start, end } = self.claimed(relay);
+                let current = self.fault(relay, now_ms) != Some(Fault::OutOfTouch);
+                let head = format!(r#"{{"first":{start},"next":{end},"current":{current}}}"#);
+                self.push(relay, now_ms, head.into(), Part::Bytes);
+            }
+            ["buckets", _, "feed", "newest", newest, ref rest @ ..] => {
+                let value = |name| rest.chunks(2).find(|it| it[0] == name).map(|it| it[1]);
+                let back = value("back").and_then(|back| back.split_once('-'));
+                let asked = feed::Request {
+                    from: value("from").map(number),
+                    newest: number(newest),
+                    back: back.map_or(0..0, |(from, to)| number(from)..number(to)),
                 };
-                self.push(
-                    relay,
-                    now_ms,
-                    format!(r#"{{"first":{first},"next":{next}}}"#).into(),
-                    Part::Bytes,
-                );
+                self.feed(relay, &asked);
             }
-            ["buckets", _, "stream", "from", from, "chained", "1"] => {
-                self.push_pages(relay, kept(from)?..u64::MAX, CONTEXT_BYTES);
-                self.answer.push_back((now_ms, Part::Silence));
-            }
-            ["buckets", _, "pages", page] if number(page) < self.pages.len() as u64 => {
-                self.push_pages(relay, kept(page)?..number(page) + 1, 0);
+            ["buckets", _, "pages", page] => {
+                let limit_ms = now_ms + 2 * self.directories.latest().settings.page_gap_ms();
+                if self.arrival_ms(relay, kept(page)?) > limit_ms {
+                    self.at_ms = limit_ms;
+                    if matches!(
+                        self.fault(relay, limit_ms),
+                        Some(Fault::Paused | Fault::Frozen)
+                    ) {
+                        self.answer.push_back((limit_ms, Part::Silence));
+                    }
+                    return Err(Trouble::Status(404));
+                }
+                self.push_pages(relay, number(page)..number(page) + 1, 0);
             }
             ["buckets", _, "pages", "from", from, "count", count] if number(from) < held.end => {
                 let count = number(count).min(self.rng.random_range(1..50));
@@ -249,7 +338,7 @@ impl Replicas {
         self.at_ms += ROUND_TRIP_MS;
         match self.fault(partner, self.at_ms) {
             Some(Fault::Dead | Fault::Busy) => Err(Trouble::Status(502)),
-            Some(Fault::Paused | Fault::Cuts) => {
+            Some(Fault::Paused | Fault::Frozen | Fault::Cuts) => {
                 self.at_ms += PARTNER_MS;
                 Err(Trouble::Status(502))
             }

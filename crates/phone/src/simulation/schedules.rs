@@ -9,13 +9,13 @@ use rand::seq::IndexedRandom;
 
 use super::Trial;
 use super::faults::{Fault, Spell};
-use super::world::{BEGINS_MS, SHARD, World};
+use super::world::{BEGINS_MS, World};
 use crate::{Event, Light, Reads};
 
 const ROUNDS: usize = 200;
 const SEEDS_PER_WORLD: u64 = 20;
 const PROMISED_MS: u64 = 10_000;
-pub const FAULTS: [Fault; 12] = [
+pub const FAULTS: [Fault; 16] = [
     Fault::Dead,
     Fault::Paused,
     Fault::Busy,
@@ -28,24 +28,28 @@ pub const FAULTS: [Fault; 12] = [
     Fault::SkipsAPage,
     Fault::ClaimsPruning,
     Fault::ClaimsMorePages,
+    Fault::Frozen,
+    Fault::OutOfTouch,
+    Fault::Crowded,
+    Fault::WithholdsBacklog,
 ];
 
 pub struct Schedule {
     pub trial: Trial,
-    /// No replica can be trusted to answer.
+    /// No relay can be trusted to answer.
     outage: Range<u64>,
     online: Vec<Range<u64>>,
 }
 
 impl Schedule {
-    /// Changing pairs of replicas misbehave, and all five for one stretch.
+    /// Changing pairs of relays misbehave, and all six for one stretch.
     pub fn draw(world: &World, seed: u64) -> Self {
         let mut trial = Trial::new(world, seed);
         let rng = &mut trial.rng;
         let outage_ms = rng.random_range(BEGINS_MS..world.now_ms() - 100_000);
         let outage = outage_ms..outage_ms + rng.random_range(0..60_000);
-        let replicas = world.local.directory.replicas(SHARD);
-        for &relay in replicas {
+        let relays = Vec::from_iter(world.local.directory.relays.iter().map(|relay| relay.id));
+        for &relay in &relays {
             let fault = *[Fault::Dead, Fault::Paused, Fault::Busy]
                 .choose(rng)
                 .unwrap();
@@ -59,7 +63,7 @@ impl Schedule {
         while at_ms < world.now_ms() {
             let during = at_ms..at_ms + rng.random_range(1000..40_000);
             at_ms = during.end + PROMISED_MS;
-            for &relay in replicas.sample(rng, 2) {
+            for &relay in relays.sample(rng, 2) {
                 let (during, fault) = (during.clone(), *FAULTS.choose(rng).unwrap());
                 trial.spells.push(Spell {
                     relay,

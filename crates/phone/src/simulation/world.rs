@@ -59,12 +59,16 @@ pub struct Sent {
 
 impl World {
     pub fn new(seed: u64, adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::with_relays(6, seed, adjust)
+    }
+
+    pub fn with_relays(relays: u16, seed: u64, adjust: impl FnOnce(&mut Settings)) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let mut settings = Settings::sized_for(6, 1);
+        let mut settings = Settings::sized_for(relays, 1);
         (settings.buckets, settings.shards, settings.pace) = (1, 1, 4);
         settings.set_columns(RecordFormat::Short, 224);
         adjust(&mut settings);
-        let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); 6];
+        let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); relays.into()];
         let local = founding::local(settings.clone(), &addresses, &[1], &mut rng).unwrap();
         let key = MemberKey::generate(&mut rng);
         let device = SigningKey::from_bytes(local.organizers[0].seed());

@@ -63,12 +63,19 @@ impl Default for Progress {
 }
 
 impl Reading {
-    /// One visit. `Ok` means that any failure has been dealt with.
-    pub(super) async fn read_light(
-        &mut self,
-        light: Light,
-        progress: &mut Progress,
-    ) -> Result<(), Trouble> {
+    pub(super) async fn visit_lightly(&mut self, light: Light, progress: &mut Progress) {
+        self.begin_visit().await;
+        let outcome = match self.read_light(light, progress).await {
+            Err(Trouble::NeedsDirectory(version)) => self.fetch_directories(version).await,
+            outcome => outcome,
+        };
+        if let Err(trouble) = outcome {
+            self.leave(self.source, trouble).await;
+        }
+    }
+
+    /// `Ok` means that any failure has been dealt with.
+    async fn read_light(&mut self, light: Light, progress: &mut Progress) -> Result<(), Trouble> {
         let head = self.find_start(light, progress).await?;
         progress.reach.iter_mut().for_each(Reach::begin_visit);
         let mut blamed = match self.meet().await {
@@ -97,7 +104,7 @@ impl Reading {
         pairing: &mut Pairing,
     ) -> Result<Vec<(Source, Trouble)>, Trouble> {
         let mut in_a_row = light.ticks_in_a_row();
-        while self.now_ms() < pairing.ends_ms {
+        while self.now_ms() < pairing.ends_ms && !self.clock.has_new_network.get() {
             let plan = self.plan(light, head, progress);
             let (reach, began_ms) = (&mut progress.reach[plan.track as usize], self.now_ms());
             progress.step_pages = (plan.pages / 2).max(MAX_RUN_PAGES);
@@ -123,7 +130,9 @@ impl Reading {
                 }
                 return Err(Trouble::Stale);
             }
-            self.report_if_level();
+            if !self.is_behind_source() {
+                self.report_if_level();
+            }
             in_a_row = in_a_row.saturating_sub(1);
             if plan.track == Track::InOrder && reach.owed_ticks == 0 && in_a_row == 0 {
                 if !self.await_tick(light, progress).await || self.must_check_clock_again() {
@@ -144,10 +153,15 @@ impl Reading {
         if self.cursor.is_none() || head.first > reach.first().unwrap_or(self.next()) {
             self.allow(ANSWER_MS);
             self.preview(head).await?;
+            // An old page would start the phone needlessly far back.
+            if self.cursor.is_none() && self.is_overdue() && !self.congestion.is_suspected() {
+                return Err(Trouble::Stale);
+            }
             self.place()?;
-            match reach.first().is_some() && head.first <= self.next() {
-                true => self.check_pruning(head).await?,
-                false => self.skip_pruned(head).await?,
+            if head.first > reach.first().unwrap_or(self.next()) {
+                let (oldest, outcome) = self.fetch(head.first, 1).await;
+                outcome?;
+                self.skip_to(oldest[0].header())?;
             }
             reach.forget_before(head.first);
         }

@@ -55,7 +55,7 @@ impl Reading {
             Source::Cache => None,
         };
         let outside = |source| cooperative(source) != cooperative(self.source);
-        let best = self.rotation.best(self.now_ms(), outside);
+        let best = (self.order).best(self.now_ms(), |it| it.is_replica && outside(it.source));
         let Some((source @ Source::Relay(partner), rested_ms)) = best else {
             return Err(Blame::one(self.source, Trouble::NoPartner));
         };

@@ -1,0 +1,229 @@
+//! One source of new pages: a relay's feed, or requests for one page after another that act as one.
+
+use std::io::{self, ErrorKind};
+use std::task::{Poll, ready};
+
+use lantern_protocol::feed::{self, Signal};
+use lantern_protocol::{CertifiedPage, Settings, page};
+
+use crate::chain::{Cursor, VerifiedPage};
+use crate::error::Trouble;
+use crate::line::Line;
+use crate::reader::visit::Reading;
+use crate::transport::{Fed, Head, Source};
+
+/// With the 300 ms that a relay waits before it ticks, 1 s after a page was due.
+const TICK_GRACE_MS: u64 = 700;
+/// A poll gets no tick, so it outwaits a lost round.
+const POLL_GRACE_MS: u64 = 2700;
+/// The least time from one poll to the next for the same page.
+const POLL_AGAIN_MS: u64 = 1000;
+/// What a feed that has just answered gets before lateness counts against it.
+pub(super) const NEW_FEED_MS: u64 = 2500;
+/// With its header and certificate.
+const MAX_PAGE_BYTES: usize = Settings::MAX_PAGE_COLUMN_BYTES + (64 << 10);
+
+pub(super) struct Feed {
+    pub source: Source,
+    /// Absent only while a request is being made.
+    line: Option<Line>,
+    asked: feed::Request,
+    way: Way,
+    pub opened_ms: u64,
+    /// The page that is still to come, as the source last said or showed. `None` until it answers.
+    pub next: Option<u64>,
+    started_ms: u64,
+    was_last_a_page: bool,
+    /// When its last signal came.
+    pub signal_ms: u64,
+    /// No earlier page will come.
+    first: u64,
+    /// After the highest page that it sent, with that page's width.
+    highest: Option<(Cursor, u16)>,
+    lowest: u64,
+    /// It is to take over as soon as it answers, from a feed that still works.
+    pub is_successor: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Way {
+    Pushed,
+    AskedHead,
+    WillAsk { page: u64, at_ms: u64 },
+    Asked { page: u64 },
+}
+
+impl Feed {
+    pub fn open(
+        reading: &mut Reading,
+        (source, kept): (Source, Option<Line>),
+        asked: feed::Request,
+        polls: bool,
+    ) -> Self {
+        let (way, path) = match polls {
+            true => (Way::AskedHead, "head".to_owned()),
+            false => (Way::Pushed, format!("feed?{asked}")),
+        };
+        Self {
+            source,
+            line: Some(reading.get_on(kept, source, &path)),
+            asked,
+            way,
+            opened_ms: reading.now_ms(),
+            next: None,
+            started_ms: 0,
+            was_last_a_page: false,
+            signal_ms: 0,
+            first: u64::MAX,
+            highest: None,
+            lowest: u64::MAX,
+            is_successor: false,
+        }
+    }
+
+    pub fn line(&self) -> &Line {
+        self.line.as_ref().expect("a feed has a line")
+    }
+
+    pub fn close(self, reading: &mut Reading) {
+        (self.line.into_iter()).for_each(|line| reading.lines.put_back(self.source, line));
+    }
+
+    /// How long a feed that works can go without a byte.
+    pub fn usual_silence_ms(&self, settings: &Settings) -> u64 {
+        match self.way {
+            Way::Pushed => feed::tick_after_ms(settings) + TICK_GRACE_MS,
+            _ if self.is_sending_pages() => settings.page_gap_ms() + POLL_GRACE_MS,
+            _ => 2 * settings.page_gap_ms() + TICK_GRACE_MS,
+        }
+    }
+
+    /// Whether it has yet to have the time to show its pages.
+    pub fn is_new(&self, reading: &Reading) -> bool {
+        self.highest.is_none() && !reading.clock.has_come(self.started_ms + NEW_FEED_MS)
+    }
+
+    /// Whether a page, or part of one, has come since its last signal.
+    pub fn is_sending_pages(&self) -> bool {
+        self.next.is_some() && (self.was_last_a_page || self.line().is_within_item)
+    }
+
+    /// Whether it is a poll that has waited for as long as a feed takes to tick.
+    pub fn would_have_ticked(&self, reading: &Reading) -> bool {
+        let tick_ms = self.line().active_ms() + feed::tick_after_ms(reading.settings());
+        !matches!(self.way, Way::Pushed) && reading.clock.has_come(tick_ms)
+    }
+
+    /// Whether this page of the backlog is still to come, while `top` is the newest's successor.
+    pub fn owes(&self, page: u64, top: u64) -> bool {
+        let was_asked =
+            self.asked.from.is_some_and(|from| from <= page) || self.asked.back.contains(&page);
+        let is_kept = page >= self.first.max(top.saturating_sub(feed::RECENT_PAGES));
+        matches!(self.way, Way::Pushed) && was_asked && is_kept && page < self.lowest
+    }
+
+    /// `in_order` keeps a poll from skipping to the newest pages.
+    pub fn read(&mut self, reading: &mut Reading, in_order: bool) -> Poll<Result<Fed, Trouble>> {
+        let fed = ready!(self.next_frame(reading, in_order))?;
+        match (&fed, self.next) {
+            (Fed::Signal(Signal::Start { first, next }), None) => {
+                (self.first, self.next, self.started_ms) = (*first, Some(*next), reading.now_ms());
+            }
+            (_, None) | (Fed::Signal(Signal::Start { .. }), _) => Err(Trouble::Malformed)?,
+            (Fed::Signal(Signal::Tick { next }), _) => self.next = Some(*next),
+            _ => {}
+        }
+        self.was_last_a_page = matches!(fed, Fed::Page(_));
+        if !self.was_last_a_page {
+            self.signal_ms = reading.now_ms();
+        }
+        Poll::Ready(Ok(fed))
+    }
+
+    /// New pages must come in order, and the backlog in reverse.
+    pub fn note(&mut self, page: &VerifiedPage) -> Result<(), Trouble> {
+        let number = page.header().number;
+        match self.highest {
+            Some((after, _)) if number != after.next => match number.0 < self.lowest {
+                true => {}
+                false => return Err(Trouble::WrongPage),
+            },
+            _ => {
+                self.highest = Some((
+                    Cursor::after(page.link()),
+                    page.certified().page.column_bytes,
+                ))
+            }
+        }
+        self.lowest = self.lowest.min(number.0);
+        // A source that claimed pages which it does not have would never let the phone be current.
+        let claimed = self
+            .next
+            .unwrap_or(0)
+            .min(self.highest_next() + feed::MAX_NEWEST);
+        self.next = Some(claimed.max(number.next().0));
+        Ok(())
+    }
+
+    fn highest_next(&self) -> u64 {
+        self.highest.map_or(0, |(after, _)| after.next.0)
+    }
+
+    fn next_frame(&mut self, reading: &mut Reading, in_order: bool) -> Poll<Result<Fed, Trouble>> {
+        if let Way::WillAsk { page, at_ms } = self.way {
+            if !reading.clock.has_come(at_ms) {
+                return Poll::Pending;
+            }
+            let line = reading.get_on(self.line.take(), self.source, &format!("pages/{page}"));
+            (self.line, self.way) = (Some(line), Way::Asked { page });
+        }
+        let (now_ms, highest) = (reading.now_ms(), self.highest);
+        let line = self.line.as_mut().expect("a feed has a line");
+        Poll::Ready(Ok(match self.way {
+            Way::Pushed | Way::WillAsk { .. } => {
+                // A forked page that leaves this out fails its certificate.
+                let context = || {
+                    let (after, column_bytes) = highest?;
+                    Some(page::context(
+                        reading.bucket,
+                        after.next,
+                        column_bytes,
+                        &after.previous?,
+                    ))
+                };
+                ready!(line.fed(context, now_ms))?
+                    .ok_or(io::Error::from(ErrorKind::UnexpectedEof))?
+            }
+            Way::AskedHead => {
+                let Head { first, next } =
+                    Head::parse(&ready!(line.body(Head::MAX_BYTES, now_ms))?)?;
+                let newest = next.saturating_sub(self.asked.newest).max(first);
+                let page = match self.asked.from {
+                    Some(from) if in_order || from > newest => from,
+                    _ => newest,
+                };
+                self.way = Way::WillAsk { page, at_ms: 0 };
+                Fed::Signal(Signal::Start { first, next })
+            }
+            Way::Asked { page } => match ready!(line.body(MAX_PAGE_BYTES, now_ms)) {
+                Err(Trouble::Status(404)) if Some(page) >= self.next => {
+                    let at_ms = line.asked_ms + POLL_AGAIN_MS;
+                    self.way = Way::WillAsk { page, at_ms };
+                    let next = self.next.unwrap_or(page);
+                    Fed::Signal(Signal::Tick { next })
+                }
+                body => {
+                    let got = CertifiedPage::decode(body?.into())?;
+                    if got.page.header.number.0 != page {
+                        Err(Trouble::WrongPage)?;
+                    }
+                    self.way = Way::WillAsk {
+                        page: page + 1,
+                        at_ms: 0,
+                    };
+                    Fed::Page(got)
+                }
+            },
+        }))
+    }
+}

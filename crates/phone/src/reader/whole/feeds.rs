@@ -1,0 +1,321 @@
+//! Whom to dial for new pages, and when.
+//!
+//! The phone has one feed, and never gives it up for a guess. When that one is silent it dials the
+//! next relay too, and then the next, and keeps whichever first brings a page.
+
+use std::ops::Range;
+
+use lantern_protocol::Round;
+use lantern_protocol::feed::{self, MAX_NEWEST};
+use rand::RngExt;
+
+use super::backoff::Backoff;
+use super::feed::Feed;
+use super::held::Held;
+use super::patience::Patience;
+use crate::error::Trouble;
+use crate::line::Line;
+use crate::options::Reads;
+use crate::reader::lines::timed_out;
+use crate::reader::visit::Reading;
+use crate::transport::Source;
+
+/// What a dial has to itself before the next is made too. It doubles from the third.
+const HEAD_START_MS: u64 = 700;
+/// The same once it has given a sign of life, so that a relay which is busy with handshakes is not
+/// sent more of them.
+const HANDSHAKE_MS: u64 = 2500;
+/// A dial that has not answered by then is given up.
+const GIVE_UP_MS: u64 = 10_000;
+const MAX_DIALS: usize = 4;
+/// For dials that fail, since the phone's own network may be down.
+const FAILURES: Backoff = Backoff::new(2, 300, 3000);
+/// For relays that answer and have nothing new. The shard is stalled, so the phone tours slowly.
+const TOUR: Backoff = Backoff::new(1, 10_000, 80_000);
+/// Between tries of a relay that is earlier in the order. Nine in ten come within a minute.
+const DRIFT_MS: Range<u64> = 20_000..80_000;
+/// A relay that fails this soon after it answered is not drifted back to for a while.
+const FLAPS_WITHIN_MS: u64 = 20_000;
+
+pub(super) struct Feeds {
+    /// Oldest first.
+    pub open: Vec<Feed>,
+    pub patience: Patience,
+    /// Since a feed last brought a page or a tick.
+    failures: Backoff,
+    /// Since the last new page.
+    tour: Backoff,
+    drift_ms: u64,
+    /// The feed is to be replaced, though it works.
+    pub must_move: bool,
+    has_had_answer: bool,
+    /// Whether a new page has come since the phone woke.
+    has_read: bool,
+}
+
+impl Feeds {
+    pub fn new(reading: &mut Reading) -> Self {
+        Self {
+            open: Vec::new(),
+            patience: Patience::default(),
+            failures: FAILURES,
+            tour: TOUR,
+            drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
+            must_move: false,
+            has_had_answer: false,
+            has_read: false,
+        }
+    }
+
+    pub fn answered(&self) -> impl Iterator<Item = &Feed> {
+        self.open.iter().filter(|feed| feed.next.is_some())
+    }
+
+    pub fn is_first_answer(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_had_answer, true)
+    }
+
+    /// Whether a phone that has just woken is still shaking hands with a relay that is alive.
+    pub fn are_connecting(&self, reading: &Reading) -> bool {
+        let is_alive = |feed: &Feed| {
+            feed.line().heard_ms > 0 && !reading.clock.has_come(self.silent_ms(feed, reading))
+        };
+        !self.has_had_answer && self.open.iter().any(is_alive)
+    }
+
+    /// Whether a feed is busy with pages, however late they are.
+    pub fn are_sending_pages(&self, reading: &Reading) -> bool {
+        let is_silent = |feed| reading.clock.has_come(self.silent_ms(feed, reading));
+        (self.answered()).any(|feed| {
+            feed.is_sending_pages() && !is_silent(feed) && !feed.would_have_ticked(reading)
+        })
+    }
+
+    pub fn fail(&mut self, reading: &mut Reading, feed: Feed, trouble: Trouble) {
+        self.failures.note_try(reading);
+        leave(reading, feed, trouble);
+    }
+
+    /// `feed`, which is not among those open, has just answered. Returns it unless it is of no use.
+    pub fn started(&mut self, reading: &mut Reading, feed: Feed, top: u64) -> Option<Feed> {
+        let next = feed.next.unwrap_or(0);
+        (self.patience)
+            .saw_handshake(reading.now_ms() - feed.opened_ms.max(feed.line().excused_ms));
+        // It may be about to get the newest page.
+        if feed.is_successor && next.saturating_add(1) < top {
+            self.fail(reading, feed, Trouble::Stale);
+            return None;
+        } else if feed.is_successor {
+            for old in self.open.drain(..) {
+                if self.must_move {
+                    (reading.order).failed(
+                        old.source,
+                        &Trouble::Stale,
+                        reading.now_ms(),
+                        &mut reading.rng,
+                    );
+                }
+                old.close(reading);
+            }
+            self.must_move = false;
+            return Some(feed);
+        }
+        if next <= top {
+            self.tour.note_try(reading);
+        }
+        let heard_ms = self.answered().map(|it| it.line().heard_ms).max();
+        self.leave_others(reading, |other| match other.next {
+            None => other.opened_ms < feed.opened_ms || other.line().heard_ms == 0,
+            Some(_) => Some(other.line().heard_ms) < heard_ms,
+        });
+        Some(feed)
+    }
+
+    /// `feed`, which is not among those open, has ticked, so those that were silent before are dead.
+    pub fn ticked(&mut self, reading: &mut Reading, feed: &Feed) {
+        self.failures.reset();
+        self.leave_others(reading, |other| {
+            other.next.is_some() && other.line().heard_ms < feed.opened_ms
+        });
+    }
+
+    /// `feed`, which is not among those open, has brought a page that is newer than any before.
+    pub fn won(&mut self, reading: &mut Reading, feed: &Feed, is_timely: bool) {
+        let is_rival = |other: &Feed| !other.is_successor && (is_timely || other.next <= feed.next);
+        if self.has_read
+            && (self.open.iter()).any(|it| is_rival(it) && it.opened_ms > feed.opened_ms)
+        {
+            self.patience.raised_false_alarm();
+        }
+        let is_later = |other: &mut Feed| is_rival(other) && other.opened_ms >= feed.opened_ms;
+        (self.open.extract_if(.., is_later)).for_each(|later| later.close(reading));
+        self.leave_others(reading, is_rival);
+        self.patience.saw_page(is_timely);
+        reading.order.forgive(reading.now_ms());
+        self.failures.reset();
+        self.tour.reset();
+        self.has_read = true;
+    }
+
+    fn leave_others(&mut self, reading: &mut Reading, is_left: impl Fn(&Feed) -> bool) {
+        for feed in Vec::from_iter(self.open.extract_if(.., |feed| is_left(feed))) {
+            let is_heard = feed.next.is_some() && feed.signal_ms + HANDSHAKE_MS > reading.now_ms();
+            leave(
+                reading,
+                feed,
+                if is_heard {
+                    Trouble::Stale
+                } else {
+                    timed_out()
+                },
+            );
+        }
+    }
+
+    /// `must_tour` is whether pages are long overdue, and no majority of the replicas explains it.
+    pub fn dial_if_due(&mut self, reading: &mut Reading, held: &Held, must_tour: bool) {
+        let has_hung = |feed: &Feed| {
+            let (line, is_dial) = (
+                feed.line(),
+                feed.next.is_none() && !feed.line().is_excused(),
+            );
+            is_dial
+                && reading
+                    .clock
+                    .has_come(feed.opened_ms.max(line.excused_ms) + GIVE_UP_MS)
+        };
+        if let Some(index) = self.open.iter().position(has_hung) {
+            let feed = self.open.remove(index);
+            self.fail(reading, feed, timed_out());
+        }
+        let is_hope = |feed: &&Feed| !must_tour || feed.next.is_none() || feed.is_new(reading);
+        let hopes = self.open.iter().filter(is_hope);
+        let silent_ms = hopes
+            .map(|feed| self.silent_ms(feed, reading))
+            .max()
+            .unwrap_or(0);
+        let tour_ms = self.answered().next().map_or(0, |_| self.tour.at_ms);
+        if reading
+            .clock
+            .has_come(silent_ms.max(tour_ms).max(self.failures.at_ms))
+        {
+            self.dial_next(reading, held, false);
+        } else if self.open.iter().all(|feed| feed.next.is_some()) {
+            self.replace_if_due(reading, held);
+        } else if self.must_move && self.has_stuck_successor(reading) {
+            self.dial_next(reading, held, true);
+        }
+    }
+
+    fn has_stuck_successor(&self, reading: &Reading) -> bool {
+        let dials = self.open.iter().filter(|feed| feed.next.is_none());
+        let silent_ms = dials.map(|feed| self.silent_ms(feed, reading)).max();
+        reading
+            .clock
+            .has_come(silent_ms.unwrap_or(0).max(self.failures.at_ms))
+    }
+
+    fn replace_if_due(&mut self, reading: &mut Reading, held: &Held) {
+        if self.must_move && reading.clock.has_come(self.failures.at_ms) {
+            self.dial_next(reading, held, true);
+        } else if reading.clock.has_come(self.drift_ms) {
+            self.drift_ms = reading.now_ms() + reading.rng.random_range(DRIFT_MS);
+            reading.list_sources();
+            if let [feed] = &self.open[..]
+                && held.is_empty()
+                && !reading.is_overdue()
+                && !self.patience.is_congested()
+                && let Some(better) = reading.order.better(feed.source, reading.now_ms())
+            {
+                self.dial(reading, held, (better, None)).is_successor = true;
+            }
+        }
+    }
+
+    fn dial_next(&mut self, reading: &mut Reading, held: &Held, is_successor: bool) {
+        reading.list_sources();
+        let is_free = |source| self.open.iter().all(|feed| feed.source != source);
+        let best = reading
+            .order
+            .best(reading.now_ms(), |it| is_free(it.source));
+        let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();
+        match best.filter(|_| dials < MAX_DIALS) {
+            Some((source, at_ms)) if reading.clock.has_come(at_ms) => {
+                self.dial(reading, held, (source, None)).is_successor = is_successor;
+            }
+            Some(_) => {}
+            None if is_successor => self.must_move = dials > 0,
+            None => {
+                let oldest_dial = self.open.iter().position(|feed| feed.next.is_none());
+                let index = oldest_dial.filter(|_| dials == MAX_DIALS).unwrap_or(0);
+                // With one source there is no other to try, so it keeps all the time that it may need.
+                if self.open[index].next.is_some() || dials > 1 {
+                    let feed = self.open.remove(index);
+                    self.fail(reading, feed, timed_out());
+                    self.dial_next(reading, held, false);
+                }
+            }
+        }
+    }
+
+    pub fn dial(
+        &mut self,
+        reading: &mut Reading,
+        held: &Held,
+        to: (Source, Option<Line>),
+    ) -> &mut Feed {
+        let dozes_on_cache = reading.cached && reading.reads != Reads::Stream;
+        let polls = reading.reads == Reads::Poll || dozes_on_cache || held.is_contradicted;
+        let request = self.request(reading, held);
+        self.open.push_mut(Feed::open(reading, to, request, polls))
+    }
+
+    fn request(&self, reading: &Reading, held: &Held) -> feed::Request {
+        let (settings, top) = (reading.settings(), held.top(reading));
+        let round = (reading.newest.map(|page| page.round.next())).or(reading
+            .anchor
+            .map(|cursor| cursor.round)
+            .filter(|round| *round > Round(0)));
+        let now = settings.round_at(reading.timetable.federation_ms(reading.now_ms()));
+        let lacking = round.map_or(u64::MAX, |round| now.0.saturating_sub(round.0));
+        let has_start = reading.cursor.is_some() || !held.is_empty();
+        // Only a page can show the time, and the next may be a whole interval away.
+        let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
+        let again =
+            u64::from(reading.must_check_clock() && lacking <= gap_rounds && !held.is_contradicted);
+        feed::Request {
+            from: has_start.then_some(top.saturating_sub(again)),
+            // These go ahead of other phones' backlogs, so a phone that was away takes only one.
+            newest: match has_start && (self.has_read || lacking < MAX_NEWEST) {
+                true => MAX_NEWEST,
+                false => 1,
+            },
+            back: held.gaps(reading).pop().unwrap_or_default(),
+        }
+    }
+
+    /// When the phone stops counting on this feed, unless more comes.
+    fn silent_ms(&self, feed: &Feed, reading: &Reading) -> u64 {
+        let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();
+        let line = feed.line();
+        let more_ms = self.patience.more_silence_ms();
+        match (feed.next, line.heard_ms) {
+            // A look-up or a proxy may be slow for one relay alone.
+            (None, _) if line.is_excused() => feed.opened_ms + HANDSHAKE_MS * dials as u64,
+            (None, 0) if !feed.is_successor && !self.patience.is_link_thin() => {
+                line.active_ms() + (HEAD_START_MS << u32::from(dials > 2))
+            }
+            (None, _) => line.active_ms() + HANDSHAKE_MS * dials.min(2) as u64 + more_ms,
+            (Some(_), _) => line.active_ms() + feed.usual_silence_ms(reading.settings()) + more_ms,
+        }
+    }
+}
+
+fn leave(reading: &mut Reading, feed: Feed, trouble: Trouble) {
+    let now_ms = reading.now_ms();
+    if feed.next.is_some() && now_ms < feed.opened_ms + FLAPS_WITHIN_MS {
+        reading.order.shun(feed.source, now_ms, &mut reading.rng);
+    }
+    reading.blame(feed.source, trouble);
+    feed.close(reading);
+}

@@ -1,0 +1,126 @@
+//! Pages that came before their turn, and the clock on which all pages go to the keeper.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::chain::VerifiedPage;
+use crate::error::Trouble;
+use crate::reader::visit::Reading;
+use crate::report::Report;
+use crate::transport::Source;
+
+/// 19 MB by default, and over two hours. If a backlog takes longer, the oldest are read again.
+const MAX_HELD_PAGES: usize = 4096;
+/// Pages move in batches on a clock, far slower than a phone can scan them. If they came as fast as
+/// the keeper took them, the time of a request would tell what the last batch held.
+const BATCH_EVERY_MS: u64 = 100;
+/// At the default pace, as many as a relay puts in one answer.
+pub(super) const BATCH_PAGES: u64 = 56;
+
+#[derive(Default)]
+pub(super) struct Held {
+    /// Past the cursor. The keeper has previewed them, and gets them again in order.
+    pages: BTreeMap<u64, (Source, VerifiedPage)>,
+    batch_ends_ms: u64,
+    batch_pages: u64,
+    /// A certified page did not extend the cursor. Until one does, pages are read only in order.
+    pub is_contradicted: bool,
+}
+
+impl Held {
+    /// The page after the newest that the phone has.
+    pub fn top(&self, reading: &Reading) -> u64 {
+        (self.pages.last_key_value()).map_or(reading.next(), |(number, _)| number + 1)
+    }
+
+    /// The runs of pages that are missing below the top, oldest first.
+    pub fn gaps(&self, reading: &Reading) -> Vec<Range<u64>> {
+        let mut next = reading.cursor.map_or(u64::MAX, |cursor| cursor.next.0);
+        let gap = |number: &u64| std::mem::replace(&mut next, number + 1)..*number;
+        let gaps = self
+            .pages
+            .keys()
+            .filter(|_| reading.cursor.is_some())
+            .map(gap);
+        gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// Whether the present batch has room for one more frame.
+    pub fn has_room(&mut self, reading: &Reading) -> bool {
+        if reading.now_ms() >= self.batch_ends_ms {
+            (self.batch_ends_ms, self.batch_pages) = (reading.now_ms() + BATCH_EVERY_MS, 0);
+        }
+        self.batch_pages < BATCH_PAGES || reading.clock.has_come(self.batch_ends_ms)
+    }
+
+    pub fn count_frame(&mut self) {
+        self.batch_pages += 1;
+    }
+
+    pub fn add(
+        &mut self,
+        reading: &mut Reading,
+        source: Source,
+        page: VerifiedPage,
+    ) -> Result<(), Trouble> {
+        let number = page.header().number.0;
+        if reading.cursor.is_some() && number == reading.next() {
+            self.pages.remove(&number);
+            return self.pass(reading, page);
+        } else if number < reading.next() || self.is_contradicted {
+            return Ok(());
+        }
+        let is_new = self.pages.insert(number, (source, page.clone())).is_none();
+        // Pages before the keeper's cursor only fill its look-back. Their alerts may have been deleted.
+        if is_new && reading.anchor.is_none_or(|it| it.next.0 <= number) {
+            reading.report(Report::Preview(vec![page]));
+        }
+        if self.pages.len() > MAX_HELD_PAGES {
+            self.pages.pop_first();
+        }
+        Ok(())
+    }
+
+    /// Moves the cursor across the pages whose turn has come. A failure names the source to blame.
+    pub fn release(&mut self, reading: &mut Reading) -> Result<(), (Source, Trouble)> {
+        while let Some(cursor) = reading.cursor
+            && (self.pages.first_key_value()).is_some_and(|(number, _)| *number <= cursor.next.0)
+            && self.has_room(reading)
+            && let Some((_, (source, page))) = self.pages.pop_first()
+        {
+            self.count_frame();
+            (self.add(reading, source, page)).map_err(|trouble| (source, trouble))?;
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self, reading: &mut Reading, page: VerifiedPage) -> Result<(), Trouble> {
+        let Some(mut cursor) = reading.cursor else {
+            return Ok(());
+        };
+        let extended = reading.extend(&mut cursor, page.link());
+        self.is_contradicted = extended.is_err();
+        match extended {
+            Ok(()) => {
+                reading.cursor = Some(cursor);
+                reading.report(Report::Pages(vec![page]));
+                return Ok(());
+            }
+            Err(Trouble::Forked) => {
+                reading.report(Report::Contradiction(page));
+                // Pages that were read again may be of the other branch.
+                reading.cursor = reading
+                    .anchor
+                    .filter(|it| it.next == cursor.next)
+                    .or(reading.cursor);
+            }
+            Err(_) => {}
+        }
+        self.pages.clear();
+        extended
+    }
+}

@@ -1,0 +1,331 @@
+//! Whole-bucket reads: the newest pages first, from any relay, and the cursor behind them in order.
+//!
+//! Each pass takes what the connections have, and then decides whom to ask:
+//!
+//! | Part | Asks | When |
+//! | --- | --- | --- |
+//! | [`feeds`] | Any relay, for new pages and the recent backlog | Always |
+//! | [`pull`] | A replica, for the rest of the backlog | No feed owes it |
+//! | [`watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue |
+
+mod backoff;
+mod feed;
+mod feeds;
+mod held;
+mod patience;
+mod pull;
+mod watch;
+
+use std::task::Poll;
+
+use lantern_protocol::feed::{MAX_NEWEST, Signal};
+use lantern_protocol::{CertifiedPage, Round};
+
+use super::start::RECHECK_MS;
+use super::visit::Reading;
+use crate::error::Trouble;
+use crate::options::Reads;
+use crate::transport::{Fed, Source};
+use backoff::Backoff;
+use feed::{Feed, NEW_FEED_MS};
+use feeds::Feeds;
+use held::Held;
+use pull::Pull;
+use watch::Watch;
+
+/// What a phone that has just woken gives its first answer. It may be one of a great many.
+const WAKING_MS: u64 = 5000;
+/// What a replica's word that it has a newer page gets, before the next replica's is tried.
+const WITNESS_MS: u64 = 700;
+/// What the replicas get to explain a late page, before the phone asks other relays too.
+const EXPLAIN_MS: u64 = 4000;
+/// How long the phone takes their word for it that the shard is stalled.
+const BELIEVE_MS: u64 = 60_000;
+/// For a directory that no page names.
+const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
+
+struct Whole {
+    feeds: Feeds,
+    held: Held,
+    pull: Pull,
+    watch: Watch,
+    /// No page counts as late before this.
+    grace_ms: u64,
+    /// A source whose answers suggest that the shard was repaired or has moved.
+    suggests_directory: Option<Source>,
+    looks: Backoff,
+}
+
+/// Returns after a repair, a change of network, or a dozing phone's sleep.
+pub(super) async fn read(reading: &mut Reading) {
+    let mut whole = Whole {
+        feeds: Feeds::new(reading),
+        held: Held::default(),
+        pull: Pull::default(),
+        watch: Watch::new(),
+        grace_ms: reading.now_ms() + WAKING_MS,
+        suggests_directory: None,
+        looks: LOOKS,
+    };
+    reading.list_sources();
+    while reading.heed_repair().is_ok() && !reading.clock.has_new_network.get() {
+        // A pass that has waited or asked may have missed some news.
+        let activity = |reading: &Reading| (reading.clock.steps.get(), reading.lines.requests);
+        let before = activity(reading);
+        whole.take_pages(reading).await;
+        if whole.is_level(reading)
+            && reading.report_if_level()
+            && let Reads::Doze { every } = reading.reads
+        {
+            drop(whole);
+            reading.lines.hang_up(None);
+            return reading.await_push((every.as_millis() as u64).max(1)).await;
+        }
+        whole.look_for_directory(reading).await;
+        whole.seek_new_pages(reading);
+        whole.seek_backlog(reading);
+        reading.lines.close_old_spares();
+        if activity(reading) == before {
+            reading.clock.next_step().await;
+        }
+    }
+}
+
+impl Whole {
+    fn is_level(&self, reading: &Reading) -> bool {
+        let is_reached = |feed: &Feed| feed.next <= Some(reading.next());
+        reading.cursor.is_some() && self.held.is_empty() && self.feeds.answered().any(is_reached)
+    }
+
+    async fn take_pages(&mut self, reading: &mut Reading) {
+        // The latest first, so that a feed which floods the phone cannot starve its rivals.
+        let sources = Vec::from_iter(
+            self.feeds
+                .open
+                .iter()
+                .rev()
+                .map(|it| (it.source, it.opened_ms)),
+        );
+        for id in sources {
+            let Some(index) =
+                (self.feeds.open.iter()).position(|it| (it.source, it.opened_ms) == id)
+            else {
+                continue;
+            };
+            let feed = self.feeds.open.remove(index);
+            if let Some(feed) = self.read_feed(reading, feed).await {
+                let place = (self.feeds.open).partition_point(|it| it.opened_ms <= feed.opened_ms);
+                self.feeds.open.insert(place, feed);
+            }
+        }
+        self.release(reading);
+        self.pull.read(reading, &mut self.held).await;
+        self.release(reading);
+    }
+
+    fn release(&mut self, reading: &mut Reading) {
+        let was_contradicted = self.held.is_contradicted;
+        if let Err((source, trouble)) = self.held.release(reading) {
+            self.suggests_directory = Some(source);
+            reading.blame(source, trouble);
+        }
+        // The pages that were dropped would not come again.
+        if self.held.is_contradicted && (!was_contradicted || !self.pull.is_idle()) {
+            (self.feeds.open.drain(..)).for_each(|feed| feed.close(reading));
+            self.pull.hang_up();
+        }
+    }
+
+    /// Returns the feed unless it has failed.
+    async fn read_feed(&mut self, reading: &mut Reading, mut feed: Feed) -> Option<Feed> {
+        while self.held.has_room(reading)
+            && let Poll::Ready(fed) = feed.read(reading, self.held.is_contradicted)
+        {
+            self.held.count_frame();
+            let top = self.held.top(reading);
+            let outcome = match fed {
+                Ok(Fed::Page(page)) => self.take_page(reading, &mut feed, page).await,
+                Ok(Fed::Signal(Signal::Start { next, .. })) => {
+                    if next.saturating_add(MAX_NEWEST) < top {
+                        self.suggests_directory = Some(feed.source);
+                    }
+                    if feed.is_successor || self.feeds.is_first_answer() {
+                        self.grace_ms = reading.now_ms() + NEW_FEED_MS;
+                    }
+                    reading.announce(next);
+                    self.pull.note_progress(reading.now_ms());
+                    feed = self.feeds.started(reading, feed, top)?;
+                    feed.is_successor = false;
+                    Ok(())
+                }
+                Ok(Fed::Signal(Signal::Tick { .. })) => {
+                    self.feeds.ticked(reading, &feed);
+                    Ok(())
+                }
+                Ok(Fed::Signal(Signal::Move)) => {
+                    reading.order.put_last(feed.source);
+                    self.feeds.must_move = true;
+                    Ok(())
+                }
+                Err(trouble) => Err(trouble),
+            };
+            match outcome {
+                Ok(()) => {}
+                Err(Trouble::NeedsDirectory(_)) => return None,
+                Err(trouble) => {
+                    if matches!(trouble, Trouble::Status(400 | 404) | Trouble::Forked) {
+                        self.suggests_directory = Some(feed.source);
+                    }
+                    self.feeds.fail(reading, feed, trouble);
+                    return None;
+                }
+            }
+        }
+        Some(feed)
+    }
+
+    async fn take_page(
+        &mut self,
+        reading: &mut Reading,
+        feed: &mut Feed,
+        page: CertifiedPage,
+    ) -> Result<(), Trouble> {
+        let (came_ms, steps) = (reading.now_ms(), reading.clock.steps.get());
+        reading.source = feed.source;
+        let page = reading.verify(page).await?;
+        let (header, top) = (*page.header(), self.held.top(reading));
+        // One that the feed began with was the newest when the feed said so.
+        let began_ms = feed.line().item_ms;
+        let seen_ms = if Some(header.number.0) < feed.next {
+            feed.signal_ms
+        } else {
+            began_ms
+        };
+        feed.note(&page)?;
+        self.feeds.patience.saw_transfer(came_ms - began_ms);
+        let is_link_full = self.feeds.patience.is_congested() || self.feeds.patience.is_link_thin();
+        let is_newest = Some(header.number.next().0) >= feed.next;
+        if is_newest && reading.must_check_clock() {
+            Box::pin(reading.judge_clock((header, seen_ms), is_link_full)).await;
+            reading.announce(header.number.next().0);
+        }
+        if reading.clock.steps.get() > steps {
+            reading.lines.hang_up(None);
+        }
+        if reading.alive_from.is_some() {
+            reading.saw(&header);
+            if is_newest
+                && !reading.timetable.has_told()
+                && reading.alive_from <= Some(header.number)
+            {
+                reading.recheck_ms.get_or_insert(came_ms + RECHECK_MS);
+            }
+            reading.place()?;
+        }
+        self.held.add(reading, feed.source, page)?;
+        if self.held.top(reading) > top {
+            self.feeds.won(reading, feed, !reading.is_overdue());
+            (self.looks, self.suggests_directory) = (LOOKS, None);
+        } else {
+            self.pull.note_progress(reading.now_ms());
+        }
+        Ok(())
+    }
+
+    /// After a repair the shard goes on from an earlier page, so no page may name the directory.
+    async fn look_for_directory(&mut self, reading: &mut Reading) {
+        if self.suggests_directory.is_some()
+            && reading.clock.has_come(self.looks.at_ms)
+            && let Some(source) = self.suggests_directory.take()
+        {
+            // Nearly always there is no newer version.
+            let _ = Box::pin(reading.fetch_directory(source)).await;
+            reading.lines.hang_up(None);
+            self.looks.note_try(reading);
+        }
+    }
+
+    fn seek_new_pages(&mut self, reading: &mut Reading) {
+        let (top, is_sending) = (
+            self.held.top(reading),
+            self.feeds.are_sending_pages(reading),
+        );
+        let late_ms =
+            (due_ms(reading) + self.feeds.patience.late_ms(is_sending)).max(self.grace_ms);
+        let is_late = reading.clock.has_come(late_ms) && !self.feeds.are_connecting(reading);
+        if is_late && is_sending && !std::mem::replace(&mut self.feeds.must_move, true) {
+            self.feeds.patience.left_slow_feed();
+            self.grace_ms = reading.now_ms() + NEW_FEED_MS;
+        }
+        let (must_ask, is_thin) = (
+            is_late && !is_sending && !reading.cached,
+            self.feeds.patience.is_link_thin(),
+        );
+        if !is_thin && (must_ask || (is_late && self.watch.is_on())) {
+            self.watch.run(reading);
+            self.suggests_directory = self.suggests_directory.or(self.watch.behind(top));
+            let is_new = |feed: &Feed| {
+                feed.line().heard_ms > 0 && !reading.clock.has_come(feed.opened_ms + WITNESS_MS)
+            };
+            if !self.held.is_contradicted
+                && !self.feeds.open.iter().any(is_new)
+                && let Some((source, line)) = self.watch.take_ahead(reading, top)
+            {
+                self.feeds.dial(reading, &self.held, (source, Some(line)));
+            }
+        } else {
+            self.watch.end(reading);
+        }
+        let is_explained = self.watch.confirms(reading, top) || (is_late && reading.cached);
+        if is_explained {
+            reading.timetable.excuse_newest_page();
+        }
+        let patience_ms = match (is_explained, is_thin) {
+            (true, _) => BELIEVE_MS,
+            (false, false) => EXPLAIN_MS,
+            (false, true) => 0,
+        };
+        let must_tour = must_ask && reading.clock.has_come(late_ms + patience_ms);
+        self.feeds.dial_if_due(reading, &self.held, must_tour);
+    }
+
+    fn seek_backlog(&mut self, reading: &mut Reading) {
+        if !self.pull.is_idle() {
+            return;
+        }
+        let (gaps, top) = (self.held.gaps(reading), self.held.top(reading));
+        let Some(newest) = gaps.last() else {
+            self.pull = Pull::default();
+            self.pull.note_progress(reading.now_ms());
+            return;
+        };
+        if reading.is_overdue() && self.feeds.are_sending_pages(reading) {
+            // The link has no room even for new pages.
+            self.pull.note_progress(reading.now_ms());
+        } else if self
+            .feeds
+            .answered()
+            .any(|feed| feed.owes(newest.end - 1, top))
+        {
+            self.pull.hang_up();
+            if self.pull.has_timed_out(reading, 0) {
+                self.feeds.must_move = true;
+                self.feeds.dial_if_due(reading, &self.held, false);
+            }
+        } else if self.feeds.answered().next().is_some() && self.held.has_room(reading) {
+            self.pull.ask(reading, &gaps, top);
+        }
+    }
+}
+
+/// When the next page would usually have come. Before a run's first, that goes by the cursor.
+fn due_ms(reading: &Reading) -> u64 {
+    let round = reading.anchor.map_or(Round(0), |cursor| cursor.round);
+    let settings = reading.settings();
+    let by_cursor_ms =
+        settings.round_start_ms(round) + settings.page_gap_ms() + u64::from(settings.page_lag_ms());
+    match reading.newest {
+        Some(_) => reading.timetable.due_ms(),
+        None => by_cursor_ms.min(reading.began_ms + settings.page_gap_ms()),
+    }
+}

@@ -1,0 +1,236 @@
+//! Asking for the part of a backlog that no feed brings, on a connection of its own.
+//!
+//! Its newest part comes first, since it holds what matters most and the texts of new records. The
+//! rest comes in order, so that the cursor moves and little has to be held.
+
+use std::ops::Range;
+use std::task::Poll;
+
+use lantern_protocol::feed::RECENT_PAGES;
+
+use super::held::{BATCH_PAGES, Held};
+use crate::error::Trouble;
+use crate::line::Line;
+use crate::reader::lines::timed_out;
+use crate::reader::visit::Reading;
+use crate::transport::{Head, Source};
+
+/// For a first sign of life, which never waits for the uplink.
+const CONNECT_MS: u64 = 1500;
+/// For the next page. A backlog waits for spare room on the uplink, so this doubles each time that
+/// it runs out.
+const PAGE_MS: u64 = 4000;
+const MAX_DOUBLINGS: u32 = 5;
+const FIRST_RUN_PAGES: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Pull {
+    open: Option<Open>,
+    progress_ms: u64,
+    timeouts: u32,
+    /// How many pages the last answer had, if that was fewer than were asked for, and else twice as many.
+    run_pages: Option<u64>,
+}
+
+struct Open {
+    source: Source,
+    line: Line,
+    asked: Asked,
+}
+
+enum Asked {
+    Nothing,
+    /// Because the source said that pages were pruned.
+    Head,
+    Pages {
+        all: Range<u64>,
+        next: u64,
+        /// They are the oldest that the source says it holds.
+        is_edge: bool,
+    },
+}
+
+impl Pull {
+    /// Notes that the backlog moved, or has only just begun.
+    pub fn note_progress(&mut self, now_ms: u64) {
+        self.progress_ms = now_ms;
+    }
+
+    /// Whether whoever owes the next page of the backlog has had long enough.
+    pub fn has_timed_out(&mut self, reading: &Reading, heard_ms: u64) -> bool {
+        let patience_ms = PAGE_MS << self.timeouts.min(MAX_DOUBLINGS);
+        // A page that is crossing a thin link gets as long again.
+        let at_ms = heard_ms.clamp(self.progress_ms, self.progress_ms + patience_ms) + patience_ms;
+        let has_timed_out = reading.clock.has_come(at_ms);
+        if has_timed_out {
+            (self.timeouts, self.progress_ms) = (self.timeouts + 1, reading.now_ms());
+        }
+        has_timed_out
+    }
+
+    pub fn is_idle(&self) -> bool {
+        (self.open.as_ref()).is_none_or(|open| matches!(open.asked, Asked::Nothing))
+    }
+
+    pub fn hang_up(&mut self) {
+        self.open = None;
+    }
+
+    /// Takes what has come.
+    pub async fn read(&mut self, reading: &mut Reading, held: &mut Held) {
+        let Some(mut open) = self.open.take() else {
+            return;
+        };
+        let outcome = match open.asked {
+            Asked::Head => match open.line.body(Head::MAX_BYTES, reading.now_ms()) {
+                Poll::Pending => self.check_time(&open, reading),
+                Poll::Ready(body) => match body.and_then(|body| edge(reading, held, &body)) {
+                    Ok(all) => {
+                        return self.request(reading, (open.source, Some(open.line)), all, true);
+                    }
+                    Err(trouble) => Err(trouble),
+                },
+            },
+            _ => self.take(&mut open, reading, held).await,
+        };
+        if let (Err(Trouble::Status(410)), Asked::Pages { is_edge, .. }) = (&outcome, &open.asked) {
+            if *is_edge {
+                reading.widen_the_edge();
+            } else {
+                let line = reading.get_on(Some(open.line), open.source, "head");
+                self.open = Some(Open {
+                    line,
+                    asked: Asked::Head,
+                    ..open
+                });
+                return;
+            }
+        }
+        match outcome {
+            Ok(()) => self.open = Some(open),
+            Err(trouble) => {
+                reading.lines.put_back(open.source, open.line);
+                reading.blame(open.source, trouble);
+            }
+        }
+    }
+
+    /// Asks for some of `gaps`, which are oldest first.
+    pub fn ask(&mut self, reading: &mut Reading, gaps: &[Range<u64>], top: u64) {
+        let (Some(oldest), Some(newest)) = (gaps.first(), gaps.last()) else {
+            return;
+        };
+        let recent = top.saturating_sub(RECENT_PAGES);
+        let run_pages = self.run_pages.unwrap_or(FIRST_RUN_PAGES).min(BATCH_PAGES);
+        let all = match newest.end > recent {
+            true if reading.cached => newest.end - 1..newest.end,
+            true => {
+                newest
+                    .start
+                    .max(recent)
+                    .max(newest.end.saturating_sub(run_pages))..newest.end
+            }
+            false if reading.cached => oldest.start..oldest.start + 1,
+            false => oldest.start..oldest.end.min(oldest.start + BATCH_PAGES),
+        };
+        // Every relay keeps the recent pages, but may have been started since.
+        let needs_replica = all.start < recent + FIRST_RUN_PAGES && recent > 0;
+        let replicas = reading.replicas();
+        let kept = (self.open.take()).filter(|it| !needs_replica || replicas.contains(&it.source));
+        let best = (reading.order).best(reading.now_ms(), |it| it.is_replica || !needs_replica);
+        let (source, kept) = match (kept, best) {
+            (Some(open), _) => (open.source, Some(open.line)),
+            (None, Some((source, at_ms))) if reading.clock.has_come(at_ms) => (source, None),
+            _ => return,
+        };
+        self.request(reading, (source, kept), all, false);
+    }
+
+    fn request(
+        &mut self,
+        reading: &mut Reading,
+        (source, kept): (Source, Option<Line>),
+        all: Range<u64>,
+        is_edge: bool,
+    ) {
+        let (next, path) = (
+            all.start,
+            reading.pages_path(all.start, all.end - all.start),
+        );
+        self.progress_ms = reading.now_ms();
+        self.open = Some(Open {
+            source,
+            line: reading.get_on(kept, source, &path),
+            asked: Asked::Pages { all, next, is_edge },
+        });
+    }
+
+    async fn take(
+        &mut self,
+        open: &mut Open,
+        reading: &mut Reading,
+        held: &mut Held,
+    ) -> Result<(), Trouble> {
+        loop {
+            let now_ms = reading.now_ms();
+            let Asked::Pages { all, next, is_edge } = &mut open.asked else {
+                return Ok(());
+            };
+            if !held.has_room(reading) {
+                return Ok(());
+            }
+            let page = match open.line.page(now_ms)? {
+                Poll::Pending => return self.check_time(open, reading),
+                Poll::Ready(Some(page))
+                    if page.page.header.number.0 == *next && *next < all.end =>
+                {
+                    page
+                }
+                Poll::Ready(Some(_)) => return Err(Trouble::WrongPage),
+                Poll::Ready(None) if *next == all.start => return Err(Trouble::Malformed),
+                Poll::Ready(None) => {
+                    self.run_pages = Some((*next - all.start) << u32::from(*next == all.end));
+                    open.asked = Asked::Nothing;
+                    return Ok(());
+                }
+            };
+            reading.source = open.source;
+            let page = reading.verify(page).await?;
+            if *is_edge && *next == all.start {
+                reading.skip_to(page.header())?;
+            }
+            (*next, self.progress_ms) = (*next + 1, now_ms);
+            held.count_frame();
+            held.add(reading, open.source, page)?;
+        }
+    }
+
+    fn check_time(&mut self, open: &Open, reading: &Reading) -> Result<(), Trouble> {
+        let line = &open.line;
+        let is_dead = line.heard_ms == 0
+            && reading
+                .clock
+                .has_come(line.active_ms() + (CONNECT_MS << self.timeouts.min(2)));
+        self.timeouts += u32::from(is_dead);
+        match is_dead || (!line.is_excused() && self.has_timed_out(reading, line.heard_ms)) {
+            true => Err(timed_out()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The pages to ask of a source that has answered 410 and then sent this head.
+fn edge(reading: &Reading, held: &Held, head: &[u8]) -> Result<Range<u64>, Trouble> {
+    let first = reading.past_the_edge(Head::parse(head)?);
+    if first <= reading.next() || first >= held.top(reading) {
+        return Err(Trouble::Withheld);
+    }
+    let gap = held
+        .gaps(reading)
+        .into_iter()
+        .find(|gap| gap.contains(&first));
+    let end = gap
+        .filter(|_| !reading.cached)
+        .map_or(first + 1, |gap| gap.end);
+    Ok(first..end.min(first + BATCH_PAGES))
+}
