@@ -140,6 +140,11 @@ impl Control {
         self.0.push();
     }
 
+    /// Call this when the phone has moved to another network, so that it chooses its relays afresh.
+    pub fn network_changed(&self) {
+        self.0.network_changed();
+    }
+
     /// Both directions, TLS included.
     pub fn wire_bytes(&self) -> u64 {
         self.0.wire_bytes()

@@ -3,8 +3,10 @@
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock, Weak};
 
+use bytes::Bytes;
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::light::{BareRun, Digest, Run};
+use lantern_protocol::page::HEADER_BYTES;
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Hash, Header, Page, PageNumber, Round, SignedDirectory,
 };
@@ -20,6 +22,8 @@ pub(crate) struct WeakPage(Weak<Checked<Whole>>);
 
 struct Whole {
     certified: CertifiedPage,
+    /// The body lies within it.
+    encoded: Bytes,
     /// Indexed by the first keeper that scans it.
     columns: OnceLock<Columns>,
 }
@@ -67,7 +71,7 @@ impl VerifiedPage {
     pub fn new(
         directories: &Directories,
         bucket: Bucket,
-        page: CertifiedPage,
+        mut page: CertifiedPage,
     ) -> Result<Self, Trouble> {
         let header = page.page.header;
         if header.bucket != bucket {
@@ -75,9 +79,12 @@ impl VerifiedPage {
         }
         let directory = named_by(directories, &header)?;
         let head = page.verify(&directory)?;
+        let encoded = page.encode();
+        page.page.body = encoded.slice(HEADER_BYTES..HEADER_BYTES + page.page.body.len());
         Ok(Self(Arc::new(Checked {
             page: Whole {
                 certified: page,
+                encoded,
                 columns: OnceLock::new(),
             },
             link: Link { header, head },
@@ -110,6 +117,10 @@ impl VerifiedPage {
 
     pub(crate) fn link(&self) -> &Link {
         &self.0.link
+    }
+
+    pub(crate) fn encoded(&self) -> Bytes {
+        self.0.page.encoded.clone()
     }
 
     pub(crate) fn columns(&self) -> &Columns {

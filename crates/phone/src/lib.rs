@@ -5,7 +5,8 @@
 //! fills the inbox. Nothing flows back but a light reader's choice of columns, which its queries
 //! hide, so nothing that a replica sees can depend on what was found.
 //!
-//! There is no async runtime. Only `net` opens sockets and only `store` touches the disk.
+//! There is no async runtime. Only `net` opens sockets and only `store` touches the disk. Both halves
+//! are free of I/O, so a [`SimulatedPhone`] runs them with neither thread.
 
 mod chain;
 mod clock;

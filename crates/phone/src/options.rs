@@ -26,7 +26,7 @@ const FRAMING_BYTES: usize = 4 * 22 + 28;
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     pub reads: Reads,
-    /// Read from this HTTP cache instead of the replicas, as `http[s]://HOST[:PORT][/PATH]`.
+    /// Read from this HTTP cache instead of the relays, as `http[s]://HOST[:PORT][/PATH]`.
     pub cache: Option<String>,
 }
 

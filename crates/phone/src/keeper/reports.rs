@@ -200,7 +200,7 @@ impl State {
         self.keep(found, now, events);
         self.forget_before(page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
-        self.progress.last_page = Some(page.certified().encode());
+        self.progress.last_page = Some(page.encoded());
         self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
         if (self.run.preview.newest()).is_some_and(|newest| newest <= number.0) {
             self.run.preview = Preview::default();

@@ -24,6 +24,7 @@ pub(super) struct HttpConnection {
 
 impl HttpConnection {
     pub fn open(endpoint: Endpoint, waker: &Waker, control: &Control) -> Self {
+        control.count_dial();
         Self {
             socket: Socket::connect(&endpoint, waker, control),
             endpoint,

@@ -32,6 +32,7 @@ struct Shared {
     received_bytes: AtomicU64,
     active_ms: AtomicU64,
     wake_ups: AtomicU64,
+    dials: AtomicU64,
 }
 
 #[derive(Default)]
@@ -122,6 +123,15 @@ impl Control {
     /// How often bytes moved after 10 s without any, which is when a mobile radio has to wake.
     pub fn radio_wake_ups(&self) -> u64 {
         self.0.wake_ups.load(Ordering::Relaxed)
+    }
+
+    /// How many connections it has tried to make.
+    pub fn dials(&self) -> u64 {
+        self.0.dials.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn count_dial(&self) {
+        self.0.dials.fetch_add(1, Ordering::Relaxed);
     }
 
     /// A change cuts the connections that were made the other way.

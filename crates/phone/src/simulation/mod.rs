@@ -9,6 +9,7 @@ mod enrolments;
 mod faults;
 mod light;
 mod network;
+mod pool;
 mod relays;
 mod replicas;
 mod scenarios;

@@ -5,11 +5,15 @@ mod cache;
 #[path = "../../src/simulation/world.rs"]
 mod world;
 
+use std::io::Read;
+use std::net::TcpListener;
 use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
 use cache::{history, run_once};
-use lantern_phone::Member;
+use lantern_phone::{Control, Member, Options, Phone};
+use lantern_protocol::PageNumber;
 
 #[test]
 fn a_pushed_backlog_comes_on_a_clock_while_the_keeper_is_busy_with_an_alert() {
@@ -24,4 +28,26 @@ fn a_pushed_backlog_comes_on_a_clock_while_the_keeper_is_busy_with_an_alert() {
 fn a_phone_says_that_it_is_current_a_fixed_time_after_the_last_page() {
     let times = run_once(&history(1, |_| true), 1, |_| {});
     assert!(times[1] - times[0] > Duration::from_millis(490));
+}
+
+#[test]
+fn stopping_ends_a_run_that_waits_for_a_silent_server() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = Options {
+        cache: Some(format!("http://{}", listener.local_addr().unwrap())),
+        ..Options::default()
+    };
+    let (world, control) = (history(0, |_| false), Control::default());
+    let mut phone = Phone::in_memory(world.directories, world.member, PageNumber(0));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            phone
+                .run(&options, &control, |event| panic!("{event:?}"))
+                .unwrap()
+        });
+        let mut server = listener.accept().unwrap().0;
+        server.read_exact(&mut [0; 5]).unwrap();
+        control.stop();
+        server.read_to_end(&mut Vec::new()).unwrap();
+    });
 }

@@ -67,6 +67,8 @@ pub struct Received {
     /// The part of all those that relays sent.
     pub received_bytes: u64,
     pub radio_wake_ups: u64,
+    /// The connections that all live phones tried to make in each second.
+    pub dials: Vec<u64>,
     pub pages: Vec<PageRow>,
     /// Forks that phones detected, and errors that stopped them.
     pub alarms: Vec<String>,

@@ -227,7 +227,7 @@ impl Whole {
             self.feeds.won(reading, feed, !reading.is_overdue());
             (self.looks, self.suggests_directory) = (LOOKS, None);
         } else {
-            self.pull.note_progress(reading.now_ms());
+            self.pull.note_page(reading.now_ms());
         }
         Ok(())
     }

@@ -20,6 +20,8 @@ const CONNECT_MS: u64 = 1500;
 /// For the next page. A backlog waits for spare room on the uplink, so this doubles each time that
 /// it runs out.
 const PAGE_MS: u64 = 4000;
+/// Or this many times what the last page took, so that a phone keeps a relay that is merely full.
+const SLOWER: u64 = 4;
 const MAX_DOUBLINGS: u32 = 5;
 const FIRST_RUN_PAGES: u64 = 4;
 
@@ -27,6 +29,8 @@ const FIRST_RUN_PAGES: u64 = 4;
 pub(super) struct Pull {
     open: Option<Open>,
     progress_ms: u64,
+    /// How long the last page took.
+    page_ms: u64,
     timeouts: u32,
     /// How many pages the last answer had, if that was fewer than were asked for, and else twice as many.
     run_pages: Option<u64>,
@@ -51,14 +55,20 @@ enum Asked {
 }
 
 impl Pull {
-    /// Notes that the backlog moved, or has only just begun.
+    /// The wait for a page begins afresh.
     pub fn note_progress(&mut self, now_ms: u64) {
         self.progress_ms = now_ms;
     }
 
+    pub fn note_page(&mut self, now_ms: u64) {
+        (self.page_ms, self.progress_ms) = (now_ms - self.progress_ms, now_ms);
+    }
+
     /// Whether whoever owes the next page of the backlog has had long enough.
     pub fn has_timed_out(&mut self, reading: &Reading, heard_ms: u64) -> bool {
-        let patience_ms = PAGE_MS << self.timeouts.min(MAX_DOUBLINGS);
+        let patience_ms = (PAGE_MS << self.timeouts.min(MAX_DOUBLINGS))
+            .max(SLOWER * self.page_ms)
+            .min(PAGE_MS << MAX_DOUBLINGS);
         // A page that is crossing a thin link gets as long again.
         let at_ms = heard_ms.clamp(self.progress_ms, self.progress_ms + patience_ms) + patience_ms;
         let has_timed_out = reading.clock.has_come(at_ms);
@@ -199,7 +209,8 @@ impl Pull {
             if *is_edge && *next == all.start {
                 reading.skip_to(page.header())?;
             }
-            (*next, self.progress_ms) = (*next + 1, now_ms);
+            *next += 1;
+            self.note_page(now_ms);
             held.count_frame();
             held.add(reading, open.source, page)?;
         }

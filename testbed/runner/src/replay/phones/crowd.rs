@@ -19,8 +19,8 @@ use crate::replay::cues::unix_ms;
 /// from the pages of the others.
 const STARTS_AT_ONCE: usize = 16;
 const LOOK_FOR_ORDERS_MS: u64 = 50;
-/// A relay shares its uplink by network. These last bytes of 127.0.0.x are free, and lossy.
-const NETWORKS: Range<u8> = 16..255;
+/// A relay shares its uplink by network. These ends of 127.0.x.y are free.
+const NETWORKS: Range<u16> = 0x1000..0xffff;
 
 /// What all crowds of a process share.
 pub struct Orders {
@@ -109,7 +109,8 @@ impl Crowd<'_> {
 
     fn start(&mut self, index: usize) {
         let (now_ms, seated) = (self.now_ms(), &mut self.phones[index]);
-        let source = Ipv4Addr::new(127, 0, 0, rand::random_range(NETWORKS));
+        let [high, low] = rand::random_range(NETWORKS).to_be_bytes();
+        let source = Ipv4Addr::new(127, 0, high, low);
         let sockets = Sockets::new(&self.events, index, &seated.handset.control);
         let sockets = Box::new(sockets.with_loopback_source(source));
         (seated.phone).go_online(seated.handset.reads, sockets, rand::random(), now_ms);

@@ -202,12 +202,13 @@ impl<'a> Phones<'a> {
         };
         let received_before = total(Control::received_bytes);
         let wake_ups_before = total(Control::radio_wake_ups);
-        let mut before = total(Control::wire_bytes);
+        let counts = || [Control::wire_bytes, Control::dials].map(total);
+        let mut before = counts();
         received.load = clock.run_to_stop(|| {
-            let now = total(Control::wire_bytes);
-            received
-                .wire_bytes
-                .push(now - std::mem::replace(&mut before, now));
+            let now = counts();
+            received.wire_bytes.push(now[0] - before[0]);
+            received.dials.push(now[1] - before[1]);
+            before = now;
         });
         received.received_bytes = total(Control::received_bytes) - received_before;
         received.radio_wake_ups = total(Control::radio_wake_ups) - wake_ups_before;

@@ -84,7 +84,7 @@ pub fn timeline(
     deliveries: &Deliveries,
     received: &[Received],
 ) -> io::Result<()> {
-    let mut seconds: BTreeMap<u64, [u64; 5]> = BTreeMap::new();
+    let mut seconds: BTreeMap<u64, [u64; 6]> = BTreeMap::new();
     let mut add = |column: usize, at_ms: Option<u64>, count| {
         if let Some(at_ms) = at_ms {
             seconds.entry(at_ms / 1000).or_default()[column] += count;
@@ -98,13 +98,21 @@ pub fn timeline(
         add(3, shown_ms, row.live.into());
     }
     for part in received {
-        for (second, bytes) in (0..).zip(&part.wire_bytes) {
-            add(4, Some(second * 1000), *bytes);
+        for (column, counts) in [(4, &part.wire_bytes), (5, &part.dials)] {
+            for (second, count) in (0..).zip(counts) {
+                add(column, Some(second * 1000), *count);
+            }
         }
     }
-    writeln!(out, "second,sent,saved,shown,shown_live,live_wire_bytes")?;
-    for (second, [sent, saved, shown, live, bytes]) in seconds {
-        writeln!(out, "{second},{sent},{saved},{shown},{live},{bytes}")?;
+    writeln!(
+        out,
+        "second,sent,saved,shown,shown_live,live_wire_bytes,live_dials"
+    )?;
+    for (second, [sent, saved, shown, live, bytes, dials]) in seconds {
+        writeln!(
+            out,
+            "{second},{sent},{saved},{shown},{live},{bytes},{dials}"
+        )?;
     }
     Ok(())
 }

@@ -147,6 +147,7 @@ impl<'a> Evidence<'a> {
             swept_members: members.count() - live_phones,
             phone_wire_bytes_per_s: per_phone_s(|part| part.wire_bytes.iter().sum()),
             phone_received_bytes_per_s: per_phone_s(|part| part.received_bytes),
+            phone_dials: self.received.iter().flat_map(|part| &part.dials).sum(),
             radio_wake_ups_per_day: 86_400.0 * per_phone_s(|part| part.radio_wake_ups),
             pace: settings.pace,
             epsilon: facts.epsilon,

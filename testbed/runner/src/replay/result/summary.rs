@@ -19,6 +19,8 @@ pub struct Summary {
     pub phone_wire_bytes_per_s: f64,
     pub phone_received_bytes_per_s: f64,
     pub radio_wake_ups_per_day: f64,
+    /// Connections that live phones tried to make.
+    pub phone_dials: u64,
     pub pace: u16,
     pub epsilon: f64,
     /// `None` if the clock started before all audience keys were delivered.
