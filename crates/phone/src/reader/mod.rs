@@ -65,16 +65,16 @@ impl Reader {
 }
 
 async fn run(mut reading: Box<Reading>) {
-    let mut progress = light::Progress::default();
+    let (mut progress, mut held) = Default::default();
     loop {
         if reading.follow_repair() {
-            progress = light::Progress::default();
+            (progress, held) = Default::default();
         }
         reading.follow_network();
         reading.order.forgive(reading.now_ms());
         match reading.reads {
             Reads::Light(rate) => Box::pin(reading.visit_lightly(rate, &mut progress)).await,
-            _ => Box::pin(whole::read(&mut reading)).await,
+            _ => Box::pin(whole::read(&mut reading, &mut held)).await,
         }
     }
 }

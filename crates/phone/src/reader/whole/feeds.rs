@@ -120,6 +120,7 @@ impl Feeds {
             self.must_move = false;
             return Some(feed);
         }
+        self.must_move = false;
         if next <= top {
             self.tour.note_try(reading);
         }

@@ -18,23 +18,23 @@ const BATCH_EVERY_MS: u64 = 100;
 pub(super) const BATCH_PAGES: u64 = 56;
 
 #[derive(Default)]
-pub(super) struct Held {
+pub(crate) struct Held {
     /// Past the cursor. The keeper has previewed them, and gets them again in order.
     pages: BTreeMap<u64, (Source, VerifiedPage)>,
     batch_ends_ms: u64,
     batch_pages: u64,
     /// A certified page did not extend the cursor. Until one does, pages are read only in order.
-    pub is_contradicted: bool,
+    pub(super) is_contradicted: bool,
 }
 
 impl Held {
     /// The page after the newest that the phone has.
-    pub fn top(&self, reading: &Reading) -> u64 {
+    pub(super) fn top(&self, reading: &Reading) -> u64 {
         (self.pages.last_key_value()).map_or(reading.next(), |(number, _)| number + 1)
     }
 
     /// The runs of pages that are missing below the top, oldest first.
-    pub fn gaps(&self, reading: &Reading) -> Vec<Range<u64>> {
+    pub(super) fn gaps(&self, reading: &Reading) -> Vec<Range<u64>> {
         let mut next = reading.cursor.map_or(u64::MAX, |cursor| cursor.next.0);
         let gap = |number: &u64| std::mem::replace(&mut next, number + 1)..*number;
         let gaps = self
@@ -45,23 +45,23 @@ impl Held {
         gaps.filter(|gap| !gap.is_empty()).collect()
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }
 
     /// Whether the present batch has room for one more frame.
-    pub fn has_room(&mut self, reading: &Reading) -> bool {
+    pub(super) fn has_room(&mut self, reading: &Reading) -> bool {
         if reading.now_ms() >= self.batch_ends_ms {
             (self.batch_ends_ms, self.batch_pages) = (reading.now_ms() + BATCH_EVERY_MS, 0);
         }
         self.batch_pages < BATCH_PAGES || reading.clock.has_come(self.batch_ends_ms)
     }
 
-    pub fn count_frame(&mut self) {
+    pub(super) fn count_frame(&mut self) {
         self.batch_pages += 1;
     }
 
-    pub fn add(
+    pub(super) fn add(
         &mut self,
         reading: &mut Reading,
         source: Source,
@@ -86,7 +86,7 @@ impl Held {
     }
 
     /// Moves the cursor across the pages whose turn has come. A failure names the source to blame.
-    pub fn release(&mut self, reading: &mut Reading) -> Result<(), (Source, Trouble)> {
+    pub(super) fn release(&mut self, reading: &mut Reading) -> Result<(), (Source, Trouble)> {
         while let Some(cursor) = reading.cursor
             && (self.pages.first_key_value()).is_some_and(|(number, _)| *number <= cursor.next.0)
             && self.has_room(reading)

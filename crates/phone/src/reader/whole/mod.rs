@@ -29,7 +29,7 @@ use crate::transport::{Fed, Source};
 use backoff::Backoff;
 use feed::{Feed, NEW_FEED_MS};
 use feeds::Feeds;
-use held::Held;
+pub(super) use held::Held;
 use pull::Pull;
 use watch::Watch;
 
@@ -44,9 +44,9 @@ const BELIEVE_MS: u64 = 60_000;
 /// For a directory that no page names.
 const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
 
-struct Whole {
+struct Whole<'a> {
     feeds: Feeds,
-    held: Held,
+    held: &'a mut Held,
     pull: Pull,
     watch: Watch,
     /// No page counts as late before this.
@@ -57,10 +57,10 @@ struct Whole {
 }
 
 /// Returns after a repair, a change of network, or a dozing phone's sleep.
-pub(super) async fn read(reading: &mut Reading) {
+pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
     let mut whole = Whole {
         feeds: Feeds::new(reading),
-        held: Held::default(),
+        held,
         pull: Pull::default(),
         watch: Watch::new(),
         grace_ms: reading.now_ms() + WAKING_MS,
@@ -91,7 +91,7 @@ pub(super) async fn read(reading: &mut Reading) {
     }
 }
 
-impl Whole {
+impl Whole<'_> {
     fn is_level(&self, reading: &Reading) -> bool {
         let is_reached = |feed: &Feed| feed.next <= Some(reading.next());
         reading.cursor.is_some() && self.held.is_empty() && self.feeds.answered().any(is_reached)
@@ -119,7 +119,7 @@ impl Whole {
             }
         }
         self.release(reading);
-        self.pull.read(reading, &mut self.held).await;
+        self.pull.read(reading, self.held).await;
         self.release(reading);
     }
 
@@ -271,7 +271,7 @@ impl Whole {
                 && !self.feeds.open.iter().any(is_new)
                 && let Some((source, line)) = self.watch.take_ahead(reading, top)
             {
-                self.feeds.dial(reading, &self.held, (source, Some(line)));
+                self.feeds.dial(reading, self.held, (source, Some(line)));
             }
         } else {
             self.watch.end(reading);
@@ -286,7 +286,7 @@ impl Whole {
             (false, true) => 0,
         };
         let must_tour = must_ask && reading.clock.has_come(late_ms + patience_ms);
-        self.feeds.dial_if_due(reading, &self.held, must_tour);
+        self.feeds.dial_if_due(reading, self.held, must_tour);
     }
 
     fn seek_backlog(&mut self, reading: &mut Reading) {
@@ -310,7 +310,7 @@ impl Whole {
             self.pull.hang_up();
             if self.pull.has_timed_out(reading, 0) {
                 self.feeds.must_move = true;
-                self.feeds.dial_if_due(reading, &self.held, false);
+                self.feeds.dial_if_due(reading, self.held, false);
             }
         } else if self.feeds.answered().next().is_some() && self.held.has_room(reading) {
             self.pull.ask(reading, &gaps, top);
