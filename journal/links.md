@@ -138,7 +138,7 @@ not one, because a leader's credit comes back only when two replicas have a rece
 That took about 2 Mbit/s off each relay, and **did not cure her**. She came down to one lane, which is about 0.8 Mbit/s, and still offered in little
 more than one round in ten. That is the rate at which an agent offers to a leader that has no credit, so we suspect that her receipts stay too far
 behind to restore it. A second suspect, from reading only: when receipts come over a tenth of a round after their numbers, she changes source and asks for them again, which on a full
-downlink makes them later still. We did not find out, and an organizer of this federation cannot work on 1 Mbit/s.
+downlink makes them later still. The second was right: see [thin-links.md](thin-links.md).
 
 ## Shown, and still pending
 

@@ -172,6 +172,16 @@ fn a_link_that_is_half_full_drains_after_a_stall_and_is_sent_little_twice() {
 }
 
 #[test]
+fn a_link_with_less_to_spare_than_the_budget_drains_too() {
+    let outcome = play(Conditions {
+        receipt_ms: 70,
+        stall: 10_000..11_000,
+        ..Conditions::default()
+    });
+    assert!(outcome.longest_wait_ms(50_000) < 200);
+}
+
+#[test]
 fn after_an_outage_the_newest_receipts_come_at_once() {
     let outcome = play(Conditions {
         receipt_ms: 40,
