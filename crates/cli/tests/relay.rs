@@ -376,28 +376,34 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
     let mut agent = link(&mesh, RelayId(5), &keys.organizers[0]).await;
     greet(&mut agent).await;
     assert_eq!(expect(&mut agent, welcome).await, Some(None));
-    let mut offer = async |round| {
-        let (shard, offer) = (Shard(0), Offer::Columns(Bytes::new()));
-        let offer = ToRelay::Offer {
-            shard,
-            round,
-            offer,
-        };
-        agent.sender.send(&offer).await.unwrap();
+    agent.sender.send(&ToRelay::Stamp([7; 32])).await.unwrap();
+    let offer = |round| ToRelay::Offer {
+        shard: Shard(0),
+        round,
+        offer: Offer::Columns(Bytes::new()),
+    };
+    let last_offer = || contacts(&mesh, pass).unwrap()[0].1.last_offer;
+    for untimely in [Round(1), Round(u64::MAX)] {
+        agent.sender.send(&offer(untimely)).await.unwrap();
         let refused = |frame| {
-            matches!(frame, ToAgent::Refused { round: it, .. } if it == round).then_some(())
+            matches!(frame, ToAgent::Refused { round, .. } if round == untimely).then_some(())
         };
         expect(&mut agent, refused).await.unwrap();
-        contacts(&mesh, pass).unwrap()[0].1.last_offer
-    };
-    for untimely in [Round(1), Round(u64::MAX)] {
-        assert_eq!(offer(untimely).await, None);
+        assert_eq!(last_offer(), None);
     }
     let mut round = None;
-    for _ in 0..20 {
-        round = round.or(offer(round_now(&mesh).next()).await);
+    for _ in 0..100 {
+        agent
+            .sender
+            .send(&offer(round_now(&mesh).next()))
+            .await
+            .unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        round = last_offer();
+        if round.is_some() {
+            break;
+        }
     }
-    agent.sender.send(&ToRelay::Stamp([7; 32])).await.unwrap();
     let saved = || std::fs::read(mesh.relay_dir(5).join("contacts")).ok();
     eventually(|| saved().filter(|file| file.windows(32).any(|it| it == [7; 32])));
     mesh.kill(5).unwrap();
