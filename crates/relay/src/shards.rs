@@ -184,11 +184,8 @@ impl Keeper {
         for shard in directories.latest().settings.all_shards() {
             let dir = self.home.shard(shard);
             let repaired_by = last_repair(&directories, shard);
-            if let Some(void) = self
-                .shards
-                .get(shard)
-                .filter(|held| held.repaired_by != repaired_by)
-            {
+            let void = (self.shards.get(shard)).filter(|held| held.repaired_by != repaired_by);
+            if let Some(void) = &void {
                 self.shards.held.write().remove(&shard);
                 void.replica.stop();
                 self.server
@@ -222,9 +219,12 @@ impl Keeper {
                     identity: self.identity.clone(),
                     directories: Directories::clone(&directories),
                 };
+                let stopped = void.as_ref().map(|it| &it.replica);
                 let held = Held {
-                    replica: Replica::start(config, move |event| router.route(event))
-                        .map_err(|error| Error::Replica(shard, error))?,
+                    replica: Replica::start_after(stopped, config, move |event| {
+                        router.route(event)
+                    })
+                    .map_err(|error| Error::Replica(shard, error))?,
                     progress: watcher,
                     repaired_by,
                 };

@@ -1,6 +1,7 @@
 //! A shard forks on real processes, and `fed repair` brings everyone back to one log.
 
-use lantern_protocol::RelayId;
+use lantern_protocol::clock::now_ms;
+use lantern_protocol::{Identity, RelayId, Repair, Shard};
 
 use crate::world::World;
 
@@ -22,6 +23,33 @@ fn copy_log(world: &World, from: &str, to: &str) {
         std::fs::create_dir_all(to.parent().unwrap()).unwrap();
         std::fs::copy(world.path(from).join(name), to).unwrap();
     }
+}
+
+/// As a repair of a fork would, or one that release 0.3.0 signed.
+#[test]
+fn a_bare_majority_goes_on_through_a_repair() {
+    let mut world = World::founded_with(5, "--buckets 1 --selection rota");
+    world.deliver("ana", "before");
+    kill(&mut world, &[RelayId(3), RelayId(4)]);
+    let last = world.pages(RelayId(0)).pop().unwrap();
+    let (newest, header) = (world.newest(), last.page.header);
+    let mut next = newest.successor(newest.settings.round_at(now_ms() + 2000));
+    next.repairs = vec![Repair {
+        shard: Shard(0),
+        page: header.number.next(),
+        last_round: Some(header.round),
+        heads: vec![last.verify(&newest).unwrap()],
+    }];
+    let key = Identity::load(&world.path("federation/federation.key")).unwrap();
+    world.store().save(&next.sign(&key).unwrap()).unwrap();
+    world.ok("fed publish");
+    world.wait_for_page_after(1);
+    world.deliver("ana", "after");
+
+    start(&mut world, &[RelayId(3), RelayId(4)]);
+    world.wait_until_clean();
+    world.deliver("ana", "whole");
+    assert_eq!(world.inbox(), ["before", "after", "whole"]);
 }
 
 /// The liar serves one pair, forgets it, and serves the other. The witness restarts in between.
