@@ -1,7 +1,6 @@
 //! The product's counters under a fake clock, joined by a network that loses and delays.
 
-use std::collections::BTreeMap;
-
+use lantern_fake_network::Flights;
 use lantern_protocol::{Directories, OrganizerId, RelayId, Round};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -40,9 +39,7 @@ pub struct Network<'a> {
     pub crashes: u64,
     pub rng: StdRng,
     faults: Faults,
-    /// By arrival time and then order of sending.
-    flying: BTreeMap<(u64, u64), Packet>,
-    sent: u64,
+    flying: Flights<Packet>,
 }
 
 impl<'a> Network<'a> {
@@ -68,8 +65,7 @@ impl<'a> Network<'a> {
             crashes: 0,
             rng,
             faults,
-            flying: BTreeMap::new(),
-            sent: 0,
+            flying: Flights::default(),
         }
     }
 
@@ -120,15 +116,14 @@ impl<'a> Network<'a> {
             Packet::Share(..) => 0,
         };
         if !self.rng.random_bool(self.faults.loss) {
-            self.sent += 1;
-            (self.flying).insert((arrival_ms.max(self.now_ms), self.sent), packet);
+            self.flying.push(arrival_ms.max(self.now_ms), packet);
         }
     }
 
     /// Delivers the next packet that is due, if it is for a relay that is up, and returns it.
     pub fn deliver(&mut self) -> Option<Packet> {
-        let due = (self.flying.first_entry()).filter(|next| next.key().0 <= self.now_ms)?;
-        let (packet, directories, now_ms) = (due.remove(), self.directories, self.now_ms);
+        let (directories, now_ms) = (self.directories, self.now_ms);
+        let packet = self.flying.pop(now_ms)?;
         match &packet {
             Packet::Peer(from, to, bytes) => {
                 let answer =

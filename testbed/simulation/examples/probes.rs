@@ -60,9 +60,9 @@ fn names(columns: usize, tie_bits: u32, others: f64, rng: &mut StdRng) -> f64 {
 
 fn main() {
     let columns: usize = (std::env::args().nth(1).and_then(|it| it.parse().ok())).expect("COLUMNS");
-    let most = (columns / 2).max(columns - 4);
+    let most = lantern_protocol::committee::most_lanes(columns as u16).into();
     println!("One probe, with others offering from none to twice a page:");
-    for lanes in [2, columns / 2, most] {
+    for lanes in [2, most] {
         let worst = |extra| {
             let rates = (0..=8 * columns).map(|quarters| quarters as f64 / 4.0);
             rates

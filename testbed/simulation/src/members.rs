@@ -40,6 +40,12 @@ impl Member {
         }
     }
 
+    /// Whether she finds an alert in this page alone. It may be one that is never published.
+    pub fn opens(&self, page: &Columns) -> bool {
+        let mut contact = Contact::new(self.pair.clone());
+        !contact.scan(&self.key, &self.device, page, &[]).is_empty()
+    }
+
     pub fn read(&mut self, page: &Columns, earlier: &[Columns], now_ms: u64) {
         let found = self.contact.scan(&self.key, &self.device, page, earlier);
         self.shown

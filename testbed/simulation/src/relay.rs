@@ -41,7 +41,7 @@ pub trait Alteration {
     }
 }
 
-pub struct Honest;
+struct Honest;
 
 impl Alteration for Honest {}
 

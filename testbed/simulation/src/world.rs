@@ -3,17 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
+use lantern_fake_network::{Network, Weather};
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Page, RelayId, Selection, Settings, Shard,
+    Bucket, CertifiedPage, Directories, Page, PageNumber, RelayId, Repair, Round, Selection,
+    Settings, Shard,
 };
 use lantern_relay_core::Input;
+use lantern_round::ToAgent;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::agent::Agent;
-use crate::network::{Frame, Network, Party, Weather};
+use crate::network::{Frame, Party};
+use crate::prober::{self, Prober};
 use crate::relay::{Alteration, Relay};
 
 pub const ROUND_MS: u64 = 2000;
@@ -41,9 +46,13 @@ pub struct World {
     pub agents: Vec<Agent>,
     /// Each bucket's one log.
     pub logs: BTreeMap<Bucket, Vec<Page>>,
+    /// Pages that a repair has taken out of the logs.
+    pub void: Vec<Page>,
+    directories: Arc<Directories>,
+    prober: Option<Prober>,
     readable: BTreeMap<Bucket, Vec<Columns>>,
     relays: Vec<Relay>,
-    network: Network,
+    network: Network<Party, Frame>,
     /// Until when each party is stopped, and whether it then starts afresh.
     stopped: BTreeMap<Party, (u64, bool)>,
 }
@@ -93,6 +102,9 @@ impl World {
             now_ms: START_MS,
             agents: agents.collect(),
             logs: BTreeMap::new(),
+            void: Vec::new(),
+            directories,
+            prober: None,
             readable: BTreeMap::new(),
             relays,
             network: Network::new(plan.weather, StdRng::from_rng(rng)),
@@ -131,10 +143,59 @@ impl World {
         named.iter().find(has_majority).copied()
     }
 
-    /// Gives every relay the next version of the directory.
-    pub fn tell_relays(&mut self, directories: &Arc<Directories>) {
-        (self.relays.iter_mut())
-            .for_each(|it| it.handle_directories(directories.clone(), self.now_ms));
+    pub fn next_round(&self, shard: Shard) -> Round {
+        self.keys.directory.next_round(shard, self.now_ms)
+    }
+
+    /// The administrator voids the shard's last `pages`, and everyone hears of it at once.
+    pub fn repair(&mut self, shard: Shard, pages: usize) {
+        let latest = self.directories.latest();
+        let mut repair = Repair {
+            shard,
+            page: PageNumber(0),
+            last_round: None,
+            heads: Vec::new(),
+        };
+        for bucket in latest.settings.buckets_of(shard) {
+            let log = self.logs.get_mut(&bucket).expect("a shard with pages");
+            let kept = log.len().saturating_sub(pages).max(1);
+            self.void.extend(log.drain(kept..));
+            self.readable.entry(bucket).or_default().truncate(kept);
+            let last = &log[kept - 1];
+            (repair.page, repair.last_round) = (PageNumber(kept as u64), Some(last.header.round));
+            repair.heads.push(last.head(latest));
+        }
+        let mut next = latest.successor(self.next_round(shard).next());
+        next.repairs = vec![repair];
+        let signed = next.sign(&self.keys.federation).expect("a sound repair");
+        let frame = ToAgent::Directory(signed.bytes().clone());
+        (Arc::make_mut(&mut self.directories).add(signed)).expect("the next version");
+        for relay in &mut self.relays {
+            relay.handle_directories(self.directories.clone(), self.now_ms);
+        }
+        for agent in &mut self.agents {
+            agent.handle(RelayId(0), frame.clone(), 0, self.now_ms);
+        }
+    }
+
+    /// From now on this organizer is the adversary's, and fills her lanes in every round.
+    pub fn probe_as(&mut self, agent: usize) {
+        self.prober = Some(Prober::new(agent));
+    }
+
+    /// How many of that organizer's columns are in a page.
+    pub fn probes_in(&self, bucket: Bucket, round: Round, page: &[u8]) -> usize {
+        prober::found(
+            bucket,
+            round,
+            page,
+            self.keys.directory.settings.column_bytes.into(),
+        )
+    }
+
+    /// Whether one of an organizer's members finds an alert in a page, published or not.
+    pub fn opens(&self, (agent, person): (usize, usize), round: Round, page: &Bytes) -> bool {
+        self.agents[agent].members[person].opens(&self.columns(0, round, page))
     }
 
     pub fn set_clock(&mut self, party: Party, ahead_ms: i64) {
@@ -217,6 +278,12 @@ impl World {
             match (from, to, frame) {
                 _ if stopped.contains_key(&to) => {}
                 (_, Party::Relay(relay), frame) => self.relays[relay].handle(from, frame),
+                (_, Party::Agent(agent), frame)
+                    if let Some(prober) = self.prober.as_mut().filter(|it| it.agent == agent) =>
+                {
+                    let offers = prober.answer(frame, &self.directories);
+                    self.agents[agent].outgoing.extend(offers);
+                }
                 (Party::Relay(from), Party::Agent(agent), Frame::ToAgent(frame)) => {
                     self.agents[agent].handle(RelayId(from as u16), frame, round_trip_ms, now_ms);
                 }
@@ -250,23 +317,18 @@ impl World {
 
     /// Judges a page that some replica serves, and has the members read it if it is new.
     fn publish(&mut self, certified: CertifiedPage) {
-        let (directory, header) = (&self.keys.directory, certified.page.header);
+        let header = certified.page.header;
+        let page = self.columns(header.number.0, header.round, &certified.page.body);
         let log = self.logs.entry(header.bucket).or_default();
         if let Some(known) = log.get(header.number.0 as usize) {
             return assert_eq!(*known, certified.page, "two histories");
         }
         assert_eq!(header.number.0, log.len() as u64, "a gap");
+        let directory = self
+            .directories
+            .version(header.directory)
+            .expect("a signed version");
         certified.verify(directory).expect("an uncertified page");
-        let (time_ms, layout) = (
-            directory.settings.round_start_ms(header.round),
-            Layout::of(&directory.settings),
-        );
-        let page = Columns::new(
-            header.number.0,
-            time_ms,
-            layout,
-            certified.page.body.clone(),
-        );
         log.push(certified.page);
         let earlier = self.readable.entry(header.bucket).or_default();
         let members = self.agents.iter_mut().flat_map(|agent| &mut agent.members);
@@ -274,6 +336,16 @@ impl World {
             member.read(&page, earlier, self.now_ms);
         }
         earlier.push(page);
+    }
+
+    fn columns(&self, number: u64, round: Round, page: &Bytes) -> Columns {
+        let settings = &self.keys.directory.settings;
+        Columns::new(
+            number,
+            settings.round_start_ms(round),
+            Layout::of(settings),
+            page.clone(),
+        )
     }
 
     /// Replaces all of a party's links with new ones.

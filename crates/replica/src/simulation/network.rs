@@ -1,8 +1,9 @@
 //! Links of 30 to 80 ms a round trip that can lose, repeat, delay, hold back and cut.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use lantern_fake_network::Flights;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -29,9 +30,7 @@ pub struct Network {
     pub loses_pages: bool,
     /// Makes every message take exactly this long.
     pub trip_ms: Option<u64>,
-    /// By arrival time, then by order of sending.
-    in_flight: BTreeMap<(u64, u64), Packet>,
-    sent: u64,
+    in_flight: Flights<Packet>,
 }
 
 impl Network {
@@ -71,17 +70,15 @@ impl Network {
     }
 
     pub fn deliver_at(&mut self, packet: Packet, at_ms: u64) {
-        self.sent += 1;
-        self.in_flight.insert((at_ms, self.sent), packet);
+        self.in_flight.push(at_ms, packet);
     }
 
     pub fn next_arrival_ms(&self) -> Option<u64> {
-        self.in_flight.first_key_value().map(|(key, _)| key.0)
+        self.in_flight.next_arrival_ms()
     }
 
     pub fn receive(&mut self, now_ms: u64) -> Option<Packet> {
-        while self.next_arrival_ms()? <= now_ms {
-            let (_, packet) = self.in_flight.pop_first()?;
+        while let Some(packet) = self.in_flight.pop(now_ms) {
             if !self.held.contains(&(packet.from, packet.to)) {
                 return Some(packet);
             }

@@ -1,6 +1,7 @@
 //! `LANTERN_SEEDS=FIRST..END` chooses the seeded schedules. A failure names its seed.
 
 mod altered;
+mod breaks;
 mod exclusion;
 mod faults;
 mod review;
@@ -8,6 +9,7 @@ mod slow;
 mod strain;
 mod timetables;
 mod timing;
+mod twins;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 

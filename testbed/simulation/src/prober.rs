@@ -1,0 +1,69 @@
+//! The adversary's organizer. She fills her lanes with columns that she knows, and counts those that
+//! get in. They are of the last class, so any honest column can displace one.
+
+use std::collections::BTreeSet;
+
+use lantern_committee::{Class, split};
+use lantern_protocol::committee::Duty;
+use lantern_protocol::{Bucket, Directories, OrganizerId, RelayId, Round};
+use lantern_round::{Invite, Offer, Task, ToAgent, ToRelay};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::network::Frame;
+
+pub(crate) struct Prober {
+    pub agent: usize,
+    answered: BTreeSet<Duty>,
+}
+
+impl Prober {
+    pub fn new(agent: usize) -> Self {
+        let answered = BTreeSet::new();
+        Self { agent, answered }
+    }
+
+    /// She offers to every committee that she hears of.
+    pub fn answer(&mut self, frame: Frame, directories: &Directories) -> Vec<(RelayId, ToRelay)> {
+        let Frame::ToAgent(ToAgent::Invite(Invite {
+            task: Task::Committee(duty),
+            ..
+        })) = frame
+        else {
+            return Vec::new();
+        };
+        if !self.answered.insert(duty) {
+            return Vec::new();
+        }
+        let (Duty { shard, round, .. }, directory) = (duty, directories.at(duty.round));
+        let lanes = duty.lanes(directory.organizers[self.agent].lanes);
+        let width = usize::from(directory.settings.column_bytes);
+        let buckets = directory.settings.buckets_of(shard);
+        let all = Vec::from_iter(buckets.map(|it| columns(it, round, lanes.into(), width)));
+        let lane =
+            |bucket: usize, lane: usize| Some((Class::LAST, &all[bucket][lane * width..][..width]));
+        let (me, rng) = (
+            OrganizerId(self.agent as u32),
+            &mut StdRng::seed_from_u64(round.0),
+        );
+        let frames = split(directory, &duty, me, lanes, lane, rng).map(|share| ToRelay::Offer {
+            shard,
+            round,
+            offer: Offer::Shares(duty.seats, share),
+        });
+        duty.seats.0.into_iter().zip(frames).collect()
+    }
+}
+
+/// How many of her columns are in `page`.
+pub(crate) fn found(bucket: Bucket, round: Round, page: &[u8], width: usize) -> usize {
+    let hers = columns(bucket, round, page.len() / width, width);
+    let hers = BTreeSet::from_iter(hers.chunks(width));
+    page.chunks(width).filter(|it| hers.contains(it)).count()
+}
+
+fn columns(bucket: Bucket, round: Round, count: usize, width: usize) -> Vec<u8> {
+    let mut columns = vec![0; count * width];
+    StdRng::seed_from_u64(round.0 << 16 | u64::from(bucket.0)).fill_bytes(&mut columns);
+    columns
+}
