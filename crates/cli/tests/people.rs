@@ -226,6 +226,18 @@ fn nobody_is_removed_because_her_row_looked_like_a_note() {
 }
 
 #[test]
+fn two_tenants_rows_for_one_flat_are_not_joined() {
+    let her = Organizer::start();
+    let both = format!("{GARCIA}4B,Maria Lopez,,new\n");
+    for (winner, group, hearing) in [("first", "arrears", true), ("last", "new", false)] {
+        let person = &her.preview(&both, &format!("repeats={winner}")).sample[0];
+        assert_eq!(person.groups, [group.into()].into());
+        assert_eq!(person.fields["group"], group);
+        assert_eq!(person.fields.contains_key("hearing"), hearing);
+    }
+}
+
+#[test]
 fn an_import_names_everyone_whom_it_would_cut_off() {
     let her = Organizer::start();
     let list = |from, answer| -> String {

@@ -76,7 +76,7 @@ fn repeats_add_up_unless_they_disagree() {
     let file = format!("{file}1,Bo,3B,\n").replace('\n', "\r\n");
     assert_stops(&file, "", "rows 2 and 5 both have the id “1”, with “Ana”");
     assert_eq!(people(&file, "repeats=first"), ["1/Ana/flat=3B/a/b"]);
-    assert_eq!(people(&file, "repeats=last"), ["1/Bo/flat=3B/a/b"]);
+    assert_eq!(people(&file, "repeats=last"), ["1/Bo/flat=3B"]);
 }
 
 #[test]

@@ -257,6 +257,20 @@ impl List {
         let mut joined = BTreeMap::<&String, Vec<String>>::new();
         for row in [first].into_iter().chain(repeats.iter().map(row)) {
             let mut more = describe(row)?;
+            let names = [&entry.person.name, &more.person.name].map(|it| group_key(it));
+            if names[0] != names[1] && !names.contains(&String::new()) {
+                // They may be two tenants, so the loser leaves only a wish not to be sent to.
+                let opted_out = entry.opted_out || more.opted_out;
+                (entry.opted_out, more.opted_out) = (opted_out, opted_out);
+                match self.options.repeats {
+                    Some(Repeats::First) => continue,
+                    Some(Repeats::Last) => {
+                        entry = describe(row)?;
+                        joined.clear();
+                    }
+                    None => {}
+                }
+            }
             for column in self.layout.with_role(Role::Groups) {
                 let heading = &self.layout.field_names[column];
                 let list = joined.entry(heading).or_default();
