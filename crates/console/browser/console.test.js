@@ -166,13 +166,18 @@ step("a scheduled alert can be cancelled, and a refused one says why", async () 
     refusal: { reason: "disk_full" },
   };
   await page.route("**/alerts", (route) => route.fulfill({ status: 507, json }), { times: 1 });
-  for (const outcome of ["Refused: this machine's disk", "Scheduled"]) {
-    await button("Schedule").click();
-    await button("Yes, send").click();
-    await see(outcome);
-  }
+  await button("Schedule").click();
+  await button("Yes, send").click();
+  await see("Refused: this machine's disk");
+  await go("Sent");
   await see("Why: this machine's disk is full");
   await inspect("sent");
+  await go("Send");
+  await button("Schedule").click();
+  await button("Yes, send").click();
+  await see("Scheduled");
+  // Its text would otherwise outlast the alert's erasure.
+  await page.getByText("Nothing was sent").waitFor({ state: "detached" });
   await card("Polls close").getByRole("button", { name: "Cancel" }).click();
   await button("Yes, cancel it").click();
   await card("Polls close").getByText("Saved for 0 of 5").waitFor();

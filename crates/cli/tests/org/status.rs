@@ -5,7 +5,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::support::{assert_fails, create_agent, kill};
-use crate::world::{World, healthy, problem, status};
+use crate::world::{World, healthy, problem, status, wait};
 
 #[test]
 fn an_outage_of_relays_is_blamed_on_them() {
@@ -14,20 +14,31 @@ fn an_outage_of_relays_is_blamed_on_them() {
     let phone = world.enrol("first", "ana");
     healthy(&client);
     world.run("org --dir first status", &[]);
-    let replicas = world
-        .mesh
-        .federation()
-        .directory
-        .replicas(lantern_protocol::Shard(0))
-        .to_vec();
+    let bucket = lantern_phone::Phone::open(&world.path("ana"))
+        .unwrap()
+        .status()
+        .bucket;
+    let directory = &world.mesh.federation().directory;
+    let shard = directory.settings.shard_of(bucket).unwrap();
+    let replicas = directory.replicas(shard).to_vec();
     for relay in &replicas[..3] {
         world.mesh.kill(relay.0.into()).unwrap();
     }
-    let stalled = problem(&client, Concern::StalledShards).text;
+    // Other shards that stall may be noticed a moment sooner.
+    let names_hers = |text: &String| {
+        let (shards, _) = text.split_once(", so").unwrap();
+        shards.ends_with("any shard") || shards.contains(&shard.0.to_string())
+    };
+    let stalled = wait("her shard", || {
+        Some(problem(&client, Concern::StalledShards).text).filter(names_hers)
+    });
     assert!(stalled.contains("reaches 3 of 6 relays"), "{stalled}");
     assert_eq!(world.failure("org --dir first status", &[]).0, 1);
     let preview = world.run("org --dir first send --all --preview x", &[]);
-    assert!(preview.contains("not all going out"), "{preview}");
+    assert!(
+        preview.contains("not all going out now, and 1 person must wait"),
+        "{preview}"
+    );
     for relay in &replicas[..3] {
         world.mesh.start(relay.0.into()).unwrap();
     }
