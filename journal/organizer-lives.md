@@ -42,3 +42,5 @@ The last row was not traced. It is probably the model and the agent parting afte
 | 1 of 200 | A correction reached someone without the original. By reading, records whose head was never published counted as perhaps seen. It has not recurred since that was mended |
 
 Tracing the first showed a third: once what replaced an alert was cancelled, those who had only the original could not be sent a correction at all.
+
+With all fixes in, seeds 1,000 to 1,664, which had not been played before, gave no breach.
