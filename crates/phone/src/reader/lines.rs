@@ -15,8 +15,8 @@ use crate::transport::{Network, Request, Source};
 
 /// What a server gets once a slow look-up or proxy has reached it.
 const AFTER_EXCUSE_MS: u64 = 3000;
-/// Relays close a connection that has been idle for a minute.
-const SPARE_MS: u64 = 30_000;
+/// Long enough to bridge two stalls with one page between. Each takes a relay's room for a phone.
+const SPARE_MS: u64 = 8000;
 const MAX_SPARES: usize = 4;
 
 /// A request fails at `at_ms`, unless bytes are still coming. Those put it off only so far, or a

@@ -144,6 +144,10 @@ impl Reading {
 
     pub(super) fn follow_network(&mut self) {
         if self.clock.has_new_network.take() {
+            if self.newest.is_some() {
+                let why = io::Error::new(io::ErrorKind::ConnectionAborted, "the network changed");
+                self.report(Report::Left(self.source, why.into()));
+            }
             self.order = Order::default();
             self.lines.hang_up(None);
         }

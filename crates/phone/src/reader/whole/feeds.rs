@@ -25,6 +25,8 @@ const HEAD_START_MS: u64 = 700;
 /// The same once it has given a sign of life, so that a relay which is busy with handshakes is not
 /// sent more of them.
 const HANDSHAKE_MS: u64 = 2500;
+/// For the first dial after a feed has failed, when a page is already late. Two lost packets cost more.
+const URGENT_HANDSHAKE_MS: u64 = 1000;
 /// A dial that has not answered by then is given up.
 const GIVE_UP_MS: u64 = 10_000;
 const MAX_DIALS: usize = 4;
@@ -300,12 +302,14 @@ impl Feeds {
         let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();
         let line = feed.line();
         let more_ms = self.patience.more_silence_ms();
+        let is_urgent = self.has_read && !feed.is_successor && more_ms == 0;
         match (feed.next, line.heard_ms) {
             // A look-up or a proxy may be slow for one relay alone.
             (None, _) if line.is_excused() => feed.opened_ms + HANDSHAKE_MS * dials as u64,
             (None, 0) if !feed.is_successor && !self.patience.is_link_thin() => {
                 line.active_ms() + (HEAD_START_MS << u32::from(dials > 2))
             }
+            (None, _) if dials == 1 && is_urgent => line.active_ms() + URGENT_HANDSHAKE_MS,
             (None, _) => line.active_ms() + HANDSHAKE_MS * dials.min(2) as u64 + more_ms,
             (Some(_), _) => line.active_ms() + feed.usual_silence_ms(reading.settings()) + more_ms,
         }
