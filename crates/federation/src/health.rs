@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use lantern_feed::load;
 use lantern_protocol::committee::SEATS;
 use lantern_protocol::{Directory, RelayId, Selection, Shard, sizing};
 use serde::Serialize;
@@ -28,6 +29,8 @@ pub struct Health {
     pub problems: Vec<String>,
     pub relays: Vec<RelayHealth>,
     pub shards: Vec<ShardHealth>,
+    /// How many more relays, largest first, could be lost before the pace falls.
+    pub spare_relays: Option<usize>,
     /// `None` without the federation's pass.
     pub organizers: Option<Vec<OrganizerHealth>>,
     /// How many organizers can send nothing. Without the pass, how many at least.
@@ -42,6 +45,8 @@ pub struct RelayHealth {
     /// With this machine, or else with another relay.
     pub last_contact_ms: Option<u64>,
     pub problem: Option<String>,
+    /// The part of its uplink's room that its phones take at the full pace.
+    pub fill: Option<f64>,
     /// Of all its shards together.
     pub missing_pages: u64,
     /// What the relay tells its own volunteer.
@@ -66,7 +71,10 @@ impl Health {
         let mut relays = Vec::from_iter(survey.relays().iter().map(|relay| relay.id));
         relays.dedup();
         let shards = survey.in_force().settings.all_shards();
+        let working = survey.in_force().working_relays();
+        let loads = Vec::from_iter(working.filter_map(|it| survey.answer(it.id)?.report.load));
         Self {
+            spare_relays: (!loads.is_empty()).then(|| load::spare_relays(&loads)),
             problems: Vec::new(),
             organizers: None,
             cannot_send: 0,
@@ -140,6 +148,9 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
             (missing_pages > 0)
                 .then(|| format!("it lacks {missing_pages} pages, and is copying them"))
         }),
+        fill: report
+            .and_then(|report| report.load)
+            .map(|load| load.fill()),
         missing_pages,
         warnings: Vec::from_iter(warnings.cloned()),
     }
@@ -171,6 +182,11 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
             "in shard {}, relay {} has committed other pages than this one, so a replica has lied; \
              run `lantern fed repair`",
             replica.shard, replica.dissenters[0]
+        ))
+    } else if let Some(shard) = answer.report.forked.first() {
+        Some(format!(
+            "it has seen two certified histories of shard {shard}, so a replica has lied; run \
+             `lantern fed repair {shard}`"
         ))
     } else if !answer.agrees(&survey.directories) {
         Some(format!(
@@ -327,6 +343,15 @@ mod tests {
             *last = last.map(|round| Round(round.0 - 10));
         }
         assert_eq!(verdict(&survey), (3, -1));
+    }
+
+    #[test]
+    fn a_follower_that_has_seen_a_fork_is_a_problem() {
+        let mut survey = sound(6);
+        let follower = survey.answers.get_mut(&RelayId(5)).unwrap();
+        follower.as_mut().unwrap().report.forked = vec![Shard(0)];
+        assert!(problem(&survey, RelayId(5)).unwrap().contains("repair 0"));
+        assert_eq!(verdict(&survey).0, 1);
     }
 
     #[test]

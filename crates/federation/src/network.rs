@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use lantern_feed::Load;
 use lantern_protocol::{
     Bucket, CertifiedPage, Hash, LastContact, PageNumber, Pass, PublicKey, RelayEntry, RelayId,
     Round, Shard, SignedDirectory,
@@ -44,6 +45,10 @@ pub struct Report {
     /// Releases up to 0.3.0 keep no contacts.
     pub peers: Option<Vec<(RelayId, LastContact)>>,
     pub shards: Vec<ReplicaReport>,
+    /// The shards that it only follows, and of which it has seen two certified histories.
+    #[serde(default)]
+    pub forked: Vec<Shard>,
+    pub load: Option<Load>,
     pub problems: Vec<String>,
 }
 

@@ -43,7 +43,9 @@ fn print(health: &Health) {
     }
     println!("\n{:14} {:<8} {:<24} state", "", "release", "last contact");
     for relay in &health.relays {
-        let state = relay.problem.as_deref().unwrap_or("up");
+        let fill =
+            (relay.fill).map_or(String::new(), |fill| format!(", {:.0}% full", fill * 100.0));
+        let state = &relay.problem.clone().unwrap_or(format!("up{fill}"));
         let who = format!("relay {}", relay.relay);
         print_row(&who, relay.release.as_deref(), relay.last_contact_ms, state);
         for warning in &relay.warnings {
@@ -63,6 +65,9 @@ fn print(health: &Health) {
             organizer.last_contact_ms,
             &state,
         );
+    }
+    if let Some(count) = health.spare_relays {
+        println!("\nThe uplinks could lose {count} more relays before the pace falls.");
     }
     if health.organizers.is_none() {
         println!(

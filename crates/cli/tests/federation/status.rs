@@ -49,6 +49,7 @@ fn the_status_is_not_clean_while_an_organizer_can_send_nothing() {
         "Ana"
     );
 
+    assert_eq!(wait_for_code(&world, "status", 4)["spare_relays"], 4);
     world.kill("r4");
     let relay = &wait_for_code(&world, "status", 1)["relays"][4];
     assert!(

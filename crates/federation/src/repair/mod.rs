@@ -77,17 +77,24 @@ fn examine_shard(
     is_named: bool,
 ) -> Result<Option<Mending>, Error> {
     let directory = survey.in_force();
-    let (mut replicas, accounts) = Replicas::ask(survey, network, shard);
+    let (listed, answers) = (directory.replicas(shard), survey.answers.keys().copied());
+    let saw_a_fork = |it: &RelayId| {
+        survey
+            .answer(*it)
+            .is_some_and(|it| it.report.forked.contains(&shard))
+    };
+    let followers = Vec::from_iter(answers.filter(|it| saw_a_fork(it) && !listed.contains(it)));
+    let (mut replicas, accounts) = Replicas::ask(survey, network, shard, &followers);
     let finding = evidence::examine(&accounts, |relay, number| replicas.fetch(relay, number));
     let is_disputed = accounts.iter().any(|account| account.dispute.is_some());
     let differ = finding.fork.is_some() || is_disputed;
     let stopped = health::shard_health(survey, shard).stopped;
-    if !(differ || is_named && stopped.is_some()) {
+    if !(differ || is_named && (stopped.is_some() || !followers.is_empty())) {
         return Ok(None);
     }
-    let mut silent = directory.replicas(shard).to_vec();
+    let mut silent = listed.to_vec();
     silent.retain(|relay| accounts.iter().all(|it| it.relay != *relay));
-    if accounts.len() < directory.settings.majority() {
+    if listed.len() - silent.len() < directory.settings.majority() {
         return Err(Error::NoMajority(shard, silent));
     }
     let sound = accounts
@@ -149,7 +156,12 @@ fn unseat(next: &mut Directory, shard: Shard, liars: &BTreeSet<RelayId>, survey:
 }
 
 impl<'a> Replicas<'a> {
-    fn ask(survey: &'a Survey, network: &'a dyn Network, shard: Shard) -> (Self, Vec<Account>) {
+    fn ask(
+        survey: &'a Survey,
+        network: &'a dyn Network,
+        shard: Shard,
+        followers: &[RelayId],
+    ) -> (Self, Vec<Account>) {
         let (directory, mut clients) = (survey.in_force(), BTreeMap::new());
         let account = |&relay: &RelayId| {
             // One that has yet to hear of the last repair still tells of the log before it.
@@ -157,7 +169,10 @@ impl<'a> Replicas<'a> {
             survey
                 .answer(relay)
                 .filter(|it| repairs.is_none_or(|(by, _)| it.newest.0 >= by.version))?;
-            let dispute = survey.replica(relay, shard)?.dispute;
+            let dispute = match followers.contains(&relay) {
+                true => None,
+                false => survey.replica(relay, shard)?.dispute,
+            };
             let mut client = network.dial(directory.relay(relay)?);
             let held = client.held(directory.settings.buckets_of(shard).next()?);
             clients.insert(relay, client);
@@ -171,6 +186,7 @@ impl<'a> Replicas<'a> {
         let accounts = directory
             .replicas(shard)
             .iter()
+            .chain(followers)
             .filter_map(account)
             .collect();
         let (directories, fetched) = (&survey.directories, BTreeMap::new());

@@ -65,6 +65,9 @@ pub struct Status {
     /// The other shards of which it has the newest pages.
     #[serde(default)]
     pub shards_followed: usize,
+    /// Those of them of which it has seen two certified histories.
+    #[serde(default)]
+    pub forked: Vec<Shard>,
     #[serde(default)]
     pub load: Load,
     /// What is wrong and what to do about it. Empty when the relay is healthy.
@@ -134,6 +137,7 @@ impl Status {
             vitals,
             shards: shards.collect(),
             shards_followed: monitor.following.current_shards(),
+            forked: monitor.following.forked(),
             load: server.map(|server| server.load()).unwrap_or_default(),
             problems,
         }
