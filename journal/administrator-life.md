@@ -31,7 +31,7 @@ Seeds 0 to 499, before any fix. A life ends at its first broken rule, so common 
 | It signs what the relays cannot read | 52 | Yes |
 | `recover` drops a revocation | 48 | Yes |
 | `status` exits 0 while an organizer can send nothing | 23 | Yes |
-| `rebalance` never finishes | 16 | Yes, for want of a committee |
+| `rebalance` never finishes | 16 | Yes: the shortest waits for a committee |
 | A repair is signed that cannot help | 16 | Half: see below |
 | `withdraw` takes back another change's revocation, made in the same round | 8 | No |
 | A change takes a shard's majority | 7 | No |
@@ -79,6 +79,6 @@ So revocations stand, and the command prints how to undo each. That errs on the 
 
 An agent that is started only to send would show, in a public status, when a named person sends. Her release would show who is unpatched. Relays' contacts are public, and organizers'
 are not. A signed request would need the key, which should be offline, so the key signs one pass that can only read. A relay could replay it to other relays, which tell it nothing
-that it does not see itself. Only offers that come in time count, so an agent with a wrong clock is not called well.
+that it does not see itself. Only offers that come in time count, so an agent whose offers are always late is not called well.
 
 With 300 laptops one is always off, and scripts wait for exit 0 between waves of an upgrade. So that fault has a code of its own, and `--relays` leaves it out.
