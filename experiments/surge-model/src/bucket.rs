@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::*;
-use lantern_protocol::RecordFormat;
+use lantern_protocol::{Directory, RecordFormat, Round};
+use lantern_sending::{Bookings, Dice, Need, Opening, Rank, Tries};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::Options;
+use crate::room::{self, Rota};
 use crate::workload::Workload;
 
 const COHORT: u64 = u64::MAX;
@@ -30,6 +32,8 @@ pub struct Wait {
     pub organizer: usize,
     pub shown_s: f64,
     pub saved_s: f64,
+    /// From the first page that had a column of her alert to the one that showed it.
+    pub pages_after_text: usize,
 }
 
 struct Organizer {
@@ -37,12 +41,18 @@ struct Organizer {
     packer: Packer,
     lanes: usize,
     waiting: Vec<Draft>,
+    bookings: Bookings,
+    tries: Vec<(AlertId, Tries)>,
     members: BTreeMap<u64, (Pair, Contact)>,
 }
 
 struct Bucket<'a> {
     options: &'a Options,
     workload: &'a Workload,
+    directory: &'a Directory,
+    rota: Rota,
+    /// Each alert's first page.
+    begun: HashMap<AlertId, usize>,
     number: u16,
     organizers: Vec<Organizer>,
     pages: Vec<Columns>,
@@ -52,7 +62,7 @@ struct Bucket<'a> {
     played: Played,
 }
 
-pub fn play(options: &Options, workload: &Workload, number: u16) -> Played {
+pub fn play(options: &Options, workload: &Workload, directory: &Directory, number: u16) -> Played {
     let mut rng = StdRng::seed_from_u64(number.into());
     let organizer = |&roster: &u32| {
         let device = Arc::new(SigningKey::from_bytes(&rng.random()));
@@ -62,6 +72,8 @@ pub fn play(options: &Options, workload: &Workload, number: u16) -> Played {
             packer,
             lanes: options.lanes(roster),
             waiting: Vec::new(),
+            bookings: Bookings::default(),
+            tries: Vec::new(),
             members: BTreeMap::new(),
         }
     };
@@ -70,6 +82,9 @@ pub fn play(options: &Options, workload: &Workload, number: u16) -> Played {
     let mut bucket = Bucket {
         options,
         workload,
+        directory,
+        rota: Rota::new(&workload.rosters, &mut rng),
+        begun: HashMap::new(),
         number,
         organizers,
         pages,
@@ -77,10 +92,8 @@ pub fn play(options: &Options, workload: &Workload, number: u16) -> Played {
         rng,
         played,
     };
-    // Shards' offers are spread over the round.
-    let phase_ms = 100 + ROUND_MS * u64::from(number) / u64::from(options.buckets);
     let mut sends = (0..workload.sends.len()).peekable();
-    for now_ms in (phase_ms..).step_by(ROUND_MS as usize) {
+    for now_ms in (phase_ms(options, number)..).step_by(ROUND_MS as usize) {
         while let Some(send) = sends.next_if(|&send| workload.sends[send].at_ms + 100 <= now_ms) {
             bucket.push(send);
         }
@@ -91,6 +104,11 @@ pub fn play(options: &Options, workload: &Workload, number: u16) -> Played {
     }
     bucket.read();
     bucket.played
+}
+
+/// Shards' offers are spread over the round.
+fn phase_ms(options: &Options, number: u16) -> u64 {
+    100 + ROUND_MS * u64::from(number) / u64::from(options.buckets)
 }
 
 impl Bucket<'_> {
@@ -116,6 +134,7 @@ impl Bucket<'_> {
         } else {
             Priority::Bulk
         };
+        self.book(send, &alert, priority, members.len());
         for cohort in members.chunks(
             members
                 .len()
@@ -159,6 +178,41 @@ impl Bucket<'_> {
         }
     }
 
+    /// Bucket 0's offers are at the start of a round, and the phase is taken off the send time.
+    fn book(&mut self, send: &crate::workload::Send, alert: &Alert, priority: Priority, members: usize) {
+        let columns = |records| alert.estimated_columns(records, self.options.width) as u32;
+        let cohorts = members.div_ceil(COHORT_MEMBERS) * usize::from(self.options.keys && members > 1);
+        let shown = columns(if cohorts > 0 { cohorts } else { members });
+        let bucket = lantern_protocol::Bucket(0);
+        let needs = [
+            (Rank::of(Role::Show, priority), shown),
+            (Rank::Following, columns(cohorts + members) - shown),
+        ];
+        let needs = needs.map(|(rank, columns)| Need { bucket, rank, columns });
+        let start = ((send.at_ms + ROUND_MS + 99 - phase_ms(self.options, self.number)), Opening::Prompt);
+        let organizer = &mut self.organizers[send.organizer];
+        let booked = (organizer.bookings).book(self.directory, organizer.lanes as u16, start, needs);
+        (organizer.tries).push((alert.id(), booked.tries(self.directory, bucket)));
+    }
+
+    /// The lanes that each organizer may fill in the round.
+    fn allowed(&mut self, now_ms: u64, columns: usize) -> Vec<usize> {
+        if self.options.rota {
+            return self.rota.deal(columns);
+        }
+        let round = Round(1 + (now_ms - phase_ms(self.options, self.number)) / ROUND_MS);
+        let tries = |it: &Organizer| {
+            let dice = Dice::new(&it.device, self.directory);
+            let unsaved = it.tries.iter().filter(|(id, _)| it.packer.holds(*id));
+            unsaved.map(|(_, tries)| tries.in_round(&dice, round)).sum::<usize>()
+        };
+        let allowed = |it: &Organizer| match self.options.every_round {
+            true => it.lanes,
+            false => tries(it).min(it.lanes),
+        };
+        self.organizers.iter().map(allowed).collect()
+    }
+
     /// As if in quiet time, long before.
     fn give_key(&mut self, organizer: usize, label: usize, cohort: &[u64]) -> CohortKey {
         let key = CohortKey::generate(label as u16, 0, &mut self.rng);
@@ -192,17 +246,10 @@ impl Bucket<'_> {
     }
 
     fn round(&mut self, now_ms: u64) {
-        let mut offers = Vec::new();
-        for (
-            index,
-            Organizer {
-                packer,
-                waiting,
-                lanes,
-                ..
-            },
-        ) in self.organizers.iter_mut().enumerate()
-        {
+        let (mut offers, columns) = (Vec::new(), room::columns(self.options, &mut self.rng));
+        let allowed = self.allowed(now_ms, columns).into_iter().zip(&mut self.organizers);
+        for (index, (lanes, organizer)) in allowed.enumerate().filter(|it| it.1.0 > 0) {
+            let Organizer { packer, waiting, .. } = organizer;
             while let Some(stale) = waiting
                 .iter()
                 .position(|it| !packer.is_current(it.id, now_ms))
@@ -211,7 +258,7 @@ impl Bucket<'_> {
             }
             loop {
                 waiting.sort_by_key(|it| (it.role, it.priority));
-                let worst = waiting.get(*lanes - 1).map(|it| (it.role, it.priority));
+                let worst = waiting.get(lanes - 1).map(|it| (it.role, it.priority));
                 if packer
                     .next_role()
                     .is_none_or(|next| worst.is_some_and(|worst| worst <= next))
@@ -221,14 +268,17 @@ impl Bucket<'_> {
                 waiting.extend(packer.draft(now_ms, &mut self.rng));
                 self.played.drafts += 1;
             }
-            for draft in waiting.iter().take(*lanes) {
-                offers.push((self.options.order.class(draft, now_ms), index, draft.id));
+            for draft in waiting.iter().take(lanes) {
+                let has_begun = draft.alerts.iter().any(|it| self.begun.contains_key(it));
+                let gain = u8::from(has_begun && draft.role == Role::Show) * self.options.begun_classes;
+                let class = self.options.order.class(draft, now_ms).saturating_sub(gain);
+                offers.push((class, index, draft.id));
             }
         }
         offers.shuffle(&mut self.rng);
         offers.sort_by_key(|offer| offer.0);
         let mut page = Vec::new();
-        for (_, index, id) in offers.into_iter().take(self.options.pace()) {
+        for (_, index, id) in offers.into_iter().take(columns) {
             let Organizer {
                 packer, waiting, ..
             } = &mut self.organizers[index];
@@ -236,7 +286,11 @@ impl Bucket<'_> {
                 .iter()
                 .position(|it| it.id == id)
                 .expect("it was offered");
-            page.extend(waiting.remove(at).column);
+            let draft = waiting.remove(at);
+            for alert in draft.alerts {
+                self.begun.entry(alert).or_insert(self.pages.len());
+            }
+            page.extend(draft.column);
             let saved = packer.saved(id, self.pages.len() as u64, now_ms);
             self.saved_ms.extend(
                 saved
@@ -268,6 +322,7 @@ impl Bucket<'_> {
                                 organizer: index,
                                 shown_s: wait(page.time_ms()),
                                 saved_s: wait(saved_ms),
+                                pages_after_text: number - self.begun[id],
                             }));
                     }
                 }

@@ -2,6 +2,7 @@
 //! lanes, a page takes the best classes, and real readers check every notification.
 
 mod bucket;
+mod room;
 mod order;
 mod workload;
 
@@ -23,6 +24,24 @@ pub struct Options {
     page_bytes: usize,
     #[arg(long, default_value_t = 2)]
     least_lanes: usize,
+    /// The most that an organizer has. Release 0.3.0 allowed 16.
+    #[arg(long, default_value_t = 6)]
+    most_lanes: usize,
+    /// As in release 0.3.0, with no timetables.
+    #[arg(long)]
+    every_round: bool,
+    /// A rival: this many columns of each page are kept for express alerts.
+    #[arg(long, default_value_t = 0)]
+    wall: usize,
+    /// A rival: the other columns go by a rota that is weighted by roster, real or not.
+    #[arg(long)]
+    rota: bool,
+    /// A rival: a secret number of columns, with this mean, are left empty.
+    #[arg(long, default_value_t = 0)]
+    dummies: usize,
+    /// An alert that has a column in a page gains this many classes.
+    #[arg(long, default_value_t = 0)]
+    begun_classes: u8,
     /// Each send goes to a standing group whose keys have been delivered.
     #[arg(long)]
     keys: bool,
@@ -47,8 +66,7 @@ impl Options {
     /// As `sizing::lanes`, for an eighth of the city.
     fn lanes(&self, roster: u32) -> usize {
         let wanted = (2 * roster as usize * self.pace()).div_ceil(75_000);
-        let most = (self.pace() / 2).max(self.pace().saturating_sub(4));
-        wanted.next_power_of_two().max(self.least_lanes).min(most)
+        (wanted.next_power_of_two().max(self.least_lanes)).min(self.most_lanes)
     }
 }
 
@@ -67,7 +85,8 @@ fn main() -> anyhow::Result<()> {
                 send.text = text.into();
             }
         }
-        let play = |number| bucket::play(&options, &workload, number);
+        let directory = room::directory();
+        let play = |number| bucket::play(&options, &workload, &directory, number);
         let played: Vec<_> = (0..options.buckets).into_par_iter().map(play).collect();
         let all = || played.iter().flat_map(|bucket| &bucket.waits);
         let shown = |share| percentile(all().map(|it| it.shown_s).collect(), share);
@@ -76,13 +95,14 @@ fn main() -> anyhow::Result<()> {
             played.iter().map(count).sum::<usize>() / played.len()
         };
         println!(
-            "{:9} shown p50 {:5.1} p99 {:5.1} last {:5.1} | saved p99 {:5.1} | small {:5.1} | columns {:4} drafts {:4} lanes {}",
+            "{:9} shown p50 {:5.1} p99 {:5.1} last {:5.1} | saved p99 {:5.1} | small {:5.1} | text over 2 pages back {:4.1}% | columns {:4} drafts {:4} lanes {}",
             folder.file_name().unwrap_or_default().to_string_lossy(),
             shown(0.5),
             shown(0.99),
             shown(1.0),
             percentile(all().map(|it| it.saved_s).collect(), 0.99),
             small.iter().sum::<f64>() / small.len() as f64,
+            100.0 * all().filter(|it| it.pages_after_text > 2).count() as f64 / all().count() as f64,
             mean(|it| it.columns),
             mean(|it| it.drafts),
             workload
