@@ -13,7 +13,7 @@
  *   send_ms: number | null, expires_ms: number | null, corrects: string | null}} Draft
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
- *   corrected_by: string | null,
+ *   corrected_by: string | null, expected_ms: number | null, slowed: boolean,
  *   sent_by: string | null, held: Affected | null,
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble

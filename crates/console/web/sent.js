@@ -22,7 +22,9 @@ import { time } from "./time.js";
 const PAGE = 20;
 const PAGE_OF_OPEN = 200;
 /** An alert that went this long after its time is called late. */
-const LATE_MS = 30_000;
+const LATE_MS = 60_000;
+const SLOWED =
+  "It has waited so long that it is tried only now and then, so that no relay can tell when you send. Renew it to send it now.";
 const STATES = {
   scheduled: ["Scheduled", ""],
   queued: ["Queued", "waiting"],
@@ -73,6 +75,13 @@ async function cancel(alert) {
     after.saved > 0 || after.unsure
       ? `Cancelled, but ${some}. You can correct it.`
       : "Cancelled. Nobody got it.";
+}
+
+/** @param {Alert} alert */
+async function renew(alert) {
+  await post(`alerts/${alert.alert}/renew`);
+  await showSent();
+  notice.textContent = "Renewed. It goes as a new alert would.";
 }
 
 /** @param {Alert} alert */
@@ -134,10 +143,12 @@ async function card(alert, quoted) {
   if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
     element.append(make("p", { className: "warning" }, "Nobody that it is for is enrolled now. Edit it."));
   if (alert.held) element.append(heldTexts(alert.held));
+  if (alert.slowed) element.append(make("p", { className: "warning" }, SLOWED));
   if (alert.state === "queued") element.append(make("progress", { ariaLabel: "Saved so far" }));
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [
     [alert.state === "scheduled", "Edit", () => rewrite("edit", alert)],
+    [alert.slowed, "Renew", () => renew(alert)],
     [isCorrectable(alert, quoted[1]), "Correct", () => rewrite("correct", alert)],
     [isOpen(alert), "Cancel", () => cancel(alert)],
     [!isOpen(alert) && session.name === null, "Erase", () => erase(alert)],
@@ -149,11 +160,12 @@ async function card(alert, quoted) {
 }
 
 /** @param {Alert} alert */
-function progress({ state, saved, recipients, may_have, dropped, expires_ms }) {
+function progress({ state, saved, recipients, may_have, dropped, expires_ms, expected_ms, slowed }) {
   const parts = [
     state === "no_recipients" && "Nobody was left to send it to",
     state === "scheduled" && `For ${people(recipients)} so far`,
     recipients > 0 && state !== "scheduled" && `Saved for ${number(saved)} of ${number(recipients)}`,
+    slowed && expected_ms !== null && `The rest goes by about ${time(expected_ms)}, if relays are running`,
     may_have > 0 && `Up to ${number(may_have)} more may have it`,
     dropped > 0 && `${people(dropped)} left or lost a phone before it went`,
     expires_ms !== null && `Stops mattering on ${time(expires_ms)}`,
@@ -169,7 +181,7 @@ async function fill(list, alerts, kept, listed) {
   const upToDate = async (/** @type {Alert} */ alert) => {
     const quoted = await Promise.all([alert.corrects, alert.corrected_by].map(quote));
     const texts = quoted.map((it) => [it?.text, it?.state]);
-    const version = JSON.stringify({ ...alert, saved: alert.saved > 0, texts });
+    const version = JSON.stringify({ ...alert, saved: alert.saved > 0, expected_ms: null, texts });
     const element = cards.get(version) ?? (await card(alert, quoted));
     kept.set(version, element);
     element.querySelector("output")?.replaceChildren(progress(alert));

@@ -179,19 +179,34 @@ impl Bucket<'_> {
     }
 
     /// Bucket 0's offers are at the start of a round, and the phase is taken off the send time.
-    fn book(&mut self, send: &crate::workload::Send, alert: &Alert, priority: Priority, members: usize) {
+    fn book(
+        &mut self,
+        send: &crate::workload::Send,
+        alert: &Alert,
+        priority: Priority,
+        members: usize,
+    ) {
         let columns = |records| alert.estimated_columns(records, self.options.width) as u32;
-        let cohorts = members.div_ceil(COHORT_MEMBERS) * usize::from(self.options.keys && members > 1);
+        let cohorts =
+            members.div_ceil(COHORT_MEMBERS) * usize::from(self.options.keys && members > 1);
         let shown = columns(if cohorts > 0 { cohorts } else { members });
         let bucket = lantern_protocol::Bucket(0);
         let needs = [
             (Rank::of(Role::Show, priority), shown),
             (Rank::Following, columns(cohorts + members) - shown),
         ];
-        let needs = needs.map(|(rank, columns)| Need { bucket, rank, columns });
-        let start = ((send.at_ms + ROUND_MS + 99 - phase_ms(self.options, self.number)), Opening::Prompt);
+        let needs = needs.map(|(rank, columns)| Need {
+            bucket,
+            rank,
+            columns,
+        });
+        let start = (
+            (send.at_ms + ROUND_MS + 99 - phase_ms(self.options, self.number)),
+            Opening::Prompt,
+        );
         let organizer = &mut self.organizers[send.organizer];
-        let booked = (organizer.bookings).book(self.directory, organizer.lanes as u16, start, needs);
+        let booked =
+            (organizer.bookings).book(self.directory, organizer.lanes as u16, start, needs);
         (organizer.tries).push((alert.id(), booked.tries(self.directory, bucket)));
     }
 
@@ -204,7 +219,9 @@ impl Bucket<'_> {
         let tries = |it: &Organizer| {
             let dice = Dice::new(&it.device, self.directory);
             let unsaved = it.tries.iter().filter(|(id, _)| it.packer.holds(*id));
-            unsaved.map(|(_, tries)| tries.in_round(&dice, round)).sum::<usize>()
+            unsaved
+                .map(|(_, tries)| tries.in_round(&dice, round))
+                .sum::<usize>()
         };
         let allowed = |it: &Organizer| match self.options.every_round {
             true => it.lanes,
@@ -247,9 +264,14 @@ impl Bucket<'_> {
 
     fn round(&mut self, now_ms: u64) {
         let (mut offers, columns) = (Vec::new(), room::columns(self.options, &mut self.rng));
-        let allowed = self.allowed(now_ms, columns).into_iter().zip(&mut self.organizers);
+        let allowed = self
+            .allowed(now_ms, columns)
+            .into_iter()
+            .zip(&mut self.organizers);
         for (index, (lanes, organizer)) in allowed.enumerate().filter(|it| it.1.0 > 0) {
-            let Organizer { packer, waiting, .. } = organizer;
+            let Organizer {
+                packer, waiting, ..
+            } = organizer;
             while let Some(stale) = waiting
                 .iter()
                 .position(|it| !packer.is_current(it.id, now_ms))
@@ -270,7 +292,8 @@ impl Bucket<'_> {
             }
             for draft in waiting.iter().take(lanes) {
                 let has_begun = draft.alerts.iter().any(|it| self.begun.contains_key(it));
-                let gain = u8::from(has_begun && draft.role == Role::Show) * self.options.begun_classes;
+                let gain =
+                    u8::from(has_begun && draft.role == Role::Show) * self.options.begun_classes;
                 let class = self.options.order.class(draft, now_ms).saturating_sub(gain);
                 offers.push((class, index, draft.id));
             }

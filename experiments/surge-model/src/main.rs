@@ -2,8 +2,8 @@
 //! lanes, a page takes the best classes, and real readers check every notification.
 
 mod bucket;
-mod room;
 mod order;
+mod room;
 mod workload;
 
 use std::path::PathBuf;
@@ -102,7 +102,8 @@ fn main() -> anyhow::Result<()> {
             shown(1.0),
             percentile(all().map(|it| it.saved_s).collect(), 0.99),
             small.iter().sum::<f64>() / small.len() as f64,
-            100.0 * all().filter(|it| it.pages_after_text > 2).count() as f64 / all().count() as f64,
+            100.0 * all().filter(|it| it.pages_after_text > 2).count() as f64
+                / all().count() as f64,
             mean(|it| it.columns),
             mean(|it| it.drafts),
             workload

@@ -31,7 +31,9 @@ impl Rota {
     pub fn new(rosters: &[u32], rng: &mut StdRng) -> Self {
         let least = rosters.iter().sum::<u32>() / rosters.len() as u32 / 2;
         let gaps = rosters.iter().map(|it| 1.0 / f64::from(least.max(*it)));
-        Self(Vec::from_iter(gaps.map(|gap| (gap * rng.random::<f64>(), gap))))
+        Self(Vec::from_iter(
+            gaps.map(|gap| (gap * rng.random::<f64>(), gap)),
+        ))
     }
 
     /// How many of the next `columns` each organizer has.

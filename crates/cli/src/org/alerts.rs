@@ -38,6 +38,8 @@ pub enum Command {
     Edit(Edit),
     /// Stop what is unsent of an alert, or fail if nothing is. What is saved cannot be taken back: correct it.
     Cancel { alert: AlertId },
+    /// Send now what an outage has left of an alert. Otherwise it is tried less and less often.
+    Renew { alert: AlertId },
 }
 
 #[derive(clap::Args)]
@@ -130,6 +132,7 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
                 .alerts
         }
         Command::Edit(args) => return edit(args, client, json),
+        Command::Renew { alert } => vec![client.post(&format!("alerts/{alert}/renew"), &())?],
         Command::Cancel { alert } => return cancel(client, alert, json),
     };
     alerts

@@ -82,6 +82,10 @@ pub fn alert(status: &AlertStatus) -> String {
             State::Scheduled => "It is for nobody who is enrolled now.".into(),
             _ => "It was for nobody who is enrolled.".into(),
         }),
+        (status.expected_ms.filter(|_| status.slowed)).map(|it| {
+            let (time, alert) = (time(it), status.alert);
+            format!("It is now tried seldom, and goes by about {time}. To send it now: lantern org renew {alert}")
+        }),
         status.held.as_ref().map(|it| format!("Held for {it}.")),
         (status.dropped > 0)
             .then(|| format!("{} lost their phone before it went.", count(status.dropped))),

@@ -117,6 +117,8 @@ fn a_correction_keeps_its_kind_and_slips_are_pointed_out() {
     let vote = world.attempt("org send --dir first --all --wait --kind vote {{id}}", &[]);
     assert!(String::from_utf8_lossy(&vote.stderr).contains("without --merge"));
     let vote = &printed(vote)[..16];
+    let renewal = world.attempt("org renew --dir first", &[vote]);
+    assert!(format!("{renewal:?}").contains("only an alert that is being sent"));
     let late = world.attempt("org cancel --dir first", &[vote]);
     assert_fails(late, "nothing was cancelled");
     for (option, kind) in [("", Kind::Vote), ("--kind eviction", Kind::Eviction)] {
