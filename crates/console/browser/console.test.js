@@ -157,7 +157,9 @@ step("an alert to everyone is confirmed first, and can be corrected", async () =
 
 step("an alert that an outage has slowed says when it will go, and can be renewed", async () => {
   // An outage takes minutes to slow one, so the last alert is replayed as it would be after that.
-  let [isRenewed, last] = [false, undefined];
+  let isRenewed = false;
+  /** @type {object | undefined} */
+  let last;
   await page.route(/\/alerts\?/, async (route) => {
     const json = await (await route.fetch()).json();
     last ??= json.alerts[0];

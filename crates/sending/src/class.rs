@@ -18,6 +18,10 @@ const WORTH: (f32, f32) = (0.25, 4.0);
 /// Where a fresh column for one person starts, in classes from the back.
 const SHOW_START: f32 = 2.0;
 const FOLLOW_START: f32 = -6.0;
+/// The rest of an alert that has begun gains this much, so that its records come soon after their text.
+/// That takes it no further than just behind a fresh urgent alert.
+const BEGUN_CLASSES: f32 = 2.0;
+const BEGUN_MOST: f32 = 9.0;
 
 /// All that a column's class depends on, apart from the time.
 #[derive(Clone, Copy)]
@@ -38,8 +42,8 @@ impl Claim {
         }
     }
 
-    /// For the offer at `offer_ms`.
-    pub fn class(self, offer_ms: u64) -> Class {
+    /// For the offer at `offer_ms`. It `has_begun` if a page has a column of one of its alerts.
+    pub fn class(self, offer_ms: u64, has_begun: bool) -> Class {
         let start = match (self.role, self.priority) {
             (Role::Key, _) => return Class::LAST,
             (Role::Show, Priority::Express) => return Class::FIRST,
@@ -50,6 +54,10 @@ impl Claim {
         let age_s = waited_s + f32::from(self.priority != Priority::Bulk) * URGENT_HEAD_START_S;
         let age = AGE_CLASSES * (1.0 + age_s / AGE_KNEE_S).log2();
         let gained = start + age + self.worth.clamp(WORTH.0, WORTH.1).log2();
+        let gained = match has_begun && self.role == Role::Show {
+            true => (gained + BEGUN_CLASSES).min(BEGUN_MOST).max(gained),
+            false => gained,
+        };
         let back = Class::LAST.number() - 1;
         Class::new(back - (gained as u8).min(back - 1))
     }
@@ -68,7 +76,7 @@ mod tests {
             worth,
             since_ms: 0,
         }
-        .class(waited_s * 1000)
+        .class(waited_s * 1000, false)
     }
 
     #[test]
@@ -76,6 +84,18 @@ mod tests {
         let usual = class(Show, Bulk, 1.0, 10);
         assert!(class(Show, Bulk, 1.0, 20) < usual && class(Show, Bulk, 2.0, 10) < usual);
         assert!(class(Show, Urgent, 1.0, 0) < class(Show, Bulk, 9.0, 50));
+    }
+
+    #[test]
+    fn an_alert_that_has_begun_passes_its_like_but_no_urgent_one() {
+        let claim = Claim {
+            role: Show,
+            priority: Bulk,
+            worth: 9.0,
+            since_ms: 0,
+        };
+        assert!(claim.class(10_000, true) < claim.class(10_000, false));
+        assert!(class(Show, Urgent, 1.0, 0) < claim.class(50_000, true));
     }
 
     #[test]

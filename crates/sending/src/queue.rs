@@ -84,6 +84,8 @@ struct Job {
     planned: [u16; PLANNED_ROUNDS],
     /// The first round that it was offered in since it last competed for a published page.
     unanswered: Option<Round>,
+    /// A page has a column of it.
+    has_begun: bool,
 }
 
 /// The next offer.
@@ -259,6 +261,7 @@ impl Queue {
             tries,
             planned: Default::default(),
             unanswered: None,
+            has_begun: false,
         };
         job.plan(&self.dice, self.round);
         let id = id.unwrap_or(AlertId(u64::MAX - self.serial));
@@ -280,8 +283,20 @@ impl Queue {
         self.take(alert);
     }
 
+    /// A page has a column of the alert.
+    pub fn handle_saved(&mut self, id: AlertId) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.has_begun = true;
+        }
+        self.end_if_saved(id);
+    }
+
+    pub fn has_begun(&self, alerts: &[AlertId]) -> bool {
+        (alerts.iter()).any(|id| self.jobs.get(id).is_some_and(|it| it.has_begun))
+    }
+
     /// Ends the alert's tries, if nothing of it is left.
-    pub fn end_if_saved(&mut self, id: AlertId) {
+    fn end_if_saved(&mut self, id: AlertId) {
         if self.jobs.get(&id).is_some_and(|it| it.backlog.len() == 0) && !self.packer.holds(id) {
             self.take(id);
         }

@@ -99,7 +99,7 @@ impl Table {
         let columns = columns.take(coming.lanes);
         let mut lanes = Vec::from_iter(columns.filter_map(|it| {
             Some(Lane {
-                class: it.claim.class(coming.offer_ms),
+                class: (it.claim).class(coming.offer_ms, self.queue.has_begun(&it.alerts)),
                 draft: it.draft,
                 bytes: it.ready.clone()?,
             })
@@ -153,7 +153,7 @@ impl Table {
         });
         self.queue.handle_answer(&passed);
         self.queue.handle_answer(&advanced);
-        (advanced.into_iter()).for_each(|it| self.queue.end_if_saved(it));
+        (advanced.into_iter()).for_each(|it| self.queue.handle_saved(it));
     }
 
     /// Those whom the columns could show an alert to: all columns, or only those that await receipts.

@@ -294,7 +294,9 @@ impl Bucket<'_> {
                 let has_begun = draft.alerts.iter().any(|it| self.begun.contains_key(it));
                 let gain =
                     u8::from(has_begun && draft.role == Role::Show) * self.options.begun_classes;
-                let class = self.options.order.class(draft, now_ms).saturating_sub(gain);
+                let class = self.options.order.class(draft, now_ms);
+// It stays behind a fresh urgent alert.
+let class = class.saturating_sub(gain).max(4).min(class);
                 offers.push((class, index, draft.id));
             }
         }

@@ -40,7 +40,7 @@ pub struct Options {
     #[arg(long, default_value_t = 0)]
     dummies: usize,
     /// An alert that has a column in a page gains this many classes.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = 2)]
     begun_classes: u8,
     /// Each send goes to a standing group whose keys have been delivered.
     #[arg(long)]

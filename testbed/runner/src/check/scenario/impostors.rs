@@ -22,8 +22,8 @@ use crate::time::{now_ms, sleep_until_ms, wait_for};
 
 const ROUND_MS: u64 = 1_000;
 const AGENT: Node = Node::Agent(0);
-/// Past a leader's last receipt: three offers, and then one round in ten.
-const OFFERS_IN_TEN_SILENT_ROUNDS: usize = 4;
+/// From this age an alert's tries are three rounds apart or more.
+const SPARSE_AFTER_ROUNDS: u64 = 26;
 
 /// Who invites the agent to what.
 type Invites = Vec<(RelayId, Task)>;
@@ -219,9 +219,10 @@ impl Impostors {
         })
     }
 
-    /// A leader that opens pages and loses them must see no column twice, and soon get no offers.
+    /// A leader that opens pages and loses them must see no column twice, and ever fewer real ones.
     fn lose_pages(&mut self, agent: &AgentClient) -> Result<()> {
         agent.send("lost", Some(&[0]), MARKER)?.context("refused")?;
+        let sparse_ms = now_ms() + SPARSE_AFTER_ROUNDS * ROUND_MS;
         let (mut seen, mut is_fresh) = (HashSet::new(), true);
         let mut see =
             |columns: Vec<Vec<u8>>| is_fresh &= columns.into_iter().all(|it| seen.insert(it));
@@ -241,12 +242,14 @@ impl Impostors {
         }
         let (duty, _) = self.honest_round()?;
         self.publish(duty, &[]);
-        let mut answered = 0;
+        sleep_until_ms(sparse_ms);
+        let mut tries = Vec::new();
         for _ in 0..10 {
             let duty = self.next_duty();
             let arrivals = self.collect(from_helpers(duty));
-            answered += offers(&arrivals);
-            see(self.real_columns(&arrivals));
+            let columns = self.real_columns(&arrivals);
+            tries.extend((!columns.is_empty()).then_some(duty.round.0));
+            see(columns);
             let (shard, round, refusal) = (duty.shard, duty.round, Refusal::Aborted);
             self.interceptor.send(
                 duty.seats.leader(),
@@ -261,7 +264,7 @@ impl Impostors {
         self.note("a column that comes back after its page was lost", is_fresh);
         self.note(
             "a leader that gives no receipts",
-            answered <= OFFERS_IN_TEN_SILENT_ROUNDS,
+            tries.windows(2).all(|pair| pair[1] >= pair[0] + 3),
         );
         Ok(())
     }
