@@ -170,3 +170,26 @@ fn a_cohorts_record_that_lacks_its_text_is_never_counted_as_waiting() {
     world.save(tail);
     assert_eq!(have(&world, 1), 12);
 }
+
+/// In a surge, following records wait until all texts have gone.
+#[test]
+fn after_a_lost_round_no_cohort_waits_for_following_records() {
+    let mut world = World::new(5, 48, default_width());
+    let cohorts = [0, 8, 16, 24, 32, 40].map(|it| (world.cohort(1, it..it + 8), it..it + 8));
+    let alert = Alert::new(content(1, &world.noise(120))).unwrap();
+    for (key, members) in cohorts {
+        world.push_cohort(&alert, &key, members);
+    }
+    let [mut head, second] = [(); 2].map(|()| world.draft().unwrap());
+    assert_eq!([head.role, second.role], [Role::Show; 2]);
+    // The copy has another name, so the following records get a head of their own.
+    let copy = world.packer.resalt(head.id, world.time_ms, &mut world.rng);
+    head.column = copy.unwrap();
+    assert_eq!(world.draft().unwrap().role, Role::Follow);
+    world.packer.missed(second.id);
+    world.save(head);
+    while let Some(draft) = world.draft().filter(|it| it.role == Role::Show) {
+        world.save(draft);
+    }
+    assert_eq!(have(&world, 1), 48);
+}

@@ -179,3 +179,14 @@ fn an_agent_reports_a_run_of_pages_without_her() {
     let troubles = [0, 1].map(|it| world.agents[it].troubles(world.now_ms));
     assert_eq!(troubles, [vec![Trouble::LeftOut(vec![Shard(0)])], vec![]]);
 }
+
+#[test]
+fn a_restarted_agent_refuses_every_round_that_she_may_have_offered_in() {
+    let mut world = one_shard(5);
+    let last = world.agents[0].offered.last().unwrap().round();
+    world.agents[0].offered.clear();
+    world.crash(Party::Agent(0), 10);
+    world.run(8 * ROUND_MS);
+    let rounds = world.agents[0].offered[0].round().0 - last.0;
+    assert!((4..=7).contains(&rounds), "{rounds}");
+}
