@@ -22,7 +22,9 @@ import { time } from "./time.js";
 const PAGE = 20;
 const PAGE_OF_OPEN = 200;
 /** An alert that went this long after its time is called late. */
-const LATE_MS = 60_000;
+const LATE_MS = 30_000;
+/** One that is not urgent, and is for a multiple of this time, is spread over as long again. */
+const ROUND_TIME_MS = 300_000;
 const SLOWED =
   "It has waited so long that it is tried only now and then, so that no relay can tell when you send. Renew it to send it now.";
 const STATES = {
@@ -128,7 +130,8 @@ function heldTexts({ count, first }) {
 
 /** @param {Alert} alert */
 function when({ urgent, sent_by, send_ms, first_saved_ms }) {
-  const isLate = first_saved_ms !== null && first_saved_ms - send_ms > LATE_MS;
+  const allowed_ms = !urgent && send_ms % ROUND_TIME_MS === 0 ? 2 * LATE_MS : LATE_MS;
+  const isLate = first_saved_ms !== null && first_saved_ms - send_ms > allowed_ms;
   const at = isLate ? `Went late, on ${time(first_saved_ms)}; due ${time(send_ms)}` : time(send_ms);
   return [urgent && "Urgent", sent_by && `By ${isolated(sent_by)}`, at].filter(Boolean).join(" · ");
 }
