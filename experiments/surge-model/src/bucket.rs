@@ -295,8 +295,8 @@ impl Bucket<'_> {
                 let gain =
                     u8::from(has_begun && draft.role == Role::Show) * self.options.begun_classes;
                 let class = self.options.order.class(draft, now_ms);
-// It stays behind a fresh urgent alert.
-let class = class.saturating_sub(gain).max(4).min(class);
+                // It stays behind a fresh urgent alert.
+                let class = class.saturating_sub(gain).max(4).min(class);
                 offers.push((class, index, draft.id));
             }
         }
