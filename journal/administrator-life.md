@@ -20,7 +20,7 @@ A typed `Change` gives a `Draft`: the next versions, and the `Doubt`s to ask abo
 ## The test, and what it found
 
 `crates/federation/tests/life` plays 40 random commands, faults and waits on 2 to 8 relays, with two copies of the folder, real
-signatures and real files. Relays are a model of about 250 lines: voters, handovers, committees and liars. She refuses every question that warns of
+signatures and real files. Relays are a model of under 300 lines: voters, handovers, committees and liars. She refuses every question that warns of
 harm, so any harm was done unasked. At the end she does what the manual says about each fault, and all must be well.
 
 Seeds 0 to 499, before any fix. A life ends at its first broken rule, so common faults hide rare ones.
@@ -51,7 +51,12 @@ Further seeds, after the first fixes, found these:
 | A newcomer that dies before it votes holds its handover for ever, and `rebalance` waited for that even once it was retired | It does not wait for such a shard |
 | A recovery that is published late lists a key that was shut out meanwhile | `publish` asks |
 | `--back-to` drops a relay that has since taken a shard's only copy | It asks, and the forecast tries a quick handover too |
+| A revoked device comes back through a plan that gives it to another organizer | No plan lists a key that the change took off |
+| Two retirements, each sound alone, leave no relay once both are in force | Every version of a draft must keep two |
 | A third replacement takes the last voters of a shard that already has no majority | The forecast tells "stopped" from "lost" |
+
+One it found and we left: a plan takes effect whoever has died since it was published. If a newcomer dies before it votes and a second replacement then
+comes due, a shard of three has one voter left. `fed repair` names new voters, `rebalance` says so, and the test's tidying up now does it.
 
 ## One forecast, and no check in each command
 

@@ -45,8 +45,9 @@ impl Draft {
         );
         after.0.extend(&versions);
         for next in &versions {
-            if lacks_partners(next) && !lacks_partners(before.at(next.activation)) {
-                return Err(Error::BudgetNeedsTwo);
+            // A fault that is there already must not stop a revocation.
+            if check_stayers(before.at(next.activation)).is_ok() {
+                check_stayers(next)?;
             }
         }
         // These two say for themselves which revocations they undo.
@@ -80,11 +81,18 @@ impl Draft {
     }
 }
 
-/// Whether a rebalance would end with one cooperative, which cannot keep a budget's sums.
-fn lacks_partners(directory: &Directory) -> bool {
-    let mut staying = directory.relays.iter().filter(|relay| !relay.retiring);
-    let first = staying.next().map(|relay| &relay.cooperative);
-    directory.settings.budget.is_some() && staying.all(|it| Some(&it.cooperative) == first)
+/// Refuses a version from which no rebalance could end.
+fn check_stayers(directory: &Directory) -> Result<(), Error> {
+    let staying = directory.relays.iter().filter(|relay| !relay.retiring);
+    let cooperatives = Vec::from_iter(staying.map(|relay| &relay.cooperative));
+    let are_one = cooperatives
+        .array_windows()
+        .all(|[one, other]| one == other);
+    match cooperatives.len() {
+        0 | 1 => Err(Error::TooFewRelays),
+        _ if are_one && directory.settings.budget.is_some() => Err(Error::BudgetNeedsTwo),
+        _ => Ok(()),
+    }
 }
 
 fn add(directories: &mut Directories, next: Directory, signer: &Identity) -> Result<(), Error> {

@@ -60,7 +60,7 @@ pub enum Error {
 
     #[error("a federation needs at least two relays (six for five replicas) and one organizer")]
     TooFewFounders,
-    #[error("a federation needs at least two relays")]
+    #[error("a federation needs at least two relays, also once its plans have taken effect")]
     TooFewRelays,
     #[error("no relay id is left")]
     NoIdLeft,

@@ -14,7 +14,14 @@ use crate::error::Error;
 /// What the next versions are to say, in order: `changed`, and the plans that come after it.
 pub fn followed_by_plans(directories: &Directories, changed: Directory) -> Vec<Directory> {
     let timeline = timeline(directories, changed.activation);
-    carry_over(changed, timeline.array_windows().copied())
+    let keys = timeline[0].organizers.iter().map(|it| it.card.signing);
+    let revoked = Vec::from_iter(keys.filter(|key| changed.organizer_with_key(key).is_none()));
+    let mut versions = carry_over(changed, timeline.array_windows().copied());
+    // A plan may give a device to another organizer, and so list its key as if it were new.
+    for next in &mut versions {
+        (next.organizers).retain(|it| !revoked.contains(&it.card.signing));
+    }
+    versions
 }
 
 /// The same, for planned `version` never to take effect. The withdrawal does in round `from`, or

@@ -98,7 +98,10 @@ fn unfinished(survey: &Survey) -> Option<String> {
             let missing = shard.missing.iter().find(|relay| !is_gone(**relay));
             // Only relays that are gone can be what a committee lacks, and the next step does without them.
             match (missing, shard.stopped.filter(|why| *why != NO_COMMITTEE)) {
-                (_, Some(why)) => Some(format!("shard {}: {why}", shard.shard)),
+                (_, Some(why)) => Some(format!(
+                    "shard {0}: {why}; if that lasts, run `lantern fed repair {0}`",
+                    shard.shard
+                )),
                 (relay, None) => Some(format!("relay {} is joining shard {}", relay?, shard.shard)),
             }
         })

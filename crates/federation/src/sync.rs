@@ -61,7 +61,7 @@ pub fn doubts(survey: &Survey) -> Vec<Doubt> {
     );
     // A recovery has asked about the keys that were shut out before its time.
     let mut new = after.0.array_windows().skip(published as usize - 1);
-    let recovery = new.rfind(|[last, next]| last.keys().recovery == Some(next.keys().signed_by));
+    let recovery = new.find(|[last, next]| last.keys().recovery == Some(next.keys().signed_by));
     let asked = recovery.map(|[_, it]| before.shut_out(Round(it.activation.0.saturating_sub(1))));
     let shut_out = &before.shut_out(now) - &asked.unwrap_or_default();
     let returning = harm::returning_key(&after, now, |_| shut_out.clone());

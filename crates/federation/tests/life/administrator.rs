@@ -269,6 +269,13 @@ impl Administrator {
         self.sign(Change::Upgrade(Default::default()), 0, false)?;
         self.repair(None)?;
         self.wait(15);
+        // Plans that take effect while their newcomers are dead can leave a shard no voters.
+        for shard in mesh.in_force().settings.all_shards() {
+            if !self.mesh().has_majority(shard) {
+                self.repair(Some(shard))?;
+                self.wait(15);
+            }
+        }
         let dead = mesh
             .in_force()
             .relays
