@@ -58,6 +58,8 @@ Further seeds, after the first fixes, found these:
 One it found and we left: a plan takes effect whoever has died since it was published. If a newcomer dies before it votes and a second replacement then
 comes due, a shard of three has one voter left. `fed repair` names new voters, `rebalance` says so, and the test's tidying up now does it.
 
+In the end seeds 10,000 to 12,499 passed, after three rounds of fixes from them, and so did 20,000 to 21,499, which had never been run. A life takes about 0.2 s of a core.
+
 ## One forecast, and no check in each command
 
 0.3.0 had a check in `replace-relay` and none elsewhere. Now every draft, and every publication, is compared with what would happen without it: for each shard, at each
