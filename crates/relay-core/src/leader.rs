@@ -14,7 +14,7 @@ use crate::message::Ready;
 /// A candidate that reaches fewer than nine tenths of the agents that the leader does has just
 /// restarted or is cut off.
 const REACH_TENTHS: usize = 9;
-/// For this many rounds after a committee fails, its helpers come after other candidates. Nothing says
+/// For this many rounds after a committee fails or crawls, its helpers come after other candidates. Nothing says
 /// which was at fault, but one that spoils every round is then seldom seated.
 const SUSPECT_ROUNDS: u64 = 256;
 

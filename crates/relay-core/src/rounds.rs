@@ -235,15 +235,15 @@ impl Rounds {
                 wakes.extend(sitting.next_wake_ms(now_ms));
                 return true;
             };
-            if ending.failed.is_none() && !sitting.is_crawling {
+            if ending.suspects.is_none() {
                 self.throttle.note(true);
             }
             if sitting.is_helping() {
                 self.slowness.note(ending.took_ms, now_ms);
             }
             self.last_failed
-                .extend(ending.failed.map(|_| (*shard, *round)));
-            if let Some((leader, seats)) = self.leaders.get_mut(shard).zip(ending.failed) {
+                .extend(ending.has_failed.then_some((*shard, *round)));
+            if let Some((leader, seats)) = self.leaders.get_mut(shard).zip(ending.suspects) {
                 leader.handle_failure(*round, seats);
             }
             false

@@ -25,8 +25,10 @@ pub(crate) enum Work {
 pub(crate) struct Ending {
     /// Since the offer time.
     pub took_ms: u64,
-    /// The committee, if it did not finish.
-    pub failed: Option<Seats>,
+    pub has_failed: bool,
+    /// The committee, if it did not finish or crawled. A helper that slowed every round on purpose would
+    /// otherwise have the other seats vote to skip rounds.
+    pub suspects: Option<Seats>,
 }
 
 pub(crate) struct Sitting {
@@ -42,7 +44,7 @@ pub(crate) struct Sitting {
     offers: usize,
     /// Since when only stragglers have been missing.
     nearly_full_ms: Option<u64>,
-    pub is_crawling: bool,
+    is_crawling: bool,
 }
 
 impl Sitting {
@@ -169,11 +171,12 @@ impl Sitting {
         if ending.is_err() {
             outputs.push_back(Output::lost((shard, round), Refusal::Aborted));
         }
-        let failed = match &self.work {
-            Work::Seat(seat) if ending.is_err() => Some(seat.duty().seats),
+        let has_failed = ending.is_err();
+        let suspects = match &self.work {
+            Work::Seat(seat) if has_failed || self.is_crawling => Some(seat.duty().seats),
             _ => None,
         };
-        let named = |cause| match failed.map(|seats| seats.0) {
+        let named = |cause| match suspects.map(|seats| seats.0) {
             Some([a, b, c, d]) => format!("{cause}, among relays {a}, {b}, {c} and {d}"),
             None => cause,
         };
@@ -184,7 +187,11 @@ impl Sitting {
             took_ms,
             failure,
         });
-        Some(Ending { took_ms, failed })
+        Some(Ending {
+            took_ms,
+            has_failed,
+            suspects,
+        })
     }
 
     pub fn is_helping(&self) -> bool {

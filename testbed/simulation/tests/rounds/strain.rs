@@ -3,7 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{Bucket, Round};
+use lantern_fake_network::Flights;
+use lantern_protocol::{Bucket, Round, SignedDirectory};
+use lantern_relay_core::{Body, Output, ToPeer};
+use lantern_simulation::Alteration;
 
 use super::*;
 
@@ -154,4 +157,54 @@ fn short_uplinks_skip_rounds_when_most_agree_and_never_shrink_a_page() {
                 .all(|it| it.columns().len() == 6)
         );
     }
+}
+
+/// It holds its messages until each round is late, and so would have the others take themselves for slow.
+#[test]
+fn a_helper_that_makes_rounds_crawl_is_passed_over_and_slows_no_one() {
+    struct Dawdling(SignedDirectory, u64, Flights<Output>);
+    impl Alteration for Dawdling {
+        fn decide(&mut self, mut output: Output) -> Vec<Output> {
+            match &mut output {
+                Output::Peer(
+                    _,
+                    ToPeer {
+                        body: Body::Ready(ready),
+                        ..
+                    },
+                ) => ready.took_ms = 0,
+                Output::Peer(
+                    _,
+                    ToPeer {
+                        shard,
+                        round,
+                        body: Body::Committee(_),
+                    },
+                ) => {
+                    let offer_ms = self.0.offer_time_ms(*shard, *round);
+                    if self.1 >= offer_ms {
+                        self.2.push(offer_ms + 5 * ROUND_MS / 4, output);
+                        return Vec::new();
+                    }
+                }
+                _ => {}
+            }
+            vec![output]
+        }
+
+        fn act(&mut self, now_ms: u64) -> Vec<Output> {
+            self.1 = now_ms;
+            self.2.take(now_ms, |_| true)
+        }
+    }
+    let mut world = federation(5, 2, 1);
+    let dawdling = Dawdling(world.keys.directory.clone(), 0, Flights::default());
+    world.alter(first_leader(&world), dawdling);
+    world.run(50 * ROUND_MS);
+    let span = (world.now_ms, world.now_ms + 16 * ROUND_MS);
+    world.run(18 * ROUND_MS);
+    assert_eq!(
+        [1, 2, 3, 4].map(|shard| rounds(&world, shard, span).len()),
+        [16; 4]
+    );
 }
