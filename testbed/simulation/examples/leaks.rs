@@ -1,14 +1,15 @@
 //! The leaks that are left, measured on the real cores with pages of 20 columns.
 //!
-//! `cargo run --release -p lantern-simulation --example leaks`
+//! `cargo run --release -p lantern-simulation --example leaks [-- PART OF A NAME]`
 //!
 //! Each trial is one of two cases, and gives the adversary one number. Her rule is a threshold, chosen
 //! on half of the trials. Her advantage, on the other half, is how much more often she says "yes" when
 //! that is right than when it is wrong.
 
 use lantern_notification::Priority;
-use lantern_protocol::{Bucket, Shard};
-use lantern_simulation::{Party, Plan, Puppet, ROUND_MS, World};
+use lantern_protocol::{Bucket, RelayId, Shard};
+use lantern_round::ToAgent;
+use lantern_simulation::{Alteration, Frame, Party, Plan, Puppet, ROUND_MS, World};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
@@ -67,7 +68,31 @@ fn lone_alert(world: &mut World, chance: f64, sender: Option<usize>, rng: &mut S
     (sender.into_iter()).for_each(|it| send(world, it, Priority::Express, 1, rng));
 }
 
-const LEAKS: [(&str, Trial); 7] = [
+fn after_cuts(world: &mut World, chance: f64, is_suspect: bool, rng: &mut StdRng) -> u64 {
+    let cut = [OTHER].into_iter().chain(9..HONEST);
+    cut.for_each(|it| world.cut_off(Party::Agent(it), true));
+    lone_alert(
+        world,
+        chance,
+        Some(if is_suspect { SUSPECT } else { OTHER }),
+        rng,
+    );
+    displaced(world)
+}
+
+/// On every relay, it stands for the best that a leader can do by timing one agent's receipt.
+struct Withholding;
+
+impl Alteration for Withholding {
+    fn send(&mut self, to: Party, frame: Frame) -> Vec<(Party, Frame)> {
+        match (to, &frame) {
+            (Party::Agent(SUSPECT), Frame::ToAgent(ToAgent::Receipt(_))) => Vec::new(),
+            _ => vec![(to, frame)],
+        }
+    }
+}
+
+const LEAKS: [(&str, Trial); 8] = [
     (
         "a lone alert or none, while two others send",
         |world, yes, rng| {
@@ -103,24 +128,27 @@ const LEAKS: [(&str, Trial); 7] = [
         },
     ),
     (
-        "which of two sent it, in a citywide alert, if she cuts off all but eight",
+        "which of two sent it, if only one has no receipt by her next offer",
         |world, yes, rng| {
-            let cut = [OTHER].into_iter().chain(9..HONEST);
-            cut.for_each(|it| world.cut_off(Party::Agent(it), true));
-            lone_alert(world, 1.0, Some(if yes { SUSPECT } else { OTHER }), rng);
+            (0..7).for_each(|relay| world.alter(RelayId(relay), Withholding));
+            crowd(world, 8.0 / 22.0, 2, rng);
+            send(
+                world,
+                if yes { SUSPECT } else { OTHER },
+                Priority::Express,
+                1,
+                rng,
+            );
+            world.run(ROUND_MS);
             displaced(world)
         },
     ),
-    ("the same cuts on an ordinary day", |world, yes, rng| {
-        let cut = [OTHER].into_iter().chain(9..HONEST);
-        cut.for_each(|it| world.cut_off(Party::Agent(it), true));
-        lone_alert(
-            world,
-            2.0 / 22.0,
-            Some(if yes { SUSPECT } else { OTHER }),
-            rng,
-        );
-        displaced(world)
+    (
+        "which of two sent it, in a citywide alert, if she cuts off all but eight",
+        |world, yes, rng| after_cuts(world, 1.0, yes, rng),
+    ),
+    ("the same cuts, while two others send", |world, yes, rng| {
+        after_cuts(world, 2.0 / 22.0, yes, rng)
     }),
     (
         "whether her own organizer's lanes were busy, from the delay of her alert",
@@ -144,7 +172,8 @@ const LEAKS: [(&str, Trial); 7] = [
 ];
 
 fn main() {
-    for (name, trial) in LEAKS {
+    let wanted = std::env::args().nth(1).unwrap_or_default();
+    for (name, trial) in LEAKS.into_iter().filter(|it| it.0.contains(&wanted)) {
         let outcome = |seed: u64| {
             [false, true].map(|yes| {
                 let seed = 2 * seed + u64::from(yes);
