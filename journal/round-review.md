@@ -98,3 +98,5 @@ Three cheap cures for 9 were worked through, and none closes it.
 The fault is that an offer depends on something that agents hear at different times. The cure is for the duty to name the last receipt, and for helpers
 to check it and send it with their invites, so that agents act on that one and no later. Two helpers' word is already what makes agents agree on a round. It
 changes the duty's format, and costs a round for any receipt that comes after the invites, so it needs its own measurements and review.
+
+That cure was not built. It leaves three more breaks with the same cause, which [full-pages.md](full-pages.md) has, with the rules that replaced credit.

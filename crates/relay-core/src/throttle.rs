@@ -3,6 +3,7 @@
 //! Relays that are short of processor time, or whose links are congested, would otherwise work on
 //! every round and finish none before it expires. So each judges by its own committees, and votes to
 //! skip rounds while most of those crawl. One that has lost a seat stands still, and does not count.
+//! journal/full-pages.md has the measurements.
 
 use lantern_protocol::planted::Flaw;
 

@@ -1,4 +1,4 @@
-//! Breaks 10 to 12 of journal/round-review.md, each under the rules of release 0.3.0 and under today's.
+//! Breaks 10 to 12 of journal/full-pages.md, each under the rules of release 0.3.0 and under today's.
 //! Run with `--nocapture` for the figures.
 
 use std::collections::BTreeSet;

@@ -173,7 +173,7 @@ fn a_leader_cannot_make_one_helper_close_before_the_offers_come() {
 /// Rule 5. The liar is one of her sources of receipts. Every three seconds it says that it is two
 /// rounds behind her last offer, which keeps its place. It tells of each receipt two pages late.
 #[test]
-fn a_replica_that_lags_on_purpose_cannot_use_up_one_agents_credit() {
+fn a_replica_that_lags_on_purpose_cannot_keep_one_agent_from_offering() {
     for liar in 0..5 {
         let (mut world, claim) = (one_shard(31), Rc::new(Cell::new(None)));
         let (due, mut newest) = (Rc::clone(&claim), None);
