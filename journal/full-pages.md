@@ -102,3 +102,8 @@ differed exactly when 15 or more columns were offered to a page that was made.
 
 `crates/relay-core` decides rounds, the pace, the budget's turns and which receipt is due. Admitting a link, limiting its frames, passing on directories and telling an agent that a
 replica cannot be followed are still in the process's `mesh/`, and the simulation has none of them.
+
+## An old fault that turned up
+
+In `lantern check altered`, a few rounds in a thousand hung with all four seats alive, under release 0.3.0 too. The checker's organizer offers at her first invite. A helper then passed her
+columns to one that had not yet sat, which dropped them and later waited for them. So any organizer could stop rounds. Helpers now pass nothing on until the seats have compared their keys.

@@ -74,6 +74,10 @@ pub(crate) struct Mail {
     pub passed_on: BTreeMap<OrganizerId, Vec<Bytes>>,
     pub is_closed: bool,
     pub unsent: VecDeque<(usize, Message)>,
+    /// Every seat is known to have sat. One that has not would drop columns, and later wait for them.
+    all_have_sat: bool,
+    /// Columns to pass on once they have, and to which seat.
+    held_back: Vec<(usize, OrganizerId, Bytes)>,
 }
 
 #[derive(Clone, Default)]
@@ -103,9 +107,17 @@ impl Mailbox {
 }
 
 impl Mail {
+    pub fn note_all_have_sat(&mut self) {
+        self.all_have_sat = true;
+        for (to, agent, columns) in std::mem::take(&mut self.held_back) {
+            self.pass_on(to, agent, columns);
+        }
+    }
+
     /// Joins the columns to a message that is still waiting, so that a burst takes few packets.
     pub fn pass_on(&mut self, to: usize, agent: OrganizerId, columns: Bytes) {
         match self.unsent.back_mut() {
+            _ if !self.all_have_sat => self.held_back.push((to, agent, columns)),
             Some((seat, Message::Columns(all))) if *seat == to => all.push((agent, columns)),
             _ => (self.unsent).push_back((to, Message::Columns(vec![(agent, columns)]))),
         }

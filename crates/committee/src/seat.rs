@@ -64,6 +64,7 @@ impl Seat {
         let (its_shape, its_mailbox) = (shape.clone(), mailbox.clone());
         let protocol = async move {
             let party = Party::deal(me, &its_shape.duty, dealt, its_mailbox).await?;
+            party.mailbox.lock().note_all_have_sat();
             let tables = Tables::make(&party, &its_shape).await?;
             let counted = gather::count(&party, &its_shape).await?;
             let offers = gather::hash(&counted);

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
 use std::rc::Rc;
 
+use lantern_fake_network::Flights;
 use lantern_protocol::committee::{self, SignedDuty};
 use lantern_protocol::{Bucket, Round};
 use lantern_relay_core::{Body, Output, ToPeer};
@@ -251,4 +252,42 @@ pub fn round_of_step(frame: &Frame, step: &str) -> Option<Round> {
     };
     let is_step = format!("{message:?}").starts_with(&format!("Step({step}"));
     is_step.then_some(*round)
+}
+
+/// Rule 5. She offers at the first invite, so a helper has her columns to pass on before the next has sat.
+#[test]
+fn an_agent_that_offers_at_once_stops_no_round() {
+    #[derive(Default)]
+    struct SeatingOneLate(u64, Flights<Output>);
+    impl Alteration for SeatingOneLate {
+        fn decide(&mut self, output: Output) -> Vec<Output> {
+            if let Output::Peer(
+                to,
+                ToPeer {
+                    round,
+                    body: Body::Seat(it),
+                    ..
+                },
+            ) = &output
+                && *to == it.duty.seats.helpers()[round.0 as usize % committee::HELPERS]
+            {
+                self.1.push(self.0 + ROUND_MS / 8, output);
+                return Vec::new();
+            }
+            vec![output]
+        }
+
+        fn act(&mut self, now_ms: u64) -> Vec<Output> {
+            self.0 = now_ms;
+            self.1.take(now_ms, |_| true)
+        }
+    }
+    let mut world = one_shard(26);
+    world.set_weather(Weather::LOOPBACK);
+    world.probe_as(0);
+    world.alter(first_leader(&world), SeatingOneLate::default());
+    world.run(ROUND_MS / 2);
+    let before = published(&world).len();
+    world.run(9 * ROUND_MS);
+    assert_eq!(published(&world).len() - before, 9);
 }
