@@ -93,7 +93,7 @@ The search climbs towards schedules that put the most honest columns in one roun
 | --- | --- | --- |
 | Today's | 60: 34,488 of 41,430 pages compared, with up to 14 honest columns in a round | None |
 | Release 0.3.0's | 20 | 19 |
-| Today's, but a try in every round | 20 | SIXLANES |
+| Today's, but a try in every round | 20 | 12 |
 
 My first workload was heavier, and its timetables always held over 14, so the claim said nothing and the test could not fail. The controls showed that. In those runs the twins
 differed exactly when 15 or more columns were offered to a page that was made.

@@ -1,4 +1,4 @@
-//! Real agents, committees, replicas and readers under one seeded clock and network.
+//! The real cores of agents, relays and replicas under one seeded clock and network.
 //!
 //! Only the shells are models: sockets, disks and processors. A [`World`] runs
 //! them in steps of a few milliseconds, and one seed always gives the same run. An [`Alteration`]
