@@ -239,7 +239,7 @@ fn a_backlog_comes_newest_part_first_and_no_page_twice() {
 }
 
 #[test]
-fn new_alerts_are_not_held_up_by_a_backlog_that_is_withheld() {
+fn a_backlog_that_is_withheld_holds_up_no_new_alert_and_causes_few_dials() {
     let mut world = city(60);
     let back_ms = world.now_ms();
     world.publish(5);
@@ -252,6 +252,9 @@ fn new_alerts_are_not_held_up_by_a_backlog_that_is_withheld() {
         (Fault::WithholdsBacklog, 0..200_000),
     );
     trial.run(&world, back_ms..world.now_ms() + 60_000, 0);
+    let dials = trial.link.dials.iter();
+    assert!(dials.clone().filter(|it| it.0 < back_ms + 30_000).count() == 1);
+    assert!(dials.filter(|it| it.0 < back_ms + 80_000).count() <= 3);
     let saved_ms = world.pages[world.sent[&alert].page.unwrap()].saved_ms;
     assert!(trial.shown()[0].0 < saved_ms + 200);
     assert_eq!(trial.state.next_page(), Some(PageNumber(125)));
@@ -274,4 +277,29 @@ fn relays_see_the_same_of_a_whole_reader_whether_or_not_anything_is_for_her() {
             (idle.requests, idle.link.dials)
         );
     }
+}
+
+#[test]
+fn a_phone_leaves_a_relay_that_withholds_its_backlog_within_a_minute() {
+    let world = city(100);
+    for seed in 0..10 {
+        let own = first_choice(&world, seed);
+        let mut trial = trial_with(&world, seed, [own], (Fault::WithholdsBacklog, 0..u64::MAX));
+        trial.run(&world, BEGINS_MS + 60_000..BEGINS_MS + 121_000, 0);
+        assert_eq!(trial.state.next_page(), Some(PageNumber(61)));
+    }
+}
+
+#[test]
+fn lag_that_builds_up_on_every_relay_makes_no_phone_dial() {
+    let mut world = city(30);
+    for (page, lag_ms) in world.pages[10..]
+        .iter_mut()
+        .zip([700, 2000, 3300, 3500, 2400, 1000])
+    {
+        page.saved_ms += lag_ms;
+    }
+    let mut trial = trial_with(&world, 0, all_relays(), (Fault::NeverTicks, 0..u64::MAX));
+    run_to_the_end(&mut trial, &world);
+    assert_eq!(trial.link.dials.len(), 1);
 }

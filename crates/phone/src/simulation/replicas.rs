@@ -181,7 +181,7 @@ impl Replicas {
                 next += 1;
             } else if !matches!(
                 fault,
-                Some(Fault::Paused | Fault::Frozen | Fault::OutOfTouch)
+                Some(Fault::Paused | Fault::Frozen | Fault::OutOfTouch | Fault::NeverTicks)
             ) {
                 self.signal(relay, at_ms, Signal::Tick { next });
             }

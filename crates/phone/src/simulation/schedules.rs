@@ -15,7 +15,7 @@ use crate::{Event, Light, Reads};
 const ROUNDS: usize = 200;
 const SEEDS_PER_WORLD: u64 = 20;
 const PROMISED_MS: u64 = 10_000;
-pub const FAULTS: [Fault; 16] = [
+pub const FAULTS: [Fault; 15] = [
     Fault::Dead,
     Fault::Paused,
     Fault::Busy,
@@ -31,7 +31,6 @@ pub const FAULTS: [Fault; 16] = [
     Fault::Frozen,
     Fault::OutOfTouch,
     Fault::Crowded,
-    Fault::WithholdsBacklog,
 ];
 
 pub struct Schedule {

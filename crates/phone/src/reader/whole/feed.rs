@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::task::{Poll, ready};
 
 use lantern_protocol::feed::{self, Signal};
-use lantern_protocol::{CertifiedPage, Settings, page};
+use lantern_protocol::{CertifiedPage, Header, Settings, page};
 
 use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
@@ -40,6 +40,7 @@ pub(super) struct Feed {
     first: u64,
     /// After the highest page that it sent, with that page's width.
     highest: Option<(Cursor, u16)>,
+    highest_ms: u64,
     lowest: u64,
     /// It is to take over as soon as it answers, from a feed that still works.
     pub is_successor: bool,
@@ -76,6 +77,7 @@ impl Feed {
             signal_ms: 0,
             first: u64::MAX,
             highest: None,
+            highest_ms: 0,
             lowest: u64::MAX,
             is_successor: false,
         }
@@ -116,10 +118,21 @@ impl Feed {
 
     /// Whether this page of the backlog is still to come, while `top` is the newest's successor.
     pub fn owes(&self, page: u64, top: u64) -> bool {
-        let was_asked =
-            self.asked.from.is_some_and(|from| from <= page) || self.asked.back.contains(&page);
-        let is_kept = page >= self.first.max(top.saturating_sub(feed::RECENT_PAGES));
-        matches!(self.way, Way::Pushed) && was_asked && is_kept && page < self.lowest
+        self.holds(page, top) && self.was_asked_for(page) && page < self.lowest
+    }
+
+    /// Whether the relay would send this page of the backlog to a feed that asked for it.
+    pub fn could_send(&self, page: u64, top: u64) -> bool {
+        self.holds(page, top) && !self.was_asked_for(page)
+    }
+
+    fn holds(&self, page: u64, top: u64) -> bool {
+        let first = self.first.max(top.saturating_sub(feed::RECENT_PAGES));
+        matches!(self.way, Way::Pushed) && page >= first
+    }
+
+    fn was_asked_for(&self, page: u64) -> bool {
+        self.asked.from.is_some_and(|from| from <= page) || self.asked.back.contains(&page)
     }
 
     /// `in_order` keeps a poll from skipping to the newest pages.
@@ -140,9 +153,12 @@ impl Feed {
         Poll::Ready(Ok(fed))
     }
 
-    /// New pages must come in order, and the backlog in reverse.
-    pub fn note(&mut self, page: &VerifiedPage) -> Result<(), Trouble> {
-        let number = page.header().number;
+    /// New pages must come in order, and the backlog in reverse. For a new page that follows another
+    /// from the round before, returns the time between them.
+    pub fn note(&mut self, page: &VerifiedPage, now_ms: u64) -> Result<Option<u64>, Trouble> {
+        let Header { number, round, .. } = *page.header();
+        let follows = (self.highest).is_some_and(|(it, _)| (it.next, it.round) == (number, round));
+        let waited_ms = follows.then_some(now_ms - self.highest_ms);
         match self.highest {
             Some((after, _)) if number != after.next => match number.0 < self.lowest {
                 true => {}
@@ -155,6 +171,9 @@ impl Feed {
                 ))
             }
         }
+        if self.highest_next() == number.next().0 {
+            self.highest_ms = now_ms;
+        }
         self.lowest = self.lowest.min(number.0);
         // A source that claimed pages which it does not have would never let the phone be current.
         let claimed = self
@@ -162,7 +181,7 @@ impl Feed {
             .unwrap_or(0)
             .min(self.highest_next() + feed::MAX_NEWEST);
         self.next = Some(claimed.max(number.next().0));
-        Ok(())
+        Ok(waited_ms)
     }
 
     fn highest_next(&self) -> u64 {

@@ -302,7 +302,7 @@ impl Feeds {
         let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();
         let line = feed.line();
         let more_ms = self.patience.more_silence_ms();
-        let is_urgent = self.has_read && !feed.is_successor && more_ms == 0;
+        let is_urgent = self.has_read && !feed.is_successor && more_ms < HEAD_START_MS;
         match (feed.next, line.heard_ms) {
             // A look-up or a proxy may be slow for one relay alone.
             (None, _) if line.is_excused() => feed.opened_ms + HANDSHAKE_MS * dials as u64,

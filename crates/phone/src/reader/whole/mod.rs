@@ -16,10 +16,12 @@ mod patience;
 mod pull;
 mod watch;
 
+use std::ops::Range;
 use std::task::Poll;
 
 use lantern_protocol::feed::{MAX_NEWEST, Signal};
 use lantern_protocol::{CertifiedPage, Round};
+use rand::RngExt;
 
 use super::start::RECHECK_MS;
 use super::visit::Reading;
@@ -41,6 +43,11 @@ const WITNESS_MS: u64 = 700;
 const EXPLAIN_MS: u64 = 4000;
 /// How long the phone takes their word for it that the shard is stalled.
 const BELIEVE_MS: u64 = 60_000;
+/// What a feed that brings new pages gets for each page of the backlog. When many phones return
+/// together, their first pages leave no room for any.
+const WITHHELD_MS: Range<u64> = 30_000..60_000;
+/// For feeds that are opened only to ask for another part of the backlog.
+const RENEWALS: Backoff = Backoff::new(2, 2000, 30_000);
 /// For a directory that no page names.
 const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
 
@@ -54,6 +61,9 @@ struct Whole<'a> {
     /// A source whose answers suggest that the shard was repaired or has moved.
     suggests_directory: Option<Source>,
     looks: Backoff,
+    renewals: Backoff,
+    /// Drawn from [`WITHHELD_MS`].
+    withheld_ms: u64,
 }
 
 /// Returns after a repair, a change of network, or a dozing phone's sleep.
@@ -66,6 +76,8 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         grace_ms: reading.now_ms() + WAKING_MS,
         suggests_directory: None,
         looks: LOOKS,
+        renewals: RENEWALS,
+        withheld_ms: reading.rng.random_range(WITHHELD_MS),
     };
     reading.list_sources();
     while reading.heed_repair().is_ok() && !reading.clock.has_new_network.get() {
@@ -201,7 +213,10 @@ impl Whole<'_> {
         } else {
             began_ms
         };
-        feed.note(&page)?;
+        if let Some(waited_ms) = feed.note(&page, came_ms)? {
+            (self.feeds.patience)
+                .saw_lag(waited_ms.saturating_sub(reading.settings().page_gap_ms()));
+        }
         self.feeds.patience.saw_transfer(came_ms - began_ms);
         let is_link_full = self.feeds.patience.is_congested() || self.feeds.patience.is_link_thin();
         let is_newest = Some(header.number.next().0) >= feed.next;
@@ -295,7 +310,7 @@ impl Whole<'_> {
         }
         let (gaps, top) = (self.held.gaps(reading), self.held.top(reading));
         let Some(newest) = gaps.last() else {
-            self.pull = Pull::default();
+            (self.pull, self.renewals) = (Pull::default(), RENEWALS);
             self.pull.note_progress(reading.now_ms());
             return;
         };
@@ -308,10 +323,27 @@ impl Whole<'_> {
             .any(|feed| feed.owes(newest.end - 1, top))
         {
             self.pull.hang_up();
-            if self.pull.has_timed_out(reading, 0) {
+            let least_ms = if newest.end - newest.start > 1 {
+                self.withheld_ms
+            } else {
+                0
+            };
+            if self.pull.has_timed_out(reading, 0, least_ms) {
                 self.feeds.must_move = true;
                 self.feeds.dial_if_due(reading, self.held, false);
             }
+        } else if let [feed] = &self.feeds.open[..]
+            && feed.could_send(newest.end - 1, top)
+        {
+            // A feed takes only one run of missing pages, so the next needs a new feed.
+            self.pull.hang_up();
+            if reading.clock.has_come(self.renewals.at_ms) {
+                let to = (feed.source, None);
+                self.feeds.dial(reading, self.held, to).is_successor = true;
+                self.renewals.note_try(reading);
+            }
+        } else if self.feeds.open.iter().any(|feed| feed.is_successor) {
+            // It may be about to bring them.
         } else if self.feeds.answered().next().is_some() && self.held.has_room(reading) {
             self.pull.ask(reading, &gaps, top);
         }

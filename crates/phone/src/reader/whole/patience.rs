@@ -14,6 +14,8 @@ const MAX_DOUBLINGS: u32 = 4;
 const MORE_SILENCE_MS: u64 = 2500;
 /// Pages on time, in a row, that end a spell of congestion.
 const CALM_PAGES: u32 = 15;
+/// What one lost packet costs. Any more is a sign of a queue.
+const USUAL_LAG_MS: u64 = 450;
 /// A lost packet or two cost less.
 const THIN_TRANSFER_MS: u64 = 1000;
 const THIN_HANDSHAKE_MS: u64 = 3000;
@@ -25,6 +27,8 @@ pub(super) struct Patience {
     /// Times that a silent feed came back before another had a page.
     false_alarms: u32,
     timely_pages: u32,
+    /// The most by which a page has lately come later than the one before.
+    lag_ms: u64,
     was_page_slow: bool,
     was_handshake_slow: bool,
 }
@@ -47,6 +51,13 @@ impl Patience {
         if self.timely_pages >= CALM_PAGES {
             (self.slow_feeds, self.false_alarms, self.was_handshake_slow) = (0, 0, false);
         }
+    }
+
+    pub fn saw_lag(&mut self, lag_ms: u64) {
+        self.lag_ms = match lag_ms > USUAL_LAG_MS {
+            true => self.lag_ms.max(lag_ms),
+            false => self.lag_ms * 7 / 8,
+        };
     }
 
     pub fn saw_transfer(&mut self, took_ms: u64) {
@@ -75,6 +86,9 @@ impl Patience {
     }
 
     pub fn more_silence_ms(&self) -> u64 {
-        u64::from(self.false_alarms >= SUSPECTS || self.is_link_thin()) * MORE_SILENCE_MS
+        match self.false_alarms >= SUSPECTS || self.is_link_thin() {
+            true => MORE_SILENCE_MS,
+            false => self.lag_ms.min(MORE_SILENCE_MS),
+        }
     }
 }

@@ -17,12 +17,11 @@ use crate::transport::{Head, Source};
 
 /// For a first sign of life, which never waits for the uplink.
 const CONNECT_MS: u64 = 1500;
-/// For the next page. A backlog waits for spare room on the uplink, so this doubles each time that
-/// it runs out.
-const PAGE_MS: u64 = 4000;
-/// Or this many times what the last page took, so that a phone keeps a relay that is merely full.
+/// For the next page, after each timeout in a row. A backlog waits for spare room on the uplink, and
+/// a phone that leaves loses its place. Two sources may be faulty, but a third slow one is full.
+const PAGE_MS: [u64; 4] = [4000, 8000, 60_000, 120_000];
+/// Or this many times what the last page took.
 const SLOWER: u64 = 4;
-const MAX_DOUBLINGS: u32 = 5;
 const FIRST_RUN_PAGES: u64 = 4;
 
 #[derive(Default)]
@@ -32,6 +31,7 @@ pub(super) struct Pull {
     /// How long the last page took.
     page_ms: u64,
     timeouts: u32,
+    dead_dials: u32,
     /// How many pages the last answer had, if that was fewer than were asked for, and else twice as many.
     run_pages: Option<u64>,
 }
@@ -65,10 +65,11 @@ impl Pull {
     }
 
     /// Whether whoever owes the next page of the backlog has had long enough.
-    pub fn has_timed_out(&mut self, reading: &Reading, heard_ms: u64) -> bool {
-        let patience_ms = (PAGE_MS << self.timeouts.min(MAX_DOUBLINGS))
-            .max(SLOWER * self.page_ms)
-            .min(PAGE_MS << MAX_DOUBLINGS);
+    pub fn has_timed_out(&mut self, reading: &Reading, heard_ms: u64, least_ms: u64) -> bool {
+        let usual_ms = PAGE_MS[(self.timeouts as usize).min(PAGE_MS.len() - 1)];
+        let patience_ms = usual_ms
+            .max(least_ms)
+            .max(SLOWER * self.page_ms.min(PAGE_MS[2]));
         // A page that is crossing a thin link gets as long again.
         let at_ms = heard_ms.clamp(self.progress_ms, self.progress_ms + patience_ms) + patience_ms;
         let has_timed_out = reading.clock.has_come(at_ms);
@@ -221,9 +222,9 @@ impl Pull {
         let is_dead = line.heard_ms == 0
             && reading
                 .clock
-                .has_come(line.active_ms() + (CONNECT_MS << self.timeouts.min(2)));
-        self.timeouts += u32::from(is_dead);
-        match is_dead || (!line.is_excused() && self.has_timed_out(reading, line.heard_ms)) {
+                .has_come(line.active_ms() + (CONNECT_MS << (self.dead_dials / 2).min(2)));
+        self.dead_dials += u32::from(is_dead);
+        match is_dead || (!line.is_excused() && self.has_timed_out(reading, line.heard_ms, 0)) {
             true => Err(timed_out()),
             false => Ok(()),
         }

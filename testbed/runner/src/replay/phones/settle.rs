@@ -13,7 +13,7 @@ use crate::replay::cues::{POLL, unix_ms};
 use lantern_mesh::catch_interrupts;
 use lantern_workload::Id;
 
-/// How long phones go on with nothing new shown. The promise is 10 s.
+/// How long phones go on with nothing new shown, and none catching up. The promise is 10 s.
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// Light readers also get the time to fetch this many columns, which the longest text fills.
 const TIMEOUT_COLUMNS: u32 = 16;
@@ -29,8 +29,12 @@ impl Phones<'_> {
         let patience = TIMEOUT + fetching.unwrap_or_default();
         let (stop_unix_ms, expected) = (unix_ms(), self.expected());
         let (mut shown, mut progressed, mut logged) = (0, Instant::now(), Instant::now());
+        let mut fewest = usize::MAX;
         loop {
             let behind = self.behind(stop_unix_ms, &expected);
+            if behind < fewest {
+                (fewest, progressed) = (behind, Instant::now());
+            }
             let left = patience.saturating_sub(progressed.elapsed());
             if behind == 0 || left.is_zero() {
                 return Ok(None);
