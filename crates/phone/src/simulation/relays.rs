@@ -303,3 +303,13 @@ fn lag_that_builds_up_on_every_relay_makes_no_phone_dial() {
     run_to_the_end(&mut trial, &world);
     assert_eq!(trial.link.dials.len(), 1);
 }
+
+#[test]
+fn a_phone_that_moves_in_the_middle_of_a_backlog_goes_on_with_it_and_accuses_nobody() {
+    let world = city(60);
+    let mut trial = Trial::new(&world, 0);
+    (trial.link.bytes_per_s, trial.moves_ms) = (Some(20_000), Some(BEGINS_MS + 61_000));
+    trial.run(&world, BEGINS_MS + 60_300..world.now_ms(), 0);
+    assert_eq!((trial.link.dials.len(), trial.link.page_count), (2, 60));
+    assert_eq!(trial.state.next_page(), Some(PageNumber(60)));
+}

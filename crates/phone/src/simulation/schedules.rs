@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use lantern_protocol::RelayId;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Trial;
 use super::faults::{Fault, Spell};
 use super::world::{BEGINS_MS, World};
-use crate::{Event, Light, Reads};
+use crate::{Event, Light, Reads, Source};
 
 const ROUNDS: usize = 200;
 const SEEDS_PER_WORLD: u64 = 20;
@@ -124,6 +125,12 @@ impl Schedule {
                     passed_ms.push(*at_ms);
                 }
                 Event::Shown(it) if shown.insert(it.alert.id, &it.alert.text).is_none() => {}
+                Event::Switched {
+                    from: Source::Relay(relay),
+                    trouble,
+                } if trouble.is_lie() && !self.has_lied(*relay, *at_ms) => {
+                    return Err(format!("relay {relay} was accused wrongly: {trouble}"));
+                }
                 Event::Switched { .. } | Event::Directory(_) | Event::Overflow => {}
                 // Replicas that lag can put the estimate out while the others are down.
                 Event::WrongClock { .. } if self.trial.phone_ahead_ms.abs() > 10_000 => {}
@@ -146,6 +153,23 @@ impl Schedule {
             wait_ms if wait_ms > PROMISED_MS => Err(format!("a page took {wait_ms} ms")),
             wait_ms => Ok(wait_ms),
         }
+    }
+
+    /// A light reader cannot tell which of two replicas lied.
+    fn has_lied(&self, relay: RelayId, at_ms: u64) -> bool {
+        let is_light = matches!(self.trial.reads, Reads::Light(_));
+        self.trial.spells.iter().any(|spell| {
+            let lies = matches!(
+                spell.fault,
+                Fault::FlipsABit
+                    | Fault::SkipsAPage
+                    | Fault::ClaimsPruning
+                    | Fault::ClaimsMorePages
+            );
+            let is_recent =
+                (spell.during.start - PROMISED_MS..spell.during.end + PROMISED_MS).contains(&at_ms);
+            lies && is_recent && (is_light || spell.relay == relay)
+        })
     }
 
     /// The cursor is promised to keep up once the phone has had time for its backlog.

@@ -159,33 +159,24 @@ impl Feed {
         let Header { number, round, .. } = *page.header();
         let follows = (self.highest).is_some_and(|(it, _)| (it.next, it.round) == (number, round));
         let waited_ms = follows.then_some(now_ms - self.highest_ms);
-        match self.highest {
-            Some((after, _)) if number != after.next => match number.0 < self.lowest {
-                true => {}
-                false => return Err(Trouble::WrongPage),
-            },
-            _ => {
-                self.highest = Some((
-                    Cursor::after(page.link()),
-                    page.certified().page.column_bytes,
-                ))
-            }
-        }
-        if self.highest_next() == number.next().0 {
+        let is_new = match self.highest {
+            Some((after, _)) => number == after.next,
+            None => self.asked.from.is_none_or(|from| from <= number.0),
+        };
+        if is_new {
+            let column_bytes = page.certified().page.column_bytes;
+            self.highest = Some((Cursor::after(page.link()), column_bytes));
             self.highest_ms = now_ms;
+        } else if number.0 >= self.lowest {
+            return Err(Trouble::WrongPage);
         }
         self.lowest = self.lowest.min(number.0);
-        // A source that claimed pages which it does not have would never let the phone be current.
-        let claimed = self
-            .next
-            .unwrap_or(0)
-            .min(self.highest_next() + feed::MAX_NEWEST);
-        self.next = Some(claimed.max(number.next().0));
+        if is_new {
+            // A source that claimed pages which it does not have would never let the phone be current.
+            let (next, claimed) = (number.next().0, self.next.unwrap_or(0));
+            self.next = Some(claimed.clamp(next, next + feed::MAX_NEWEST));
+        }
         Ok(waited_ms)
-    }
-
-    fn highest_next(&self) -> u64 {
-        self.highest.map_or(0, |(after, _)| after.next.0)
     }
 
     fn next_frame(&mut self, reading: &mut Reading, in_order: bool) -> Poll<Result<Fed, Trouble>> {

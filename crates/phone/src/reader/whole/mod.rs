@@ -333,6 +333,7 @@ impl Whole<'_> {
                 self.feeds.dial_if_due(reading, self.held, false);
             }
         } else if let [feed] = &self.feeds.open[..]
+            && newest.end - newest.start > 2
             && feed.could_send(newest.end - 1, top)
         {
             // A feed takes only one run of missing pages, so the next needs a new feed.
