@@ -2,7 +2,8 @@
 //! and outputs `poll`.
 //!
 //! A [`Follower`] gets the pages of the shards that the relay does not hold, so that it can serve any
-//! bucket from its [`Recent`] pages. The [`Dispatcher`] says what goes out on the uplink next, and
+//! bucket from its [`Recent`] pages, and [`route`] says what a request gets.
+//! The [`Dispatcher`] says what goes out on the uplink next, and
 //! measures the relay's [`Load`], from which [`load`] works out the federation's pace.
 //!
 //! All of it follows from the number of phones and the sizes of pages, and from nothing real.
@@ -14,11 +15,16 @@ pub mod follower;
 pub mod load;
 mod queue;
 mod recent;
+mod refusal;
+pub mod route;
 mod uplink;
 
 pub use allowance::Allowance;
-pub use dispatcher::{Conditions, Counts, Dispatcher, Output, Pages, StreamId, Waiter};
+pub use dispatcher::{
+    Conditions, Counts, Dispatcher, HANDSHAKE_BYTES, Output, Pages, StreamId, Waiter,
+};
 pub use follower::Follower;
 pub use load::Load;
 pub use queue::{Class, Network};
 pub use recent::Recent;
+pub use refusal::{Refusal, Unavailable, within};

@@ -6,15 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_feed::{Class, Pages, Recent};
+use lantern_feed::route::Held;
+use lantern_feed::{Pages, Recent, Refusal};
 use lantern_protocol::{Bucket, Changes, PageNumber};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::response::{Refusal, within};
-use crate::source::{Source, Unavailable};
-
-const NOT_RECENT: Refusal = Refusal::NotFound("only a replica keeps that page");
+use crate::source::Source;
 
 pub(crate) struct PageCache {
     pub source: Arc<dyn Source>,
@@ -22,27 +20,6 @@ pub(crate) struct PageCache {
     recent: Vec<watch::Sender<Recent>>,
     /// By the version of the directory that they lead to.
     changes: Mutex<HashMap<u32, Option<Bytes>>>,
-}
-
-/// The pages of a bucket that the relay can serve.
-pub(crate) struct Held {
-    pub numbers: Range<u64>,
-    /// Otherwise they are only the recent ones, and a replica has those before.
-    pub is_replica: bool,
-}
-
-impl Held {
-    /// Returns `number` if that page is held or about to be.
-    pub fn within(&self, number: u64) -> Result<u64, Refusal> {
-        match within(&self.numbers, number) {
-            Err(Refusal::Pruned { .. }) if !self.is_replica => Err(NOT_RECENT),
-            outcome => outcome,
-        }
-    }
-
-    pub fn class_of(&self, number: u64) -> Class {
-        Class::of_age(self.numbers.end.saturating_sub(number))
-    }
 }
 
 impl Pages for PageCache {
@@ -86,17 +63,8 @@ impl PageCache {
     }
 
     pub fn servable(&self, bucket: Bucket) -> Result<Held, Refusal> {
-        let (numbers, is_replica) = match (self.source.pages(bucket), self.recent(bucket)) {
-            (Err(Unavailable::NotHeld), Some(recent)) => (recent.borrow().held(), false),
-            (archived, _) => (archived?, true),
-        };
-        match is_replica || !numbers.is_empty() || self.source.is_current(bucket) {
-            true => Ok(Held {
-                numbers,
-                is_replica,
-            }),
-            false => Err(Refusal::CatchingUp),
-        }
+        let recent = self.recent(bucket).map(|recent| recent.borrow().held());
+        Held::new(self.source.pages(bucket), recent, self.is_current(bucket))
     }
 
     /// Returns whether it is the bucket's newest page.

@@ -18,5 +18,6 @@ mod source;
 mod uplink;
 mod uploads;
 
+pub use lantern_feed::Unavailable;
 pub use server::{Limits, Server, Stats};
-pub use source::{Source, Unavailable};
+pub use source::Source;

@@ -13,7 +13,8 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use lantern_feed::{Allowance, Class, Network};
+use lantern_feed::route::RESPONSE_HEAD_BYTES;
+use lantern_feed::{Allowance, Class, Network, Refusal};
 use lantern_protocol::Bucket;
 use rustix::net::sockopt;
 use tokio::io::AsyncWriteExt;
@@ -26,7 +27,7 @@ use tokio_rustls::server::TlsStream;
 use crate::admission::{Admission, Place};
 use crate::fanout::{Fanout, Subscriber, Subscription};
 use crate::light;
-use crate::response::{NO_STORE, Refusal, binary};
+use crate::response::{NO_STORE, binary, refusing};
 use crate::routes::{Answer, Routes};
 use crate::shared::{IDLE_LIMIT, Shared};
 
@@ -45,7 +46,6 @@ const BACKLOG_STEP_BYTES: usize = 32 << 10;
 /// A stream this near the newest page is fed from memory, with time to spare before its pages leave it.
 const JOIN_PAGES: u64 = 32;
 const TURNED_AWAY: Network = Network(u32::MAX);
-const RESPONSE_HEAD_BYTES: usize = 160;
 
 type Stream = TlsStream<TcpStream>;
 
@@ -112,7 +112,8 @@ async fn turn_away(
     // All who are turned away share one network's part of the link.
     listener.routes.shared.uplink.handshake(TURNED_AWAY).await;
     let stream = TokioIo::new(listener.tls.accept(socket).await?);
-    let service = service_fn(|_| async { Ok::<_, Infallible>(Refusal::Overloaded.response()) });
+    let service =
+        service_fn(|_| async { Ok::<_, Infallible>(refusing(&Refusal::Overloaded, true)) });
     let connection = http().keep_alive(false).serve_connection(stream, service);
     connection.await.map_err(io::Error::other)
 }

@@ -6,24 +6,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::Incoming;
-use hyper::header::RETRY_AFTER;
 use hyper::{Method, Request};
-use lantern_feed::{Class, Pages};
+use lantern_feed::route::{AWAITED_GAPS, Ask, Plan, RUN_BYTES, number, parameter};
+use lantern_feed::{Class, Pages, Refusal};
 use lantern_protocol::{Bucket, feed};
 use parking_lot::RwLock;
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::cache::Held;
 use crate::light::{self, Light};
-use crate::response::{IMMUTABLE, NO_STORE, NOT_YET, Refusal, Response, binary, json};
+use crate::response::{IMMUTABLE, NO_STORE, Response, binary, json, refusing};
 use crate::shared::{OWN_BYTES, Shared};
 use crate::uploads::Uploads;
-
-const RUN_BYTES: usize = 256 << 10;
-/// Every phone of a stopped shard keeps asking, and each try takes a handshake of the uplink. Any longer
-/// would cut into the 10 s once the shard is back.
-const LIMITED_RETRY_S: u32 = 2;
 
 pub(crate) struct Routes {
     pub shared: Arc<Shared>,
@@ -63,13 +57,8 @@ impl Routes {
 
     pub async fn answer(&self, request: Request<Incoming>) -> Answer {
         route(self, request).await.unwrap_or_else(|refusal| {
-            let slow_down = matches!(refusal, Refusal::CatchingUp)
-                && self.shared.load.lock().uplink_kbit.is_some();
-            let mut response = refusal.response();
-            if slow_down {
-                (response.headers_mut()).insert(RETRY_AFTER, LIMITED_RETRY_S.into());
-            }
-            Answer::Response(response, Class::Newest)
+            let is_limited = self.shared.load.lock().uplink_kbit.is_some();
+            Answer::Response(refusing(&refusal, is_limited), Class::Newest)
         })
     }
 }
@@ -79,57 +68,23 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
     let (shared, uploads) = (&routes.shared, &routes.uploads);
     let (head, body) = request.into_parts();
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
-    let text = |name: &str| {
-        let mut pairs = head.uri.query().unwrap_or("").split('&');
-        pairs.find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
-    };
-    let parameter = |name: &str| text(name).map(number::<u64>).transpose();
+    let query = head.uri.query().unwrap_or("");
+    let parameter = |name: &str| parameter(query, name);
     let source = &shared.cache.source;
     let method = match head.method {
         Method::HEAD => &Method::GET,
         ref other => other,
     };
     let response = match (method, path.as_slice()) {
-        (&Method::GET, ["v1", "buckets", bucket, "feed"]) => {
-            let (start, end) =
-                text("back").map_or(("0", "0"), |it| it.split_once('-').unwrap_or_default());
-            let request = feed::Request {
-                from: parameter("from")?,
-                newest: parameter("newest")?.unwrap_or(1),
-                back: number(start)?..number(end)?,
-            };
-            return feed(shared, number(bucket)?, request).await;
-        }
-        (&Method::GET, ["v1", "buckets", bucket, "stream"]) => {
-            let chained = parameter("chained")? == Some(1);
-            return stream(shared, number(bucket)?, parameter("from")?, chained);
+        (&Method::GET, ["v1", "buckets", bucket, rest @ ..])
+            if let Some(ask) = Ask::parse(rest, query)? =>
+        {
+            return whole_pages(shared, number(bucket)?, ask).await;
         }
         (&Method::GET, ["v1", "buckets", bucket, "light"]) => {
             let bucket = number(bucket)?;
             source.pages(bucket)?;
             return Ok(Answer::Light(bucket));
-        }
-        (&Method::GET, ["v1", "buckets", bucket, "pages", page]) => {
-            return one_page(shared, number(bucket)?, number(page)?).await;
-        }
-        (&Method::GET, ["v1", "buckets", bucket, "pages"]) => {
-            let from = parameter("from")?.unwrap_or(0);
-            let count = parameter("count")?.unwrap_or(u64::MAX);
-            return pages(shared, number(bucket)?, from, count).await;
-        }
-        (&Method::GET, ["v1", "buckets", bucket, "head"]) => {
-            let bucket = number(bucket)?;
-            let Held {
-                numbers,
-                is_replica,
-            } = shared.cache.servable(bucket)?;
-            let current = source.is_current(bucket);
-            let mut head =
-                json!({ "first": numbers.start, "next": numbers.end, "current": current });
-            if !is_replica {
-                head["replica"] = false.into();
-            }
-            json(&head)
         }
         (&Method::GET, ["v1", "buckets", bucket, "digests"]) => {
             light::digests(
@@ -166,105 +121,59 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
     Ok(Answer::Response(response, Class::Newest))
 }
 
-/// A replica that has just started reads back as much of the backlog as its memory is for.
-async fn feed(shared: &Shared, bucket: Bucket, request: feed::Request) -> Result<Answer, Refusal> {
-    let Held { numbers, .. } = shared.cache.servable(bucket)?;
-    let newest = numbers.end.saturating_sub(1);
-    let backs = Some(request.back.start).filter(|_| !request.back.is_empty());
-    let wanted = request.from.into_iter().chain(backs).fold(newest, u64::min);
-    let oldest = numbers
-        .end
-        .saturating_sub(feed::RECENT_PAGES)
-        .max(numbers.start);
-    if !numbers.is_empty() {
-        shared
-            .cache
-            .recall(bucket, wanted.max(oldest)..numbers.end)
-            .await;
-    }
-    Ok(Answer::Feed(bucket, request))
-}
-
-fn stream(
-    shared: &Shared,
-    bucket: Bucket,
-    from: Option<u64>,
-    chained: bool,
-) -> Result<Answer, Refusal> {
-    let held = shared.cache.servable(bucket)?;
-    let Range { start, end } = held.numbers;
-    let from = from.unwrap_or(end.saturating_sub(1).max(start));
-    if from >= end {
-        shared.expect_more(bucket)?;
-    }
-    Ok(Answer::Stream {
-        bucket,
-        from: held.within(from)?,
-        chained,
-    })
-}
-
-/// Waits for a page that is about to be published, so that a poll costs one request a page.
-async fn one_page(shared: &Shared, bucket: Bucket, number: u64) -> Result<Answer, Refusal> {
-    let cache = &shared.cache;
-    let held = cache.servable(bucket)?;
-    if let Some(recent) = cache.recent(bucket)
-        && held.within(number)? >= held.numbers.end
-    {
-        shared.expect_more(bucket)?;
-        let gap_ms = cache.source.directories().latest().settings.page_gap_ms();
-        let mut recent = recent.subscribe();
-        let published = recent.wait_for(|recent| recent.held().end > number);
-        if timeout(Duration::from_millis(2 * gap_ms), published)
-            .await
-            .is_err()
-        {
-            return Err(NOT_YET);
+async fn whole_pages(shared: &Shared, bucket: Bucket, ask: Ask) -> Result<Answer, Refusal> {
+    let (number, class) = match shared.cache.servable(bucket)?.plan(ask)? {
+        Plan::Feed(request, wanted) => {
+            if !wanted.is_empty() {
+                shared.cache.recall(bucket, wanted).await;
+            }
+            return Ok(Answer::Feed(bucket, request));
         }
-    }
-    let page = match cache.page(bucket, number) {
-        Some(page) => page,
-        None => read(shared, bucket, number, 1).await?.0,
+        Plan::Stream { from, chained } => {
+            return Ok(Answer::Stream {
+                bucket,
+                from,
+                chained,
+            });
+        }
+        Plan::Head(head) => return Ok(Answer::Response(json(&json!(head)), Class::Newest)),
+        Plan::Pages(numbers, class) => {
+            let pages = read(shared, bucket, numbers, class).await?;
+            return Ok(Answer::Response(binary(pages, NO_STORE), class));
+        }
+        Plan::Page(number, class) => (number, class),
+        Plan::Await(number) => {
+            (published(shared, bucket, number).await).ok_or(Refusal::NOT_YET)?;
+            (number, Class::Newest)
+        }
     };
-    Ok(Answer::Response(
-        binary(page, IMMUTABLE),
-        held.class_of(number),
-    ))
+    let page = match shared.cache.page(bucket, number) {
+        Some(page) => page,
+        None => read(shared, bucket, number..number + 1, class).await?,
+    };
+    Ok(Answer::Response(binary(page, IMMUTABLE), class))
 }
 
-async fn pages(shared: &Shared, bucket: Bucket, from: u64, count: u64) -> Result<Answer, Refusal> {
-    if count == 0 {
-        return Err(Refusal::BadRequest("count must be at least 1".into()));
-    }
-    let (pages, class) = read(shared, bucket, from, count).await?;
-    Ok(Answer::Response(binary(pages, NO_STORE), class))
+async fn published(shared: &Shared, bucket: Bucket, number: u64) -> Option<()> {
+    let directories = shared.cache.source.directories();
+    let limit = Duration::from_millis(AWAITED_GAPS * directories.latest().settings.page_gap_ms());
+    let mut recent = shared.cache.recent(bucket)?.subscribe();
+    let published = recent.wait_for(|recent| recent.held().end > number);
+    timeout(limit, published).await.ok()?.ok().map(drop)
 }
 
-/// A certified page is right for ever, so it is served even while this relay is not current.
 async fn read(
     shared: &Shared,
     bucket: Bucket,
-    from: u64,
-    count: u64,
-) -> Result<(Bytes, Class), Refusal> {
-    let class = shared.cache.servable(bucket)?.class_of(from);
+    Range { start, end }: Range<u64>,
+    class: Class,
+) -> Result<Bytes, Refusal> {
     let run_bytes = RUN_BYTES.min(shared.uplink.dispatcher().longest_run(class));
     // When slow readers hold all the room, the others get shorter runs.
     let room = shared.try_reserve(run_bytes);
     let run_bytes = room.as_ref().map_or(OWN_BYTES, |_| run_bytes);
-    match shared.cache.run(bucket, from, count, run_bytes).await {
-        Ok((bytes, _)) => Ok((room.unwrap_or_default().holding(bytes), class)),
-        Err(_) => {
-            let held = shared.cache.servable(bucket)?;
-            match held.within(from)? < held.numbers.end {
-                true => Err(Refusal::CatchingUp),
-                false => Err(NOT_YET),
-            }
-        }
+    match (shared.cache.run(bucket, start, end - start, run_bytes)).await {
+        Ok((bytes, _)) => Ok(room.unwrap_or_default().holding(bytes)),
+        Err(_) => Err(shared.cache.servable(bucket)?.excuse(start)),
     }
-}
-
-fn number<T: std::str::FromStr>(text: &str) -> Result<T, Refusal> {
-    text.parse()
-        .map_err(|_| Refusal::BadRequest("expected a number in range".into()))
 }

@@ -5,14 +5,12 @@ use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_feed::{Conditions, Load, load};
-use lantern_protocol::Bucket;
+use lantern_feed::{Conditions, Load, Refusal, load};
 use lantern_protocol::clock::now_ms;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cache::PageCache;
-use crate::response::Refusal;
 use crate::source::Source;
 use crate::uplink::Uplink;
 
@@ -75,14 +73,6 @@ impl Shared {
 
     pub fn count_shed(&self) {
         self.shed.fetch_add(1, Relaxed);
-    }
-
-    /// Refuses to let a phone wait here for pages that may never come.
-    pub fn expect_more(&self, bucket: Bucket) -> Result<(), Refusal> {
-        match self.cache.source.is_current(bucket) {
-            true => Ok(()),
-            false => Err(Refusal::CatchingUp),
-        }
     }
 
     pub fn try_reserve(&self, bytes: usize) -> Option<Room> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_feed::Load;
+use lantern_feed::{Load, Unavailable};
 use lantern_protocol::{Bucket, Directories, PageNumber};
 
 /// What the relay gives the server to serve.
@@ -32,12 +32,4 @@ pub trait Source: Send + Sync + 'static {
     fn is_current(&self, bucket: Bucket) -> bool;
     /// One certified page in its wire form. May block.
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes>;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Unavailable {
-    /// This relay is not a replica of the bucket.
-    NotHeld,
-    /// The replica has not recovered yet.
-    CatchingUp,
 }

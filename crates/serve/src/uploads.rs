@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
+use lantern_feed::Refusal;
 use lantern_protocol::SignedDirectory;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::response::Refusal;
 use crate::source::Source;
 
 const ROOM_BYTES: usize = 3 * SignedDirectory::MAX_BYTES;

@@ -30,7 +30,7 @@ const MOVE_PER_S: f64 = 0.2;
 /// New pages wait for the whole of an answer, so a run of pages takes at most this much of the link.
 const LONGEST_RUN_S: f64 = 0.05;
 /// What a relay sends to open and close a connection.
-const HANDSHAKE_BYTES: usize = 2000;
+pub const HANDSHAKE_BYTES: usize = 2000;
 
 /// The pages in the relay's memory.
 pub trait Pages {

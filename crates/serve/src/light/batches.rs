@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lantern_feed::Refusal;
 use lantern_protocol::Bucket;
 use lantern_protocol::light::Query;
 use parking_lot::Mutex;
@@ -11,7 +12,6 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use super::kept::Kept;
-use crate::response::Refusal;
 
 /// Between two buckets' batches.
 const STAGGER_MS: u64 = 4;

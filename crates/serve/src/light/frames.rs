@@ -3,11 +3,11 @@
 use std::io;
 use std::time::Duration;
 
+use lantern_feed::Refusal;
 use lantern_protocol::light::{Frame, Refused};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::response::Refusal;
 use crate::shared::OWN_BYTES;
 
 pub(super) const BODY_LIMIT: Duration = Duration::from_secs(2);
@@ -41,9 +41,9 @@ pub(super) async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -
 }
 
 pub(super) fn refused(refusal: &Refusal) -> Refused {
-    let (status, retry_s) = refusal.status();
+    let (status, retry_s) = refusal.status(false);
     Refused {
-        status: status.as_u16(),
+        status,
         retry_s: retry_s.unwrap_or(0),
     }
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Incoming};
+use lantern_feed::{Refusal, within};
 use lantern_protocol::Bucket;
 use lantern_protocol::light::{MAX_QUERY_BYTES, MAX_RUN_PAGES, Query, Run};
 use tokio::time::timeout;
@@ -10,7 +11,7 @@ use tokio::time::timeout;
 use super::frames::BODY_LIMIT;
 use super::service::Light;
 use super::sums::malformed;
-use crate::response::{Refusal, Response, within};
+use crate::response::Response;
 
 pub(crate) async fn digests(light: &Light, bucket: Bucket, from: u64) -> Result<Response, Refusal> {
     let held = light.shared.cache.source.pages(bucket)?;

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use lantern_feed::Refusal;
 use lantern_protocol::light::Prepared;
 use lantern_protocol::{Bucket, CertifiedPage};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
 use crate::cache::PageCache;
-use crate::response::Refusal;
 
 /// The widest query of a phone that dozes or has just restarted.
 const RECENT_PAGES: u64 = 320;

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use lantern_feed::{Allowance, Network};
+use lantern_feed::{Allowance, Network, Refusal};
 use lantern_protocol::light::{Ask, Frame, Pass, Query, Reply, Share};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
@@ -13,7 +13,6 @@ use super::frames::{IDLE_LIMIT, MAX_ASK_BYTES, receive, refused, send};
 use super::links::LINK_FETCHES;
 use super::service::Light;
 use super::tickets::InUse;
-use crate::response::Refusal;
 use crate::shared::Room;
 
 /// A frame, and what it holds until it is sent.

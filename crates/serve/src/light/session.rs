@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use lantern_feed::Allowance;
+use lantern_feed::{Allowance, Refusal};
 use lantern_protocol::Bucket;
 use lantern_protocol::light::{
     Ask, Fetch, Follow, Frame, Introduction, Pass, Query, Reply, Share, UPGRADE,
@@ -16,7 +16,6 @@ use super::frames::{IDLE_LIMIT, MAX_ASK_BYTES, receive, refused, send};
 use super::partner;
 use super::service::Light;
 use super::sums::malformed;
-use crate::response::Refusal;
 
 /// Answers until the phone hangs up, falls silent, is refused or has its ticket.
 pub(crate) async fn converse(

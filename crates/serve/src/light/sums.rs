@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lantern_feed::{Refusal, within};
 use lantern_protocol::Bucket;
 use lantern_protocol::light::Query;
 use tokio::sync::Semaphore;
@@ -13,7 +14,6 @@ use tokio::time::timeout;
 
 use super::batches::Batches;
 use super::kept::{Kept, Pages};
-use crate::response::{Refusal, within};
 use crate::shared::Shared;
 
 /// For a backlog's thread, or a page that the other replica had first. A phone allows 2 s in all.
@@ -81,7 +81,7 @@ impl Sums {
             && numbers.end > held.end
         {
             within(&held, numbers.end - 1)?;
-            self.shared.expect_more(bucket)?;
+            self.shared.cache.servable(bucket)?.expect(held.end)?;
             let mut recent = recent.subscribe();
             let published = recent.wait_for(|recent| recent.held().end >= numbers.end);
             let published = timeout(WAIT_LIMIT, published).await;

@@ -7,14 +7,13 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use lantern_feed::Refusal;
 use lantern_protocol::Hash;
 use lantern_protocol::fresh;
 use lantern_protocol::light::{Key, Ticket};
 use parking_lot::Mutex;
 use rand::RngExt;
 use zeroize::Zeroizing;
-
-use crate::response::Refusal;
 
 /// A ticket lasts from one to two of these. Phones get a new one within the first.
 const EPOCH_S: u64 = 2 * 3600;
