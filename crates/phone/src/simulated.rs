@@ -11,6 +11,7 @@ use crate::keeper::{Event, Member, Record, State};
 use crate::options::Reads;
 use crate::pool::Pool;
 use crate::reader::{Means, Reader};
+use crate::report::Report;
 use crate::transport::Network;
 use crate::verdict::Verdict;
 
@@ -73,11 +74,24 @@ impl SimulatedPhone {
     /// Does all that can be done at `now_ms`, and adds what happened to `events`. Returns when to
     /// step again if no connection has news before. A step too many does no harm.
     pub fn step(&mut self, now_ms: u64, events: &mut Vec<Event>) -> Result<u64, Error> {
+        self.step_noting(now_ms, events, |_| {})
+    }
+
+    /// The same, and names each page that the keeper scans, in order or early. Some come twice.
+    pub fn step_noting(
+        &mut self,
+        now_ms: u64,
+        events: &mut Vec<Event>,
+        mut note: impl FnMut(PageNumber),
+    ) -> Result<u64, Error> {
         let Some((reader, verdict)) = &mut self.run else {
             return Ok(u64::MAX);
         };
         let (reports, wake_ms) = reader.step(now_ms);
         for report in reports {
+            if let Report::Pages(pages) | Report::Preview(pages) = &report {
+                pages.iter().for_each(|page| note(page.header().number));
+            }
             self.state.apply(report, moment(now_ms), events)?;
         }
         let (event, holds_ms) = verdict.review(&self.state, moment(now_ms));

@@ -8,7 +8,7 @@ use lantern_protocol::{Directory, Round, Shard};
 use lantern_replica::Status;
 
 /// A stranger can make uplinks short, so they skip every second round at most.
-const LEAST_CARRIED_PERCENT: u64 = 50;
+pub const LEAST_CARRIED_PERCENT: u64 = 50;
 
 pub(crate) struct Around<'a> {
     pub now_ms: u64,
@@ -49,7 +49,7 @@ impl Around<'_> {
 /// Whole rounds are left out, because a smaller page is easier to fill. Odd turns go first, evenly, so
 /// neighbouring shards take turns. A lower percentage leaves out all that a higher one does, so a
 /// vote among relays follows their median.
-fn skips(percent: u64, turn: u64) -> bool {
+pub fn skips(percent: u64, turn: u64) -> bool {
     u64::from((turn as u8).reverse_bits()) * 100 >= percent * 256
 }
 

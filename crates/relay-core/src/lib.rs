@@ -22,6 +22,7 @@ mod sitting;
 mod slowness;
 mod throttle;
 
+pub use around::{LEAST_CARRIED_PERCENT, skips};
 pub use feed::{Due, Feed, Wanted};
 pub use message::{Body, Ready, ToPeer};
 pub use output::Output;

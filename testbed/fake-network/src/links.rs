@@ -36,6 +36,21 @@ impl Weather {
         resent: 0.01,
         dropped: 0.0,
     };
+
+    /// Until the last of these bytes has come.
+    pub fn delay_ms(self, bytes: usize, rng: &mut StdRng) -> u64 {
+        let mut delay_ms = rng.random_range(self.trip_ms / 2..=self.trip_ms);
+        let mut packets = bytes.div_ceil(PACKET_BYTES);
+        loop {
+            packets = (0..packets)
+                .filter(|_| rng.random_bool(self.resent))
+                .count();
+            if packets == 0 {
+                return delay_ms;
+            }
+            delay_ms += 3 * self.trip_ms;
+        }
+    }
 }
 
 /// Between parties `P`.
@@ -66,25 +81,11 @@ impl<P: Copy + Ord, M: Message> Network<P, M> {
     pub fn send(&mut self, now_ms: u64, from: P, to: P, message: M) {
         let bytes = message.bytes();
         self.seen.push((now_ms, from, to, bytes));
-        let Weather {
-            trip_ms,
-            resent,
-            dropped,
-        } = self.weather;
-        if self.cut.contains(&from) || self.cut.contains(&to) || self.rng.random_bool(dropped) {
+        let is_cut = self.cut.contains(&from) || self.cut.contains(&to);
+        if is_cut || self.rng.random_bool(self.weather.dropped) {
             return;
         }
-        let (mut at_ms, mut packets) = (now_ms, bytes.div_ceil(PACKET_BYTES));
-        at_ms += self.rng.random_range(trip_ms / 2..=trip_ms);
-        loop {
-            packets = (0..packets)
-                .filter(|_| self.rng.random_bool(resent))
-                .count();
-            if packets == 0 {
-                break;
-            }
-            at_ms += 3 * trip_ms;
-        }
+        let mut at_ms = now_ms + self.weather.delay_ms(bytes, &mut self.rng);
         if message.keeps_order() {
             let last_ms = self.ordered_ms.entry((from, to)).or_default();
             at_ms = at_ms.max(*last_ms);

@@ -1,0 +1,62 @@
+//! Plays one case at any size. The whole city is `--phones 2000000 --buckets 256`.
+
+use clap::Parser;
+use lantern_city::{Case, Part, Size, run};
+
+#[derive(Parser)]
+struct Options {
+    case: Case,
+    #[command(flatten)]
+    size: Size,
+    /// Switches a part of the design off.
+    #[arg(long)]
+    without: Vec<Part>,
+    /// Columns in a page.
+    #[arg(long)]
+    pace: Option<u16>,
+    /// The surge's columns in each bucket. Standing groups need about 250.
+    #[arg(long)]
+    columns: Option<u32>,
+    /// Prints the relays' figures for every so many seconds.
+    #[arg(long)]
+    every: Option<usize>,
+}
+
+fn main() {
+    let options = Options::parse();
+    let mut scenario = options.case.scenario(options.size);
+    (scenario.without, scenario.pace) = (options.without, options.pace);
+    scenario.surge.1 = options.columns.unwrap_or(scenario.surge.1);
+    let outcome = run(scenario.clone());
+    for (second, relays) in (1..).zip(&outcome.seconds) {
+        if options.every.is_some_and(|every| second % every == 0) {
+            let up = relays.iter().filter(|it| it.mesh_bytes > 0);
+            let link_kbit: u64 = up
+                .clone()
+                .filter_map(|it| it.load.uplink_kbit)
+                .map(u64::from)
+                .sum();
+            println!(
+                "{second} s: links {}% full, {}% carried, lag {} ms, {} to {} feeds, {} connections, {} handshakes",
+                up.clone().map(|it| it.wire_bytes).sum::<u64>() * 100 / (125 * link_kbit).max(1),
+                up.clone().map(|it| it.carried_percent).min().unwrap_or(0),
+                up.clone().map(|it| it.load.lag_ms).max().unwrap_or(0),
+                up.clone().map(|it| it.feeds).min().unwrap_or(0),
+                up.clone().map(|it| it.feeds).max().unwrap_or(0),
+                up.clone().map(|it| it.connections).sum::<u32>(),
+                up.map(|it| it.handshakes).sum::<u32>(),
+            );
+        }
+    }
+    println!("{outcome}");
+    for outage in &scenario.outages {
+        let times = (outage.during.end + 1000..=scenario.duration_ms).step_by(1000);
+        let after = times
+            .into_iter()
+            .position(|ms| outcome.share(&outage.relays, ms) >= 0.8);
+        println!(
+            "Those that were down had 80% of their share after {:?} s",
+            after.map(|it| it + 1)
+        );
+    }
+}

@@ -1,0 +1,375 @@
+//! A relay's ends of its connections, its uplink and its processor.
+
+use std::collections::{BTreeMap, HashMap};
+use std::rc::{Rc, Weak};
+
+use bytes::Bytes;
+use lantern_fake_network::Flights;
+use lantern_feed::route::{self, AWAITED_GAPS, Ask, Plan, RESPONSE_HEAD_BYTES, RUN_BYTES};
+use lantern_feed::{
+    Allowance, Class, Conditions, Dispatcher, HANDSHAKE_BYTES, Network, Output, Pages, Refusal,
+    StreamId, Waiter,
+};
+use lantern_protocol::feed::{self, MAX_NEWEST, Signal};
+use lantern_protocol::{Bucket, RelayId, egress};
+
+use super::link::Link;
+use super::memory::Memory;
+use crate::outcome::Sample;
+use crate::packet::{Line, Packet, Post, ToClient, WEATHER};
+use crate::scenario::Part;
+use crate::world::{TICK_MS, World};
+
+/// A real relay's processor time. The first two are from journal/serving.md, and the last is a guess.
+const WRITE_US: f64 = 17.0;
+const ANSWER_US: f64 = 30.0;
+const HANDSHAKE_US: f64 = 250.0;
+const CORES: f64 = 4.0;
+const SYN_ACK_BYTES: usize = 74;
+
+pub struct Serving<'a> {
+    world: &'a World,
+    me: RelayId,
+    pub memory: Memory<'a>,
+    pub dispatcher: Dispatcher<Waiting>,
+    link: Link,
+    ends: HashMap<Line, End>,
+    streams: HashMap<StreamId, Line>,
+    /// Requests for a page that is about to be published, and when each ends.
+    polls: BTreeMap<(Bucket, u64, Line), u64>,
+    poll_limits: Flights<(Bucket, u64, Line)>,
+    /// Handshakes whose first flight is on its way.
+    hellos: Flights<Line>,
+    processor_us: f64,
+    sample: Sample,
+}
+
+struct End {
+    allowance: Allowance,
+    stream: Option<StreamId>,
+    last_ms: u64,
+    is_open: Rc<()>,
+}
+
+pub struct Waiting {
+    line: Line,
+    packet: ToClient,
+    bytes: usize,
+    is_open: Weak<()>,
+}
+
+impl Waiter for Waiting {
+    fn is_gone(&self) -> bool {
+        self.is_open.strong_count() == 0
+    }
+}
+
+impl<'a> Serving<'a> {
+    pub fn new(world: &'a World, me: RelayId, now_ms: u64) -> Self {
+        let conditions = Conditions {
+            settings: world.settings(),
+            uplink_kbit: Some(world.uplink_kbit(me)),
+            surplus: 0.0,
+        };
+        Self {
+            world,
+            me,
+            memory: Memory::new(world, me),
+            dispatcher: Dispatcher::new(&conditions, 1000 * now_ms),
+            link: Link::new(world.uplink_kbit(me)),
+            ends: HashMap::new(),
+            streams: HashMap::new(),
+            polls: BTreeMap::new(),
+            poll_limits: Flights::default(),
+            hellos: Flights::default(),
+            processor_us: 0.0,
+            sample: Sample::default(),
+        }
+    }
+
+    pub fn handle_dial(&mut self, line: Line, mut network: Network, now_ms: u64, post: &mut Post) {
+        if self.world.scenario.lacks(Part::Fairness) {
+            network = Network(line.1 << 6 | u32::from(line.0));
+        }
+        let end = End {
+            allowance: Allowance::new(network),
+            stream: None,
+            last_ms: 0,
+            is_open: Rc::default(),
+        };
+        self.ends.insert(line, end);
+        self.send(line, ToClient::Accepted, SYN_ACK_BYTES, now_ms, post);
+        self.hellos.push(now_ms + 2 * WEATHER.trip_ms, line);
+    }
+
+    pub fn handle_get(&mut self, line: Line, target: &str, now_ms: u64, post: &mut Post) {
+        if !self.ends.contains_key(&line) {
+            return post.send((now_ms, &mut 0), 1, Packet::Client(line, ToClient::Reset));
+        }
+        if let Err(refusal) = self.route(line, target, now_ms, post) {
+            self.answer(line, Err(refusal), Class::Newest, now_ms, post);
+        }
+    }
+
+    pub fn handle_hang_up(&mut self, line: Line) {
+        if let Some(id) = self.ends.remove(&line).and_then(|end| end.stream) {
+            self.streams.remove(&id);
+            self.dispatcher.handle_closed(id);
+        }
+    }
+
+    pub fn handle_page(&mut self, bucket: Bucket, now_ms: u64) {
+        (self.dispatcher).handle_page(bucket, &self.memory, 1000 * now_ms);
+        let published = (bucket, 0, Line(0, 0))..(bucket, self.memory.held(bucket).end, Line(0, 0));
+        for (poll, limit_ms) in self.polls.range_mut(published) {
+            *limit_ms = now_ms;
+            self.poll_limits.push(now_ms, *poll);
+        }
+    }
+
+    /// Returns when they have left.
+    pub fn send_to_mesh(&mut self, wire_bytes: usize, now_ms: u64) -> u64 {
+        self.sample.mesh_bytes += wire_bytes as u64;
+        self.dispatcher.handle_mesh(wire_bytes, 1000 * now_ms);
+        self.link.carry(wire_bytes, now_ms)
+    }
+
+    pub fn step(&mut self, now_ms: u64, post: &mut Post) {
+        let scenario = &self.world.scenario;
+        let starved =
+            (scenario.starved).filter(|it| self.me.0 < it.0 && now_ms >= scenario.surge.0);
+        let tick_us = starved.map_or(CORES, |it| it.1) * scenario.scale() * 1e3 * TICK_MS as f64;
+        self.processor_us = self.processor_us.min(0.0) + tick_us;
+        while let Some(line) = self.hellos.pop(now_ms) {
+            if let Some(end) = self.ends.get(&line) {
+                let (network, waiting) = (
+                    end.allowance.network,
+                    end.waiting(line, ToClient::Secured, HANDSHAKE_BYTES),
+                );
+                let granted = (self.dispatcher).handle_handshake(network, waiting, 1000 * now_ms);
+                granted
+                    .into_iter()
+                    .for_each(|it| self.grant(it, now_ms, post));
+            }
+        }
+        while let Some(poll @ (bucket, number, line)) = self.poll_limits.pop(now_ms) {
+            if self
+                .polls
+                .get(&poll)
+                .is_some_and(|limit_ms| *limit_ms <= now_ms)
+            {
+                self.polls.remove(&poll);
+                let page = self.memory.page(bucket, number).ok_or(Refusal::NOT_YET);
+                self.answer(line, page, Class::Newest, now_ms, post);
+            }
+        }
+        while self.processor_us > 0.0
+            && let Some(output) = self.dispatcher.poll(&self.memory, 1000 * now_ms)
+        {
+            match output {
+                Output::Write(id, signals, page) => self.write(id, signals, page, now_ms, post),
+                Output::End(id) => {
+                    if let Some(line) = self.streams.remove(&id) {
+                        self.send(line, ToClient::Reset, SYN_ACK_BYTES, now_ms, post);
+                    }
+                }
+                Output::Grant(waiting) => self.grant(waiting, now_ms, post),
+            }
+        }
+    }
+
+    pub fn sample(&mut self) -> Sample {
+        Sample {
+            load: self.dispatcher.load(),
+            feeds: self.streams.len() as u32,
+            connections: self.ends.len() as u32,
+            wire_bytes: std::mem::take(&mut self.link.wire_bytes),
+            ..std::mem::take(&mut self.sample)
+        }
+    }
+
+    pub fn reset_all(self, now_ms: u64, post: &mut Post) {
+        for (line, mut end) in BTreeMap::from_iter(self.ends) {
+            post.send(
+                (now_ms, &mut end.last_ms),
+                1,
+                Packet::Client(line, ToClient::Reset),
+            );
+        }
+    }
+
+    fn route(
+        &mut self,
+        line: Line,
+        target: &str,
+        now_ms: u64,
+        post: &mut Post,
+    ) -> Result<(), Refusal> {
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let ["", "v1", "buckets", bucket, ref rest @ ..] = Vec::from_iter(path.split('/'))[..]
+        else {
+            return Err(Refusal::NotFound("there is no newer directory"));
+        };
+        let (bucket, ask) = (route::number(bucket)?, Ask::parse(rest, query)?);
+        let plan = self
+            .memory
+            .servable(bucket)?
+            .plan(ask.expect("a whole reader's request"))?;
+        let (body, class) = match plan {
+            Plan::Feed(request, wanted) => {
+                self.refuse_backlog(Class::of_age(wanted.end.saturating_sub(wanted.start)))?;
+                self.memory.recall(bucket, wanted);
+                self.feed(line, bucket, &request, now_ms, post);
+                return Ok(());
+            }
+            Plan::Await(number) => {
+                let limit_ms = now_ms + AWAITED_GAPS * self.world.settings().page_gap_ms();
+                self.polls.insert((bucket, number, line), limit_ms);
+                self.poll_limits.push(limit_ms, (bucket, number, line));
+                return Ok(());
+            }
+            Plan::Page(number, class) => (self.world.page(bucket, number), class),
+            Plan::Pages(numbers, class) => {
+                self.refuse_backlog(class)?;
+                let (run_bytes, mut run) = (
+                    RUN_BYTES.min(self.dispatcher.longest_run(class)),
+                    Vec::new(),
+                );
+                for number in numbers {
+                    run.extend_from_slice(&self.world.page(bucket, number));
+                    if run.len() >= run_bytes {
+                        break;
+                    }
+                }
+                (run.into(), class)
+            }
+            Plan::Head(head) => (serde_json::json!(head).to_string().into(), Class::Newest),
+            Plan::Stream { .. } => panic!("phones read feeds"),
+        };
+        self.answer(line, Ok(body), class, now_ms, post);
+        Ok(())
+    }
+
+    fn refuse_backlog(&self, class: Class) -> Result<(), Refusal> {
+        let is_full = self.dispatcher.counts().owed_bytes > 125 * self.world.uplink_kbit(self.me);
+        match self.world.scenario.lacks(Part::Queueing) && class != Class::Newest && is_full {
+            true => Err(Refusal::CatchingUp),
+            false => Ok(()),
+        }
+    }
+
+    fn feed(
+        &mut self,
+        line: Line,
+        bucket: Bucket,
+        request: &feed::Request,
+        now_ms: u64,
+        post: &mut Post,
+    ) {
+        let (place, held) = (
+            (bucket, self.ends[&line].allowance.network),
+            self.memory.held(bucket),
+        );
+        let is_behind = |from: &u64| held.contains(from) && from + MAX_NEWEST < held.end;
+        let id = match request.from.filter(is_behind) {
+            Some(from) if self.world.scenario.lacks(Part::NewestFirst) => {
+                let start = Signal::Start {
+                    first: from,
+                    next: held.end,
+                };
+                let packet = ToClient::Fed(start.encode(), Bytes::new());
+                self.send(line, packet, RESPONSE_HEAD_BYTES, now_ms, post);
+                (self.dispatcher).handle_stream(
+                    place,
+                    (from, u64::MAX),
+                    &self.memory,
+                    1000 * now_ms,
+                )
+            }
+            _ => (self.dispatcher).handle_feed(place, request, &self.memory, 1000 * now_ms),
+        };
+        self.streams.insert(id, line);
+        self.ends
+            .entry(line)
+            .and_modify(|end| end.stream = Some(id));
+    }
+
+    fn answer(
+        &mut self,
+        line: Line,
+        answer: Result<Bytes, Refusal>,
+        class: Class,
+        now_ms: u64,
+        post: &mut Post,
+    ) {
+        if let Some(end) = self.ends.get_mut(&line) {
+            let bytes = RESPONSE_HEAD_BYTES + answer.as_ref().map_or(0, Bytes::len);
+            let waiting = end.waiting(line, ToClient::Answer(answer), bytes);
+            let granted = (self.dispatcher).handle_answer(
+                &mut end.allowance,
+                (class, bytes),
+                waiting,
+                1000 * now_ms,
+            );
+            granted
+                .into_iter()
+                .for_each(|it| self.grant(it, now_ms, post));
+        }
+    }
+
+    fn grant(&mut self, waiting: Waiting, now_ms: u64, post: &mut Post) {
+        let is_handshake = matches!(waiting.packet, ToClient::Secured);
+        self.sample.handshakes += u32::from(is_handshake);
+        self.processor_us -= if is_handshake {
+            HANDSHAKE_US
+        } else {
+            ANSWER_US
+        };
+        let wire_bytes = egress::with_packets(waiting.bytes);
+        self.send(waiting.line, waiting.packet, wire_bytes, now_ms, post);
+    }
+
+    fn write(&mut self, id: StreamId, signals: Vec<u8>, page: Bytes, now_ms: u64, post: &mut Post) {
+        let is_tick = matches!(Signal::decode(&signals), Some(Signal::Tick { .. }));
+        if !(is_tick && self.world.scenario.lacks(Part::Ticks)) {
+            self.processor_us -= WRITE_US;
+            let wire_bytes = egress::with_packets(signals.len() + page.len());
+            self.send(
+                self.streams[&id],
+                ToClient::Fed(signals, page),
+                wire_bytes,
+                now_ms,
+                post,
+            );
+        }
+    }
+
+    fn send(
+        &mut self,
+        line: Line,
+        packet: ToClient,
+        wire_bytes: usize,
+        now_ms: u64,
+        post: &mut Post,
+    ) {
+        let sent_ms = self.link.carry(wire_bytes, now_ms);
+        if let Some(end) = self.ends.get_mut(&line) {
+            post.send(
+                (sent_ms, &mut end.last_ms),
+                wire_bytes,
+                Packet::Client(line, packet),
+            );
+        }
+    }
+}
+
+impl End {
+    fn waiting(&self, line: Line, packet: ToClient, bytes: usize) -> Waiting {
+        Waiting {
+            line,
+            packet,
+            bytes,
+            is_open: Rc::downgrade(&self.is_open),
+        }
+    }
+}
