@@ -158,3 +158,5 @@ follow a cohort's are new, and so is a column's *worth*: the people who wait for
 
 Eleven tunings of the two weights all gave Zipf the same p99. Counting worth up to 8 and not 4 took 5 s off the median and added 4 s to small organizers' mean, so it stops at 4.
 Rounding classes at random gained nothing. Yielding lanes are gone too, since no organizer may now fill the last four columns of a page.
+
+An alert that has begun now gains two classes: see [timetables.md](timetables.md#the-price).
