@@ -313,3 +313,19 @@ fn a_phone_that_moves_in_the_middle_of_a_backlog_goes_on_with_it_and_accuses_nob
     assert_eq!((trial.link.dials.len(), trial.link.page_count), (2, 60));
     assert_eq!(trial.state.next_page(), Some(PageNumber(60)));
 }
+
+#[test]
+fn a_phone_with_a_backlog_drifts_back_too() {
+    let world = city(260);
+    let replicas = world.local.directory.replicas(SHARD);
+    let is_on_follower = |seed: &u64| !replicas.contains(&first_choice(&world, *seed));
+    let seed = (0..).find(is_on_follower).unwrap();
+    let own = first_choice(&world, seed);
+    let mut trial = trial_with(&world, seed, [own], (Fault::Paused, 0..410_000));
+    // Only they have the oldest pages.
+    let dead = trial_with(&world, seed, replicas.to_vec(), (Fault::Dead, 0..u64::MAX));
+    trial.spells.extend(dead.spells);
+    trial.run(&world, BEGINS_MS + 400_000..world.now_ms(), 0);
+    assert_eq!(trial.state.next_page(), Some(PageNumber(0)));
+    assert_eq!(sender_at(&trial, 519_000), own);
+}

@@ -225,7 +225,6 @@ impl Feeds {
             self.drift_ms = reading.now_ms() + reading.rng.random_range(DRIFT_MS);
             reading.list_sources();
             if let [feed] = &self.open[..]
-                && held.is_empty()
                 && !reading.is_overdue()
                 && !self.patience.is_congested()
                 && let Some(better) = reading.order.better(feed.source, reading.now_ms())
