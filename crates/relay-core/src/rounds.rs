@@ -175,7 +175,7 @@ impl Rounds {
             Body::Committee(message) => {
                 if let Some(sitting) = self.sittings.get_mut(&key) {
                     if sitting.is_found_crawling(from, now_ms) {
-                        self.throttle.note(false);
+                        self.throttle.note_crawling();
                     }
                     sitting.handle_peer(from, message);
                 } else if let Some(Promise { early, .. }) = self.promises.get_mut(&key)
@@ -236,7 +236,8 @@ impl Rounds {
                 return true;
             };
             if ending.suspects.is_none() {
-                self.throttle.note(true);
+                let round_ms = u64::from(directories.latest().settings.round_ms);
+                (self.throttle).note_finished(ending.took_ms < round_ms * 3 / 8);
             }
             if sitting.is_helping() {
                 self.slowness.note(ending.took_ms, now_ms);

@@ -13,12 +13,15 @@ const MOST_PERCENT: f64 = 170.0;
 const LEAST_PERCENT: f64 = 12.5;
 const DECREASE: f64 = 0.6;
 const INCREASE_PERCENT: f64 = 3.0;
+/// While no committee has had to wait for anything, the strain has passed.
+const RECOVERY: f64 = 1.3;
 
 pub(crate) struct Throttle {
     percent: f64,
     period: u64,
-    /// Committees in this period that finished in good time, and that were found crawling.
-    prompt: u32,
+    /// Committees in this period that finished quickly, that finished later, and that were found crawling.
+    quick: u32,
+    slow: u32,
     crawling: u32,
 }
 
@@ -27,16 +30,21 @@ impl Default for Throttle {
         Self {
             percent: MOST_PERCENT,
             period: 0,
-            prompt: 0,
+            quick: 0,
+            slow: 0,
             crawling: 0,
         }
     }
 }
 
 impl Throttle {
-    pub fn note(&mut self, is_prompt: bool) {
-        self.prompt += u32::from(is_prompt);
-        self.crawling += u32::from(!is_prompt);
+    pub fn note_finished(&mut self, is_quick: bool) {
+        self.quick += u32::from(is_quick);
+        self.slow += u32::from(!is_quick);
+    }
+
+    pub fn note_crawling(&mut self) {
+        self.crawling += 1;
     }
 
     /// `period` is the number of the present round.
@@ -44,12 +52,15 @@ impl Throttle {
         if std::mem::replace(&mut self.period, period) == period {
             return;
         }
-        let next = match self.crawling > self.prompt && !Flaw::Unthrottled.is_planted() {
-            true => self.percent * DECREASE,
-            false => self.percent + INCREASE_PERCENT,
+        let next = if self.crawling > self.quick + self.slow && !Flaw::Unthrottled.is_planted() {
+            self.percent * DECREASE
+        } else if self.quick > 0 && self.slow + self.crawling == 0 {
+            self.percent * RECOVERY
+        } else {
+            self.percent + INCREASE_PERCENT
         };
         self.percent = next.clamp(LEAST_PERCENT, MOST_PERCENT);
-        (self.prompt, self.crawling) = (0, 0);
+        (self.quick, self.slow, self.crawling) = (0, 0, 0);
     }
 
     pub fn percent(&self) -> u64 {
