@@ -18,6 +18,10 @@ use crate::replay::cues::unix_ms;
 /// Phones that come online together dial a few at a time, or their handshakes would keep the thread
 /// from the pages of the others.
 const STARTS_AT_ONCE: usize = 16;
+/// A city's phones were not all switched on in one second, so the first starts are this far apart,
+/// within this time. Later returns are all at once.
+const FIRST_START_GAP_MS: u64 = 5;
+const FIRST_STARTS_MS: u64 = 10_000;
 const LOOK_FOR_ORDERS_MS: u64 = 50;
 /// A relay shares its uplink by network. These ends of 127.0.x.y are free.
 const NETWORKS: Range<u16> = 0x1000..0xffff;
@@ -84,7 +88,8 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
         if changes.replace(now) != Some(now) {
             starting = crowd.follow_orders();
         }
-        let count = starting.len().min(STARTS_AT_ONCE);
+        let switched_on = crowd.switched_on();
+        let count = (starting.partition_point(|index| *index < switched_on)).min(STARTS_AT_ONCE);
         starting.drain(..count).for_each(|index| crowd.start(index));
         let limit_ms = if count > 0 { 0 } else { LOOK_FOR_ORDERS_MS };
         crowd.turn(limit_ms)?;
@@ -95,6 +100,11 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
 impl Crowd<'_> {
     fn now_ms(&self) -> u64 {
         self.began.1 + self.began.0.elapsed().as_millis() as u64
+    }
+
+    fn switched_on(&self) -> usize {
+        let (all, since_ms) = (self.phones.len() as u64, self.now_ms() - self.began.1);
+        (since_ms / FIRST_START_GAP_MS).max(all * since_ms / FIRST_STARTS_MS) as usize
     }
 
     /// Returns those that are to come online.
