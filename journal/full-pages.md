@@ -76,11 +76,14 @@ not. A round's work comes a second and a half after it is admitted, so an empty 
 | Frames a second | The most that could be published | With the throttle | Without |
 | --- | --- | --- | --- |
 | 150 | 100% | 100%, no new leaders in a minute | |
-| 80 | 73% | 54%, 2 | |
-| 40 | 36% | 24%, 14 | 0%, 45 |
+| 80 | 73% | 51%, 5 | |
+| 40 | 36% | 21%, 12 | 2%, 40 |
 
 The throttle's signal had to tell a slow committee from one with a dead seat, or five deaths would slow the whole federation. An expired round is both. A
 message that arrives late is only the first, since a committee with a dead seat falls silent. Timer lateness was the other candidate, and misses queues in the kernel and on the link.
+
+It first recovered by 3 points a round, which kept 54% and 24% above. On real processes that left a third of the rounds skipped 40 s after the strain had gone. Doubling
+while all committees are quick brings the full pace back within 14 s in the simulation, and costs three points under lasting strain.
 
 The throttle gave a liar something new, which I found by attacking it. In a federation of five, a helper that held its messages until T + 1¼R failed no round, so was never passed
 over, and made the others skip five rounds in six. A committee that crawls now counts against its helpers as a failure does, and the other shards then publish every round.

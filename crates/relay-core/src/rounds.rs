@@ -237,7 +237,7 @@ impl Rounds {
             };
             if ending.suspects.is_none() {
                 let round_ms = u64::from(directories.latest().settings.round_ms);
-                (self.throttle).note_finished(ending.took_ms < round_ms * 3 / 8);
+                (self.throttle).note_finished(ending.took_ms < round_ms * 5 / 8);
             }
             if sitting.is_helping() {
                 self.slowness.note(ending.took_ms, now_ms);

@@ -13,8 +13,8 @@ const MOST_PERCENT: f64 = 170.0;
 const LEAST_PERCENT: f64 = 12.5;
 const DECREASE: f64 = 0.6;
 const INCREASE_PERCENT: f64 = 3.0;
-/// While no committee has had to wait for anything, the strain has passed.
-const RECOVERY: f64 = 1.3;
+/// While no committee is slow, the strain has passed.
+const RECOVERY: f64 = 2.0;
 
 pub(crate) struct Throttle {
     percent: f64,

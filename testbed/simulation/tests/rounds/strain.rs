@@ -210,12 +210,12 @@ fn a_helper_that_makes_rounds_crawl_is_passed_over_and_slows_no_one() {
 }
 
 #[test]
-fn the_full_pace_returns_within_half_a_minute_of_the_strain() {
+fn the_full_pace_returns_within_fourteen_seconds_of_the_strain() {
     let mut world = federation(8, 12, 1);
     (0..8).for_each(|relay| world.set_speed(relay, Some(20)));
     world.run(15 * ROUND_MS);
     (0..8).for_each(|relay| world.set_speed(relay, None));
-    world.run(15 * ROUND_MS);
+    world.run(7 * ROUND_MS);
     let span = (world.now_ms, world.now_ms + 4 * ROUND_MS);
     world.run(5 * ROUND_MS);
     assert!((0..8).all(|shard| rounds(&world, shard, span).len() == 4));
