@@ -79,6 +79,9 @@ not. A round's work comes a second and a half after it is admitted, so an empty 
 | 80 | 73% | 51%, 5 | |
 | 40 | 36% | 21%, 12 | 2%, 40 |
 
+Real processes agree. In a replay with 12 relays and 150 agents on an 8-core machine, the relays were confined for 70 s to as many cores as gave them under two fifths of what they had been
+using. In the first minute release 0.3.0 published 1% of its rounds. A development build with the throttle published 30%, and 5% when it had one fifth. That is one run each, before the recovery below was at its present speed.
+
 The throttle's signal had to tell a slow committee from one with a dead seat, or five deaths would slow the whole federation. An expired round is both. A
 message that arrives late is only the first, since a committee with a dead seat falls silent. Timer lateness was the other candidate, and misses queues in the kernel and on the link.
 
