@@ -37,6 +37,7 @@ rows=(
     "lone-at-start   | $groups --probes-over 2 |"
     "outage          | silence --probes 100 --probes-over 1 --after 1 --faults-at 0 --kill $relays --restart-after 121 | --cold"
     "silence         | silence --probes 300 | --cold"
+    "silent-groups   | citywide --groups --probes 300 $silent |"
     "five-dead       | citywide --probes 300 --kill 5 | --cold"
     "rota            | citywide --probes 100 | --cold --selection rota"
     "600-organizers  | citywide --organizers 600 --probes 100 | --cold"

@@ -20,6 +20,7 @@ The rules were chosen on seed 1, and these are other days.
 | Federation | Options | Alerts by bucket | No stall | A minute | 10 minutes | An hour |
 | --- | --- | --- | --- | --- | --- | --- |
 | **300 organizers** | `--days 10 --buckets 32` | 90,370 | 0 | 0.014% | **0.017%** | 0.44% |
+| 300, on 20 more days | `--seed 2000 --days 20 --buckets 32` | 180,028 | 0 | 0.008% | 0.009% | 0.44% |
 | **50** | `--organizers 50 --days 10 --buckets 128` | 64,119 | 0 | 0 | **0** | 0 |
 | **10** | `--organizers 10 --days 30` | 62,689 | 0 | 0 | **0** | 0 |
 | 300, fitted to 400 Mbit/s | `--days 3 --buckets 16 --fit-mbit 400` | 13,761 | 1.2% | 8.3% | 20% | 84% |
@@ -70,6 +71,25 @@ so that the first 16 rounds all have a try, and a surge to groups is over in 13.
 **Alerts that have begun.** A phone that returns in mid-surge has a record late if its text is many pages back. Two classes more for the rest of an alert that has a column in a page
 took the share of records that come over two pages after their text from 66% to 19%, in 12 buckets. The median fell from 23.9 s to 18.2, the p99 rose from 51.1 to 51.4, and the smaller organizers' mean
 from 31 to 37. Thirteen classes gained no more, and cost another half second. Most of the 19% belong to the two largest organizers, whose lists take more than three pages of six lanes. The gain stops just behind a fresh urgent alert.
+
+### Replays
+
+`SLICE=8 benches/targets.sh`, one run each with development builds. All but `silent-groups` ran on a 32-core machine that others kept at a load of 40 to 100. Every answer was right.
+
+| Row | p50 | p99 | Lone alerts: p99; the slowest | Rounds lost |
+| --- | --- | --- | --- | --- |
+| `lists` | 19.4 s | 52.1 s | 2.0 s; 2.1 s | 0 |
+| The same, before begun alerts went first | 25.0 s | 52.2 s | 2.6 s; 2.8 s | 0 |
+| `lone-at-start`: standing groups, and 100 lone alerts in the first 2 s | 8.7 s | 25.9 s | 2.1 s; 2.1 s | 9 of 271 |
+| `groups`, at a load of 95 | 11.5 s | 27.6 s | 5.6 s; 6.0 s | 0 |
+| `silent-groups`, with one relay of eight silent for 35 s | 8.4 s | 27.0 s | 3.2 s; 4.1 s | 3 of 255 |
+| `one` | 1.8 s | 2.5 s, and 89.0 s until each own record is saved | 2.4 s; 2.4 s | 0 |
+| `one-cold` | 44.0 s | 100.2 s | 2.6 s; 2.7 s | 39 of 423 |
+| `outage`, from when the relays are started again after two minutes | 8.4 s | | The slowest, 13.8 s | |
+
+A new roster's keys took 334 s in place of 260, with no secret delay, since their tries thin out too.
+
+**A surge that loses many rounds has a longer tail than it did.** At a load of 200 the relays lost 47% of their rounds, and the p99 of `lists` was 125 s and its last arrival 310 s: the last columns had few tries, and half of those were lost.
 
 ## Choices
 
