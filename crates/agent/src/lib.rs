@@ -34,16 +34,20 @@ pub use interface::{Agent, EXPORT_HEADINGS, Import, Login, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
 pub use options::Options;
 pub use outbox::alert::{
-    Accepted, AlertStatus, AlertsPage, AlertsQuery, Audience, Draft, Event, Preview, State,
+    Accepted, AlertStatus, AlertsPage, AlertsQuery, Draft, Event, Preview, State, TextPreview,
+    Unmatched,
 };
+pub use outbox::audience::{Audience, Filter, Mix, any_of};
+pub use outbox::texts::{Texts, Variant};
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
-pub use roster::names::{group_key, search_key};
+pub use roster::names::{group_key, search_key, value_key};
 pub use roster::person::{
     Answered, Arrival, Change, Enrolment, Group, Invited, Listed, MAX_PEOPLE, Named, Others,
     PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,
 };
 pub use roster::upsert::{NO_VERSION, Renamed, Upsert};
+pub use roster::values::Tally;
 pub use sending::budget::Spending;
 pub use status::{
     AudienceKeys, BackupStatus, Concern, Finding, Organizer, Outage, Sending, ShardTraffic, Status,

@@ -32,10 +32,11 @@ pub struct Batch {
     pub fields: Vec<Fields>,
 }
 
-/// An alert's recipients in one bucket.
+/// Those in one bucket who get one text of an alert.
 #[derive(Default)]
 pub struct Recipients {
-    /// The keys of the cohorts that lie wholly among them, and how many members each has.
+    /// The keys of the cohorts that lie wholly among them, and how many members each adds to those
+    /// before it.
     pub cohorts: Vec<(CohortKey, usize)>,
     /// Those cohorts' members.
     pub members: VecDeque<Notification>,
@@ -66,9 +67,8 @@ pub trait Source {
 pub(crate) enum Backlog {
     Alert {
         priority: Priority,
-        recipients: Recipients,
-        /// Once the packer has the cohorts.
-        text: Option<Alert>,
+        /// Those of each text, and its encoding once the packer has their cohorts.
+        texts: Vec<(Recipients, Option<Alert>)>,
     },
     Key(Option<Box<KeyDelivery>>),
 }
@@ -152,50 +152,15 @@ impl Recipients {
             columns: columns as u32,
         })
     }
-}
-
-impl Backlog {
-    fn rank(&self) -> Option<Rank> {
-        match self {
-            Self::Alert {
-                priority,
-                recipients: it,
-                ..
-            } if !it.cohorts.is_empty() || !it.others.is_empty() => {
-                Some(Rank::of(Role::Show, *priority))
-            }
-            Self::Alert { .. } => (self.len() > 0).then_some(Rank::Following),
-            Self::Key(delivery) => delivery.as_ref().map(|_| Rank::Key),
-        }
-    }
-
-    fn len(&self) -> usize {
-        match self {
-            Self::Alert { recipients, .. } => recipients.members.len() + recipients.others.len(),
-            Self::Key(delivery) => delivery.iter().len(),
-        }
-    }
 
     fn feed<S: Source>(
         &mut self,
-        id: AlertId,
+        (id, priority): (AlertId, Priority),
+        text: &mut Option<Alert>,
         packer: &mut Packer,
         source: &S,
     ) -> Result<(), S::Error> {
-        let (priority, recipients, text) = match self {
-            Self::Key(delivery) => {
-                return (delivery.take()).map_or(Ok(()), |it| it.feed(id, packer, source));
-            }
-            Self::Alert {
-                priority,
-                recipients,
-                text,
-            } => (*priority, recipients, text),
-        };
-        let (cohorts, members) = (
-            std::mem::take(&mut recipients.cohorts),
-            &mut recipients.members,
-        );
+        let (cohorts, members) = (std::mem::take(&mut self.cohorts), &mut self.members);
         while let Some(&Notification { alert, .. }) = members.front()
             && (text.as_ref())
                 .is_none_or(|it| packer.queued_following(it, priority) < FOLLOWING_RECORDS)
@@ -211,12 +176,48 @@ impl Backlog {
                 packer.push_following(text, priority, batch.recipients());
             }
         }
-        while !recipients.others.is_empty() && packer.queued_columns(id) < FED_COLUMNS {
-            for batch in source.next(&mut recipients.others)? {
+        while !self.others.is_empty() && packer.queued_columns(id) < FED_COLUMNS {
+            for batch in source.next(&mut self.others)? {
                 batch.feed(packer, priority);
             }
         }
         Ok(())
+    }
+}
+
+impl Backlog {
+    fn rank(&self) -> Option<Rank> {
+        let shows = |(it, _): &(Recipients, _)| !it.cohorts.is_empty() || !it.others.is_empty();
+        match self {
+            Self::Alert { priority, texts } if texts.iter().any(shows) => {
+                Some(Rank::of(Role::Show, *priority))
+            }
+            Self::Alert { .. } => (self.len() > 0).then_some(Rank::Following),
+            Self::Key(delivery) => delivery.as_ref().map(|_| Rank::Key),
+        }
+    }
+
+    fn len(&self) -> usize {
+        let len = |(it, _): &(Recipients, _)| it.members.len() + it.others.len();
+        match self {
+            Self::Alert { texts, .. } => texts.iter().map(len).sum(),
+            Self::Key(delivery) => delivery.iter().len(),
+        }
+    }
+
+    fn feed<S: Source>(
+        &mut self,
+        id: AlertId,
+        packer: &mut Packer,
+        source: &S,
+    ) -> Result<(), S::Error> {
+        match self {
+            Self::Key(delivery) => {
+                (delivery.take()).map_or(Ok(()), |it| it.feed(id, packer, source))
+            }
+            Self::Alert { priority, texts } => (texts.iter_mut())
+                .try_for_each(|(it, text)| it.feed((id, *priority), text, packer, source)),
+        }
     }
 }
 

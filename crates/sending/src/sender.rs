@@ -173,15 +173,12 @@ impl Sender {
         &mut self,
         (alert, priority): (AlertId, Priority),
         bucket: Bucket,
-        recipients: Recipients,
+        texts: impl IntoIterator<Item = Recipients>,
         timetables: &Timetables,
     ) {
         let tries = timetables.tries(&self.directory, bucket);
-        let backlog = Backlog::Alert {
-            priority,
-            recipients,
-            text: None,
-        };
+        let texts = texts.into_iter().map(|it| (it, None)).collect();
+        let backlog = Backlog::Alert { priority, texts };
         (self.queue_for(bucket, priority)).push(Some(alert), backlog, tries);
     }
 

@@ -357,7 +357,7 @@ impl Agent {
     fn enqueue(&mut self, number: u32) {
         let (alert, priority, timetables) = &self.disk.alerts[number as usize];
         for (bucket, recipients) in self.unsaved(number) {
-            (self.sender).enqueue((alert.id(), *priority), bucket, recipients, timetables);
+            (self.sender).enqueue((alert.id(), *priority), bucket, [recipients], timetables);
         }
     }
 

@@ -7,6 +7,7 @@
 //!
 //! docs/organizer.md says what an organizer sees of this, and journal/audience-keys.md why.
 
+mod cover;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -94,34 +95,6 @@ impl Cohorts {
     /// How many cohorts can be used, and how many more are being delivered.
     pub fn counts(&self) -> (usize, usize) {
         (self.cohorts.len() - self.undelivered, self.undelivered)
-    }
-
-    /// Cohorts of `bucket` that lie wholly within `people`, and not within each other. Their members
-    /// are taken out of `people`.
-    pub fn cover(&self, bucket: Bucket, people: &mut RoaringBitmap, now_ms: u64) -> Vec<&Cohort> {
-        let numbers = self
-            .index
-            .range((bucket, 0, 0)..=(bucket, Label::MAX, u32::MAX));
-        let is_usable = |it: &&Cohort| it.is_delivered() && now_ms < it.made_ms + LIFETIME_MS;
-        let mut cohorts = Vec::from_iter(
-            numbers
-                .map(|(.., number)| &self.cohorts[number])
-                .filter(is_usable),
-        );
-        cohorts.retain(|it| it.members.iter().all(|member| people.contains(*member)));
-        // An audience's cohorts never overlap, so the widest audience goes first, and whole.
-        let mut sizes = BTreeMap::<Label, usize>::new();
-        for cohort in cohorts.iter().filter(|it| !it.is_outgoing) {
-            *sizes.entry(cohort.label).or_default() += cohort.members.len();
-        }
-        cohorts.sort_by_key(|it| {
-            std::cmp::Reverse((sizes.get(&it.label).copied(), it.label, it.members.len()))
-        });
-        cohorts.retain(|it| {
-            let is_whole = it.members.iter().all(|member| people.contains(*member));
-            is_whole && it.members.iter().all(|member| people.remove(*member))
-        });
-        cohorts
     }
 
     /// These people have lost the phones that got their keys.

@@ -92,9 +92,11 @@ fn a_lost_phone_retires_her_cohorts_at_once_and_no_others() {
         ((10, 0), (2, 0))
     );
     book.cohorts.handle_lost_phones(&RoaringBitmap::from([500]));
+    assert_eq!(book.cohorts.counts(), (11, 0));
+    // Nine of her 64 are reached by the other audience's cohorts.
     assert_eq!(
         (book.records(0..640), book.records(0..100)),
-        ((9, 64), (2, 0))
+        ((11, 55), (2, 0))
     );
     assert_eq!(book.settle(0, 0..640), 64);
     assert_eq!(book.records(0..640), (10, 0));
@@ -130,9 +132,10 @@ fn churn_leaves_no_more_cohorts_than_an_audience_needs_and_never_covers_a_strang
         book.now_ms += 60_000;
         let mut left = RoaringBitmap::from_iter(people.iter().copied());
         let cohorts = book.cohorts.cover(BUCKET, &mut left, book.now_ms);
-        let covered = Vec::from_iter(cohorts.iter().flat_map(|it| &it.members));
+        let covered = Vec::from_iter(cohorts.iter().flat_map(|it| &it.0.members));
         assert!(covered.iter().all(|it| people.contains(it)));
-        assert_eq!(covered.len() + left.len() as usize, people.len());
+        let gained: usize = cohorts.iter().map(|it| it.1.len()).sum();
+        assert_eq!(gained + left.len() as usize, people.len());
     }
     book.cohorts.handle_reset();
     while book.settle(0, people.clone()) > 0 {}

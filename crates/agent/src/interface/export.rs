@@ -14,7 +14,9 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 
 use super::{Agent, aside};
-use crate::{AlertStatus, AlertsQuery, Audience, Error, Listed, PeoplePage, PeopleQuery};
+use crate::{
+    AlertStatus, AlertsQuery, Audience, Error, Listed, PeoplePage, PeopleQuery, Variant, any_of,
+};
 
 const PAGE: usize = 2_000;
 /// As many as a sheet holds below its headings. More go on to another.
@@ -31,7 +33,7 @@ pub const EXPORT_HEADINGS: [&str; 6] = [
 ];
 /// An import reads 256 columns.
 const FIELD_COLUMNS: usize = 250;
-const ALERT_HEADINGS: [&str; 13] = [
+const ALERT_HEADINGS: [&str; 14] = [
     "alert",
     "due",
     "went",
@@ -45,7 +47,10 @@ const ALERT_HEADINGS: [&str; 13] = [
     "expires",
     "corrects",
     "text",
+    "other texts",
 ];
+
+const NAMES_CHARACTERS: usize = 10_000;
 
 /// Cells, each with its column.
 type Row = Vec<(u16, String)>;
@@ -214,8 +219,14 @@ fn alert(alert: AlertStatus) -> Row {
         }
         Audience::People(ids) => ids.join(", "),
         Audience::RecipientsOf(earlier) => format!("the recipients of {earlier}"),
+        Audience::Mix(mix) => cut(mix.to_string()),
     };
-    cells([
+    let others = Vec::from_iter(alert.texts.iter().flat_map(|texts| {
+        let worded =
+            |it: &Variant| format!("{} {}: {}", texts.field, cut(any_of(&it.values)), it.text);
+        texts.variants.iter().map(worded)
+    }));
+    let usual = [
         alert.alert.to_string(),
         time(Some(alert.send_ms)),
         time(alert.first_saved_ms),
@@ -229,7 +240,16 @@ fn alert(alert: AlertStatus) -> Row {
         time(alert.expires_ms),
         alert.corrects.map(|id| id.to_string()).unwrap_or_default(),
         alert.text,
-    ])
+    ];
+    cells(usual.into_iter().chain(others))
+}
+
+/// A cell holds 32,767 characters.
+fn cut(mut names: String) -> String {
+    if let Some((end, _)) = names.char_indices().nth(NAMES_CHARACTERS) {
+        names.replace_range(end.., "…");
+    }
+    names
 }
 
 fn time(unix_ms: Option<u64>) -> String {

@@ -7,7 +7,7 @@ use crate::roster::person::{check_id, check_limit};
 use crate::worker::Worker;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, ReplyOutcome, Upsert, Upserted,
+    PeoplePage, PeopleQuery, Person, ReplyOutcome, Tally, Upsert, Upserted,
 };
 
 /// Each is about twenty milliseconds' work, which a starved machine makes thirty times as long.
@@ -80,6 +80,16 @@ impl Agent {
     /// The name of every field that someone has.
     pub async fn fields(&self) -> Result<Vec<String>, Error> {
         self.call(|worker| Ok(worker.fields())).await
+    }
+
+    /// The commonest values of a field among those who have enrolled.
+    pub async fn values(&self, field: String) -> Result<Vec<Tally>, Error> {
+        loop {
+            let field = field.clone();
+            if let Some(values) = self.call(move |worker| worker.values(&field)).await? {
+                return Ok(values);
+            }
+        }
     }
 
     pub async fn person(&self, id: String) -> Result<Listed, Error> {

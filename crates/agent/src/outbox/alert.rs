@@ -3,21 +3,10 @@
 use lantern_notification::{AlertId, Kind};
 use serde::{Deserialize, Serialize};
 
+use super::audience::Audience;
+use super::texts::Texts;
 use crate::error::Affected;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Audience {
-    /// Everyone who has enrolled.
-    Everyone,
-    /// Those of the group who have enrolled.
-    Group(String),
-    /// Each must have enrolled.
-    People(Vec<String>),
-    /// Those that an earlier alert was for and who are still on the roster. For a correction
-    /// of that alert, those who may have it or are still due it.
-    RecipientsOf(AlertId),
-}
+use crate::roster::values::Tally;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -29,7 +18,10 @@ pub struct Draft {
     pub kind: Kind,
     /// Goes ahead of this organizer's other alerts.
     pub urgent: bool,
+    /// For everyone whom `texts` gives no other.
     pub text: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub texts: Option<Texts>,
     /// Whether `{{name}}`, `{{id}}` and `{{FIELD}}` in the text are filled in for each person.
     pub merge: bool,
     /// When to send, if not now.
@@ -87,6 +79,11 @@ pub struct AlertStatus {
     pub urgent: bool,
     pub express: bool,
     pub text: String,
+    pub texts: Option<Texts>,
+    /// With `texts`, how many get each of them, and last how many get `text`.
+    pub readers: Vec<u64>,
+    /// The groups, fields and values that it names and nobody has now, or had when it started.
+    pub missing: Vec<String>,
     pub merge: bool,
     pub send_ms: u64,
     pub expires_ms: Option<u64>,
@@ -125,8 +122,14 @@ pub struct AlertsPage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
     pub recipients: u64,
-    /// People in the audience who would be left out.
+    /// People in the audience who cannot get it.
     pub not_enrolled: u64,
+    /// Enrolled people whom a mix takes in, and then filters or leaves out.
+    pub left_out: u64,
+    /// For each of a mix's filters.
+    pub unmatched: Vec<Unmatched>,
+    /// With `texts`, one for each of them, and last one for everyone else.
+    pub texts: Vec<TextPreview>,
     /// The text as the first recipient would see it.
     pub sample: String,
     /// Of the longest text, with its merge fields filled in.
@@ -144,6 +147,23 @@ pub struct Preview {
     pub repeat: bool,
     /// Notifications already in this outbox, which the estimate leaves out.
     pub queued: u64,
+}
+
+/// Who would get one of an alert's texts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TextPreview {
+    pub recipients: u64,
+    /// The commonest that they have.
+    pub values: Vec<Tally>,
+    pub sample: String,
+    pub text_bytes: usize,
+}
+
+/// The commonest values of those whom a filter would drop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unmatched {
+    pub field: String,
+    pub values: Vec<Tally>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -169,6 +189,7 @@ impl Default for Draft {
             kind: Kind::Safety,
             urgent: false,
             text: String::new(),
+            texts: None,
             merge: false,
             send_ms: None,
             expires_ms: None,

@@ -1,21 +1,20 @@
 //! From a draft to an alert: whom it is for, when it goes, and whether it breaks a rule.
 
-use lantern_notification::{AlertId, MAX_TEXT_BYTES};
+use lantern_notification::AlertId;
 use lantern_protocol::fresh;
 use rand::RngExt;
 use roaring::RoaringBitmap;
 
-use super::alert::{Audience, Draft, State};
+use super::alert::{Draft, State};
 use super::stored::Stored;
-use super::submission::Submission;
+use super::submission::{Example, Submission};
 use super::table::Outbox;
+use super::texts::{self, check_text};
 use crate::error::Error;
 use crate::roster::Roster;
 use crate::roster::person::check_label;
 use crate::store::Store;
 
-/// How many of a list of people an alert's status names.
-const NAMED_PEOPLE: usize = 3;
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
 /// Merges that one step tries: about ten milliseconds' work.
@@ -40,8 +39,8 @@ pub struct Checked {
     /// The latest correction of the original, if this one goes to all who got or await that.
     pub outdated: Option<(u32, Stored)>,
     pub not_enrolled: u64,
-    pub sample: String,
-    pub longest: String,
+    /// Of each text, by number.
+    pub examples: Vec<Example>,
 }
 
 impl Checker<'_> {
@@ -93,7 +92,7 @@ impl Checker<'_> {
         ))
     }
 
-    /// Waits are left out when there are none, so that keys from before they existed still match.
+    /// Waits and texts are left out when there are none, so that keys from before they existed still match.
     fn fingerprint(&self, it: &Draft) -> [u8; 16] {
         let content = (&it.key, &it.to, it.kind, it.urgent, &it.text, it.merge);
         let waits = Some((it.send_in_ms, it.expires_in_ms)).filter(|it| *it != (None, None));
@@ -102,6 +101,10 @@ impl Checker<'_> {
                 waits
                     .iter()
                     .try_fold(bytes, |to, it| postcard::to_extend(it, to))
+            })
+            // No waits begin with that byte.
+            .and_then(|bytes| {
+                (it.texts.iter()).try_fold(bytes, |to, it| postcard::to_extend(&(u8::MAX, it), to))
             });
         let tag = (self.store).tag("draft", &bytes.expect("a draft is plain data"));
         tag.as_chunks().0[0]
@@ -115,44 +118,66 @@ impl Checker<'_> {
         };
         check_limits(&alert)?;
         alert.address(&audience & self.roster.enrolled());
-        let (sample, longest) = if alert.merge {
-            let mut merges = submission.merges;
-            merges.try_on(self.store, &alert.text, &alert.recipients)?;
+        if let Some(texts) = &alert.texts
+            && !self.roster.has_field(self.store, &texts.field)?
+        {
+            let reason = format!("nobody on the roster has the field {:?}", texts.field);
+            return Err(Error::Invalid(reason));
+        }
+        alert.readers = self.readers(alert.texts.as_ref(), &alert.recipients)?;
+        let mut merges = submission.merges;
+        if alert.merge {
+            merges.try_on(
+                self.store,
+                alert.all_texts(),
+                &alert.readers,
+                &alert.recipients,
+            )?;
             if merges.failed.count > 0 {
                 return Err(Error::Unmergeable(merges.failed));
             }
-            (merges.first.unwrap_or_default(), merges.longest)
-        } else {
-            (alert.text.clone(), alert.text.clone())
-        };
+        }
+        let example =
+            |(number, text): (usize, &str)| merges.examples.remove(&number).unwrap_or(text.into());
         Ok(Checked {
             not_enrolled: audience.len() - alert.recipients.len(),
+            examples: alert.all_texts().enumerate().map(example).collect(),
             alert,
             original,
             outdated,
-            sample,
-            longest,
         })
     }
 
-    /// Tries one more slice of merges. A failure only ends the trying: [`check`](Self::check) meets
-    /// it again, and reports it unless the draft is a repeat.
+    /// Indexes one more slice of a field, or tries one more slice of merges. A failure only ends the
+    /// trying: [`check`](Self::check) meets it again, and reports it unless the draft is a repeat.
     pub fn try_ahead(&self, submission: &mut Submission) {
+        if let Some(field) = submission.unindexed.last() {
+            if self.roster.index_ahead(self.store, field).unwrap_or(true) {
+                submission.unindexed.pop();
+            }
+            return;
+        }
         let audience = |it: &Submission| self.plan(it).map(|plan| plan.2).unwrap_or_default();
         let ahead = (submission.ahead.take()).unwrap_or_else(|| audience(submission));
         let slice: RoaringBitmap = ahead.iter().take(MERGE_SLICE).collect();
-        let recipients = &slice & self.roster.enrolled();
-        let tried = (submission.merges).try_on(self.store, &submission.draft.text, &recipients);
+        let (recipients, draft) = (&slice & self.roster.enrolled(), &submission.draft);
+        let tried = (self.readers(draft.texts.as_ref(), &recipients)).and_then(|readers| {
+            let texts = texts::all(draft.texts.as_ref(), &draft.text);
+            (submission.merges).try_on(self.store, texts, &readers, &recipients)
+        });
         submission.ahead = Some(tried.map(|()| ahead - slice).unwrap_or_default());
     }
 
     /// The alert with no recipients yet, its original, and its audience, enrolled or not.
     fn plan(&self, submission: &Submission) -> Result<Plan, Error> {
         let draft = &submission.draft;
+        draft.check_limits()?;
         let send_ms = self.time("send", draft.send_ms, draft.send_in_ms)?;
         let fingerprint = self.fingerprint(draft);
         let mut alert = Stored {
-            to: self.kept(&draft.to),
+            // An id may become another's.
+            to: draft.to.renamed(|ids| self.roster.uids(ids)),
+            texts: draft.texts.clone().filter(|it| !it.variants.is_empty()),
             kind: draft.kind,
             urgent: draft.urgent,
             merge: draft.merge,
@@ -175,6 +200,9 @@ impl Checker<'_> {
             Some((_, earlier)) => self.correct(&mut alert, earlier, draft)?,
             None => self.audience(&draft.to)?,
         };
+        let kept = original.as_ref().filter(|it| it.1.to == alert.to);
+        let earlier = kept.and_then(|it| it.1.excepted.as_ref());
+        alert.excepted = alert.to.mix().map(|mix| self.excepted(mix, earlier));
         alert.send_ms = send_ms.unwrap_or(alert.send_ms).max(self.now_ms);
         Ok((alert, original, audience))
     }
@@ -228,67 +256,13 @@ impl Checker<'_> {
         alert.to = old.to.clone();
         self.audience_now(old)
     }
-
-    /// A list is cut to its first few, and names them by uid, since an id may become another's.
-    fn kept(&self, to: &Audience) -> Audience {
-        match to {
-            Audience::People(ids) => {
-                Audience::People(self.roster.uids(&ids[..ids.len().min(NAMED_PEOPLE)]))
-            }
-            to => to.clone(),
-        }
-    }
-
-    pub(super) fn audience(&self, to: &Audience) -> Result<RoaringBitmap, Error> {
-        match to {
-            Audience::Everyone => Ok(self.roster.present().clone()),
-            Audience::Group(name) => self.roster.group(name).cloned(),
-            Audience::People(ids) => {
-                (ids.iter().map(|id| self.roster.enrolled_number(id))).collect()
-            }
-            Audience::RecipientsOf(earlier) => {
-                let (_, earlier) = self.outbox.find(self.store, *earlier)?;
-                Ok(earlier.recipients & self.roster.present())
-            }
-        }
-    }
-
-    /// Whom an open alert is for, enrolled or not. That is decided when it starts.
-    pub fn audience_now(&self, alert: &Stored) -> Result<RoaringBitmap, Error> {
-        let audience = match &alert.to {
-            _ if alert.state != State::Scheduled => Ok(alert.recipients.clone()),
-            Audience::People(_) => Ok(alert.recipients.clone()),
-            Audience::RecipientsOf(id) if alert.corrects == Some(*id) => {
-                let original = self.outbox.find(self.store, *id);
-                original.map(|(_, original)| match original.state {
-                    State::Replaced => original.recipients,
-                    _ => original.reached(),
-                })
-            }
-            to => self.audience(to),
-        };
-        Ok(match audience {
-            Err(Error::UnknownGroup(_)) => RoaringBitmap::new(),
-            // The earlier alert has been erased.
-            Err(Error::UnknownAlert | Error::Damaged(_)) => alert.recipients.clone(),
-            audience => audience?,
-        } & self.roster.present())
-    }
 }
 
 type Plan = (Stored, Option<(u32, Stored)>, RoaringBitmap);
 
 fn check_limits(alert: &Stored) -> Result<(), Error> {
     let invalid = |reason: &str| Err(Error::Invalid(reason.into()));
-    if alert.text.trim().is_empty() {
-        return invalid("the text is empty");
-    }
-    if alert.text.len() > MAX_TEXT_BYTES {
-        let bytes = alert.text.len();
-        return invalid(&format!(
-            "the text has {bytes} bytes, and the limit is {MAX_TEXT_BYTES}"
-        ));
-    }
+    check_text("the text", &alert.text)?;
     if (alert.expires_ms).is_some_and(|expires_ms| expires_ms <= alert.send_ms) {
         return invalid("the alert would expire before it is sent");
     }

@@ -7,7 +7,8 @@
 use lantern_notification::AlertId;
 use roaring::RoaringBitmap;
 
-use super::alert::{Audience, Draft, State};
+use super::alert::{Draft, State};
+use super::audience::Audience;
 use super::check::Checker;
 use super::stored::Stored;
 use crate::error::Error;

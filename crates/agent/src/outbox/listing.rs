@@ -1,6 +1,6 @@
 //! Reading the outbox for callers.
 
-use super::alert::{AlertStatus, AlertsPage, AlertsQuery, Audience, State};
+use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
 use super::check::Checker;
 use super::merge::Template;
 use super::stored::Stored;
@@ -11,13 +11,14 @@ use crate::store::unless_damaged;
 impl Checker<'_> {
     pub fn status(&self, number: u32, alert: &Stored) -> Result<AlertStatus, Error> {
         let mut status = alert.status();
-        if let Audience::People(named) = &mut status.to {
-            *named = self.roster.ids(named);
-        }
         if alert.state == State::Scheduled {
-            let audience = self.audience_now(alert)?;
-            status.recipients = audience.intersection_len(self.roster.enrolled());
+            let mut now = alert.clone();
+            now.address(self.audience_now(alert)? & self.roster.enrolled());
+            now.readers = self.readers(alert.texts.as_ref(), &now.recipients)?;
+            now.missing = self.missing(alert)?;
+            status = now.status();
         }
+        status.to = alert.to.renamed(|uids| self.roster.ids(uids));
         status.held = self.held(number, alert)?;
         Ok(status)
     }
@@ -32,7 +33,8 @@ impl Checker<'_> {
             match unless_damaged(rows::record(self.store, person))? {
                 None => held.add(id, "", "their entry is damaged".into()),
                 Some(record) => {
-                    let unfilled = Template::parse(&alert.text)?.fill(&record.person).err();
+                    let text = alert.text(alert.readers.text_of(person));
+                    let unfilled = Template::parse(text)?.fill(&record.person).err();
                     let reason = unfilled.map_or("about to go".into(), |it| it.to_string());
                     held.add(id, &record.person.name, reason);
                 }

@@ -4,6 +4,7 @@
 //! cost a repeat, which phones drop, and never an alert. Only alerts in use are held in memory.
 
 pub mod alert;
+pub mod audience;
 mod booked;
 pub mod check;
 mod correction;
@@ -15,6 +16,7 @@ pub mod source;
 mod stored;
 pub mod submission;
 mod table;
+pub mod texts;
 
 pub use stored::Stored;
 pub use table::{Counts, Outbox, encode};

@@ -22,6 +22,9 @@ const LEAST_MERGED: usize = 3;
 /// How many recipients' values decide the length of a merged alert's fields.
 const SAMPLED: u64 = 128;
 
+/// An alert's number, and that of one of its texts.
+type TextNumber = (u32, usize);
+
 /// Shared by several signers at once. Compressing takes longer than signing, so the lock is let go for it.
 pub struct Source<'a> {
     rows: Mutex<(&'a mut Store, &'a mut Outbox)>,
@@ -56,26 +59,31 @@ impl lantern_sending::Source for Source<'_> {
         if stored.state != State::Queued {
             return Ok(Vec::new());
         }
-        let (content, is_notice, merge) = (stored.content(), stored.is_notice, stored.merge);
+        let hers = |it: &Notification| stored.readers.text_of(it.person);
+        let parts = (run.chunk_by(|a, b| hers(a) == hers(b))).map(|run| (run, hers(&run[0])));
+        let parts = Vec::from_iter(
+            parts.map(|(run, it)| (run, it, stored.content(stored.text(it).into()))),
+        );
+        let (is_notice, merge) = (stored.is_notice, stored.merge);
         let is_shared = stored.recipients.len() > 1;
         drop(rows);
-        match () {
-            () if is_notice => self.notices(&run, &content),
-            () if merge => self.merged(number, &run, &content),
-            () => {
-                let pairs = self
-                    .read(&run, rows::pair)?
-                    .into_iter()
-                    .map(|(it, pair)| (it.into(), pair));
-                let alert = match is_shared {
-                    true => self.encoded(number, || encode(content).map(Some))?,
-                    false => Some(encode(content)?),
-                };
-                Ok(Vec::from_iter(
-                    alert.map(|alert| batch(alert, pairs.collect())),
-                ))
+        let mut batches = Vec::new();
+        for (run, text, content) in parts {
+            match () {
+                () if is_notice => batches.extend(self.notices(run, &content)?),
+                () if merge => batches.extend(self.merged((number, text), run, &content)?),
+                () => {
+                    let pairs = self.read(run, rows::pair)?.into_iter();
+                    let pairs = pairs.map(|(it, pair)| (it.into(), pair));
+                    let alert = match is_shared {
+                        true => self.encoded((number, text), || encode(content).map(Some))?,
+                        false => Some(encode(content)?),
+                    };
+                    batches.extend(alert.map(|alert| batch(alert, pairs.collect())));
+                }
             }
         }
+        Ok(batches)
     }
 
     fn pair(&self, person: u32) -> Result<Option<Pair>, Error> {
@@ -134,21 +142,16 @@ impl<'a> Source<'a> {
     /// The same encoding for as long as the alert is open.
     fn encoded(
         &self,
-        number: u32,
+        (number, text): TextNumber,
         encode: impl FnOnce() -> Result<Option<Alert>, Error>,
     ) -> Result<Option<Alert>, Error> {
-        if let Some(known) = self.rows.lock().1.encoded.get(&number) {
+        if let Some(known) = (self.rows.lock().1.encoded.get(&number)).and_then(|it| it.get(&text))
+        {
             return Ok(known.clone());
         }
-        let encoded = encode()?;
-        Ok(self
-            .rows
-            .lock()
-            .1
-            .encoded
-            .entry(number)
-            .or_insert(encoded)
-            .clone())
+        let (encoded, mut rows) = (encode()?, self.rows.lock());
+        let texts = rows.1.encoded.entry(number).or_default();
+        Ok(texts.entry(text).or_insert(encoded).clone())
     }
 
     fn notices(&self, run: &[Notification], content: &Content) -> Result<Vec<Batch>, Error> {
@@ -170,7 +173,7 @@ impl<'a> Source<'a> {
     /// One batch for those whose values fit the template's fields, and a whole text for each of the rest.
     fn merged(
         &self,
-        number: u32,
+        number: TextNumber,
         run: &[Notification],
         content: &Content,
     ) -> Result<Vec<Batch>, Error> {
@@ -203,13 +206,14 @@ impl<'a> Source<'a> {
 
     fn template(
         &self,
-        number: u32,
+        (number, text): TextNumber,
         content: &Content,
         template: &Template,
     ) -> Result<Option<Alert>, Error> {
         let mut rows = self.rows.lock();
         let (store, outbox) = &mut *rows;
-        let all = &outbox.get(store, number)?.recipients;
+        let alert = outbox.get(store, number)?;
+        let all = &alert.readers.split(&alert.recipients)[text];
         let places = (0..all.len()).step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
         let sampled = places.filter_map(|it| all.select(it as u32));
         let mut sample: Vec<Fields> = Vec::new();

@@ -4,7 +4,9 @@ use lantern_notification::{AlertId, Content, Kind, Priority};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::alert::{AlertStatus, Audience, State};
+use super::alert::{AlertStatus, State};
+use super::audience::Audience;
+use super::texts::{Readers, Texts};
 use crate::store::{Row, Table};
 
 /// An alert to no more people than this is written ahead as it starts, which costs no sync.
@@ -50,6 +52,13 @@ pub struct Stored {
     pub first: Option<AlertId>,
     /// When the last of its series started. Phones order a series by time, and clocks can go back.
     pub after_ms: u64,
+    pub texts: Option<Texts>,
+    /// While it is scheduled, only a forecast.
+    pub readers: Readers,
+    /// Those whom its mix left out when it was accepted.
+    pub excepted: Option<RoaringBitmap>,
+    /// What it names that nobody had when it started.
+    pub missing: Vec<String>,
 }
 
 impl Row for Stored {
@@ -86,6 +95,10 @@ impl Stored {
             sent_by: None,
             first: None,
             after_ms: 0,
+            texts: None,
+            readers: Readers::default(),
+            excepted: None,
+            missing: Vec::new(),
         }
     }
 
@@ -123,13 +136,13 @@ impl Stored {
         (self.corrects).is_some_and(|id| self.to == Audience::RecipientsOf(id))
     }
 
-    pub fn content(&self) -> Content {
+    pub fn content(&self, text: String) -> Content {
         let sent_ms = self.started_ms.unwrap_or(self.send_ms);
         Content {
             urgent: self.urgent,
             expires_ms: self.expires_ms,
             corrects: self.first.or(self.corrects),
-            ..Content::new(self.id, self.kind, sent_ms, self.text.clone())
+            ..Content::new(self.id, self.kind, sent_ms, text)
         }
     }
 
@@ -149,6 +162,12 @@ impl Stored {
             urgent: self.urgent,
             express: self.express,
             text: self.text.clone(),
+            texts: self.texts.clone(),
+            readers: (self.texts.iter())
+                .flat_map(|_| self.readers.split(&self.recipients))
+                .map(|it| it.len())
+                .collect(),
+            missing: self.missing.clone(),
             merge: self.merge,
             send_ms: self.send_ms,
             expires_ms: self.expires_ms,

@@ -3,12 +3,16 @@
 //!
 //! That takes seconds for a long roster, so most of it is done ahead, a slice in each step.
 
+use std::collections::BTreeMap;
+
 use lantern_notification::AlertId;
 use roaring::RoaringBitmap;
 
-use super::alert::{Audience, Draft};
+use super::alert::Draft;
+use super::audience::Audience;
 use super::express;
 use super::merge::Template;
+use super::texts::{Readers, Texts};
 use crate::error::{Affected, Error};
 use crate::roster::rows;
 use crate::store::{Store, unless_damaged};
@@ -26,6 +30,8 @@ pub struct Submission {
     /// It came with many others of its kind, and so does not go express.
     pub is_mailing: bool,
     pub(super) merges: Merges,
+    /// The fields to index ahead.
+    pub(super) unindexed: Vec<String>,
     /// Whom to try ahead. `None` until the audience has been looked up.
     pub(super) ahead: Option<RoaringBitmap>,
 }
@@ -34,7 +40,13 @@ pub struct Submission {
 pub(super) struct Merges {
     tried: RoaringBitmap,
     pub failed: Affected,
-    pub first: Option<String>,
+    /// By the number of their text.
+    pub examples: BTreeMap<usize, Example>,
+}
+
+/// A text as its first reader would see it, and at its longest.
+pub struct Example {
+    pub first: String,
     pub longest: String,
 }
 
@@ -44,6 +56,7 @@ impl From<Draft> for Submission {
             matches!(&draft.to, Audience::People(ids) if (1..=FEW_PEOPLE).contains(&ids.len()));
         Self {
             ahead: (few || !draft.merge).then(RoaringBitmap::new),
+            unindexed: draft.fields(),
             merges: Merges::default(),
             is_mailing: false,
             sent_by: None,
@@ -72,7 +85,7 @@ impl Submission {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.ahead.as_ref().is_some_and(RoaringBitmap::is_empty)
+        self.unindexed.is_empty() && self.ahead.as_ref().is_some_and(RoaringBitmap::is_empty)
     }
 
     /// Whether accepting it changes an earlier alert.
@@ -81,27 +94,52 @@ impl Submission {
     }
 }
 
+impl Draft {
+    /// Those that bound the work of looking it up.
+    pub(super) fn check_limits(&self) -> Result<(), Error> {
+        self.to.check_limits()?;
+        self.texts.iter().try_for_each(Texts::check_limits)
+    }
+
+    /// The fields that decide who gets it, and which text.
+    fn fields(&self) -> Vec<String> {
+        let filters = self.to.filters().iter().map(|it| &it.field);
+        let all = filters.chain(self.texts.iter().map(|it| &it.field));
+        (self.check_limits().map(|()| all.cloned().collect())).unwrap_or_default()
+    }
+}
+
+impl From<&str> for Example {
+    fn from(text: &str) -> Self {
+        let (first, longest) = (text.into(), text.into());
+        Self { first, longest }
+    }
+}
+
 impl Merges {
     /// Tries those of `recipients` who have not been tried. A damaged entry refuses nobody's alert.
-    pub fn try_on(
+    pub fn try_on<'a>(
         &mut self,
         store: &Store,
-        text: &str,
+        texts: impl Iterator<Item = &'a str>,
+        readers: &Readers,
         recipients: &RoaringBitmap,
     ) -> Result<(), Error> {
-        let template = Template::parse(text)?;
+        let templates: Vec<_> = texts.map(Template::parse).collect::<Result<_, _>>()?;
         for number in recipients - &self.tried {
             let record = unless_damaged(rows::record(store, number))?;
             self.tried.insert(number);
             let Some(person) = record.map(|record| record.person) else {
                 continue;
             };
-            match template.fill(&person) {
+            let hers = readers.text_of(number);
+            match templates[hers].fill(&person) {
                 Err(reason) => (self.failed).add(&person.id, &person.name, reason.to_string()),
                 Ok(text) => {
-                    self.first.get_or_insert_with(|| text.clone());
-                    if text.len() >= self.longest.len() {
-                        self.longest = text;
+                    let example = self.examples.entry(hers);
+                    let example = example.or_insert_with(|| text.as_str().into());
+                    if text.len() >= example.longest.len() {
+                        example.longest = text;
                     }
                 }
             }

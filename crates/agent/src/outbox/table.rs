@@ -39,9 +39,9 @@ pub struct Outbox {
     /// Rows read or changed since the last flush.
     cache: HashMap<u32, Stored>,
     changed: BTreeSet<u32>,
-    /// The alerts under way that several share. A packer sends a text once for all clones of one
+    /// By alert and number, the texts under way that several share. A packer sends a text once for all clones of one
     /// encoding. `None` for a merged text that is better sent whole.
-    pub(super) encoded: HashMap<u32, Option<Alert>>,
+    pub(super) encoded: HashMap<u32, BTreeMap<usize, Option<Alert>>>,
     pub open: Open,
     /// When each scheduled alert starts, and when each queued one expires.
     pub starts: BTreeSet<(u64, u32)>,

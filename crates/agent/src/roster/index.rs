@@ -12,6 +12,7 @@ use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
 use super::uid::Uid;
+use super::values::Values;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
 
@@ -33,6 +34,7 @@ pub struct Roster {
     groups: BTreeMap<String, (String, RoaringBitmap)>,
     /// How many people have each field.
     fields: BTreeMap<String, u32>,
+    pub(super) values: Values,
     invitations: HashMap<u64, u32>,
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
@@ -53,6 +55,7 @@ impl Roster {
             opt_outs: OptOuts::default(),
             groups: BTreeMap::new(),
             fields: BTreeMap::new(),
+            values: Values::default(),
             invitations: HashMap::new(),
             phones: BTreeSet::new(),
             former_phones: BTreeMap::new(),
@@ -288,6 +291,7 @@ impl Roster {
         for field in record.person.fields.keys() {
             *self.fields.entry(field.clone()).or_default() += 1;
         }
+        self.values.index(number, &record.person);
         self.invitations
             .extend(record.invitation.iter().map(|secret| (secret.id(), number)));
     }
@@ -301,6 +305,7 @@ impl Roster {
             Some(Entry::Present(record)) => self.unindex_record(number, record),
             Some(_) => {}
             None => {
+                self.values.unindex(number, None);
                 (self.groups).retain(|_, (_, people)| !people.remove(number) || !people.is_empty());
                 self.invitations.retain(|_, invitee| *invitee != number);
                 self.phones.retain(|(_, owner)| *owner != number);
@@ -309,6 +314,7 @@ impl Roster {
     }
 
     fn unindex_record(&mut self, number: u32, record: &Record) {
+        self.values.unindex(number, Some(&record.person));
         for key in record.person.groups.iter().map(|name| group_key(name)) {
             let group = self.groups.get_mut(&key);
             if group.is_some_and(|(_, people)| people.remove(number) && people.is_empty()) {

@@ -15,6 +15,7 @@ mod ratchet;
 pub mod rows;
 mod uid;
 pub mod upsert;
+pub mod values;
 
 pub use edit::{Changes, Edit};
 pub use enrolment::{Inviter, rejected};

@@ -19,6 +19,13 @@ pub(super) fn id_key(id: &str) -> String {
     }
 }
 
+/// Equal for values of a field that differ as names of groups may, in accents, or in a number's
+/// leading zeros. Empty for a blank.
+pub fn value_key(value: &str) -> String {
+    let key = group_key(&search_key(value));
+    key.parse().map_or(key, |number: u64| number.to_string())
+}
+
 /// Whether two names differ in any way that can be seen.
 pub(super) fn look_different(old: &str, new: &str) -> bool {
     let seen = |name: &str| words(name.nfc().collect());

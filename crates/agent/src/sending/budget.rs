@@ -5,6 +5,7 @@ use lantern_protocol::Directory;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::outbox::Stored;
 use crate::store::{Row, Store, Table};
 
 impl Row for Ledger {
@@ -32,18 +33,20 @@ struct Started {
 }
 
 impl Claims {
-    /// A `personal` text counts as one alert for each recipient.
-    pub fn note(&mut self, recipients: u64, text: &str, personal: bool) {
-        let (alerts, recipients) = if personal {
-            (recipients, 1)
-        } else {
-            (1, recipients)
-        };
-        self.0.push(Started {
-            alerts,
-            recipients,
-            text_bytes: text.len() as u64,
-        });
+    /// Each of its texts counts as an alert, and a merged one as an alert for each recipient.
+    pub fn note(&mut self, alert: &Stored) {
+        let parts = alert.readers.split(&alert.recipients);
+        for (text, people) in alert.all_texts().zip(parts).filter(|it| !it.1.is_empty()) {
+            let (alerts, recipients) = match alert.merge {
+                true => (people.len(), 1),
+                false => (1, people.len()),
+            };
+            self.0.push(Started {
+                alerts,
+                recipients,
+                text_bytes: text.len() as u64,
+            });
+        }
     }
 
     /// Returns the units to claim, once they are on disk. If the write fails, nothing is claimed.

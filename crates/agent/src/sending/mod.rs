@@ -4,9 +4,9 @@ pub mod budget;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_notification::{Alert, Content, Priority};
+use lantern_notification::{Alert, Priority};
 use lantern_protocol::{Bucket, Settings, fresh};
-use lantern_sending::{Notification, Recipients, Sender};
+use lantern_sending::{Need, Notification, Recipients, Sender};
 use rayon::prelude::*;
 
 use crate::cohorts::Cohorts;
@@ -30,9 +30,8 @@ pub struct Columns {
 impl Columns {
     /// `text` is the alert's, or for a merged one an example.
     pub fn of(alert: &Stored, text: String, settings: &Settings) -> Result<Self, Error> {
-        let content = alert.content();
         Ok(Self {
-            encoded: outbox::encode(Content { text, ..content })?,
+            encoded: outbox::encode(alert.content(text))?,
             is_personal: alert.merge || alert.is_notice,
             column_bytes: settings.column_bytes.into(),
         })
@@ -47,35 +46,56 @@ impl Columns {
     }
 }
 
-/// Whom the alert is unsaved for. Those who make up whole cohorts see it by their cohort's record,
-/// unless it is merged.
+/// In each bucket, by the number of their text, those whom an alert is unsaved for.
+pub type Buckets = BTreeMap<Bucket, BTreeMap<usize, Recipients>>;
+
+/// Those who make up whole cohorts see it by their cohort's record, unless it is merged.
 pub fn recipients(
     number: u32,
     alert: &Stored,
     roster: &Roster,
     cohorts: &Cohorts,
     now_ms: u64,
-) -> Vec<(Bucket, Recipients)> {
+) -> Buckets {
     let to = |person| Notification {
         alert: number,
         person,
     };
-    let (mut buckets, mut rest) = (BTreeMap::<_, Recipients>::new(), alert.unsaved.clone());
-    if !(alert.merge || alert.is_notice || alert.express) && rest.len() > 1 {
-        for (bucket, _) in (roster.by_bucket(&rest)).filter(|(_, people)| people.len() > 1) {
-            let recipients = buckets.entry(bucket).or_default();
-            for it in cohorts.cover(bucket, &mut rest, now_ms) {
-                recipients.cohorts.push((it.key.clone(), it.members.len()));
-                (recipients.members).extend(it.members.iter().copied().map(to));
+    let mut buckets = Buckets::new();
+    for (text, mut rest) in alert.readers.split(&alert.unsaved).into_iter().enumerate() {
+        if !(alert.merge || alert.is_notice || alert.express) && rest.len() > 1 {
+            for (bucket, _) in (roster.by_bucket(&rest)).filter(|(_, people)| people.len() > 1) {
+                let recipients = buckets.entry(bucket).or_default().entry(text).or_default();
+                for (cohort, members) in cohorts.cover(bucket, &mut rest, now_ms) {
+                    recipients.cohorts.push((cohort.key.clone(), members.len()));
+                    recipients.members.extend(members.into_iter().map(to));
+                }
+            }
+        }
+        for person in rest {
+            if let Some(bucket) = roster.bucket(person) {
+                let recipients = buckets.entry(bucket).or_default().entry(text).or_default();
+                recipients.others.push_back(to(person));
             }
         }
     }
-    for person in rest {
-        if let Some(bucket) = roster.bucket(person) {
-            (buckets.entry(bucket).or_default().others).push_back(to(person));
-        }
-    }
-    buckets.into_iter().collect()
+    buckets
+}
+
+/// The columns that an alert's texts take together.
+pub fn needs(alert: &Stored, buckets: &Buckets, settings: &Settings) -> Result<Vec<Need>, Error> {
+    let columns = (alert.all_texts()).map(|text| Columns::of(alert, text.into(), settings));
+    let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+    let in_bucket = |(bucket, texts): (&Bucket, &BTreeMap<usize, Recipients>)| {
+        let each = texts.iter().map(|(text, it)| {
+            it.needs(*bucket, alert.priority(), |n| columns[*text].of_records(n))
+        });
+        each.reduce(|mut all, more| {
+            (all.iter_mut().zip(more)).for_each(|(all, more)| all.columns += more.columns);
+            all
+        })
+    };
+    Ok(buckets.iter().filter_map(in_bucket).flatten().collect())
 }
 
 /// Columns that are already offered may still be saved.

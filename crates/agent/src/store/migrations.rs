@@ -13,7 +13,7 @@ use rusqlite_migration::{HookError, HookResult, M, Migrations};
 use super::vault::{self, Vault};
 use crate::error::Error;
 
-const LATEST: u32 = 4;
+const LATEST: u32 = 5;
 const PEOPLE: i64 = 4;
 const ALERTS: i64 = 5;
 const FORMAT_1: &str = "
@@ -40,6 +40,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up_with_hook("DROP TABLE open_alerts", hook(to_format_2)),
         M::up_with_hook("", hook(to_format_3)),
         M::up_with_hook("", hook(people::give_uids)),
+        M::up_with_hook("", hook(to_format_5)),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {
@@ -108,6 +109,11 @@ fn to_format_3(db: &Transaction, vault: &Vault) -> HookResult {
         );
         postcard::to_stdvec(&new).ok()
     })
+}
+
+/// Alerts gain four fields at the end, for mixed audiences and several texts. Each is empty.
+fn to_format_5(db: &Transaction, vault: &Vault) -> HookResult {
+    rewrite(db, vault, ALERTS, |_, it| Some([it, &[0; 4]].concat()))
 }
 
 /// Replaces each row of a table with what `change` makes of its number and its bytes. Damaged rows

@@ -1,14 +1,12 @@
-//! Accepting or refusing drafts, and saying what one would do.
+//! Accepting or refusing drafts.
 
-use lantern_protocol::Selection;
 use roaring::RoaringBitmap;
 
 use super::Worker;
-use super::timetables::opening;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::submission::Submission;
 use crate::outbox::{Counts, Stored};
-use crate::{Accepted, Concern, Error, Preview, Refusal, State, Traffic, sending};
+use crate::{Accepted, Error, Refusal, State};
 
 /// An alert that is in the open transaction.
 struct Written {
@@ -146,7 +144,7 @@ impl Worker {
         }
         (written.corrected.iter()).try_for_each(|old| self.release(old.0))?;
         if alert.state == State::Queued {
-            (self.dispatch.claims).note(alert.recipients.len(), &alert.text, alert.merge);
+            self.dispatch.claims.note(alert);
             if !self.dispatch.paused {
                 self.enqueue(*number, alert)?;
             }
@@ -163,7 +161,7 @@ impl Worker {
     }
 
     /// The alert is started if it is due.
-    fn check(&self, submission: Submission) -> Result<Checked, Error> {
+    pub(super) fn check(&self, submission: Submission) -> Result<Checked, Error> {
         let checker = self.checker();
         let mut checked = checker.check(submission)?;
         let alert = &mut checked.alert;
@@ -192,79 +190,6 @@ impl Worker {
                 .doubts
                 .is_settling(number, self.settings().shards)
         }))
-    }
-
-    pub fn preview(
-        &self,
-        draft: impl Into<Submission>,
-        traffic: &Traffic,
-    ) -> Result<Preview, Error> {
-        let submission = draft.into();
-        let earlier = self.checker().earlier(&submission)?;
-        let (repeat, is_edit) = (earlier.is_some(), submission.edits.is_some());
-        let checked = match earlier {
-            None => self.check(submission)?,
-            Some(alert) => Checked {
-                original: None,
-                outdated: None,
-                not_enrolled: 0,
-                sample: alert.text.clone(),
-                longest: alert.text.clone(),
-                alert,
-            },
-        };
-        let alert = &checked.alert;
-        let in_place = match &checked.original {
-            _ if is_edit => 0,
-            Some((_, it)) if it.state == State::Queued => it.unsaved.len(),
-            Some((_, it)) if it.state == State::Scheduled => alert.recipients.len(),
-            _ => 0,
-        };
-        let problems = self.problems(traffic);
-        let stopped = self.stopped_buckets(&problems, traffic);
-        let buckets = (alert.recipients.iter()).filter_map(|it| self.roster.bucket(it));
-        let delayed = buckets.filter(|it| stopped.contains(it)).count() as u64;
-        let is_going = delayed == 0
-            && problems
-                .iter()
-                .all(|it| it.kind.is_partial() && it.kind != Concern::SecondCopy);
-        Ok(Preview {
-            recipients: alert.recipients.len(),
-            not_enrolled: checked.not_enrolled,
-            text_bytes: checked.longest.len(),
-            estimated_ms: Some(self.estimate_ms(alert, checked.longest)?).filter(|_| is_going),
-            sample: checked.sample,
-            send_ms: alert.send_ms,
-            expires_ms: alert.expires_ms,
-            in_place,
-            delayed,
-            repeat,
-            queued: self.outbox.counts.queued,
-        })
-    }
-
-    fn estimate_ms(&self, alert: &Stored, longest: String) -> Result<u64, Error> {
-        let settings = self.settings();
-        let mut counts = vec![0; settings.buckets.into()];
-        for bucket in (alert.recipients.iter()).filter_map(|it| self.roster.bucket(it)) {
-            counts[usize::from(bucket.0)] += 1;
-        }
-        let fullest = counts.into_iter().max().unwrap_or(0);
-        let columns = sending::Columns::of(alert, longest, settings)?.of_records(fullest);
-        let lanes = self
-            .listing
-            .entry(self.clock.wall_ms())
-            .map_or(1, |entry| entry.lanes);
-        let lanes = lantern_sending::usable_lanes(self.dispatch.sender.directory(), lanes);
-        // Under a budget, the pace rises only once the claim has been counted.
-        let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
-        let rounds = delay + columns.div_ceil(lanes.into()) as u64;
-        let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
-        let window = match self.dispatch.sender.directory().selection() {
-            Selection::Committee => opening.least_window(alert.send_ms, round_ms),
-            Selection::Rota => 1,
-        };
-        Ok((rounds + u64::from(window) - 1) * round_ms)
     }
 }
 

@@ -1,6 +1,5 @@
 //! Keeping cohorts in step with the roster and the store, and getting their keys out.
 
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
@@ -10,6 +9,7 @@ use lantern_sending::{Bookings, KeyDelivery, Need, Notification, Opening, Rank, 
 use roaring::RoaringBitmap;
 
 use super::clock::{Clock, Stopwatch};
+use super::standing::{self, Standing};
 use crate::cohorts::{Cohort, Cohorts, Label};
 use crate::roster::Roster;
 use crate::roster::rows::LostPhones;
@@ -18,8 +18,6 @@ use crate::{AudienceKeys, Error};
 
 /// With this bit, a notification's alert is a cohort whose key it delivers.
 pub(super) const KEY: u32 = 1 << 31;
-/// The largest groups get keys, until people are in this many cohorts each on average.
-const MOST_AUDIENCES_EACH: u64 = 8;
 /// A pass over the audiences waits until the roster has rested for a round, or this many have gone by.
 const LONGEST_WAIT_ROUNDS: u32 = 30;
 /// With no change to prompt one, passes look this often for keys to renew.
@@ -34,8 +32,8 @@ pub(super) struct Keys {
     pub cohorts: Cohorts,
     /// When the first and the last change came that no pass has seen.
     changed: Option<(Instant, Instant)>,
-    /// What is left of the pass under way. Everyone has no group's name.
-    pass: Vec<(Label, Option<String>)>,
+    /// What is left of the pass under way.
+    pass: Vec<(Label, Standing)>,
     passed: Instant,
     /// The store lists lost phones whose cohorts it may still hold.
     has_lost_phones: bool,
@@ -126,27 +124,24 @@ impl Keys {
     }
 
     /// Begins a pass over the audiences, or goes on with one.
-    pub fn plan(&mut self, roster: &Roster, store: &Store, clock: &Clock) {
+    pub fn plan(&mut self, roster: &Roster, store: &Store, clock: &Clock) -> Result<(), Error> {
         let stopwatch = Stopwatch::start();
         if self.pass.is_empty() {
-            (self.pass, self.changed, self.passed) =
-                (audiences(roster, store), None, clock.instant());
+            let Some(pass) = standing::audiences(roster, store)? else {
+                return Ok(());
+            };
+            (self.pass, self.changed, self.passed) = (pass, None, clock.instant());
             let labels = self.pass.iter().map(|(label, _)| *label).collect();
             self.cohorts.keep_audiences(&labels);
         }
         while stopwatch.elapsed() < PLANNING_SLICE
-            && let Some((label, group)) = self.pass.pop()
+            && let Some((label, audience)) = self.pass.pop()
         {
-            let people = match group {
-                Some(name) => {
-                    (roster.group(&name).map(|it| it & roster.enrolled())).unwrap_or_default()
-                }
-                None => roster.enrolled().clone(),
-            };
-            for (bucket, people) in roster.by_bucket(&people) {
+            for (bucket, people) in roster.by_bucket(&audience.people(roster, store)?) {
                 (self.cohorts).plan(bucket, label, &people, clock.now_ms(), &mut fresh::rng());
             }
         }
+        Ok(())
     }
 
     /// Gives the sender the columns whose secret time has come. `delay` is the mean of those times.
@@ -201,32 +196,4 @@ impl Keys {
             records_saved: self.records_saved,
         }
     }
-}
-
-/// Everyone, and the standing groups. A label is a keyed hash of the name, unless that is taken.
-fn audiences(roster: &Roster, store: &Store) -> Vec<(Label, Option<String>)> {
-    let everyone = roster.enrolled().len();
-    let mut groups = roster.groups();
-    groups.retain(|group| (2..everyone).contains(&group.enrolled));
-    groups.sort_by_key(|group| std::cmp::Reverse(group.enrolled));
-    let (mut memberships, mut taken) = (everyone, BTreeSet::new());
-    let groups = groups
-        .into_iter()
-        .take(usize::from(Label::MAX) / 2)
-        .take_while(|group| {
-            memberships += group.enrolled;
-            memberships <= MOST_AUDIENCES_EACH * everyone
-        });
-    let labelled = |name: Option<String>| {
-        let tag = store.tag("audience", name.as_deref().unwrap_or_default().as_bytes());
-        let mut label = Label::from_be_bytes([tag[0], tag[1]]);
-        while !taken.insert(label) {
-            label = label.wrapping_add(1);
-        }
-        (label, name)
-    };
-    std::iter::once(None)
-        .chain(groups.map(|it| Some(it.name)))
-        .map(labelled)
-        .collect()
 }

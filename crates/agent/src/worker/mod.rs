@@ -13,9 +13,11 @@ mod keys;
 mod listing;
 mod people;
 mod permission;
+mod preview;
 mod progress;
 mod repair;
 mod schedule;
+mod standing;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -209,8 +211,7 @@ impl Worker {
     }
 
     fn plan_cohorts(&mut self) -> Result<(), Error> {
-        self.keys.plan(&self.roster, &self.store, &self.clock);
-        Ok(())
+        self.keys.plan(&self.roster, &self.store, &self.clock)
     }
 
     fn wants_signers(&self) -> bool {

@@ -10,11 +10,12 @@ use crate::roster::{self, Changes, Edit, Inviter, import};
 use crate::store::unless_damaged;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, State, Upsert, Upserted,
+    PeoplePage, PeopleQuery, Person, State, Tally, Upsert, Upserted,
 };
 
 /// Notices go in batches of this many, two at most at a time, so that an alert waits behind few.
 const NOTICE_BATCH: usize = 256;
+const LISTED_VALUES: usize = 1_000;
 
 /// Who waits for the import that is being applied, and its counts so far.
 pub type ImportWaiter = (oneshot::Sender<Result<Upserted, Error>>, Upserted);
@@ -42,6 +43,13 @@ impl Worker {
 
     pub fn fields(&self) -> Vec<String> {
         self.roster.fields()
+    }
+
+    /// `None` while there is more of the roster to read.
+    pub fn values(&self, field: &str) -> Result<Option<Vec<Tally>>, Error> {
+        let (store, roster) = (&self.store, &self.roster);
+        let tally = || roster.tally(store, field, roster.enrolled(), LISTED_VALUES);
+        roster.index_ahead(store, field)?.then(tally).transpose()
     }
 
     pub fn room(&self) -> u64 {

@@ -131,17 +131,21 @@ impl Worker {
             self.outbox.doubts.waiting.insert(number);
             return Ok(());
         }
-        let recipients = self.checker().audience_now(alert)? & self.roster.enrolled();
+        let checker = self.checker();
+        let recipients = checker.audience_now(alert)? & self.roster.enrolled();
+        let readers = checker.readers(alert.texts.as_ref(), &recipients)?;
+        let missing = checker.missing(alert)?;
         let (is_empty, per_minute) = (recipients.is_empty(), self.settings().express_per_minute);
         let started = self.outbox.change(&self.store, number, |alert| {
             if matches!(alert.to, crate::Audience::People(_)) {
                 alert.dropped = alert.recipients.len() - recipients.len();
             }
             alert.address(recipients);
+            (alert.readers, alert.missing) = (readers, missing);
             if !is_empty {
                 alert.express = self.dispatch.express.take(alert, per_minute, now_ms);
                 alert.start(now_ms);
-                (self.dispatch.claims).note(alert.recipients.len(), &alert.text, alert.merge);
+                self.dispatch.claims.note(alert);
             }
             alert.clone()
         })?;

@@ -141,7 +141,7 @@ impl Worker {
         BTreeSet::from_iter(shards.flat_map(|it| self.settings().buckets_of(it)))
     }
 
-    /// The next scheduled alert that is for nobody, and the last that was when its time came.
+    /// The next scheduled alert that is for nobody or names what is gone, and the last that was for nobody when its time came.
     fn unaddressed(&self) -> impl Iterator<Item = Finding> {
         let read = |number: u32| self.outbox.read(&self.store, number).ok();
         let is_for_nobody = |it: &Stored| {
@@ -168,7 +168,18 @@ impl Worker {
             let text = "An alert was not sent, since nobody was left to send it to. It was due on";
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });
-        coming.into_iter().chain(past)
+        let mut soonest = self
+            .outbox
+            .starts
+            .iter()
+            .take(FORESEEN)
+            .filter_map(|it| read(it.1));
+        let changed = soonest.find_map(|alert| {
+            let missing = self.checker().missing(&alert).ok().filter(|it| !it.is_empty())?;
+            let text = format!("A scheduled alert names {}, which nobody has any more, so it may not go as you meant. Edit it. It is due on", missing.join(" and "));
+            Some(Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms)))
+        });
+        coming.or(changed).into_iter().chain(past)
     }
 
     fn warnings(&self, traffic: &Traffic) -> Vec<Finding> {

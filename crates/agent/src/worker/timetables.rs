@@ -4,8 +4,7 @@
 //! Only the organizer can start it afresh.
 
 use lantern_notification::AlertId;
-use lantern_protocol::Bucket;
-use lantern_sending::{Opening, Recipients, Timetables};
+use lantern_sending::{Opening, Timetables};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -18,11 +17,11 @@ impl Worker {
             Some(timetables) => timetables,
             None => self.book(number, alert, &buckets, alert.send_ms)?,
         };
-        for (bucket, recipients) in buckets {
+        for (bucket, texts) in buckets {
             (self.dispatch.sender).enqueue(
                 (alert.id, alert.priority()),
                 bucket,
-                recipients,
+                texts.into_values(),
                 &timetables,
             );
         }
@@ -84,7 +83,7 @@ impl Worker {
         Ok(())
     }
 
-    fn recipients(&self, number: u32, alert: &Stored) -> Vec<(Bucket, Recipients)> {
+    fn recipients(&self, number: u32, alert: &Stored) -> sending::Buckets {
         sending::recipients(
             number,
             alert,
@@ -98,14 +97,11 @@ impl Worker {
         &mut self,
         number: u32,
         alert: &Stored,
-        buckets: &[(Bucket, Recipients)],
+        buckets: &sending::Buckets,
         send_ms: u64,
     ) -> Result<Timetables, Error> {
         let (directory, now_ms) = (self.dispatch.sender.directory(), self.clock.wall_ms());
-        let columns = sending::Columns::of(alert, alert.text.clone(), &directory.settings)?;
-        let needs = (buckets.iter()).flat_map(|(bucket, it)| {
-            it.needs(*bucket, alert.priority(), |n| columns.of_records(n))
-        });
+        let needs = sending::needs(alert, buckets, &directory.settings)?;
         let lanes = self.listing.entry(now_ms).map_or(1, |entry| entry.lanes);
         // No agent could send before the federation had short records.
         let usable_ms = self.listing.short_records_ms().unwrap_or(0);
@@ -115,12 +111,7 @@ impl Worker {
             now_ms,
         );
         let booked = &mut self.outbox.booked;
-        Ok(booked.book(
-            (number, alert.id),
-            (directory, lanes),
-            times,
-            needs.collect(),
-        ))
+        Ok(booked.book((number, alert.id), (directory, lanes), times, needs))
     }
 }
 

@@ -13,6 +13,7 @@ use lantern_agent::{
 };
 use lantern_protocol::clock::now_ms;
 
+use super::audience::Whom;
 use super::show;
 use super::time::When;
 use crate::terminal::answer;
@@ -43,19 +44,9 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("audience").args(["to", "group", "all"]))]
 #[command(group = clap::ArgGroup::new("aim").args(["to", "group", "all", "corrects"]).required(true).multiple(true))]
 pub struct Send {
     text: String,
-    /// A person's id. Repeat it for several.
-    #[arg(long, value_name = "ID")]
-    to: Vec<String>,
-    /// Send to those in a group who have enrolled.
-    #[arg(long)]
-    group: Option<String>,
-    /// Send to everyone who has enrolled.
-    #[arg(long)]
-    all: bool,
     /// The alert that this corrects. Those who may have it get this one, and so do those still due it, in its place.
     #[arg(long, value_name = "ALERT")]
     corrects: Option<AlertId>,
@@ -86,19 +77,17 @@ pub struct Send {
     /// Wait until the alert ends. Fails unless it was saved for everyone.
     #[arg(long)]
     wait: bool,
+    #[command(flatten)]
+    whom: Whom,
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("audience").args(["to", "group", "all"]))]
 pub struct Edit {
     alert: AlertId,
     text: Option<String>,
-    #[arg(long, value_name = "ID")]
-    to: Vec<String>,
+    /// Drop its other texts, before adding any that --text-for gives.
     #[arg(long)]
-    group: Option<String>,
-    #[arg(long)]
-    all: bool,
+    one_text: bool,
     #[arg(long, value_parser = super::word::<Kind>)]
     kind: Option<Kind>,
     #[arg(long)]
@@ -107,6 +96,8 @@ pub struct Edit {
     at: Option<When>,
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     expires: Option<When>,
+    #[command(flatten)]
+    whom: Whom,
 }
 
 pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
@@ -168,8 +159,18 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         answer(&client.post("previews", &draft)?, json, show::preview)?;
         return Ok(ExitCode::SUCCESS);
     }
-    if !args.yes && stdin().is_terminal() {
-        confirm(&client.post("previews", &draft)?)?;
+    let (asks, by_field) = (
+        !args.yes && stdin().is_terminal(),
+        draft.texts.is_some() || !draft.to.filters().is_empty(),
+    );
+    if asks || by_field {
+        let preview: Preview = client.post("previews", &draft)?;
+        if asks && preview.recipients >= LARGE_AUDIENCE {
+            confirm(&preview)?;
+        } else if by_field {
+            // A value that she did not think of is seen even when nothing is asked.
+            eprintln!("{}", show::preview(&preview));
+        }
     }
     let accepted: Accepted = client.post("alerts", &draft).map_err(|error| match error {
         ClientError::Transport(_) | ClientError::Malformed(_) => anyhow!(
@@ -216,14 +217,12 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
 }
 
 fn confirm(preview: &Preview) -> Result<()> {
-    if preview.recipients >= LARGE_AUDIENCE {
-        eprint!("{}\nSend it? [y/N] ", show::preview(preview));
-        let reply = stdin().lines().next().transpose()?.unwrap_or_default();
-        ensure!(
-            matches!(reply.trim(), "y" | "Y" | "yes"),
-            "nothing was sent"
-        );
-    }
+    eprint!("{}\nSend it? [y/N] ", show::preview(preview));
+    let reply = stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(
+        matches!(reply.trim(), "y" | "Y" | "yes"),
+        "nothing was sent"
+    );
     Ok(())
 }
 
@@ -234,8 +233,14 @@ impl Send {
             .kind
             .or(original.as_ref().map(|it| it.kind))
             .unwrap_or(Kind::Safety);
+        let texts = self.whom.texts(None)?;
+        if texts.is_none() && original.as_ref().is_some_and(|it| it.texts.is_some()) {
+            eprintln!(
+                "Warning: the original has several texts. Without --text-for, everyone gets this one."
+            );
+        }
         let corrects = original.map(|it| it.alert);
-        let to = audience(&self.to, &self.group, self.all);
+        let to = self.whom.audience()?;
         let to = to.or(corrects.map(Audience::RecipientsOf));
         let (send_ms, send_in_ms) = When::split(self.at);
         let (expires_ms, expires_in_ms) = When::split(self.expires);
@@ -245,6 +250,7 @@ impl Send {
             kind,
             urgent: self.urgent,
             text: self.text.clone(),
+            texts,
             merge: self.merge,
             send_ms,
             expires_ms,
@@ -252,14 +258,6 @@ impl Send {
             expires_in_ms,
             corrects,
         })
-    }
-}
-
-fn audience(to: &[String], group: &Option<String>, all: bool) -> Option<Audience> {
-    match group {
-        _ if all => Some(Audience::Everyone),
-        Some(group) => Some(Audience::Group(group.clone())),
-        None => (!to.is_empty()).then(|| Audience::People(to.to_vec())),
     }
 }
 
@@ -274,10 +272,11 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
     let kept = old.expires_ms.map(|unix_ms| When::At { unix_ms });
     let (expires_ms, expires_in_ms) = When::split(args.expires.or(kept));
     let draft = Draft {
-        to: audience(&args.to, &args.group, args.all).unwrap_or(Draft::default().to),
+        to: args.whom.audience()?.unwrap_or(Draft::default().to),
         kind: args.kind.unwrap_or(old.kind),
         urgent: old.urgent,
         text: args.text.unwrap_or(old.text),
+        texts: args.whom.texts(old.texts.filter(|_| !args.one_text))?,
         merge: args.merge || old.merge,
         send_ms,
         expires_ms,
@@ -293,7 +292,9 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
 }
 
 fn warn_of_fields(draft: &Draft) {
-    if !draft.merge && draft.text.contains("{{") {
+    let variants = draft.texts.iter().flat_map(|it| &it.variants);
+    let mut texts = variants.map(|it| &it.text).chain([&draft.text]);
+    if !draft.merge && texts.any(|it| it.contains("{{")) {
         eprintln!("Warning: without --merge, {{{{...}}}} is sent as typed.");
     }
 }

@@ -1,6 +1,7 @@
 //! `lantern org`: the organizer's commands. Most are clients of the agent that `run` starts.
 
 mod alerts;
+mod audience;
 mod import;
 mod passphrase;
 mod people;

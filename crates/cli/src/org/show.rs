@@ -1,6 +1,6 @@
 //! Alerts and people, in words.
 
-use lantern_agent::{AlertStatus, Named, Preview, State};
+use lantern_agent::{AlertStatus, Named, Preview, State, Tally, any_of};
 use lantern_protocol::clock::now_ms;
 
 use crate::terminal::{plain, time};
@@ -59,8 +59,57 @@ pub fn preview(preview: &Preview) -> String {
             Some(preview.send_ms).filter(|it| *it > now_ms()),
             preview.expires_ms
         ),
-        quoted(&preview.sample),
+        readers(preview),
     )
+}
+
+/// Whom a mix leaves out, and who gets which text.
+fn readers(preview: &Preview) -> String {
+    let mut lines = String::new();
+    if preview.left_out > 0 {
+        lines += &format!("\nIt leaves out {} as you asked.", count(preview.left_out));
+    }
+    for it in preview.unmatched.iter().filter(|it| !it.values.is_empty()) {
+        lines += &format!(
+            "\nLeft out by {}: {}.",
+            plain(&it.field),
+            tallies(&it.values)
+        );
+    }
+    for (number, text) in preview.texts.iter().enumerate() {
+        let rest = if number + 1 == preview.texts.len() {
+            "Everyone else, "
+        } else {
+            ""
+        };
+        let who = match text.recipients {
+            0 => "nobody".into(),
+            some => format!("{} ({})", count(some), tallies(&text.values)),
+        };
+        lines += &format!("\n{rest}{who}:{}", quoted(&text.sample));
+    }
+    match preview.texts.is_empty() {
+        true => lines + &quoted(&preview.sample),
+        false => lines,
+    }
+}
+
+fn tallies(values: &[Tally]) -> String {
+    let worded = |it: &Tally| format!("{} {}", any_of(std::slice::from_ref(&it.value)), it.people);
+    plain(&Vec::from_iter(values.iter().map(worded)).join(", "))
+}
+
+fn texts(status: &AlertStatus) -> String {
+    let Some(texts) = &status.texts else {
+        return quoted(&status.text);
+    };
+    let variants = texts.variants.iter();
+    let variants = variants.map(|it| (format!("{} {}", texts.field, any_of(&it.values)), &it.text));
+    let all = variants.chain([("Everyone else".into(), &status.text)]);
+    let worded = |((who, text), people): ((String, &String), &u64)| {
+        format!("\n  {}, {}:{}", plain(&who), count(*people), quoted(text))
+    };
+    all.zip(&status.readers).map(worded).collect()
 }
 
 pub fn alert(status: &AlertStatus) -> String {
@@ -77,6 +126,8 @@ pub fn alert(status: &AlertStatus) -> String {
         .first_saved_ms
         .filter(|it| *it > status.send_ms + LATE_MS);
     let notes = [
+        status.to.mix().map(|it| format!("To {it}.")),
+        (!status.missing.is_empty()).then(|| format!("It names what is gone: {}.", status.missing.join(", "))),
         late_ms.map(|it| format!("It went late, at {}.", time(it))),
         (status.recipients + status.dropped == 0).then(|| match status.state {
             State::Scheduled => "It is for nobody who is enrolled now.".into(),
@@ -106,7 +157,7 @@ pub fn alert(status: &AlertStatus) -> String {
         time(status.send_ms),
         status.saved,
         status.recipients,
-        quoted(&status.text),
+        texts(status),
         String::from_iter(notes),
     )
 }

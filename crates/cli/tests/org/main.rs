@@ -1,5 +1,6 @@
 //! An organizer's day on a mesh of real processes, through the command line and HTTP alone.
 
+mod audiences;
 mod interface;
 mod restore;
 mod sending;

@@ -78,6 +78,7 @@ pub fn routes(agent: Agent) -> Router {
         .route("/people/{id}", get(person))
         .route("/groups", get(groups))
         .route("/fields", get(fields))
+        .route("/fields/{name}", get(values))
         .route("/invitations", post(invite).delete(withdraw))
         .route("/cut-offs", post(cut_off))
         .route("/opt-outs", post(opt_out))
@@ -191,6 +192,10 @@ async fn preview_edit(
 
 async fn fields(agent: Agent) -> impl IntoResponse {
     agent.fields().await.map(Json)
+}
+
+async fn values(agent: Agent, Path(name): Path<String>) -> impl IntoResponse {
+    agent.values(name).await.map(Json)
 }
 
 async fn withdraw(agent: Agent, Json(ids): Json<Vec<String>>) -> impl IntoResponse {

@@ -39,7 +39,7 @@ fn with_keys() -> Bench {
 }
 
 impl Bench {
-    fn settle_keys(&mut self) {
+    pub(super) fn settle_keys(&mut self) {
         for _ in 0..100 {
             self.worker().plan_cohorts().unwrap();
             if self.status().audience_keys.settled {

@@ -6,6 +6,7 @@ mod damage;
 mod express;
 mod keys;
 mod life;
+mod mixes;
 mod outbox;
 mod phones;
 mod restore;

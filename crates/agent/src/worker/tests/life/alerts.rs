@@ -29,7 +29,14 @@ impl Life {
         format!("{:05}{filler}", self.next())
     }
 
-    fn note_alert(&mut self, text: &str, id: AlertId, aim: Aim, urgent: bool) {
+    fn note_alert(
+        &mut self,
+        text: &str,
+        id: AlertId,
+        aim: Aim,
+        urgent: bool,
+        languages: Vec<usize>,
+    ) {
         let alert = Alert {
             id,
             aim,
@@ -38,12 +45,15 @@ impl Life {
             first: text.into(),
             allowed: Humans::new(),
             owed: Humans::new(),
+            languages,
+            spoken: BTreeMap::new(),
         };
         self.model.alerts.insert(text.into(), alert);
     }
 
     pub(super) fn send(&mut self) {
-        let (to, aim) = match self.rng.random_range(0..3) {
+        let (to, aim) = match self.rng.random_range(0..5) {
+            3.. => self.mix(),
             0 => (Audience::Everyone, Aim::Everyone),
             1 => {
                 let name = GROUPS[self.rng.random_range(0..3)];
@@ -66,8 +76,10 @@ impl Life {
         };
         let (text, urgent, is_later) = (self.new_text(), self.chance(0.3), self.chance(0.35));
         self.tell(format!("{text:.5} to {to:?}; later: {is_later}"));
+        let (languages, texts) = self.translate(&text);
         let draft = Draft {
             to,
+            texts,
             urgent,
             send_in_ms: is_later.then_some(HOUR_MS),
             ..to_all(&text)
@@ -78,7 +90,7 @@ impl Life {
                 "a sound alert was refused",
             );
         };
-        self.note_alert(&text, accepted.alert, aim, urgent);
+        self.note_alert(&text, accepted.alert, aim, urgent, languages);
         if !is_later {
             self.model.start(&text, &self.facts);
         }
@@ -171,9 +183,19 @@ impl Life {
             "{text:.5} corrects {wrong:.5}, which is {:?}",
             before.state
         ));
-        let outcome = self.bench.send(correction(original.id, &text));
+        let (languages, texts) = self.translate(&text);
+        let outcome = self.bench.send(Draft {
+            texts,
+            ..correction(original.id, &text)
+        });
         let id = outcome.as_ref().map_or(AlertId(0), |it| it.alert);
-        self.note_alert(&text, id, Aim::Holders(wrong.clone()), original.urgent);
+        self.note_alert(
+            &text,
+            id,
+            Aim::Holders(wrong.clone()),
+            original.urgent,
+            languages,
+        );
         self.model.start(&text, &self.facts);
         let alert = self.model.alerts.get_mut(&text).unwrap();
         alert.first = original.first.clone();
@@ -243,7 +265,9 @@ impl Life {
             .filter(|it| it.phase == Phase::Scheduled)
             .cloned();
         let text = self.new_text();
+        let (languages, texts) = self.translate(&text);
         let mut submission = Submission::from(Draft {
+            texts,
             text: text.clone(),
             ..Draft::default()
         });
@@ -253,7 +277,8 @@ impl Life {
         match (current, outcome) {
             (Some(alert), Ok(accepted)) => {
                 self.model.alerts.remove(&old);
-                self.note_alert(&text, accepted.alert, alert.aim, false);
+                let aim = self.model.accept(alert.aim);
+                self.note_alert(&text, accepted.alert, aim, false, languages);
             }
             (Some(alert), Err(_)) => self.require(
                 self.model.enrolled(&alert.aim).is_empty(),

@@ -4,6 +4,7 @@
 //! seed and its story. A seed fixes the choices, but not the agent's own keys and salts.
 
 mod alerts;
+mod audiences;
 mod mishaps;
 mod model;
 mod people;
@@ -48,7 +49,7 @@ struct Offers {
 type Act = fn(&mut Life);
 
 /// Each thing that can happen, and how often.
-const ACTS: [(Act, usize); 22] = [
+const ACTS: [(Act, usize); 23] = [
     (Life::send, 8),
     (Life::time_passes, 3),
     (Life::cancel, 3),
@@ -61,6 +62,7 @@ const ACTS: [(Act, usize); 22] = [
     (Life::deliver_keys, 1),
     (Life::import, 2),
     (Life::rename_group, 1),
+    (Life::change_languages, 2),
     (Life::type_a_name, 2),
     (Life::open_person_form, 2),
     (Life::save_person_form, 2),
@@ -94,6 +96,12 @@ impl Life {
         life.bench.options.key_delay = seed.is_multiple_of(2).then_some(Duration::from_secs(3600));
         life.start_agent();
         life.move_in([6, 30, 160][seed as usize % 3]);
+        // Half of those that make keys have them from the start.
+        if seed.is_multiple_of(4) {
+            life.bench.options.key_delay = Some(Duration::ZERO);
+            life.start_agent();
+            life.bench.settle_keys();
+        }
         for _ in 0..STEPS {
             let acts = ACTS.iter().flat_map(|(act, often)| vec![act; *often]);
             acts.choose(&mut life.rng).unwrap()(&mut life);
@@ -166,7 +174,8 @@ impl Life {
     }
 
     fn judge_text(&mut self, phone: &str, content: &Content, permits: &BTreeSet<(String, String)>) {
-        let (text, human) = (&content.text, self.facts.owners[phone]);
+        let (text, language) = &audiences::original(&content.text);
+        let human = self.facts.owners[phone];
         if !permits.contains(&(text.clone(), phone.into())) {
             let breach = match self.facts.lost_phones.contains(phone) {
                 true => "a phone that was cut off or left behind got an alert",
@@ -189,6 +198,7 @@ impl Life {
         let Some(alert) = self.model.alerts.get(text).cloned() else {
             return;
         };
+        self.judge_language(&alert, human, *language);
         self.require(
             content.urgent == alert.urgent,
             "an urgent alert's correction was not urgent",
@@ -247,6 +257,8 @@ impl Life {
         for phone in self.bench.phones.values() {
             let ids = BTreeSet::from_iter(phone.inbox.iter().map(|it| it.id));
             let texts = BTreeSet::from_iter(phone.inbox.iter().map(|it| &it.text));
+            let both = BTreeSet::from_iter(phone.inbox.iter().map(|it| (it.id, &it.text)));
+            assert_eq!(ids.len(), both.len(), "a phone got two texts of one alert");
             assert_eq!(ids.len(), texts.len(), "a phone tells alerts apart by id");
         }
     }

@@ -8,6 +8,13 @@ use crate::{AlertId, Person};
 pub type Human = usize;
 pub type Humans = BTreeSet<Human>;
 
+/// Each language, as people type it.
+pub const LANGUAGES: [[&str; 3]; 3] = [
+    ["English", "english ", "ENGLISH."],
+    ["Español", " espanol", "Espan\u{303}ol"],
+    ["Haitian Creole", "haitian  creole", "Haitian\u{a0}Creole"],
+];
+
 #[derive(Clone)]
 pub struct Tenant {
     pub person: Person,
@@ -21,8 +28,22 @@ pub enum Aim {
     Everyone,
     Group(String),
     These(Humans),
+    Mixed(Mixed),
     /// Those who may have the alert with this text.
     Holders(String),
+}
+
+#[derive(Clone)]
+pub struct Mixed {
+    /// With none it is for everyone.
+    pub groups: Vec<String>,
+    pub people: Humans,
+    /// A language.
+    pub only: Option<usize>,
+    pub except_groups: Vec<String>,
+    pub except_people: Humans,
+    /// They stay out if their group is renamed.
+    pub once_excepted: Humans,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -44,6 +65,9 @@ pub struct Alert {
     /// Once it goes: whom it may reach, and whom it must.
     pub allowed: Humans,
     pub owed: Humans,
+    /// Those that have a text of their own, and everyone's language when it started.
+    pub languages: Vec<usize>,
+    pub spoken: BTreeMap<Human, Option<usize>>,
 }
 
 /// All that a backup takes back to an earlier time.
@@ -65,14 +89,52 @@ pub struct Facts {
     pub doubted: BTreeMap<String, Humans>,
     /// The alerts whose time has come.
     pub due: BTreeSet<String>,
+    /// Of those who have changed theirs.
+    pub former_languages: BTreeSet<(Human, Option<usize>)>,
+}
+
+impl Tenant {
+    pub fn language(&self) -> Option<usize> {
+        let typed = self.person.fields.values().next()?;
+        LANGUAGES.iter().position(|it| it.contains(&typed.as_str()))
+    }
+
+    fn is_in(&self, groups: &[String]) -> bool {
+        groups.iter().any(|it| self.person.groups.contains(it))
+    }
 }
 
 impl Model {
+    /// An aim as it stands once it is sent or edited.
+    pub fn accept(&self, mut aim: Aim) -> Aim {
+        if let Aim::Mixed(mixed) = &mut aim {
+            let excepted = self
+                .tenants
+                .iter()
+                .filter(|it| self.is_excepted(mixed, it.0));
+            mixed.once_excepted = excepted.map(|it| *it.0).collect();
+        }
+        aim
+    }
+
+    fn is_excepted(&self, mixed: &Mixed, human: &Human) -> bool {
+        let groups = &mixed.except_groups;
+        mixed.except_people.contains(human)
+            || self.tenants[human].is_in(groups)
+            || (mixed.once_excepted.contains(human)
+                && !self.tenants.values().any(|it| it.is_in(groups)))
+    }
+
     pub fn enrolled(&self, aim: &Aim) -> Humans {
         let is_aimed_at = |(human, tenant): &(&Human, &Tenant)| match aim {
             Aim::Everyone => true,
             Aim::Group(name) => tenant.person.groups.contains(name),
             Aim::These(humans) => humans.contains(human),
+            Aim::Mixed(it) => {
+                (it.groups.is_empty() || tenant.is_in(&it.groups) || it.people.contains(human))
+                    && it.only.is_none_or(|only| tenant.language() == Some(only))
+                    && !self.is_excepted(it, human)
+            }
             Aim::Holders(_) => unreachable!("facts decide that"),
         };
         let enrolled = self.tenants.iter().filter(|it| it.1.phone.is_some());
@@ -91,6 +153,11 @@ impl Model {
         };
         let alert = self.alerts.get_mut(text).unwrap();
         (alert.phase, alert.allowed, alert.owed) = (Phase::Going, allowed, owed);
+        alert.spoken = self
+            .tenants
+            .iter()
+            .map(|it| (*it.0, it.1.language()))
+            .collect();
     }
 
     /// Each text, and each phone that an offer made now may show it to.

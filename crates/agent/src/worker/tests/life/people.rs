@@ -16,11 +16,15 @@ impl Life {
     /// Names share a word, so that none can be told for a stranger's by a guess.
     fn newcomer(&mut self, flat: Option<String>) -> (Human, Person) {
         let human = self.next();
-        let person = Person {
+        let mut person = Person {
             name: format!("Maria {human}"),
             groups: [GROUPS[self.rng.random_range(0..5) / 2].into()].into(),
             ..Person::with_id(flat.unwrap_or(format!("flat {human}")))
         };
+        if self.chance(0.2) {
+            person.groups.insert(GROUPS[human % 3].into());
+        }
+        self.give_language(&mut person);
         let tenant = Tenant {
             person: person.clone(),
             phone: None,

@@ -1,0 +1,49 @@
+//! Which cohorts' records show a text to those who are to get it.
+//!
+//! A cohort is used only if all of it gets the text, since each member can open its record. Cohorts of
+//! different groups may overlap: a phone shows an alert once, however many records bring it.
+
+use lantern_protocol::Bucket;
+use roaring::RoaringBitmap;
+
+use super::{Cohort, Cohorts, LIFETIME_MS, Label};
+
+/// A cohort's record takes the room of an own record, which serves one.
+const LEAST_GAIN: usize = 2;
+
+impl Cohorts {
+    /// Few cohorts of `bucket` that lie wholly within `people` and reach most of them, each with
+    /// the members whom no earlier one reaches. Those are taken out of `people`.
+    pub fn cover(
+        &self,
+        bucket: Bucket,
+        people: &mut RoaringBitmap,
+        now_ms: u64,
+    ) -> Vec<(&Cohort, Vec<u32>)> {
+        let all = (bucket, 0, 0)..=(bucket, Label::MAX, u32::MAX);
+        let all = self.index.range(all).map(|(.., it)| &self.cohorts[it]);
+        let mut usable = Vec::from_iter(all.filter(|it| {
+            it.is_delivered()
+                && now_ms < it.made_ms + LIFETIME_MS
+                && it.members.iter().all(|member| people.contains(*member))
+        }));
+        // An audience's cohorts never overlap, so the widest audience goes first, and whole.
+        let mut sizes = std::collections::BTreeMap::<Label, usize>::new();
+        for cohort in usable.iter().filter(|it| !it.is_outgoing) {
+            *sizes.entry(cohort.label).or_default() += cohort.members.len();
+        }
+        usable.sort_by_key(|it| {
+            std::cmp::Reverse((sizes.get(&it.label).copied(), it.label, it.members.len()))
+        });
+        let mut chosen = Vec::new();
+        for cohort in usable {
+            let members = cohort.members.iter().copied();
+            let gained = Vec::from_iter(members.filter(|it| people.contains(*it)));
+            if gained.len() >= LEAST_GAIN {
+                gained.iter().for_each(|it| _ = people.remove(*it));
+                chosen.push((cohort, gained));
+            }
+        }
+        chosen
+    }
+}

@@ -1,0 +1,121 @@
+//! An alert's texts: one for each of some values of a field, and its own for everyone else.
+//!
+//! They are numbered in that order. Who gets which is fixed when the alert starts, so that a change of
+//! her details never gives anyone two.
+
+use std::collections::HashSet;
+
+use lantern_notification::MAX_TEXT_BYTES;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::audience::any_of;
+use super::check::Checker;
+use super::stored::Stored;
+use crate::error::Error;
+use crate::roster::names::value_key;
+use crate::roster::person::check_label;
+
+/// Each is in the alert's row, and crosses every bucket that has a reader of it.
+const MOST_VARIANTS: usize = 32;
+const MOST_VALUES: usize = 1_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Texts {
+    pub field: String,
+    pub variants: Vec<Variant>,
+}
+
+/// The text for those who have any of these values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Variant {
+    pub values: Vec<String>,
+    pub text: String,
+}
+
+impl Texts {
+    pub(super) fn check_limits(&self) -> Result<(), Error> {
+        check_label("a field's name", &self.field)?;
+        if self.variants.len() > MOST_VARIANTS {
+            let reason = format!("an alert can have at most {MOST_VARIANTS} texts besides its own");
+            return Err(Error::Invalid(reason));
+        }
+        let mut taken = HashSet::new();
+        for Variant { values, text } in &self.variants {
+            let keys = HashSet::<_>::from_iter(values.iter().map(|it| value_key(it)));
+            let reason = match values.iter().find(|it| taken.contains(&value_key(it))) {
+                Some(value) => format!("{value:?} has two texts"),
+                None if values.is_empty() => format!("say which {} each text is for", self.field),
+                None if taken.len() + values.len() > MOST_VALUES => {
+                    format!("an alert's texts can name at most {MOST_VALUES} values")
+                }
+                None => {
+                    check_text(&format!("the text for {}", any_of(values)), text)?;
+                    taken.extend(keys);
+                    continue;
+                }
+            };
+            return Err(Error::Invalid(reason));
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn check_text(what: &str, text: &str) -> Result<(), Error> {
+    Err(Error::Invalid(match text.len() {
+        _ if text.trim().is_empty() => format!("{what} is empty"),
+        ..=MAX_TEXT_BYTES => return Ok(()),
+        bytes => format!("{what} has {bytes} bytes, and the limit is {MAX_TEXT_BYTES}"),
+    }))
+}
+
+/// For each variant, who gets it. They have nobody in common.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Readers(Vec<RoaringBitmap>);
+
+impl Readers {
+    /// The number of her text.
+    pub fn text_of(&self, person: u32) -> usize {
+        (self.0.iter().position(|it| it.contains(person))).unwrap_or(self.0.len())
+    }
+
+    /// Those of `people` who get each text.
+    pub fn split(&self, people: &RoaringBitmap) -> Vec<RoaringBitmap> {
+        let rest = self.0.iter().fold(people.clone(), |rest, it| rest - it);
+        self.0.iter().map(|it| it & people).chain([rest]).collect()
+    }
+}
+
+/// Every text, by number.
+pub fn all<'a>(texts: Option<&'a Texts>, own: &'a str) -> impl Iterator<Item = &'a str> {
+    let variants = texts.into_iter().flat_map(|it| &it.variants);
+    variants.map(|it| it.text.as_str()).chain([own])
+}
+
+impl Stored {
+    pub fn all_texts(&self) -> impl Iterator<Item = &str> {
+        all(self.texts.as_ref(), &self.text)
+    }
+
+    pub fn text(&self, number: usize) -> &str {
+        self.all_texts().nth(number).unwrap_or(&self.text)
+    }
+}
+
+impl Checker<'_> {
+    /// Which of `people` would get each variant, by their details now.
+    pub fn readers(&self, texts: Option<&Texts>, people: &RoaringBitmap) -> Result<Readers, Error> {
+        let Some(Texts { field, variants }) = texts else {
+            return Ok(Readers::default());
+        };
+        let holders =
+            |it: &Variant| Ok(self.roster.holders(self.store, field, &it.values)? & people);
+        variants
+            .iter()
+            .map(holders)
+            .collect::<Result<_, _>>()
+            .map(Readers)
+    }
+}

@@ -1,0 +1,140 @@
+//! Saying what a draft would do.
+
+use lantern_protocol::Selection;
+use roaring::RoaringBitmap;
+
+use super::Worker;
+use super::timetables::opening;
+use crate::outbox::Stored;
+use crate::outbox::check::Checked;
+use crate::outbox::submission::{Example, Submission};
+use crate::{Concern, Error, Preview, State, Tally, TextPreview, Traffic, Unmatched, sending};
+
+/// How many of a field's other values a preview names.
+const NAMED_VALUES: usize = 20;
+
+impl Worker {
+    pub fn preview(
+        &self,
+        draft: impl Into<Submission>,
+        traffic: &Traffic,
+    ) -> Result<Preview, Error> {
+        let submission = draft.into();
+        let earlier = self.checker().earlier(&submission)?;
+        let (repeat, is_edit) = (earlier.is_some(), submission.edits.is_some());
+        let checked = match earlier {
+            None => self.check(submission)?,
+            Some(alert) => Checked {
+                original: None,
+                outdated: None,
+                not_enrolled: 0,
+                examples: alert.all_texts().map(Example::from).collect(),
+                alert,
+            },
+        };
+        let (alert, examples) = (&checked.alert, &checked.examples);
+        let in_place = match &checked.original {
+            _ if is_edit => 0,
+            Some((_, it)) if it.state == State::Queued => it.unsaved.len(),
+            Some((_, it)) if it.state == State::Scheduled => alert.recipients.len(),
+            _ => 0,
+        };
+        let problems = self.problems(traffic);
+        let stopped = self.stopped_buckets(&problems, traffic);
+        let buckets = (alert.recipients.iter()).filter_map(|it| self.roster.bucket(it));
+        let delayed = buckets.filter(|it| stopped.contains(it)).count() as u64;
+        let is_going = delayed == 0
+            && problems
+                .iter()
+                .all(|it| it.kind.is_partial() && it.kind != Concern::SecondCopy);
+        let parts = alert.readers.split(&alert.recipients);
+        let first = alert.recipients.min().unwrap_or(u32::MAX);
+        let taken_in = alert.to.mix().map(|it| self.checker().taken_in(it));
+        let left_out = (taken_in.unwrap_or_default() & self.roster.enrolled()) - &alert.recipients;
+        let lengths = examples.iter().map(|it| it.longest.len());
+        Ok(Preview {
+            recipients: alert.recipients.len(),
+            not_enrolled: checked.not_enrolled,
+            left_out: left_out.len(),
+            text_bytes: lengths.max().unwrap_or(0),
+            estimated_ms: Some(self.estimate_ms(alert, &parts, examples)?).filter(|_| is_going),
+            sample: examples[alert.readers.text_of(first)].first.clone(),
+            texts: self.texts(alert, &parts, examples)?,
+            unmatched: self.unmatched(alert, left_out)?,
+            send_ms: alert.send_ms,
+            expires_ms: alert.expires_ms,
+            in_place,
+            delayed,
+            repeat,
+            queued: self.outbox.counts.queued,
+        })
+    }
+
+    fn texts(
+        &self,
+        alert: &Stored,
+        parts: &[RoaringBitmap],
+        examples: &[Example],
+    ) -> Result<Vec<TextPreview>, Error> {
+        let Some(texts) = &alert.texts else {
+            return Ok(Vec::new());
+        };
+        let preview = |(people, example): (&RoaringBitmap, &Example)| {
+            Ok(TextPreview {
+                recipients: people.len(),
+                values: self.tally(&texts.field, people)?,
+                sample: example.first.clone(),
+                text_bytes: example.longest.len(),
+            })
+        };
+        parts.iter().zip(examples).map(preview).collect()
+    }
+
+    /// What those whom each filter drops have instead, so that `Espanol` beside `Spanish` is seen.
+    fn unmatched(&self, alert: &Stored, left_out: RoaringBitmap) -> Result<Vec<Unmatched>, Error> {
+        let unnamed = left_out - alert.excepted.clone().unwrap_or_default();
+        let unmatched = |it: &crate::Filter| {
+            let dropped = &unnamed - self.roster.holders(&self.store, &it.field, &it.values)?;
+            Ok(Unmatched {
+                field: it.field.clone(),
+                values: self.tally(&it.field, &dropped)?,
+            })
+        };
+        alert.to.filters().iter().map(unmatched).collect()
+    }
+
+    fn tally(&self, field: &str, people: &RoaringBitmap) -> Result<Vec<Tally>, Error> {
+        self.roster.tally(&self.store, field, people, NAMED_VALUES)
+    }
+
+    fn estimate_ms(
+        &self,
+        alert: &Stored,
+        parts: &[RoaringBitmap],
+        examples: &[Example],
+    ) -> Result<u64, Error> {
+        let settings = self.settings();
+        let mut in_buckets = vec![0; settings.buckets.into()];
+        for (people, example) in parts.iter().zip(examples) {
+            let columns = sending::Columns::of(alert, example.longest.clone(), settings)?;
+            for (bucket, people) in self.roster.by_bucket(people) {
+                in_buckets[usize::from(bucket.0)] += columns.of_records(people.len());
+            }
+        }
+        let columns = in_buckets.into_iter().max().unwrap_or(0);
+        let lanes = self
+            .listing
+            .entry(self.clock.wall_ms())
+            .map_or(1, |entry| entry.lanes);
+        let lanes = lantern_sending::usable_lanes(self.dispatch.sender.directory(), lanes);
+        // Under a budget, the pace rises only once the claim has been counted.
+        let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
+        let rounds = delay + columns.div_ceil(lanes.into()) as u64;
+        let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
+        let window = match self.dispatch.sender.directory().selection() {
+            Selection::Committee => opening.least_window(alert.send_ms, round_ms),
+            Selection::Rota => 1,
+        };
+        Ok((rounds + u64::from(window) - 1) * round_ms)
+    }
+}
