@@ -25,6 +25,8 @@ export async function startDemo() {
   if (!organizer) throw new Error("the demo ended early");
   demo.stdout.resume();
   const root = dirname(organizer);
+  /** @type {import("node:child_process").ChildProcess[]} */
+  const phones = [];
   /** @param {string[]} args */
   const lantern = (...args) =>
     execFileSync(LANTERN, args, { cwd: root, env, encoding: "utf8", stdio: "pipe" }).trim();
@@ -40,6 +42,9 @@ export async function startDemo() {
     /** A new phone's reply code. @param {string} phone @param {string} invitation */
     join: (phone, invitation) =>
       lantern("member", "join", "--dir", phone, "--federation", "directories", invitation),
+    /** Runs a phone that has joined, until the demo stops. @param {string} phone */
+    run: (phone) =>
+      phones.push(spawn(LANTERN, ["member", "run", "--dir", phone], { cwd: root, stdio: "ignore" })),
     root,
     /** Restores a backup to a folder of its own, and runs it. @param {string} backup */
     async restore(backup) {
@@ -49,7 +54,10 @@ export async function startDemo() {
       await once(agent.stdout, "data");
       return { url: urlOf(join(root, "restored")), stop: () => agent.kill() && once(agent, "exit") };
     },
-    stop: () => demo.kill("SIGINT") && once(demo, "exit"),
+    stop() {
+      for (const phone of phones) phone.kill();
+      return demo.kill("SIGINT") && once(demo, "exit");
+    },
   };
 }
 

@@ -8,18 +8,23 @@
  *   opted_out: boolean, shares_phone_with: Named[], uid: string, version: string}} Listed
  * @typedef {{people: Listed[], next: number | null, total: number, found: number | null}} PeoplePage
  * @typedef {{name: string, people: number, enrolled: number}} Group
- * @typedef {"everyone" | {group: string} | {people: string[]} | {recipients_of: string}} Audience
+ * @typedef {"everyone" | {group: string} | {people: string[]} | {recipients_of: string} | {mix: Mix}} Audience
+ * @typedef {{everyone: boolean, groups: string[], people: string[], only: {field: string, values: string[]}[],
+ *   except_groups: string[], except_people: string[]}} Mix
+ * @typedef {{values: string[], text: string}} Variant
+ * @typedef {{field: string, variants: Variant[]}} Texts
+ * @typedef {{value: string, people: number}} Tally
  * @typedef {{to?: Audience, kind: string, text: string, merge: boolean, urgent: boolean, key?: string,
- *   send_ms: number | null, expires_ms: number | null, corrects: string | null}} Draft
+ *   send_ms: number | null, expires_ms: number | null, corrects: string | null, texts: Texts | null}} Draft
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
  *   corrected_by: string | null, expected_ms: number | null, slowed: boolean,
- *   sent_by: string | null, held: Affected | null,
+ *   sent_by: string | null, held: Affected | null, readers: number[], missing: string[],
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble
  * @typedef {{federation: string, organizer: {name: string} | null, people: number, enrolled: number,
  *   problems: Trouble[], warnings: Trouble[], needs_review: boolean, sending: "all" | "some" | "none",
- *   backup: {folder: string | null, last_ms: number | null},
+ *   backup: {folder: string | null, last_ms: number | null, error: string | null},
  *   outages: {from_ms: number, to_ms: number}[]}} Status
  */
 

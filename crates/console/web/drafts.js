@@ -90,7 +90,11 @@ export function forgetRefusals(test) {
 
 /** Whether it has words of her own, or a try whose answer was lost. @param {Written} written */
 const isWritten = ({ values, original, tried }) =>
-  Boolean(tried || (values.text?.trim() && values.text !== original?.text));
+  Boolean(
+    tried ||
+      (values.text?.trim() && values.text !== original?.text) ||
+      (values.texts && values.texts !== JSON.stringify(original?.texts)),
+  );
 
 export const unsent = () => Object.values(state.all).filter(isWritten);
 

@@ -3,7 +3,7 @@
 /** @import {Alert, Named} from "./api.js" */
 import { get, post } from "./api.js";
 import { $, act, coalesced, make, number, own, radioGroup } from "./dom.js";
-import { addressee } from "./sent.js";
+import { addressee, allTexts } from "./sent.js";
 import { showStatus } from "./status.js";
 import { time } from "./time.js";
 
@@ -20,8 +20,12 @@ let shown = "";
 /** @param {Alert} alert */
 async function alertChoice(alert) {
   const about = `To ${await addressee(alert.to, alert.recipients)}, due ${time(alert.send_ms)}`;
-  const text = make("span", { className: "message", dir: "auto" }, alert.text);
-  return radioGroup(`alert ${alert.alert}`, ALERT_CHOICES, make("span", { className: "hint" }, about), text);
+  return radioGroup(
+    `alert ${alert.alert}`,
+    ALERT_CHOICES,
+    make("span", { className: "hint" }, about),
+    ...allTexts(alert),
+  );
 }
 
 /** @param {string} id @param {HTMLElement[]} listed @param {number} total @param {Record<string, string>} choices */

@@ -1,6 +1,6 @@
 // The Send screen: a new alert, a correction, or a change to a scheduled alert.
 
-/** @import {Alert, Audience, Draft, Group, Listed, PeoplePage} from "./api.js" */
+/** @import {Alert, Audience, Draft, Group, Listed, PeoplePage, Tally} from "./api.js" */
 /** @import {Written} from "./drafts.js" */
 import { findAlert, get, Problem, post } from "./api.js";
 import {
@@ -18,11 +18,16 @@ import {
   smallButton,
 } from "./dom.js";
 import * as drafts from "./drafts.js";
+import { choicesOf, mix, offerMix, showMix } from "./mix.js";
+import { labelled, offerTexts, showTexts, texts } from "./texts.js";
 import { duration, moments, time, typed, zone } from "./time.js";
+import { allCounted } from "./values.js";
 
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
- *   estimated_ms: number | null, delayed: number, send_ms: number, in_place: number, repeat: boolean}} Preview
+ *   estimated_ms: number | null, delayed: number, send_ms: number, in_place: number, repeat: boolean,
+ *   left_out: number, unmatched: {field: string, values: Tally[]}[],
+ *   texts: {recipients: number, values: Tally[], sample: string}[]}} Preview
  */
 
 const MAX_TEXT_BYTES = 4096;
@@ -44,6 +49,9 @@ const [find, person, group] = [
 ];
 const [sendAt, expiresAt] = [$("input", "send-at"), $("input", "expires-at")];
 
+/** The text that she was last in. */
+let typedIn = text;
+
 /** What a draft still lacks. */
 class Unfinished extends Error {}
 
@@ -60,8 +68,13 @@ function audience({ purpose, original }) {
   if (to === "everyone") return "everyone";
   if (to === "group" && group.value) return { group: group.value };
   if (to === "person" && person.value) return { people: [person.value] };
+  const mixed = to === "mix" && mix();
+  if (mixed) return { mix: mixed };
   throw new Unfinished("Choose who it is for.");
 }
+
+/** @param {Audience | undefined} to */
+const mixOf = (to) => (typeof to === "object" && "mix" in to ? to.mix : null);
 
 /** The moment in a box, or null if it is empty.
  * @param {HTMLInputElement} box @param {string} label @param {number | null | undefined} before */
@@ -82,13 +95,17 @@ function draft(written) {
   const { purpose, original } = written;
   const to = audience(written);
   if (!text.value.trim()) throw new Unfinished("Write your message.");
+  const all = labelled({ text: text.value, texts: texts() });
+  const unwritten = all.find((it) => !it.text.trim());
+  if (unwritten) throw new Unfinished(`Write the text for ${unwritten.whom}, or remove it.`);
   const later = purpose !== "correct" && radios("when").value === "later";
   const send_ms = later ? moment(sendAt, "Send at", original?.send_ms) : null;
   if (later && !(Number(send_ms) > Date.now())) throw new Unfinished("Choose a time that is still to come.");
   if (expiresAt.validity.badInput || expiresAt.value) $("details", "send-more").open = true;
   const expires_ms = moment(expiresAt, "Stops mattering at", original?.expires_ms);
   // Braces that the original had as plain text stay so.
-  const merge = text.value.includes("{{") && !(original?.text.includes("{{") && !original.merge);
+  const hasBraces = (/** @type {{text: string}} */ it) => it.text.includes("{{");
+  const merge = all.some(hasBraces) && !(original && labelled(original).some(hasBraces) && !original.merge);
   const corrects = purpose === "correct" ? original?.alert : null;
   const [kind, urgent] = [radios("kind").value, $("input", "urgent").checked];
   // A change that gives no time keeps the old one.
@@ -97,6 +114,7 @@ function draft(written) {
     to,
     kind,
     text: text.value,
+    texts: texts(),
     merge,
     urgent,
     send_ms,
@@ -157,10 +175,15 @@ const showPreview = coalesced(form, async () => {
     const it = await preview(written, wanted);
     if (begun !== drafts.active()) return;
     showBytes(it.text_bytes);
-    showFacts(it.sample, [
+    showFacts(it.texts.length > 0 ? "" : it.sample, [
+      forgotten(written, wanted) && make("strong", {}, forgotten(written, wanted)),
       unseen ? make("strong", {}, news(unseen)) : false,
       make("strong", {}, `Goes to ${people(it.recipients)}.`),
       it.in_place > 0 && `For ${people(it.in_place)} still due the original, it goes in its place.`,
+      it.left_out > 0 && `Leaves out ${people(it.left_out)}, as you chose.`,
+      ...it.unmatched.map(
+        ({ field, values }) => values.length > 0 && `Left out by ${isolated(field)}: ${allCounted(values)}.`,
+      ),
       it.not_enrolled > 0 && `Leaves out ${people(it.not_enrolled)} not yet enrolled.`,
       timing(it),
       Boolean(wanted.send_ms && !wanted.corrects && radios("to").value !== "person") &&
@@ -169,11 +192,33 @@ const showPreview = coalesced(form, async () => {
       it.queued > 0 && "It may take longer, because other alerts of yours are waiting.",
       wanted.merge && it.recipients >= LARGE_AUDIENCE && "Without personal details it would go sooner.",
     ]);
+    showSamples(it, wanted);
   } catch (problem) {
     showFacts("", [problem instanceof Unfinished && problem.message]);
     if (!(problem instanceof Unfinished)) throw problem;
   }
 });
+
+/** @param {Preview} it @param {Draft} wanted */
+function showSamples(it, wanted) {
+  const labels = labelled(wanted);
+  const shown = it.texts.flatMap(({ recipients, values, sample }, index) => {
+    const theirs = index === it.texts.length - 1 && recipients > 0 ? `: ${allCounted(values)}` : "";
+    return [
+      make("p", { className: "hint" }, `${labels[index].whom} · ${people(recipients)}${theirs}`),
+      make("p", { className: "bubble message", dir: "auto" }, sample),
+    ];
+  });
+  $("div", "samples").replaceChildren(...shown);
+}
+
+/** A warning if she has changed some of an alert's texts and not others. @param {Written} written @param {Draft} wanted */
+function forgotten({ original }, wanted) {
+  const [before, now] = [original ? labelled(original) : [], labelled(wanted)];
+  const same = now.filter((it) => before.some(({ text }) => text === it.text));
+  const isSome = before.length > 1 && same.length > 0 && same.length < now.length;
+  return isSome ? `You have not changed the text for ${same.map((it) => it.whom).join("; ")}.` : "";
+}
 
 /** Leaves a complaint in view, which a new preview would clear. */
 const showEstimate = () => form.querySelector("[role=alert]:empty") && showPreview();
@@ -181,6 +226,7 @@ const showEstimate = () => form.querySelector("[role=alert]:empty") && showPrevi
 /** @param {string} message @param {(Node | string | false)[]} lines */
 function showFacts(message, lines) {
   [sample.textContent, sample.hidden] = [message, !message];
+  $("div", "samples").replaceChildren();
   facts.replaceChildren(...lines.flatMap((line) => (line ? [make("p", {}, line)] : [])));
   complain(form, "");
 }
@@ -199,6 +245,7 @@ function update() {
   $("label", "to-same").hidden = purpose !== "edit";
   $("div", "to-person").hidden = radios("to").value !== "person";
   $("label", "to-group").hidden = radios("to").value !== "group";
+  $("div", "to-mix").hidden = radios("to").value !== "mix";
   const later = radios("when").value === "later";
   $("div", "when-later").hidden = !later;
   $("button", "send").textContent = later ? (purpose === "edit" ? "Save changes" : "Schedule") : "Send";
@@ -236,6 +283,8 @@ function restore() {
     else radios(name).value = value;
   }
   $("details", "send-more").open = Boolean(values.urgent || values.expires_at);
+  showMix();
+  showTexts();
 }
 
 export async function loadDrafts() {
@@ -275,15 +324,18 @@ export const showSend = coalesced(form, async () => {
   offer(group, [["", "Choose…"], ...choices]);
   const buttons = [...new Set(["name", ...fields])].map((field) =>
     smallButton(field, "insert for each person", () => {
-      text.setRangeText(`{{${field}}}`, text.selectionStart, text.selectionEnd, "end");
-      text.focus();
-      update();
+      const box = typedIn.isConnected ? typedIn : text;
+      box.setRangeText(`{{${field}}}`, box.selectionStart, box.selectionEnd, "end");
+      box.focus();
+      box.dispatchEvent(new Event("input", { bubbles: true }));
     }),
   );
   $("fieldset", "merge-fields").replaceChildren(
     make("span", { className: "hint" }, "Insert their"),
     ...buttons,
   );
+  offerTexts(fields);
+  offerMix(groups, fields);
   if (person.value) update();
   else await showMatches();
 });
@@ -303,11 +355,14 @@ export function addressTo(recipient) {
 }
 
 /** @param {"correct" | "edit"} purpose @param {Alert} alert */
-export function rewrite(purpose, alert) {
+export async function rewrite(purpose, alert) {
   /** @param {string} name @param {number} ms */
   const at = (name, ms) => ({ [name]: typed(ms), [`${name}_which`]: String(ms - (ms % 60_000)) });
+  const mixed = mixOf(alert.to);
   drafts.turnTo(purpose, alert, {
     text: alert.text,
+    ...(alert.texts && { texts: JSON.stringify(alert.texts) }),
+    ...(purpose === "edit" && mixed && { mix: await choicesOf(mixed) }),
     kind: alert.kind,
     ...(alert.urgent && { urgent: "on" }),
     ...(Number(alert.expires_ms) > Date.now() && at("expires_at", Number(alert.expires_ms))),
@@ -343,7 +398,9 @@ async function send(written) {
   written.original = original;
   const wanted = draft(written);
   const it = await preview(written, wanted);
-  if (it.recipients >= LARGE_AUDIENCE || wanted.to === "everyone") {
+  const unchanged = written.purpose === "correct" && forgotten(written, wanted);
+  if (unchanged && !(await confirmed("Send it as it is?", unchanged, "Yes, as it is"))) return;
+  if (it.recipients >= LARGE_AUDIENCE || wanted.to === "everyone" || mixOf(wanted.to)?.everyone) {
     const warning = `${timing(it)} What has gone cannot be taken back.`;
     if (!(await confirmed(`Send to ${people(it.recipients)}?`, warning, "Yes, send"))) return;
   }
@@ -382,6 +439,9 @@ find.addEventListener("input", () => {
   showMatches();
 });
 form.addEventListener("input", update);
+form.addEventListener("focusin", ({ target }) => {
+  if (target instanceof HTMLTextAreaElement) typedIn = target;
+});
 // How long an alert takes depends on whether anything is going out.
 addEventListener(
   "connectionchange",

@@ -16,7 +16,9 @@ import {
   smallButton,
 } from "./dom.js";
 import { forgetRefusals, refusals } from "./drafts.js";
+import { inWords } from "./mix.js";
 import { dropErased, rewrite } from "./send.js";
+import { labelled } from "./texts.js";
 import { time } from "./time.js";
 
 const PAGE = 20;
@@ -56,6 +58,7 @@ function isCorrectable({ state, saved, unsure }, later) {
 /** @param {Audience} to @param {number} recipients */
 export async function addressee(to, recipients) {
   if (to === "everyone") return "everyone";
+  if ("mix" in to) return inWords(to.mix);
   if ("group" in to) return `the group ${isolated(to.group)}`;
   if ("recipients_of" in to || to.people.length === 0) return people(recipients);
   const first = isolated((await findPerson(to.people[0]))?.person.name || to.people[0]);
@@ -121,6 +124,23 @@ function reference(words, other) {
   return make("p", { className: "hint quoted" }, `${words} ${what}`);
 }
 
+/** @param {Alert} alert */
+export const allTexts = (alert) =>
+  labelled(alert).flatMap(({ whom, text }, index) => [
+    ...(alert.texts
+      ? [make("span", { className: "hint" }, `${whom} · ${people(alert.readers[index])}`)]
+      : []),
+    make("span", { className: "message", dir: "auto" }, text),
+  ]);
+
+/** @param {Alert} alert */
+function missing({ missing, state }) {
+  const gone = missing.map(isolated).join(" or ");
+  const words =
+    state === "scheduled" ? `Nobody has ${gone} any more. Edit it.` : `When it went, nobody had ${gone}.`;
+  return make("p", { className: "warning" }, words);
+}
+
 /** @param {NonNullable<Alert["held"]>} held */
 function heldTexts({ count, first }) {
   const why = `Held for ${people(count)}. It goes by itself once you fill in what is missing, under People.`;
@@ -141,6 +161,8 @@ async function card(alert, quoted) {
   const what = alert.corrects ? "Correction" : `${alert.kind[0].toUpperCase()}${alert.kind.slice(1)} alert`;
   const title = `${what} to ${await addressee(alert.to, alert.recipients)}`;
   const element = frame(STATES[alert.state], title, when(alert), alert.text);
+  if (alert.texts) element.lastElementChild?.replaceWith(...allTexts(alert));
+  if (alert.missing.length > 0) element.append(missing(alert));
   if (alert.corrects) element.append(reference("Corrects the alert", quoted[0]));
   if (alert.corrected_by) element.append(reference("Corrected by the alert", quoted[1]));
   if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
