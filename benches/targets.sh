@@ -20,6 +20,10 @@ returning="--after 40 --reconnect-percent 33 --offline-for 60 --faults-at 59 --k
 rows=(
     "groups          | $groups |"
     "lists           | citywide --probes 100 | --cold"
+    "two-groups      | $groups --two-groups-less 3 |"
+    "two-groups-cold | $groups --two-groups-less 3 | --cold"
+    "languages       | $groups --translated-percent 30 --probes-over 90 |"
+    "languages-cold  | $groups --translated-percent 30 --probes-over 90 | --cold"
     "one             | $one |"
     "one-cold        | $one | --cold"
     "merged          | citywide --merge --probes 100 --probes-over 120 | --cold"

@@ -136,7 +136,8 @@ fn read_deliveries(workload: &Workload, result: &Path, record: &mut Record) -> R
         let recipient = |&member: &Id| {
             let row = reported.get(&(Some(index), member)).copied();
             let (outcome, bucket) = row.unwrap_or((Outcome::Unanswered, None));
-            let merged = send.merge.then(|| workload.text_for(send, member));
+            let varies = send.merge || !send.translations.is_empty();
+            let merged = varies.then(|| workload.text_for(send, member));
             Recipient {
                 merged_sha256: merged.map(|text| sha256(text.as_bytes())),
                 ..Recipient::new(member, bucket, outcome)

@@ -22,6 +22,9 @@ pub use recipe::{Recipe, RecipeError};
 /// An organizer's or a member's number. Wide enough for any signed or unsigned 64-bit id.
 pub type Id = i128;
 
+/// The field by which a send's translations go.
+pub const LANGUAGE: &str = "language";
+
 /// The latest time that an event may have: a year, which no clock arithmetic overflows.
 const MAX_AT_MS: f64 = 365.0 * 86_400_000.0;
 
@@ -61,6 +64,12 @@ pub struct Send {
     /// Whether each `{{NAME}}` is filled in from the recipient's fields.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub merge: bool,
+    /// The standing groups that it is addressed to. Their members who are not in `to` are left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+    /// In place of `text`, for those whose [`LANGUAGE`] field has exactly one of these values.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub translations: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -175,7 +184,8 @@ impl Workload {
     /// What a recipient's phone must show. A value is never searched for placeholders itself.
     pub fn text_for(&self, send: &Send, member: Id) -> String {
         let fields = self.fields.get(&(send.organizer, member));
-        let (mut text, mut rest) = (String::new(), send.text.as_str());
+        let hers = fields.and_then(|it| send.translations.get(it.get(LANGUAGE)?));
+        let (mut text, mut rest) = (String::new(), hers.unwrap_or(&send.text).as_str());
         while send.merge
             && let Some((before, after)) = rest.split_once("{{")
             && let Some((name, after)) = after.split_once("}}")

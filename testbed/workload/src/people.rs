@@ -1,13 +1,15 @@
 //! What a recipe adds to the rosters: standing groups, fields to merge, and a day's changes.
 
-use rand::seq::{IndexedRandom, SliceRandom, index};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom, index};
 use rand::{Rng, RngExt, distr::SampleString};
 
-use super::{Change, ChangeKind, Fields, Id, Workload, sort_distinct};
+use super::{Change, ChangeKind, Fields, Id, LANGUAGE, Workload, sort_distinct};
 
 /// What a merged text begins and ends with.
 pub(crate) const GREETING: &str = "{{name}}, flat {{flat}}: ";
 pub(crate) const CLOSING: &str = " Your code: {{code}}";
+
+pub(crate) const LANGUAGES: [&str; 2] = ["first", "second"];
 
 const GIVEN_NAMES: &str = "Ada Bashir Chen Dolores Émile Fatima Grzegorz Hana Ibrahim Jun \
     Kwame Ludmila María-José Nnamdi Olena Priya 秀英 Дмитрий محمد अनीता";
@@ -31,6 +33,44 @@ impl Workload {
             groups.shuffle(rng);
             let named = (0..).map(|number: u32| number.to_string()).zip(groups);
             self.groups.insert(organizer, named.collect());
+        }
+    }
+
+    /// Each group that one of the first `surge` sends goes to becomes two, which share a tenth of it.
+    /// Others of the roster join them, and are left out of the send.
+    pub(crate) fn split_groups(&mut self, surge: usize, left_out: usize, rng: &mut impl Rng) {
+        for number in 0..surge {
+            let send = &self.sends[number];
+            let mut members = self.recipients(send).to_vec();
+            let roster = self.roster(send.organizer).iter().copied();
+            let others = roster.filter(|it| members.binary_search(it).is_err());
+            let others = others.sample(rng, left_out);
+            let groups = self.groups.entry(send.organizer).or_default();
+            let Some((name, _)) = groups.extract_if(.., |_, it| *it == members).next() else {
+                continue;
+            };
+            members.extend(others);
+            members.shuffle(rng);
+            let own = members.len() * 9 / 20;
+            for (suffix, half) in [
+                ("a", &members[own..]),
+                ("b", &members[..members.len() - own]),
+            ] {
+                let (name, mut half) = (format!("{name}{suffix}"), half.to_vec());
+                sort_distinct(&mut half);
+                groups.insert(name.clone(), half);
+                self.sends[number].groups.push(name);
+            }
+        }
+    }
+
+    pub(crate) fn add_languages(&mut self, second_percent: u8, rng: &mut impl Rng) {
+        for (&organizer, roster) in &self.rosters {
+            for &member in roster {
+                let hers = LANGUAGES[usize::from(rng.random_ratio(second_percent.into(), 100))];
+                let fields = self.fields.entry((organizer, member)).or_default();
+                fields.insert(LANGUAGE.into(), hers.into());
+            }
         }
     }
 

@@ -60,6 +60,12 @@ pub struct Recipe {
     /// Split each roster into standing groups, one of which its organizer's first send goes to.
     #[arg(long)]
     pub groups: bool,
+    /// With --groups, send to the same people as two groups that overlap, less this many others.
+    #[arg(long, value_name = "PEOPLE", requires = "groups")]
+    pub two_groups_less: Option<u16>,
+    /// This percentage of members read a second language, and get a text of their own.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub translated_percent: u8,
     /// Merge a name, a flat and a random code into every text but the probes'.
     #[arg(long)]
     pub merge: bool,

@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom, index};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::people::{CLOSING, GREETING};
+use super::people::{CLOSING, GREETING, LANGUAGES};
 use super::recipe::{Recipe, Senders, Shape, apportion};
 use super::{
     Fault, FaultKind, Id, Kind, PhoneEvent, PhoneState, Recipients, Send, Workload, sort_distinct,
@@ -147,6 +147,8 @@ impl Writer<'_> {
             urgent,
             text: self.recipe.texts.write(bytes, &mut self.rng),
             merge: false,
+            groups: Vec::new(),
+            translations: Default::default(),
         });
     }
 
@@ -202,6 +204,9 @@ impl Writer<'_> {
         if recipe.groups {
             self.workload.add_groups(&mut self.rng);
         }
+        if let Some(left_out) = recipe.two_groups_less {
+            (self.workload).split_groups(surge, left_out.into(), &mut self.rng);
+        }
         if let Some(later) = recipe.correction {
             let (at_ms, roster) = (u64::from(later) * 1000, self.workload.roster(0).to_vec());
             self.add_send(at_ms, 0, roster, true, &recipe.text_bytes);
@@ -223,9 +228,16 @@ impl Writer<'_> {
             let body = &send.text[..send.text.floor_char_boundary(room)];
             (send.text, send.merge) = ([GREETING, body, CLOSING].concat(), true);
         }
+        for send in sends.iter_mut().filter(|_| recipe.translated_percent > 0) {
+            let text = recipe.texts.write(send.text.len(), &mut self.rng);
+            send.translations.insert(LANGUAGES[1].into(), text);
+        }
         sends.extend(probes);
         sends.iter_mut().for_each(|send| send.at_ms += after_ms);
         self.workload.add_fields(&mut self.rng);
+        if recipe.translated_percent > 0 {
+            (self.workload).add_languages(recipe.translated_percent, &mut self.rng);
+        }
         let (share, unused) = (recipe.churn_percent / 100.0, recipe.members.into());
         self.workload.add_changes(share, unused, &mut self.rng);
         if recipe.away_percent > 0 {

@@ -1,11 +1,11 @@
 //! One organizer's part of a workload, in her agent's terms.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
-use lantern_agent::{Agent, Audience, Draft, Enrolment, Person};
+use lantern_agent::{Agent, Audience, Draft, Enrolment, Mix, Person, Texts, Variant};
 use lantern_notification::Kind;
-use lantern_workload::{Change, ChangeKind, Id, Recipients, Send, Workload};
+use lantern_workload::{Change, ChangeKind, Id, LANGUAGE, Recipients, Send, Workload};
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
@@ -115,6 +115,7 @@ pub fn draft(workload: &Workload, send: &Send) -> Draft {
     let group = groups.find(|(_, members)| *members == workload.recipients(send));
     Draft {
         to: match (&send.to, group) {
+            _ if !send.groups.is_empty() => Audience::Mix(Box::new(mix(workload, send))),
             (Recipients::All, _) => Audience::Everyone,
             (_, Some((name, _))) => Audience::Group(group_name(name)),
             _ => Audience::People(workload.audience(send).map(|id| id.to_string()).collect()),
@@ -126,7 +127,32 @@ pub fn draft(workload: &Workload, send: &Send) -> Draft {
         },
         urgent: send.urgent,
         text: send.text.clone(),
+        texts: (!send.translations.is_empty()).then(|| Texts {
+            field: LANGUAGE.into(),
+            variants: send.translations.iter().map(variant).collect(),
+        }),
         merge: send.merge,
         ..Draft::default()
+    }
+}
+
+/// Exactly its recipients, whoever is in its groups.
+fn mix(workload: &Workload, send: &Send) -> Mix {
+    let all = workload.groups.get(&send.organizer).into_iter().flatten();
+    let groups = Vec::from_iter(all.filter(|it| send.groups.contains(it.0) && !it.1.is_empty()));
+    let members = BTreeSet::from_iter(groups.iter().flat_map(|it| it.1).copied());
+    let wanted = BTreeSet::from_iter(workload.audience(send));
+    Mix {
+        groups: groups.iter().map(|it| group_name(it.0)).collect(),
+        people: wanted.difference(&members).map(Id::to_string).collect(),
+        except_people: members.difference(&wanted).map(Id::to_string).collect(),
+        ..Mix::default()
+    }
+}
+
+fn variant((language, text): (&String, &String)) -> Variant {
+    Variant {
+        values: vec![language.clone()],
+        text: text.clone(),
     }
 }

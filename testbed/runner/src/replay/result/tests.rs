@@ -36,6 +36,8 @@ fn stage() -> Stage {
         urgent: false,
         text: "hello".into(),
         merge: false,
+        groups: Vec::new(),
+        translations: Default::default(),
     };
     Stage {
         workload: Workload {
