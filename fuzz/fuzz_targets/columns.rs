@@ -10,7 +10,7 @@ use rand::SeedableRng;
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let (words, noise) = input;
-    let column_bytes = FEDERATION.directory.settings.column_bytes.into();
+    let layout = Layout::of(&FEDERATION.directory.settings);
     let (member, device) = (
         MemberKey::from_seed([1; 32]),
         SigningKey::from_bytes(&[2; 32]),
@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         corrects: None,
         text,
     };
-    let mut packer = Packer::new(Arc::new(device), column_bytes);
+    let mut packer = Packer::new(Arc::new(device), layout);
     packer.push(
         &Alert::new(content.clone()).unwrap(),
         Priority::Bulk,
@@ -44,12 +44,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     page.iter_mut()
         .zip(noise)
         .for_each(|(byte, noise)| *byte ^= noise);
-    let page = Columns::new(
-        0,
-        0,
-        Layout::of(&FEDERATION.directory.settings),
-        page.into(),
-    );
+    let page = Columns::new(0, 0, layout, page.into());
     for verified in Contact::new(pair).scan(&member, &public, &page, &[]) {
         assert_eq!(*verified.content(), content);
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use lantern_protocol::{
     Directory, LastContact, OrganizerEntry, OrganizerId, Pass, PublicKey, RelayId, Release,
-    Selection, sizing,
+    Selection,
 };
 use serde::Serialize;
 
@@ -100,7 +100,7 @@ fn problem(
         Some("her agent is off, or cannot reach the relays")
     } else if contact.release.map(series) < relays.max().map(series) {
         Some("her agent runs an older release than the relays")
-    } else if directory.settings.record_format != sizing::FORMAT {
+    } else if directory.settings.record_format == lantern_protocol::RecordFormat::Long {
         Some("her agent holds its alerts until you run `lantern fed upgrade`")
     } else if are_rounds_held && !offers {
         Some("her agent is linked, but makes no offers; `lantern org status` tells her why")

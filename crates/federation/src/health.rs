@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use lantern_feed::load;
 use lantern_protocol::committee::SEATS;
-use lantern_protocol::{Directory, RelayId, Selection, Shard, sizing};
+use lantern_protocol::{Directory, RelayId, Selection, Shard};
 use serde::Serialize;
 
 use crate::contact::{self, OrganizerHealth};
@@ -95,7 +95,8 @@ impl Health {
         let ask = |pass| contact::organizers(&survey, network, &pass, are_rounds_held);
         health.organizers = folder.pass().and_then(ask);
         let directory = survey.in_force();
-        health.has_old_records = directory.settings.record_format != sizing::FORMAT;
+        health.has_old_records =
+            directory.settings.record_format == lantern_protocol::RecordFormat::Long;
         health.cannot_send = match &health.organizers {
             Some(organizers) => organizers.iter().filter(|it| it.problem.is_some()).count(),
             None => {

@@ -3,12 +3,15 @@
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::segment::Shape;
-use crate::{Error, MAX_TEXT_BYTES, layout, merge, text};
+use crate::error::Error;
+use crate::fields;
+use crate::layout::Layout;
+use crate::room::Packing;
+use crate::text::{self, MAX_TEXT_BYTES};
 
 /// Times travel as 48 bits of milliseconds, which lasts until the year 10889.
 const TIME_BYTES: usize = 6;
@@ -97,9 +100,17 @@ pub struct Content {
 pub struct Alert {
     id: AlertId,
     pub(crate) sent_ms: u64,
-    pub(crate) message: Arc<[u8]>,
+    message: Arc<Message>,
     /// For a merged text, what each recipient's fields are padded to. Otherwise zero.
     pub(crate) field_bytes: usize,
+}
+
+struct Message {
+    /// All that comes before the text, but for the number of its coding.
+    header: Vec<u8>,
+    text: Vec<u8>,
+    /// For formats 2 and 3, which have different codings.
+    coded: [OnceLock<Vec<u8>>; 2],
 }
 
 impl Alert {
@@ -116,9 +127,8 @@ impl Alert {
         if text.len() > MAX_TEXT_BYTES {
             return Err(Error::TextTooLong(text.len()));
         }
-        let (coding, text) = text::compress(text);
         let urgent = u8::from(content.urgent) * URGENT;
-        let mut message = vec![urgent | coding << CODING_SHIFT | content.kind as u8];
+        let mut message = vec![urgent | content.kind as u8];
         if let Some(notice) = content.notice {
             message[0] |= KIND_BITS;
             message.push((notice as u8) << NOTICE_SHIFT | content.kind as u8);
@@ -133,11 +143,14 @@ impl Alert {
             message[0] |= CORRECTS;
             message.extend(corrected.0.to_be_bytes());
         }
-        message.extend(text);
         Ok(Self {
             id: content.id,
             sent_ms: content.sent_ms,
-            message: message.into(),
+            message: Arc::new(Message {
+                header: message,
+                text: text.into(),
+                coded: Default::default(),
+            }),
             field_bytes,
         })
     }
@@ -147,9 +160,28 @@ impl Alert {
     }
 
     /// About how many columns the alert takes in a bucket that holds `recipients` of its recipients.
-    pub fn estimated_columns(&self, recipients: usize, column_bytes: usize) -> usize {
-        let whole = Shape::whole(self.message.len(), self.field_bytes);
-        layout::columns(whole, recipients, column_bytes)
+    pub fn estimated_columns(&self, recipients: usize, layout: Layout) -> usize {
+        let packing = Packing::new(layout, self.field_bytes, true);
+        packing.columns(packing.whole(self.message(layout).len()), 0, recipients)
+    }
+
+    pub(crate) fn message(&self, layout: Layout) -> &[u8] {
+        let Message {
+            header,
+            text,
+            coded,
+        } = &*self.message;
+        coded[usize::from(layout.has_bundles())].get_or_init(|| {
+            let (coding, text) = text::compress(text, layout.format);
+            let mut message = [&header[..], &text].concat();
+            message[0] |= coding << CODING_SHIFT;
+            message
+        })
+    }
+
+    /// The same for all its clones, and for no other alert that is alive.
+    pub(crate) fn address(&self) -> usize {
+        Arc::as_ptr(&self.message).addr()
     }
 }
 
@@ -208,7 +240,7 @@ impl Content {
         let corrects = number(flags & CORRECTS != 0, ID_BYTES)?.map(AlertId);
         let mut text = text::decompress((flags & !URGENT) >> CODING_SHIFT, rest)?;
         if let Some(fields) = fields {
-            text = merge::fill(&text, fields)?;
+            text = fields::fill(&text, fields)?;
         }
         Some(Self {
             id,

@@ -9,10 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::open::Vouched;
 use crate::pair::{Day, DayKey};
+use crate::proof::COHORT_MEMBERS;
 use crate::symmetric::{Secret, hash};
 
-/// The most members of a cohort. Its record encodes this many pseudonyms, whatever its size.
-pub const COHORT_MEMBERS: usize = 64;
 /// A phone drops a key this many days after the day on which it came.
 pub const KEY_DAYS: u16 = 32;
 /// The most keys that a phone holds for one enrolment.
@@ -122,7 +121,17 @@ impl HeldKeys {
             count += usize::from(held.key.label == label);
             held.key.label != label || count <= KEYS_FOR_EACH_LABEL
         });
-        self.0.truncate(MAX_HELD_KEYS);
+        if self.0.len() > MAX_HELD_KEYS {
+            self.0.remove(self.least_useful());
+        }
+    }
+
+    /// The oldest key that a newer one of its audience outdates, or else the oldest.
+    fn least_useful(&self) -> usize {
+        let label = |index: usize| self.0[index].key.label;
+        let is_outdated = |&index: &usize| (0..index).any(|newer| label(newer) == label(index));
+        let last = self.0.len() - 1;
+        (0..=last).rfind(is_outdated).unwrap_or(last)
     }
 
     pub fn forget_before(&mut self, time_ms: u64) {

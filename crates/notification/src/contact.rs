@@ -9,15 +9,12 @@ use crate::cohort::{HeldKey, HeldKeys};
 use crate::open::{self, Holder};
 use crate::opened::Opened;
 use crate::pair::Day;
-use crate::pending::Pending;
-use crate::{Columns, LOOKBACK_PAGES, MemberKey, Pair, Starts, Verified, long};
+use crate::pending::{LOOKBACK_PAGES, MAX_PENDING, Pending};
+use crate::unvouched::{Bundle, Unvouched};
+use crate::want::{PartOdds, Want};
+use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle, long};
 
 mod stored;
-
-/// An honest packer finishes alerts in order and leaves few records waiting. Only the organizer
-/// can fill this, and that costs none but its own oldest notification. So could replays of as many
-/// records from earlier that day, if the phone has restarted since it opened them.
-pub(crate) const MAX_PENDING: usize = 256;
 
 /// Holds the pair, cohorts' keys and the records that wait for their text. Store it together with
 /// the cursor.
@@ -26,33 +23,10 @@ pub struct Contact {
     pair: Pair,
     cohorts: HeldKeys,
     pending: Vec<Pending>,
+    unvouched: Unvouched,
     pub(crate) long: long::Waiting,
     keys: Option<Keys>,
     opened: Opened,
-}
-
-/// What a column's digest suggests that it holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Want {
-    /// The member's tag is in this slot. A lone alert is in slot 0, and a match by chance in any.
-    Record { slot: usize },
-    /// Text for a record of her own that waits.
-    Part(PartOdds),
-    /// A cohort's tag, or text for a cohort's record. Any member of the cohort can forge the mark,
-    /// and her own record follows, so it may be skipped.
-    Cohort,
-}
-
-/// How likely a column is to hold a part of a message, the likeliest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum PartOdds {
-    /// A segment's header lies in the digest, and it has data. In format 2 it always does.
-    Sure,
-    /// The header lies past the digest.
-    Unknown,
-    /// As `Unknown`, but records leave no room for more than a link, or the pointer is one that
-    /// only chance would write.
-    Remote,
 }
 
 /// Derived once for a day and a device.
@@ -69,6 +43,7 @@ impl Contact {
             pair,
             cohorts: HeldKeys::default(),
             pending: Vec::new(),
+            unvouched: Unvouched::default(),
             long: long::Waiting::default(),
             keys: None,
             opened: Opened::default(),
@@ -79,9 +54,11 @@ impl Contact {
         &self.pair
     }
 
-    /// How many of her own records wait for their text.
+    /// How many of her own records wait for their text or their voucher.
     pub fn pending(&self) -> usize {
-        self.long.0.len() + self.pending.iter().filter(|it| !it.of_cohort).count()
+        self.long.0.len()
+            + self.unvouched.len()
+            + self.pending.iter().filter(|it| !it.of_cohort).count()
     }
 
     /// How many cohorts' keys she holds.
@@ -97,6 +74,7 @@ impl Contact {
         self.cohorts.forget_before(time_ms);
         self.pending.retain(|it| it.day.patience() >= today);
         self.long.0.retain(|it| it.day.patience() >= today);
+        self.unvouched.forget_before(today);
         self.keys.take_if(|keys| keys.day < today);
         self.opened.forget_before(self.pair.ratchet.day);
     }
@@ -133,16 +111,20 @@ impl Contact {
             matches.map(move |(index, slot)| (holder, page.column(index), slot))
         });
         if !page.is_short() {
-            let note = |column: &[u8], slot| self.opened.note(column, slot, day, number);
+            let note =
+                |column: &[u8], slot| self.opened.note(page.layout, column, slot, day, number);
             return self.long.scan(&keys.holders[0], device, day, window, note);
         }
-        let mut found = Vec::new();
+        let (mut found, mut bundles) = (Vec::new(), Vec::new());
         for (holder, column, slot) in matches {
-            if !self.opened.is_replay(column, slot, number)
-                && let Some(vouched) = open::record(holder, device, column, slot)
+            if !self.opened.is_replay(page.layout, column, slot, number)
+                && let Some(vouched) = open::record(holder, device, page.layout, column, slot)
             {
-                self.opened.note(column, slot, day, number);
+                self.opened.note(page.layout, column, slot, day, number);
                 found.push((vouched, holder.position.is_some()));
+            } else if page.layout.has_bundles() && holder.position.is_none() {
+                let claimed = bundle::open(&holder.key, column, slot).zip(column.first_chunk());
+                bundles.extend(claimed.map(|(it, salt)| Bundle::new(it, *salt, slot, day, number)));
             }
         }
         for pending in &mut self.pending {
@@ -160,7 +142,34 @@ impl Contact {
                 self.hold(pending);
             }
         }
+        self.scan_bundles(bundles, device, page, window);
         self.finish(page.time_ms())
+    }
+
+    /// Joins vouchers in `page` to bundles that wait, and its `new` bundles to vouchers in `window`.
+    fn scan_bundles<'a>(
+        &mut self,
+        new: Vec<Bundle>,
+        device: &VerifyingKey,
+        page: &Columns,
+        window: impl Iterator<Item = &'a Columns> + Clone,
+    ) {
+        let mut whole = self.unvouched.take_vouched(device, page);
+        for bundle in new
+            .into_iter()
+            .filter(|it| !self.opened.is_bundle_replay(it))
+        {
+            match window.clone().find_map(|page| bundle.vouched(device, page)) {
+                Some(vouched) => whole.push((bundle, vouched)),
+                None => self.unvouched.hold(bundle),
+            }
+        }
+        for (bundle, vouched) in whole {
+            self.opened.note_bundle(&bundle);
+            let mut pending = Pending::new(vouched, false, bundle.day, page.number());
+            pending.search(device, window.clone());
+            self.hold(pending);
+        }
     }
 
     fn hold(&mut self, pending: Pending) {
@@ -204,7 +213,7 @@ impl Contact {
             device,
             page.time_ms,
         );
-        let is_short = page.layout.format == RecordFormat::Short;
+        let is_short = page.layout.format != RecordFormat::Long;
         let is_new = |&(index, slot): &(usize, usize)| {
             !(self.opened).may_be_replay(page.start(index), slot, page.number)
         };
@@ -226,6 +235,7 @@ impl Contact {
             wants.extend(self.long.wants(page));
             return wants;
         }
+        wants.extend((self.unvouched.wants(page)).map(|index| (index, Want::Part(PartOdds::Sure))));
         let waiting = self
             .pending
             .iter()

@@ -9,11 +9,13 @@
 //! docs/notifications.md specifies every byte. No relay may link this crate.
 
 mod alert;
+mod bundle;
 mod code;
 mod cohort;
 mod contact;
 mod draft;
 mod error;
+mod fields;
 mod group;
 mod invitation;
 mod layout;
@@ -27,6 +29,7 @@ mod packer;
 mod pair;
 mod pending;
 mod proof;
+mod room;
 mod seal;
 mod segment;
 mod symmetric;
@@ -34,22 +37,27 @@ mod tags;
 #[cfg(test)]
 mod tests;
 mod text;
+mod unvouched;
 mod verified;
+mod want;
 
 pub use alert::{Alert, AlertId, Content, Kind, Notice};
 pub use code::{Code, Found, find_codes};
-pub use cohort::{COHORT_MEMBERS, CohortKey, KEY_DAYS, MAX_HELD_KEYS};
-pub use contact::{Contact, PartOdds, Want};
+pub use cohort::{CohortKey, KEY_DAYS, MAX_HELD_KEYS};
+pub use contact::Contact;
 pub use draft::{Draft, DraftId, Priority, Role};
 pub use error::Error;
+pub use fields::{Fields, MAX_FIELDS};
 pub use invitation::{Invitation, InvitationSecret, Reply};
 pub use layout::Layout;
 pub use leave::Leave;
 pub use member::MemberKey;
-pub use merge::{Fields, MAX_FIELDS, Piece};
+pub use merge::Piece;
 pub use packer::Packer;
 pub use pair::{Pair, RATCHET_MS};
 pub use pending::LOOKBACK_PAGES;
+pub use proof::COHORT_MEMBERS;
 pub use tags::{Columns, Starts};
 pub use text::MAX_TEXT_BYTES;
 pub use verified::Verified;
+pub use want::{PartOdds, Want};

@@ -2,10 +2,10 @@
 
 use ed25519_dalek::VerifyingKey;
 
-use crate::layout::{SALT_BYTES, record_range, slot_offset};
+use crate::layout::{Layout, SALT_BYTES, record_range, slot_offset};
 use crate::pair::DayKey;
-use crate::proof::{self, Pad, Response, Statement};
-use crate::segment::{Name, Segment, Signed};
+use crate::proof::{self, Pad, Statement};
+use crate::segment::{Name, Response, Segment, Signed};
 use crate::symmetric::{Secret, mask, xor};
 use crate::verified::Key;
 
@@ -55,15 +55,16 @@ impl Holder {
 pub(crate) fn record(
     holder: &Holder,
     device: &VerifyingKey,
+    layout: Layout,
     column: &[u8],
     slot: usize,
 ) -> Option<Vouched> {
     let salt = column.first_chunk()?;
     let pad: Pad = holder.key.derive("record", salt, slot);
     // Taking the name off this record gives `pad` back, so the proof always covers it.
-    let name = unmask_record(column, slot, &pad)?;
+    let name = unmask_record(layout, column, slot, &pad)?;
     let plain = unmask(&name, column)?;
-    let own = |offset| match Segment::read(&plain, offset)? {
+    let own = |offset| match Segment::read(layout, &plain, offset)? {
         Segment::Signed(segment, response) if segment.slots.contains(&slot) => {
             let of_cohort = slot - segment.slots.start < segment.cohorts;
             (of_cohort == holder.position.is_some()).then_some((segment, response))
@@ -73,12 +74,12 @@ pub(crate) fn record(
     let mut candidates = (slot_offset(slot + 1)..plain.len())
         .filter_map(own)
         .take(MAX_CANDIDATES);
-    let (segment, _) =
-        candidates.find(|(it, response)| is_proved(device, column, &name, it, *response))?;
+    let (segment, _) = candidates
+        .find(|(it, response)| is_proved(device, layout, column, &name, it, *response))?;
     let position = usize::from(holder.position.unwrap_or(0));
     let fields = segment.fields_of(slot).map(|fields| {
         let mut fields = fields.to_vec();
-        mask(&holder.key.derive("fields", salt, slot), salt, &mut fields);
+        holder.key.mask_fields(salt, slot, &mut fields);
         fields
     });
     Some(Vouched {
@@ -98,10 +99,11 @@ pub(crate) fn part(
     key: &Name,
     wanted: &Name,
     device: &VerifyingKey,
+    layout: Layout,
     column: &[u8],
     slot: usize,
 ) -> Option<Part> {
-    match Segment::read(&unmask(key, column)?, slot_offset(slot))? {
+    match Segment::read(layout, &unmask(key, column)?, slot_offset(slot))? {
         Segment::Tail(tail) => (tail.name() == *wanted).then(|| Part {
             next: tail.linked.then(|| tail.link.clone()),
             data: tail.data,
@@ -109,11 +111,13 @@ pub(crate) fn part(
         }),
         Segment::Signed(segment, response) => {
             let named = key == wanted && !segment.data.is_empty();
-            (named && is_proved(device, column, wanted, &segment, response)).then_some(Part {
-                data: segment.data,
-                next: segment.link,
-                rekeys: true,
-            })
+            (named && is_proved(device, layout, column, wanted, &segment, response)).then_some(
+                Part {
+                    data: segment.data,
+                    next: segment.link,
+                    rekeys: true,
+                },
+            )
         }
     }
 }
@@ -125,6 +129,7 @@ pub(crate) fn may_hold_part(key: &Name, digest: &[u8], slot: usize) -> bool {
 
 fn is_proved(
     device: &VerifyingKey,
+    layout: Layout,
     column: &[u8],
     name: &Name,
     segment: &Signed,
@@ -133,7 +138,7 @@ fn is_proved(
     let pads = segment
         .slots
         .clone()
-        .map(|slot| unmask_record(column, slot, name));
+        .map(|slot| unmask_record(layout, column, slot, name));
     let found = column.first_chunk().zip(pads.collect::<Option<Vec<_>>>());
     found.is_some_and(|(salt, pads)| {
         Statement {
@@ -145,10 +150,15 @@ fn is_proved(
     })
 }
 
-/// A record is a pad XOR a name, so either gives the other.
-pub(crate) fn unmask_record(column: &[u8], slot: usize, with: &Secret<16>) -> Option<Secret<16>> {
+/// A record is a pad XOR a name, so either gives the other. Where there is no record, they are equal.
+pub(crate) fn unmask_record(
+    layout: Layout,
+    column: &[u8],
+    slot: usize,
+    with: &Secret<16>,
+) -> Option<Secret<16>> {
     let mut other = with.clone();
-    xor(&mut other.0, &column[record_range(column.len(), slot)?]);
+    xor(&mut other.0, &column[record_range(layout, slot)?]);
     Some(other)
 }
 

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 
 use crate::Starts;
-use crate::layout::record_range;
+use crate::layout::{Layout, record_range};
 use crate::pair::Day;
 use crate::symmetric::Salt;
+use crate::unvouched::Bundle;
 
 /// By salt, slot and the record's bytes, which are bound to all that its proof covers. Each has the
 /// day and the first page in which it opened.
@@ -19,16 +20,23 @@ pub(crate) struct Opened(BTreeMap<Record, (Day, u64)>);
 type Record = (Salt, usize, [u8; 16]);
 
 impl Opened {
-    pub fn note(&mut self, column: &[u8], slot: usize, day: Day, page: u64) {
-        if let Some(record) = record(column, slot) {
-            let (_, first) = self.0.entry(record).or_insert((day, page));
-            *first = page.min(*first);
+    pub fn note(&mut self, layout: Layout, column: &[u8], slot: usize, day: Day, page: u64) {
+        if let Some(record) = record(layout, column, slot) {
+            self.insert(record, day, page);
         }
     }
 
-    pub fn is_replay(&self, column: &[u8], slot: usize, page: u64) -> bool {
-        let opened = record(column, slot).and_then(|record| self.0.get(&record));
-        opened.is_some_and(|(_, first)| *first < page)
+    /// Only once its voucher is verified: a false bundle may have the salt and slot of a true one.
+    pub fn note_bundle(&mut self, bundle: &Bundle) {
+        self.insert(bundled(bundle), bundle.day, bundle.page);
+    }
+
+    pub fn is_replay(&self, layout: Layout, column: &[u8], slot: usize, page: u64) -> bool {
+        record(layout, column, slot).is_some_and(|record| self.opened_before(&record, page))
+    }
+
+    pub fn is_bundle_replay(&self, bundle: &Bundle) -> bool {
+        self.opened_before(&bundled(bundle), bundle.page)
     }
 
     /// For a digest, which has no records.
@@ -44,9 +52,28 @@ impl Opened {
     pub fn forget_before(&mut self, first: Day) {
         self.0.retain(|_, (day, _)| *day >= first);
     }
+
+    fn insert(&mut self, record: Record, day: Day, page: u64) {
+        let (_, first) = self.0.entry(record).or_insert((day, page));
+        *first = page.min(*first);
+    }
+
+    fn opened_before(&self, record: &Record, page: u64) -> bool {
+        self.0.get(record).is_some_and(|(_, first)| *first < page)
+    }
 }
 
-fn record(column: &[u8], slot: usize) -> Option<Record> {
-    let bytes = &column[record_range(column.len(), slot)?];
-    Some((*Starts::salt(column)?, slot, *bytes.first_chunk()?))
+/// A hash of its key stands for the record's bytes.
+fn bundled(bundle: &Bundle) -> Record {
+    (bundle.salt, bundle.slot.into(), bundle.key.tag_key().0)
+}
+
+/// Slot 0 of a leading segment has no record. Its salt is enough, since it commits to the proof.
+fn record(layout: Layout, column: &[u8], slot: usize) -> Option<Record> {
+    let bytes = &column[record_range(layout, slot)?];
+    Some((
+        *Starts::salt(column)?,
+        slot,
+        bytes.first_chunk().copied().unwrap_or_default(),
+    ))
 }

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use rand::CryptoRng;
 
-use crate::cohort::KEY_MESSAGE_BYTES;
+use crate::alert::{Alert, AlertId};
+use crate::cohort::{CohortKey, KEY_MESSAGE_BYTES};
+use crate::draft::{Draft, DraftId, Priority, Role};
+use crate::fields::Fields;
 use crate::group::{Group, Load, Recipient, SavedAt};
-use crate::layout::{Room, WIDTHS};
-use crate::pair::{Day, Ratchet};
-use crate::seal::{self, Plan};
-use crate::segment::{Name, Shape};
-use crate::{
-    Alert, AlertId, COHORT_MEMBERS, CohortKey, Draft, DraftId, Fields, Pair, Priority, Role,
-};
+use crate::layout::{Layout, WIDTHS};
+use crate::pair::{Day, Pair, Ratchet};
+use crate::proof::COHORT_MEMBERS;
+use crate::room::Room;
+use crate::seal::{self, Named, Plan};
+use crate::segment::Shape;
 
 /// How many of the next alerts are tried for what is left of a column.
 const CANDIDATES: usize = 8;
@@ -44,7 +46,7 @@ enum Contents {
 /// recipients again.
 pub struct Packer {
     device: Arc<SigningKey>,
-    column_bytes: usize,
+    layout: Layout,
     groups: BTreeMap<Rank, Group>,
     /// Exactly the groups that have something to draft.
     ready: BTreeSet<(Role, Rank)>,
@@ -59,12 +61,15 @@ pub struct Packer {
 impl Packer {
     /// # Panics
     ///
-    /// If `column_bytes` is a width that no valid directory has.
-    pub fn new(device: Arc<SigningKey>, column_bytes: usize) -> Self {
-        assert!(WIDTHS.contains(&column_bytes), "unusable column width");
+    /// If the layout has a width that no valid directory has.
+    pub fn new(device: Arc<SigningKey>, layout: Layout) -> Self {
+        assert!(
+            WIDTHS.contains(&layout.column_bytes),
+            "unusable column width"
+        );
         Self {
             device,
-            column_bytes,
+            layout,
             groups: BTreeMap::new(),
             ready: BTreeSet::new(),
             ranks: HashMap::new(),
@@ -133,7 +138,7 @@ impl Packer {
         let own = |(token, pair, fields): (u64, &Pair, &Fields)| {
             let padded = fields
                 .padded(alert.field_bytes)
-                .filter(|_| alert.takes(fields, self.column_bytes));
+                .filter(|_| alert.takes(fields, self.layout));
             Recipient::Own {
                 token,
                 ratchet: self.ratchet(pair),
@@ -149,8 +154,8 @@ impl Packer {
     }
 
     /// The most members that one column can give a key to.
-    pub fn key_column_members(column_bytes: usize) -> usize {
-        Room::new(column_bytes).records(Shape::whole(KEY_MESSAGE_BYTES, 0))
+    pub fn key_column_members(layout: Layout) -> usize {
+        Room::new(layout).records(Shape::whole(KEY_MESSAGE_BYTES, 0))
     }
 
     /// Queues one column that gives `key` to the cohort's members from `position` on. It holds
@@ -168,8 +173,8 @@ impl Packer {
                 .into_iter()
                 .map(|(token, pair)| (token, self.ratchet(pair))),
         );
-        let most = Self::key_column_members(self.column_bytes)
-            .min(COHORT_MEMBERS.saturating_sub(position));
+        let most =
+            Self::key_column_members(self.layout).min(COHORT_MEMBERS.saturating_sub(position));
         assert!(
             (1..=most).contains(&members.len()),
             "the members fit a column and a cohort"
@@ -215,6 +220,7 @@ impl Packer {
             Contents::Alerts(loads) => {
                 let (rank, first) = &mut loads[0];
                 self.group(*rank).named(first, name);
+                self.refile(*rank);
                 let worth = |(rank, load): &(Rank, Load)| self.groups[rank].worth(load, role);
                 let sent_ms = loads
                     .iter()
@@ -267,12 +273,16 @@ impl Packer {
             return None;
         }
         let (day, mut contents) = self.drafts.remove(&id)?;
+        let (column, named) = self.seal(&contents, day, rng);
         if let Contents::Alerts(loads) = &mut contents {
             let (rank, first) = &mut loads[0];
-            self.group(*rank).unname(first);
+            // Records cannot link to both copies of a head, but each copy of a bundle can have a voucher.
+            match named {
+                Named::Segment(_) => self.group(*rank).unname(first),
+                Named::Bundle(_) => self.group(*rank).named(first, named),
+            }
             self.refile(*rank);
         }
-        let (column, _) = self.seal(&contents, day, rng);
         self.drafts.insert(id, (day, contents));
         Some(column)
     }
@@ -346,7 +356,7 @@ impl Packer {
         for rank in Vec::from_iter(matching.map(|(rank, _)| *rank)) {
             let group = self.group(rank);
             group.cancelled = true;
-            let filed = (rank.0, address(&group.alert));
+            let filed = (rank.0, group.alert.address());
             self.ranks.remove(&filed);
             self.refile(rank);
         }
@@ -401,7 +411,7 @@ impl Packer {
     /// How many of the alert's following records are in no draft yet. Keep some queued while more are
     /// to come, or the packer will forget the text and send it again.
     pub fn queued_following(&self, alert: &Alert, priority: Priority) -> usize {
-        let rank = self.ranks.get(&(priority, address(alert)));
+        let rank = self.ranks.get(&(priority, alert.address()));
         rank.map_or(0, |rank| self.groups[rank].following())
     }
 
@@ -440,17 +450,19 @@ impl Packer {
         recipients: impl IntoIterator<Item = Recipient>,
     ) {
         self.serial += 1;
-        let rank = self.ranks.entry((priority, address(alert)));
+        let rank = self.ranks.entry((priority, alert.address()));
         let rank = *rank.or_insert((priority, self.serial));
         let group = self.groups.entry(rank);
-        let group = group.or_insert_with(|| Group::new(alert.clone(), self.column_bytes));
+        let group = group.or_insert_with(|| {
+            Group::new(alert.clone(), self.layout, priority == Priority::Express)
+        });
         recipients
             .into_iter()
             .for_each(|recipient| group.push(recipient));
         self.refile(rank);
     }
 
-    fn seal(&self, contents: &Contents, day: Day, rng: &mut impl CryptoRng) -> (Vec<u8>, Name) {
+    fn seal(&self, contents: &Contents, day: Day, rng: &mut impl CryptoRng) -> (Vec<u8>, Named) {
         let message;
         let plans = match contents {
             Contents::Alerts(loads) => {
@@ -475,12 +487,12 @@ impl Packer {
                 }]
             }
         };
-        seal::column(&self.device, &plans, self.column_bytes, rng)
+        seal::column(&self.device, &plans, self.layout, rng)
     }
 
     /// Fills the next column from the first few alerts. A segment that others link to comes first.
     fn plan(&mut self, next: &[(Role, Rank)], rng: &mut impl CryptoRng) -> Vec<(Rank, Load)> {
-        let mut room = Room::new(self.column_bytes);
+        let mut room = Room::new(self.layout);
         let mut loads = Vec::new();
         for (index, &(_, rank)) in next.iter().enumerate() {
             // A split text takes a reader two columns. That pays only if others wait behind it.
@@ -514,12 +526,8 @@ impl Packer {
             return;
         }
         if !group.cancelled {
-            self.ranks.remove(&(rank.0, address(&group.alert)));
+            self.ranks.remove(&(rank.0, group.alert.address()));
         }
         self.groups.remove(&rank);
     }
-}
-
-fn address(alert: &Alert) -> usize {
-    alert.message.as_ptr().addr()
 }

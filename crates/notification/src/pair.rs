@@ -9,7 +9,7 @@ use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::member::agree;
-use crate::symmetric::{Salt, Secret, hash};
+use crate::symmetric::{Salt, Secret, hash, mask};
 use crate::{Error, MemberKey};
 
 /// Chains step at midnight UTC.
@@ -59,8 +59,8 @@ impl Ratchet {
     }
 }
 
-/// A pair's or a cohort's key for the pages of one day.
-#[derive(Clone, Debug)]
+/// A pair's or a cohort's key for the pages of one day, or a bundle's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DayKey(pub Secret<32>);
 
 impl DayKey {
@@ -71,6 +71,11 @@ impl DayKey {
     /// A secret for one record.
     pub fn derive<const N: usize>(&self, label: &str, salt: &Salt, slot: usize) -> Secret<N> {
         Secret(hash(label, &[&self.0.0, salt, &[slot as u8]]))
+    }
+
+    /// Encrypts or decrypts the fields of one record.
+    pub fn mask_fields(&self, salt: &Salt, slot: usize, fields: &mut [u8]) {
+        mask(&self.derive("fields", salt, slot), salt, fields);
     }
 }
 

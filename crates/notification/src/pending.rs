@@ -13,6 +13,11 @@ use crate::{Columns, Content, Verified};
 /// How far back a reader looks for a segment when it learns the link. The packer resends older ones.
 pub const LOOKBACK_PAGES: u64 = 128;
 
+/// An honest packer finishes alerts in order and leaves few records waiting. Only the organizer
+/// can fill this, and that costs none but its own oldest notification. So could replays of as many
+/// records from earlier that day, if the phone has restarted since it opened them.
+pub(crate) const MAX_PENDING: usize = 256;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Pending {
     /// That of the page that held the record.
@@ -61,7 +66,8 @@ impl Pending {
         let Some(Wanted { name, key }) = self.wanted.as_ref().filter(|_| page.is_short()) else {
             return false;
         };
-        let read = |(index, slot)| open::part(key, name, device, page.column(index), slot);
+        let read =
+            |(index, slot)| open::part(key, name, device, page.layout, page.column(index), slot);
         let Some(part) = page.tags.matches(key).into_iter().find_map(read) else {
             return false;
         };

@@ -3,10 +3,11 @@
 use ed25519_dalek::SigningKey;
 use rand::CryptoRng;
 
-use crate::layout::{SALT_BYTES, SLOT_BYTES, record_range, slot_offset};
+use crate::bundle;
+use crate::layout::{Layout, SALT_BYTES, SLOT_BYTES, record_range, slot_offset};
 use crate::pair::DayKey;
-use crate::proof::{Pad, Statement};
-use crate::segment::{Name, Signed, Tail};
+use crate::proof::{Lead, Pad, Statement};
+use crate::segment::{Name, Response, Signed, Tail};
 use crate::symmetric::{Salt, Secret, hash, mask, xor};
 
 /// A segment before it is signed and masked.
@@ -20,34 +21,76 @@ pub(crate) enum Plan<'a> {
         link: Option<Name>,
         data: &'a [u8],
     },
+    /// It is the column's only plan.
+    Bundle { records: Vec<(DayKey, &'a [u8])> },
+}
+
+/// What others need to refer to a column.
+pub(crate) enum Named {
+    /// The key that masks its first segment.
+    Segment(Name),
+    /// The key of its voucher.
+    Bundle(DayKey),
 }
 
 impl Plan<'_> {
+    /// What a signed segment's statement has that the hedge does not, or might leave in doubt.
+    fn outline(&self) -> Option<Vec<u8>> {
+        let Self::Signed {
+            records,
+            cohorts,
+            link,
+            data,
+        } = self
+        else {
+            return None;
+        };
+        let counts = [records.len(), *cohorts, link.iter().len()].map(|it| it as u8);
+        Some([&counts[..], data].concat())
+    }
+
     fn records(&self) -> usize {
         match self {
             Self::Tail { .. } => 0,
-            Self::Signed { records, .. } => records.len(),
+            Self::Signed { records, .. } | Self::Bundle { records } => records.len(),
         }
     }
 }
 
-/// Returns the column, and the key that masks its first segment. The segments must have been
-/// planned within one [`Room`](crate::layout::Room).
+/// The segments must have been planned within one [`Room`](crate::room::Room).
 pub(crate) fn column(
     device: &SigningKey,
     plans: &[Plan<'_>],
-    column_bytes: usize,
+    layout: Layout,
     rng: &mut impl CryptoRng,
-) -> (Vec<u8>, Name) {
-    let mut column = vec![0; column_bytes];
+) -> (Vec<u8>, Named) {
+    let mut column = vec![0; layout.column_bytes];
     rng.fill_bytes(&mut column);
-    mask(&hedge(device, plans), &Salt::default(), &mut column);
+    let hedge = hedge(device, plans);
+    mask(&hedge, &Salt::default(), &mut column);
+    let leading = plans
+        .iter()
+        .find_map(Plan::outline)
+        .filter(|_| layout.has_leading_segment());
+    let mut lead =
+        leading.map(|outline| Lead::new(device, &[&hedge.0[..], &outline].concat(), rng));
+    if let Some(lead) = &lead {
+        column[..SALT_BYTES].copy_from_slice(&lead.salt);
+    }
     let salt: Salt = std::array::from_fn(|index| column[index]);
     let mut offset = slot_offset(plans.iter().map(Plan::records).sum());
     let (mut first, mut first_key) = (0, None);
     for plan in plans {
         let (key, plain) = match plan {
             Plan::Tail { key, tail } => ((*key).clone(), tail.body()),
+            Plan::Bundle { records } => {
+                let keys = Vec::from_iter(records.iter().map(|(key, _)| key));
+                for (slot, key) in keys.iter().enumerate() {
+                    tag(&mut column, &salt, key, slot);
+                }
+                let key = bundle::seal(&mut column, &salt, &keys, &fields(records, &salt, 0));
+                return (column, Named::Bundle(key));
+            }
             Plan::Signed {
                 records,
                 cohorts,
@@ -60,8 +103,13 @@ pub(crate) fn column(
                     link: link.clone(),
                     fields: fields(records, &salt, first),
                     data: data.to_vec(),
+                    commitment: lead.as_ref().map(|it| it.commitment),
                 };
-                sign(&mut column, &salt, &segment, records, device, rng)
+                let prove = |statement: Statement<'_>| match lead.take() {
+                    Some(lead) => statement.prove_leading(device, lead),
+                    None => statement.prove(device, rng),
+                };
+                sign(&mut column, layout, &salt, &segment, records, prove)
             }
         };
         write(&mut column, &salt, &key, offset, &plain);
@@ -69,7 +117,10 @@ pub(crate) fn column(
         first += plan.records();
         first_key.get_or_insert(key);
     }
-    (column, first_key.expect("a column has a segment"))
+    (
+        column,
+        Named::Segment(first_key.expect("a column has a segment")),
+    )
 }
 
 /// A key for the column's salt and padding, so that a generator that repeats itself cannot give two
@@ -78,22 +129,20 @@ fn hedge(device: &SigningKey, plans: &[Plan<'_>]) -> Secret<16> {
     let mut key = Secret(hash("hedge", &[device.as_bytes()]));
     let mut absorb = |bytes: &[u8]| key = Secret(hash("hedge step", &[&key.0, bytes]));
     for plan in plans {
+        if let Plan::Signed { records, .. } | Plan::Bundle { records } = plan {
+            for (key, fields) in records {
+                absorb(&[&key.tag_key().0, *fields].concat());
+            }
+        }
         match plan {
             Plan::Tail { key, tail } => {
                 [&key.0[..], &tail.body()].into_iter().for_each(&mut absorb)
             }
-            Plan::Signed {
-                records,
-                link,
-                data,
-                ..
-            } => {
-                for (key, fields) in records {
-                    absorb(&[&key.tag_key().0, *fields].concat());
-                }
+            Plan::Signed { link, data, .. } => {
                 absorb(link.as_ref().map_or(&[], |name| &name.0));
                 absorb(data);
             }
+            Plan::Bundle { .. } => {}
         }
     }
     key
@@ -102,7 +151,7 @@ fn hedge(device: &SigningKey, plans: &[Plan<'_>]) -> Secret<16> {
 fn fields(records: &[(DayKey, &[u8])], salt: &Salt, first: usize) -> Vec<u8> {
     let seal = |(slot, (key, fields)): (usize, &(DayKey, &[u8]))| {
         let mut fields = fields.to_vec();
-        mask(&key.derive("fields", salt, slot), salt, &mut fields);
+        key.mask_fields(salt, slot, &mut fields);
         fields
     };
     let records = (first..)
@@ -114,11 +163,11 @@ fn fields(records: &[(DayKey, &[u8])], salt: &Salt, first: usize) -> Vec<u8> {
 /// Writes the segment's tags and records, and returns its name and its bytes.
 fn sign(
     column: &mut [u8],
+    layout: Layout,
     salt: &Salt,
     segment: &Signed,
     records: &[(DayKey, &[u8])],
-    device: &SigningKey,
-    rng: &mut impl CryptoRng,
+    prove: impl FnOnce(Statement<'_>) -> (Name, Response),
 ) -> (Name, Vec<u8>) {
     let keys = segment
         .slots
@@ -126,25 +175,28 @@ fn sign(
         .zip(records.iter().map(|(key, _)| key));
     let pad = |(slot, key): (usize, &DayKey)| key.derive("record", salt, slot);
     let pads: Vec<Pad> = keys.clone().map(pad).collect();
-    let (name, response) = Statement {
+    let (name, response) = prove(Statement {
         salt,
         segment,
         pads: &pads,
-    }
-    .prove(device, rng);
+    });
     for ((slot, key), pad) in keys.zip(&pads) {
-        write(
-            column,
-            salt,
-            &key.tag_key(),
-            slot_offset(slot),
-            &[0; SLOT_BYTES],
-        );
-        let range = record_range(column.len(), slot).expect("planned to fit");
-        column[range.clone()].copy_from_slice(&pad.0);
+        tag(column, salt, key, slot);
+        let range = record_range(layout, slot).expect("planned to fit");
+        column[range.clone()].copy_from_slice(&pad.0[..range.len()]);
         xor(&mut column[range], &name.0);
     }
     (name, [&segment.body()[..], &response].concat())
+}
+
+pub(crate) fn tag(column: &mut [u8], salt: &Salt, key: &DayKey, slot: usize) {
+    write(
+        column,
+        salt,
+        &key.tag_key(),
+        slot_offset(slot),
+        &[0; SLOT_BYTES],
+    );
 }
 
 /// Puts `plain` at `offset`, under the stream of `key` that starts after the salt.

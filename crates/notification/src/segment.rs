@@ -1,20 +1,25 @@
 //! A *segment* is what one alert has in a column. It is masked under its own *name*.
 //!
-//! A segment with records is named by its proof's challenge, which each record carries. One without,
-//! a *tail*, is named by its hash. So a link to a segment both finds it and vouches for it.
+//! A segment with records is named by its proof's challenge, which each record carries, or if it leads
+//! its column by its first pad. One without, a *tail*, is named by its hash.
+//! So a link to a segment both finds it and vouches for it.
 //!
 //! ```text
-//! marker (2) | header | extra? | length? | link? | fields | data | response (32, with records)
+//! marker (2) | header | extra? | length? | link? | fields | data | commitment (8)? | response (32)?
 //! ```
 
 use std::ops::Range;
 
-use crate::layout::{RECORD_BYTES, SALT_BYTES};
-use crate::proof::Response;
+use crate::layout::{Layout, RECORD_BYTES, SALT_BYTES};
 use crate::symmetric::{Secret, hash};
 
-pub(crate) const LINK_BYTES: usize = 16;
+/// A record carries a segment's name.
+const LINK_BYTES: usize = RECORD_BYTES;
 pub(crate) type Name = Secret<LINK_BYTES>;
+
+pub(crate) type Response = [u8; 32];
+/// The second half of a hash of a leading segment's commitment. The salt is the first.
+pub(crate) type Commitment = [u8; 8];
 
 pub(crate) const MAX_RECORDS: usize = 31;
 pub(crate) const MAX_DATA_BYTES: usize = u8::MAX as usize;
@@ -122,6 +127,7 @@ pub(crate) struct Signed {
     /// For a merged text, the same length for each record, under a key of that record's.
     pub fields: Vec<u8>,
     pub data: Vec<u8>,
+    pub commitment: Option<Commitment>,
 }
 
 impl Signed {
@@ -145,7 +151,8 @@ impl Signed {
             body[2] |= LINKED;
             body.extend(link.0);
         }
-        [&body[..], &self.fields, &self.data].concat()
+        let commitment = self.commitment.as_slice().as_flattened();
+        [&body[..], &self.fields, &self.data, commitment].concat()
     }
 
     /// The fields of the record in `slot`, if the text is merged.
@@ -163,12 +170,12 @@ pub(crate) enum Segment {
 
 impl Segment {
     /// Reads the segment at `offset` of an unmasked column. Each segment has one encoding.
-    pub fn read(column: &[u8], offset: usize) -> Option<Self> {
+    pub fn read(layout: Layout, column: &[u8], offset: usize) -> Option<Self> {
         let (&[0, first, header], mut rest) = column.get(offset..)?.split_first_chunk()? else {
             return None;
         };
         let slots = usize::from(first)..usize::from(first) + usize::from(header >> COUNT_SHIFT);
-        let records_bytes = slots.end * RECORD_BYTES;
+        let records_bytes = layout.records_bytes(slots.end);
         rest = rest.get(..rest.len().checked_sub(records_bytes)?)?;
         let mut optional = |flag: u8| match header & flag {
             0 => Some(0),
@@ -191,6 +198,10 @@ impl Segment {
             },
             fields: rest.split_off(..slots.len() * field_bytes)?.to_vec(),
             data: rest.split_off(..length)?.to_vec(),
+            commitment: match first == 0 && layout.has_leading_segment() {
+                true => Some(take(&mut rest)?),
+                false => None,
+            },
             slots,
         };
         Some(Self::Signed(signed, take(&mut rest)?))

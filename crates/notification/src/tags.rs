@@ -19,7 +19,7 @@ const BATCH_BLOCKS: usize = 32;
 pub struct Columns {
     number: u64,
     time_ms: u64,
-    layout: Layout,
+    pub(crate) layout: Layout,
     bytes: Bytes,
     pub(crate) tags: Arc<Tags>,
 }
@@ -51,8 +51,9 @@ impl Columns {
         self.bytes.chunks_exact(self.layout.column_bytes)
     }
 
+    /// Formats 2 and 3 have segments that can link to each other.
     pub(crate) fn is_short(&self) -> bool {
-        self.layout.format == RecordFormat::Short
+        self.layout.format != RecordFormat::Long
     }
 
     pub(crate) fn column(&self, index: usize) -> &[u8] {

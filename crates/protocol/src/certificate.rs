@@ -160,7 +160,7 @@ impl Certificate {
 
 /// The releases that cannot read short records cannot read these certificates either.
 fn aggregates(settings: &Settings) -> bool {
-    settings.record_format == RecordFormat::Short && settings.majority() > 1
+    settings.record_format != RecordFormat::Long && settings.majority() > 1
 }
 
 fn halves(signature: &Signature) -> [[u8; HALF_BYTES]; 2] {

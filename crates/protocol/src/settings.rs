@@ -55,7 +55,7 @@ pub struct Settings {
 }
 
 /// How a column's records are laid out. A page has the format of the version that it names.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "u8", into = "u8")]
 pub enum RecordFormat {
     /// A record holds its pseudonym.
@@ -63,6 +63,8 @@ pub enum RecordFormat {
     Long = 1,
     /// A record encodes its pseudonym.
     Short = 2,
+    /// As `Short`, but many records can share one record's place in a proof, and texts are shorter.
+    Bundled = 3,
 }
 
 impl RecordFormat {
@@ -75,9 +77,9 @@ impl TryFrom<u8> for RecordFormat {
     type Error = &'static str;
 
     fn try_from(number: u8) -> Result<Self, Self::Error> {
-        let mut known = [Self::Long, Self::Short].into_iter();
+        let mut known = [Self::Long, Self::Short, Self::Bundled].into_iter();
         let format = known.find(|format| *format as u8 == number);
-        format.ok_or("this release knows record formats 1 and 2")
+        format.ok_or("this release knows record formats 1 to 3")
     }
 }
 

@@ -5,7 +5,8 @@
 use crate::committee::{MIN_COLUMNS, most_lanes};
 use crate::{CertifiedPage, RecordFormat, Selection, Settings, egress};
 
-/// The record of new federations, and the only one that agents write.
+/// The record of new federations, and of those that upgrade. Format 3 takes a seventh off a surge's
+/// wait, and is to be the default once its review has passed: see journal/bundles.md.
 pub const FORMAT: RecordFormat = RecordFormat::Short;
 /// The senders that a surge is sized for.
 const PEAK_SENDERS: f64 = 300.0;
@@ -45,6 +46,13 @@ const fn costs(format: RecordFormat) -> Costs {
             lone_alert_bytes: 402,
             peak_ms: 75_000.0,
         },
+        RecordFormat::Bundled => Costs {
+            column_bytes: 204,
+            recipient_bytes: 20.0,
+            alert_bytes: 420.0,
+            lone_alert_bytes: 402,
+            peak_ms: 69_000.0,
+        },
     }
 }
 
@@ -83,21 +91,26 @@ impl Settings {
         self.digest_bytes = digest_bytes_of(format, column_bytes);
     }
 
-    /// Changes to short records, in pages that are no larger, unless they had a single column.
+    /// Changes to the current records. Pages grow by half a percent at most, unless they had a single column.
     pub fn shorten_records(&mut self) {
-        let costs = costs(RecordFormat::Short);
+        let costs = costs(FORMAT);
         let page_bytes = u32::from(self.pace) * u32::from(self.column_bytes);
-        let most_bytes = CertifiedPage::wire_bytes(self, self.pace);
+        let most_bytes = CertifiedPage::wire_bytes(self, self.pace) * 201 / 200;
         let narrowest = costs.lone_alert_bytes.div_ceil(MIN_COLUMNS / 2);
         let width = (page_bytes / u32::from(MIN_COLUMNS))
             .clamp(narrowest.into(), costs.column_bytes.into());
-        self.set_columns(RecordFormat::Short, width as u16);
+        self.set_columns(FORMAT, width as u16);
         let fits = |pace: &u16| CertifiedPage::wire_bytes(self, *pace) <= most_bytes;
         self.pace = (MIN_COLUMNS..u16::MAX)
             .take_while(fits)
             .last()
             .unwrap_or(MIN_COLUMNS);
     }
+}
+
+/// The width that packs best.
+pub const fn column_bytes(format: RecordFormat) -> u16 {
+    costs(format).column_bytes
 }
 
 /// The replicas of each shard in a federation of this many cooperatives.
@@ -131,6 +144,7 @@ pub fn digest_bytes_of(format: RecordFormat, column_bytes: u16) -> u16 {
     match format {
         RecordFormat::Long => digest_bytes(column_bytes.into()) as u16,
         RecordFormat::Short => 8 + 2 * (column_bytes.saturating_sub(59) / 18).min(31),
+        RecordFormat::Bundled => 8 + 2 * (column_bytes.saturating_add(1) / 17).min(31),
     }
 }
 
@@ -210,7 +224,6 @@ mod tests {
             uplink_mbit: Some(uplink_mbit),
             ..Settings::sized_for(48, 600_000)
         };
-        settings.set_columns(RecordFormat::Short, costs(RecordFormat::Short).column_bytes);
         settings.pace = fitting_pace(&settings, 48, pace(&settings));
         settings
     }
@@ -240,7 +253,9 @@ mod tests {
             let mut short = long.clone();
             short.shorten_records();
             assert_eq!(short.check(), Ok(()));
-            assert!(egress::stream_bytes_per_s(&short) <= egress::stream_bytes_per_s(&long));
+            assert!(
+                egress::stream_bytes_per_s(&short) <= egress::stream_bytes_per_s(&long) * 1.005
+            );
             assert!(short.pace >= MIN_COLUMNS && usable_lanes(&short, 1) <= MIN_COLUMNS / 2);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{AlertId, Packer, Priority};
+use lantern_notification::{AlertId, Layout, Packer, Priority};
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
     Bucket, Directories, PublicKey, Receipt, Round, Selection, Shard, SignedDirectory,
@@ -101,7 +101,7 @@ impl Sender {
         settings
             .all_shards()
             .for_each(|shard| drop(handoff.leave(shard, Vec::new())));
-        let packer = || Packer::new(device.clone(), settings.column_bytes.into());
+        let packer = || Packer::new(device.clone(), Layout::of(settings));
         let dice = Dice::new(device, &directory);
         let tables = (0..settings.buckets).map(|_| Table::new(Queue::new(packer(), dice.clone())));
         let mut sender = Self {

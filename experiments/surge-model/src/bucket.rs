@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::*;
-use lantern_protocol::{Directory, RecordFormat, Round};
+use lantern_protocol::{Directory, Round};
 use lantern_sending::{Bookings, Dice, Need, Opening, Rank, Tries};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::Options;
 use crate::room::{self, Rota};
-use crate::workload::Workload;
+use crate::workload::{Send, Workload};
 
 const COHORT: u64 = u64::MAX;
 const ROUND_MS: u64 = 2000;
@@ -23,9 +23,10 @@ const LAG_MS: u64 = 300;
 #[derive(Default)]
 pub struct Played {
     pub waits: Vec<Wait>,
-    /// Real columns that were published, and that were signed.
+    pub alerts: usize,
+    /// Real columns that were published, and those of them that someone was waiting for.
     pub columns: usize,
-    pub drafts: usize,
+    pub showing: usize,
 }
 
 pub struct Wait {
@@ -64,13 +65,13 @@ struct Bucket<'a> {
 
 pub fn play(options: &Options, workload: &Workload, directory: &Directory, number: u16) -> Played {
     let mut rng = StdRng::seed_from_u64(number.into());
-    let organizer = |&roster: &u32| {
+    let organizer = |roster: &Vec<u64>| {
         let device = Arc::new(SigningKey::from_bytes(&rng.random()));
-        let packer = Packer::new(device.clone(), options.width);
+        let packer = Packer::new(device.clone(), options.layout());
         Organizer {
             device,
             packer,
-            lanes: options.lanes(roster),
+            lanes: options.lanes(roster.len()),
             waiting: Vec::new(),
             bookings: Bookings::default(),
             tries: Vec::new(),
@@ -113,11 +114,12 @@ fn phase_ms(options: &Options, number: u16) -> u64 {
 
 impl Bucket<'_> {
     fn page(&self, time_ms: u64, bytes: Vec<u8>) -> Columns {
-        let layout = Layout {
-            format: RecordFormat::Short,
-            column_bytes: self.options.width,
-        };
-        Columns::new(self.pages.len() as u64, time_ms, layout, bytes.into())
+        Columns::new(
+            self.pages.len() as u64,
+            time_ms,
+            self.options.layout(),
+            bytes.into(),
+        )
     }
 
     fn push(&mut self, index: usize) {
@@ -127,34 +129,31 @@ impl Bucket<'_> {
         if members.is_empty() {
             return;
         }
+        self.played.alerts += 1;
+        let organizer = &mut self.organizers[send.organizer];
+        for &member in &members {
+            let device = organizer.device.verifying_key();
+            let pair = Pair::from_shared_secret(&self.rng.random(), [9; 32], &device, 0);
+            organizer
+                .members
+                .entry(member)
+                .or_insert((pair.clone(), Contact::new(pair)));
+        }
         let content = Content::new(AlertId(index as u64), Kind::Safety, send.at_ms, &send.text);
-        let alert = Alert::new(content).expect("the texts are within the limit");
         let priority = if send.urgent {
             Priority::Urgent
         } else {
             Priority::Bulk
         };
-        self.book(send, &alert, priority, members.len());
-        for cohort in members.chunks(
-            members
-                .len()
-                .div_ceil(members.len().div_ceil(COHORT_MEMBERS)),
-        ) {
-            let organizer = &mut self.organizers[send.organizer];
-            for &member in cohort {
-                let pair = Pair::from_shared_secret(
-                    &self.rng.random(),
-                    [9; 32],
-                    &organizer.device.verifying_key(),
-                    0,
-                );
-                organizer
-                    .members
-                    .entry(member)
-                    .or_insert((pair.clone(), Contact::new(pair)));
-            }
-            let key = (self.options.keys && cohort.len() > 1)
-                .then(|| self.give_key(send.organizer, index, cohort));
+        if send.merge {
+            return self.push_merged(send, &content, priority, &members);
+        }
+        let alert = Alert::new(content).expect("the texts are within the limit");
+        let cohorts = self.cohorts(send, &members);
+        let following = cohorts.iter().map(Vec::len).filter(|it| *it > 1).sum();
+        self.book(send, &alert, priority, (cohorts.len(), following));
+        for cohort in cohorts {
+            let key = (cohort.len() > 1).then(|| self.give_key(send.organizer, index, &cohort));
             let Organizer {
                 packer, members, ..
             } = &mut self.organizers[send.organizer];
@@ -181,19 +180,20 @@ impl Bucket<'_> {
     /// Bucket 0's offers are at the start of a round, and the phase is taken off the send time.
     fn book(
         &mut self,
-        send: &crate::workload::Send,
+        send: &Send,
         alert: &Alert,
         priority: Priority,
-        members: usize,
+        (showing, following): (usize, usize),
     ) {
-        let columns = |records| alert.estimated_columns(records, self.options.width) as u32;
-        let cohorts =
-            members.div_ceil(COHORT_MEMBERS) * usize::from(self.options.keys && members > 1);
-        let shown = columns(if cohorts > 0 { cohorts } else { members });
+        let columns = |records| alert.estimated_columns(records, self.options.layout()) as u32;
+        let shown = columns(showing);
         let bucket = lantern_protocol::Bucket(0);
         let needs = [
             (Rank::of(Role::Show, priority), shown),
-            (Rank::Following, columns(cohorts + members) - shown),
+            (
+                Rank::Following,
+                columns(showing + following).saturating_sub(shown),
+            ),
         ];
         let needs = needs.map(|(rank, columns)| Need {
             bucket,
@@ -230,12 +230,72 @@ impl Bucket<'_> {
         self.organizers.iter().map(allowed).collect()
     }
 
+    /// The sets of `members` that share a key.
+    fn cohorts(&self, send: &Send, members: &[u64]) -> Vec<Vec<u64>> {
+        if let Some(block) = self.options.blocks {
+            let mut roster = self.workload.rosters[send.organizer].clone();
+            roster.retain(|it| self.workload.bucket(*it) == self.number);
+            let subset = |block: &[u64]| {
+                Vec::from_iter(block.iter().copied().filter(|it| members.contains(it)))
+            };
+            return roster
+                .chunks(block)
+                .map(subset)
+                .filter(|it| !it.is_empty())
+                .collect();
+        }
+        let each = if self.options.keys { COHORT_MEMBERS } else { 1 };
+        members.chunks(each).map(Vec::from).collect()
+    }
+
+    /// As the agent does it: the template for those whose values fit, and whole texts for the rest.
+    fn push_merged(&mut self, send: &Send, content: &Content, priority: Priority, to: &[u64]) {
+        let (workload, layout) = (self.workload, self.options.layout());
+        let piece = |(nth, text)| match nth % 2 {
+            0 => Piece::Text(text),
+            _ => Piece::Field(nth / 2),
+        };
+        let template = Vec::from_iter(send.pieces().enumerate().map(piece));
+        let fields =
+            |member: &u64| Fields::new(&workload.values(send, *member)).expect("one line each");
+        let sample = Vec::from_iter(send.members().iter().take(128).map(fields));
+        let shared = Alert::merged(content, &template, &sample, layout).expect("within the limit");
+        let booked = shared
+            .clone()
+            .unwrap_or_else(|| Alert::new(content.clone()).expect("within the limit"));
+        self.book(send, &booked, priority, (to.len(), 0));
+        let Organizer {
+            packer, members, ..
+        } = &mut self.organizers[send.organizer];
+        for member in to {
+            let (pair, fields) = (&members[member].0, fields(member));
+            match shared
+                .as_ref()
+                .filter(|it| to.len() >= 3 && it.takes(&fields, layout))
+            {
+                Some(alert) => packer.push_merged(alert, priority, [(*member, pair, &fields)]),
+                None => {
+                    let text = workload.text(send, *member);
+                    let alert = Alert::new(Content {
+                        text,
+                        ..content.clone()
+                    });
+                    packer.push(
+                        &alert.expect("within the limit"),
+                        priority,
+                        [(*member, pair)],
+                    );
+                }
+            }
+        }
+    }
+
     /// As if in quiet time, long before.
     fn give_key(&mut self, organizer: usize, label: usize, cohort: &[u64]) -> CohortKey {
         let key = CohortKey::generate(label as u16, 0, &mut self.rng);
-        let each = Packer::key_column_members(self.options.width);
+        let each = Packer::key_column_members(self.options.layout());
         let device = self.organizers[organizer].device.clone();
-        let mut packer = Packer::new(device.clone(), self.options.width);
+        let mut packer = Packer::new(device.clone(), self.options.layout());
         for (index, chunk) in cohort.chunks(each).enumerate() {
             let pairs = chunk
                 .iter()
@@ -288,7 +348,6 @@ impl Bucket<'_> {
                     break;
                 }
                 waiting.extend(packer.draft(now_ms, &mut self.rng));
-                self.played.drafts += 1;
             }
             for draft in waiting.iter().take(lanes) {
                 let has_begun = draft.alerts.iter().any(|it| self.begun.contains_key(it));
@@ -315,6 +374,7 @@ impl Bucket<'_> {
             for alert in draft.alerts {
                 self.begun.entry(alert).or_insert(self.pages.len());
             }
+            self.played.showing += usize::from(draft.role == Role::Show);
             page.extend(draft.column);
             let saved = packer.saved(id, self.pages.len() as u64, now_ms);
             self.saved_ms.extend(
@@ -339,7 +399,11 @@ impl Bucket<'_> {
                         let Content {
                             id, text, sent_ms, ..
                         } = verified.content();
-                        assert_eq!(*text, self.workload.sends[id.0 as usize].text);
+                        assert_eq!(
+                            *text,
+                            self.workload
+                                .text(&self.workload.sends[id.0 as usize], *member)
+                        );
                         let wait = |time_ms: u64| (time_ms + LAG_MS - sent_ms) as f64 / 1000.0;
                         self.played
                             .waits

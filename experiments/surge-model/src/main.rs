@@ -9,6 +9,8 @@ mod workload;
 use std::path::PathBuf;
 
 use clap::Parser;
+use lantern_notification::Layout;
+use lantern_protocol::RecordFormat;
 use rayon::prelude::*;
 
 use workload::Workload;
@@ -17,11 +19,16 @@ use workload::Workload;
 pub struct Options {
     /// Folders written by `lantern workload --members 250000`.
     workloads: Vec<PathBuf>,
-    #[arg(long, default_value_t = 224)]
+    #[arg(long, default_value = "3", value_parser = format)]
+    format: RecordFormat,
+    #[arg(long, default_value_t = 204)]
     width: usize,
-    /// The bytes of columns in a page.
-    #[arg(long, default_value_t = 4480)]
+    /// The bytes of columns in a page. The default is what 2,350 wire bytes a second leave.
+    #[arg(long, default_value_t = 4528)]
     page_bytes: usize,
+    /// Subset keys: each roster is cut into blocks of so many, and every subset of a block has a key.
+    #[arg(long, conflicts_with = "keys")]
+    blocks: Option<usize>,
     #[arg(long, default_value_t = 2)]
     least_lanes: usize,
     /// The most that an organizer has. Release 0.3.0 allowed 16.
@@ -54,18 +61,29 @@ pub struct Options {
     #[arg(long)]
     replan: bool,
     /// How many of the 32 buckets to play.
-    #[arg(long, default_value_t = 16)]
+    #[arg(long, default_value_t = 32)]
     buckets: u16,
 }
 
+fn format(number: &str) -> anyhow::Result<RecordFormat> {
+    RecordFormat::try_from(number.parse::<u8>()?).map_err(anyhow::Error::msg)
+}
+
 impl Options {
+    fn layout(&self) -> Layout {
+        Layout {
+            format: self.format,
+            column_bytes: self.width,
+        }
+    }
+
     fn pace(&self) -> usize {
         self.page_bytes / self.width
     }
 
     /// As `sizing::lanes`, for an eighth of the city.
-    fn lanes(&self, roster: u32) -> usize {
-        let wanted = (2 * roster as usize * self.pace()).div_ceil(75_000);
+    fn lanes(&self, roster: usize) -> usize {
+        let wanted = (2 * roster * self.pace()).div_ceil(75_000);
         (wanted.next_power_of_two().max(self.least_lanes)).min(self.most_lanes)
     }
 }
@@ -95,7 +113,7 @@ fn main() -> anyhow::Result<()> {
             played.iter().map(count).sum::<usize>() / played.len()
         };
         println!(
-            "{:9} shown p50 {:5.1} p99 {:5.1} last {:5.1} | saved p99 {:5.1} | small {:5.1} | text over 2 pages back {:4.1}% | columns {:4} drafts {:4} lanes {}",
+            "{:9} shown p50 {:5.1} p99 {:5.1} last {:5.1} | saved p99 {:5.1} | small {:5.1} | text over 2 pages back {:4.1}% | alerts {:3} recipients {:4} columns {:4} showing {:4} lanes {}",
             folder.file_name().unwrap_or_default().to_string_lossy(),
             shown(0.5),
             shown(0.99),
@@ -104,12 +122,14 @@ fn main() -> anyhow::Result<()> {
             small.iter().sum::<f64>() / small.len() as f64,
             100.0 * all().filter(|it| it.pages_after_text > 2).count() as f64
                 / all().count() as f64,
+            mean(|it| it.alerts),
+            mean(|it| it.waits.len()),
             mean(|it| it.columns),
-            mean(|it| it.drafts),
+            mean(|it| it.showing),
             workload
                 .rosters
                 .iter()
-                .map(|&it| options.lanes(it))
+                .map(|it| options.lanes(it.len()))
                 .sum::<usize>(),
         );
     }

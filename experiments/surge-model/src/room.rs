@@ -28,9 +28,9 @@ pub struct Rota(Vec<(f64, f64)>);
 
 impl Rota {
     /// No share is under half of an equal one, and each bucket starts at another place.
-    pub fn new(rosters: &[u32], rng: &mut StdRng) -> Self {
-        let least = rosters.iter().sum::<u32>() / rosters.len() as u32 / 2;
-        let gaps = rosters.iter().map(|it| 1.0 / f64::from(least.max(*it)));
+    pub fn new(rosters: &[Vec<u64>], rng: &mut StdRng) -> Self {
+        let least = rosters.iter().map(Vec::len).sum::<usize>() / rosters.len() / 2;
+        let gaps = rosters.iter().map(|it| 1.0 / least.max(it.len()) as f64);
         Self(Vec::from_iter(
             gaps.map(|gap| (gap * rng.random::<f64>(), gap)),
         ))

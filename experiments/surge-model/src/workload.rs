@@ -1,5 +1,6 @@
 //! The part of a replay workload that falls in the first few buckets.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
@@ -7,8 +8,9 @@ use anyhow::Context;
 use serde::Deserialize;
 
 pub struct Workload {
-    /// The length of each organizer's roster.
-    pub rosters: Vec<u32>,
+    pub rosters: Vec<Vec<u64>>,
+    /// By organizer and member.
+    pub fields: HashMap<(usize, u64), HashMap<String, String>>,
     /// In time order.
     pub sends: Vec<Send>,
     pub buckets: u16,
@@ -21,6 +23,15 @@ pub struct Send {
     pub to: Audience,
     pub urgent: bool,
     pub text: String,
+    #[serde(default)]
+    pub merge: bool,
+}
+
+#[derive(Deserialize)]
+struct FieldsLine {
+    organizer: usize,
+    member: u64,
+    fields: HashMap<String, String>,
 }
 
 #[derive(Deserialize)]
@@ -31,6 +42,14 @@ pub enum Audience {
 }
 
 impl Send {
+    /// Literal text and the names of fields, by turns.
+    pub fn pieces(&self) -> impl Iterator<Item = &str> {
+        let most = if self.merge { usize::MAX } else { 1 };
+        self.text
+            .splitn(most, "{{")
+            .flat_map(move |it| it.splitn(most, "}}"))
+    }
+
     pub fn members(&self) -> &[u64] {
         match &self.to {
             Audience::Members(members) => members,
@@ -50,15 +69,22 @@ impl Workload {
             rosters[organizer].push(member.parse()?);
         }
         let mut workload = Self {
-            rosters: rosters.iter().map(|roster| roster.len() as u32).collect(),
+            rosters,
+            fields: HashMap::new(),
             sends: Vec::new(),
             buckets,
         };
+        for line in read("fields.jsonl").unwrap_or_default().lines() {
+            let line: FieldsLine = serde_json::from_str(line)?;
+            workload
+                .fields
+                .insert((line.organizer, line.member), line.fields);
+        }
         for line in read("sends.jsonl")?.lines() {
             let mut send: Send = serde_json::from_str(line)?;
             let mut members = match send.to {
                 Audience::Members(members) => members,
-                Audience::All(_) => rosters[send.organizer].clone(),
+                Audience::All(_) => workload.rosters[send.organizer].clone(),
             };
             members.retain(|&member| workload.bucket(member) < played);
             if !members.is_empty() {
@@ -67,6 +93,21 @@ impl Workload {
             }
         }
         Ok(workload)
+    }
+
+    /// Her values for a merged text, in the order of their placeholders.
+    pub fn values(&self, send: &Send, member: u64) -> Vec<&str> {
+        let value = |name: &str| self.fields[&(send.organizer, member)][name].as_str();
+        send.pieces().skip(1).step_by(2).map(value).collect()
+    }
+
+    pub fn text(&self, send: &Send, member: u64) -> String {
+        let values = self.values(send, member).into_iter().chain([""]);
+        send.pieces()
+            .step_by(2)
+            .zip(values)
+            .flat_map(|(text, value)| [text, value])
+            .collect()
     }
 
     /// Rosters are random draws, so a remainder spreads them as a hash would.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use ed25519_dalek::SigningKey;
-use lantern_notification::{Alert, AlertId, COHORT_MEMBERS, Content, Kind, Packer};
+use lantern_notification::{Alert, AlertId, COHORT_MEMBERS, Content, Kind, Layout, Packer};
 use lantern_protocol::committee::{MIN_COLUMNS, most_lanes};
 use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{Bucket, Directory, Round, Settings, founding, sizing};
@@ -117,7 +117,7 @@ fn day(options: &Options, seed: u64) -> Day {
     }));
     let addresses = Vec::from_iter((0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
     let keys = founding::local(settings.clone(), &addresses, &lanes, rng).expect("a sound plan");
-    let (directory, width) = (&keys.directory, usize::from(settings.column_bytes));
+    let (directory, layout) = (&keys.directory, Layout::of(&settings));
     let organizers = HashMap::<_, _>::from_iter(workload.rosters.keys().zip(0..));
     let by_bucket = |members: &[i128]| {
         let mut counts = BTreeMap::<_, usize>::new();
@@ -144,7 +144,7 @@ fn day(options: &Options, seed: u64) -> Day {
             (_, false) => Rank::Text,
         };
         sends.extend(by_bucket(to).into_iter().map(|(bucket, count)| {
-            let columns = alert.estimated_columns(count, width) as u32;
+            let columns = alert.estimated_columns(count, layout) as u32;
             (
                 at_ms,
                 opening,
@@ -162,7 +162,7 @@ fn day(options: &Options, seed: u64) -> Day {
             let cohorts = count.div_ceil(COHORT_MEMBERS);
             let columns = count
                 .div_ceil(cohorts)
-                .div_ceil(Packer::key_column_members(width));
+                .div_ceil(Packer::key_column_members(layout));
             for _ in 0..cohorts {
                 let made_ms = match options.new {
                     true => FOUNDING_MS,

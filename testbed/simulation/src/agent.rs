@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{Alert, AlertId, Content, Kind, Pair, Priority};
+use lantern_notification::{Alert, AlertId, Content, Kind, Layout, Pair, Priority};
 use lantern_protocol::founding::Local;
 use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
@@ -169,7 +169,7 @@ impl Agent {
         };
         (self.fates).extend(people.into_iter().map(|it| (to(it), (now_ms, None))));
         let (directory, lanes) = (self.sender.directory(), self.sender.lanes() as u16);
-        let columns = |n| alert.estimated_columns(n, directory.settings.column_bytes.into());
+        let columns = |n| alert.estimated_columns(n, Layout::of(&directory.settings));
         let unsaved = self.unsaved(number);
         let needs = (unsaved.iter()).flat_map(|(bucket, it)| it.needs(*bucket, priority, columns));
         let timetables =

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lantern_notification::{Alert, Content, Fields, Notice, Pair};
+use lantern_notification::{Alert, Content, Fields, Layout, Notice, Pair};
 use lantern_sending::{Batch, Glimpse, Notification};
 use parking_lot::Mutex;
 
@@ -29,7 +29,7 @@ type TextNumber = (u32, usize);
 pub struct Source<'a> {
     rows: Mutex<(&'a mut Store, &'a mut Outbox)>,
     roster: &'a Roster,
-    column_bytes: usize,
+    layout: Layout,
 }
 
 impl lantern_sending::Source for Source<'_> {
@@ -99,13 +99,13 @@ impl<'a> Source<'a> {
         store: &'a mut Store,
         outbox: &'a mut Outbox,
         roster: &'a Roster,
-        column_bytes: usize,
+        layout: Layout,
     ) -> Self {
         let rows = Mutex::new((store, outbox));
         Self {
             rows,
             roster,
-            column_bytes,
+            layout,
         }
     }
 
@@ -186,7 +186,7 @@ impl<'a> Source<'a> {
         for (to, (person, pair)) in self.read(run, enrolled)? {
             if let Some(shared) = &mut shared
                 && let Some(fields) = template.coded_values(&person)
-                && shared.alert.takes(&fields, self.column_bytes)
+                && shared.alert.takes(&fields, self.layout)
             {
                 shared.pairs.push((to.into(), pair));
                 shared.fields.push(fields);
@@ -221,7 +221,7 @@ impl<'a> Source<'a> {
             let record = unless_damaged(rows::record(store, person))?;
             sample.extend(record.and_then(|it| template.coded_values(&it.person)));
         }
-        let merged = Alert::merged(content, &template.pieces(), &sample, self.column_bytes);
+        let merged = Alert::merged(content, &template.pieces(), &sample, self.layout);
         merged.map_err(|error| Error::Invalid(error.to_string()))
     }
 }

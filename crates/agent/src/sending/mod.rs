@@ -4,7 +4,7 @@ pub mod budget;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_notification::{Alert, Priority};
+use lantern_notification::{Alert, Layout, Priority};
 use lantern_protocol::{Bucket, Settings, fresh};
 use lantern_sending::{Need, Notification, Recipients, Sender};
 use rayon::prelude::*;
@@ -24,7 +24,7 @@ const PIECE_COLUMNS: usize = 8;
 pub struct Columns {
     encoded: Alert,
     is_personal: bool,
-    column_bytes: usize,
+    layout: Layout,
 }
 
 impl Columns {
@@ -33,12 +33,12 @@ impl Columns {
         Ok(Self {
             encoded: outbox::encode(alert.content(text))?,
             is_personal: alert.merge || alert.is_notice,
-            column_bytes: settings.column_bytes.into(),
+            layout: Layout::of(settings),
         })
     }
 
     pub fn of_records(&self, records: usize) -> usize {
-        let columns = |records| self.encoded.estimated_columns(records, self.column_bytes);
+        let columns = |records| self.encoded.estimated_columns(records, self.layout);
         match self.is_personal {
             true => columns(records.min(1)) + records / PERSONAL_EACH_COLUMN,
             false => columns(records),

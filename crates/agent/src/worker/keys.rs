@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
-use lantern_notification::Packer;
+use lantern_notification::{Layout, Packer};
 use lantern_protocol::fresh;
 use lantern_sending::{Bookings, KeyDelivery, Need, Notification, Opening, Rank, Sender};
 use roaring::RoaringBitmap;
@@ -152,7 +152,7 @@ impl Keys {
         delay: Duration,
         now_ms: u64,
     ) {
-        let each = Packer::key_column_members(sender.directory().settings.column_bytes.into());
+        let each = Packer::key_column_members(Layout::of(&sender.directory().settings));
         for column in (self.cohorts).poll_due(each, delay, now_ms, &mut fresh::rng()) {
             let cohort = (self.cohorts.get(column.cohort)).expect("only live cohorts are due");
             let members = &cohort.members[column.position.into()..][..column.members.into()];

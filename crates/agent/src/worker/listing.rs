@@ -71,7 +71,7 @@ impl Listing {
         Some(next.settings.round_start_ms(next.activation))
     }
 
-    /// Agents write only short records, so alerts wait until the federation has changed to them.
+    /// Agents no longer write long records, so alerts wait until the federation has changed to short ones.
     pub fn has_long_records(&self, now_ms: u64) -> bool {
         self.directories.at_time(now_ms).settings.record_format == RecordFormat::Long
     }
@@ -79,7 +79,7 @@ impl Listing {
     /// When it changed to them.
     pub fn short_records_ms(&self) -> Option<u64> {
         let mut versions = self.directories.iter();
-        let first = versions.find(|it| it.settings.record_format == RecordFormat::Short)?;
+        let first = versions.find(|it| it.settings.record_format != RecordFormat::Long)?;
         Some(first.settings.round_start_ms(first.activation))
     }
 }

@@ -275,13 +275,8 @@ impl Worker {
     /// Signs, for one slice of time, for the buckets that have work of at least this priority.
     fn sign(&mut self, priority: Priority, threads: usize) -> Result<(), Error> {
         let stopwatch = Stopwatch::start();
-        let column_bytes = self.settings().column_bytes.into();
-        let source = Source::new(
-            &mut self.store,
-            &mut self.outbox,
-            &self.roster,
-            column_bytes,
-        );
+        let layout = lantern_notification::Layout::of(self.settings());
+        let source = Source::new(&mut self.store, &mut self.outbox, &self.roster, layout);
         while self.dispatch.sender.has_work(priority) && stopwatch.elapsed() < SIGNING_SLICE {
             sending::refill(
                 &mut self.dispatch.sender,

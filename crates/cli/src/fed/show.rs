@@ -10,6 +10,8 @@ use crate::terminal::{plain, time};
 
 pub const UPGRADE_NOTICE: &str = "Careful: this federation has the old records, so upgraded agents hold \
     their alerts. Once phones and relays are upgraded, run `lantern fed upgrade`.";
+const UPGRADE_OFFER: &str = "Newer records would shorten the wait in a surge. Once phones, agents and \
+    relays are upgraded, run `lantern fed upgrade`.";
 
 pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     let held = folder.directories()?;
@@ -39,8 +41,10 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
         );
         describe::print_version(directories, signed.version);
     }
-    if timeline[0].settings.record_format != sizing::FORMAT {
-        println!("\n{UPGRADE_NOTICE}");
+    match timeline[0].settings.record_format {
+        lantern_protocol::RecordFormat::Long => println!("\n{UPGRADE_NOTICE}"),
+        format if format < sizing::FORMAT => println!("\n{UPGRADE_OFFER}"),
+        _ => {}
     }
     if let Some(stale) = sync::staleness(&held, directories) {
         println!("\nThis is what the relays hold. Careful: {stale}.");

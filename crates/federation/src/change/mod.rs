@@ -33,7 +33,7 @@ pub enum Change {
     RetireRelays(Vec<RelayId>),
     ReplaceRelay(RelayId, Request, Option<Kbit>),
     Set(Tuning),
-    /// To short records.
+    /// To the current record format.
     Upgrade(Fit),
     /// One step of a rebalance.
     Step,

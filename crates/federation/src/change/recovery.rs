@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, RecordFormat, RelayEntry, Round};
+use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, RelayEntry, Round};
 
 use super::Fit;
 use crate::doubt::{Doubt, Remark};
@@ -115,9 +115,9 @@ impl Recovery {
         } else {
             (outline.doubts).push(Doubt::RelaysGoBack(differing.into_iter().collect()));
         }
-        match (next.settings.record_format, current.settings.record_format) {
-            (RecordFormat::Long, RecordFormat::Short) => Fit::default().shorten(next),
-            _ => Ok(()),
+        match next.settings.record_format < current.settings.record_format {
+            true => Fit::default().shorten(next),
+            false => Ok(()),
         }
     }
 }

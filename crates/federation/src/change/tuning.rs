@@ -3,9 +3,7 @@
 use std::str::FromStr;
 
 use lantern_protocol::committee::MIN_COLUMNS;
-use lantern_protocol::{
-    Budget, Directory, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
-};
+use lantern_protocol::{Budget, Directory, RelayEntry, RelayId, Selection, Settings, sizing};
 
 use crate::doubt::Remark;
 use crate::error::Error;
@@ -123,7 +121,7 @@ impl Fit {
         settings.pace = fitting_pace(&assumed, relays, wanted);
     }
 
-    /// Moves a federation of an earlier release to short records.
+    /// Moves a federation of an earlier release to the current records.
     pub(super) fn upgrade(
         &self,
         directory: &mut Directory,
@@ -132,7 +130,7 @@ impl Fit {
         if let Some(plan) = outline.effective().rfind(|it| it.activation > outline.from) {
             return Err(Error::PlannedBeforeUpgrade(plan.version));
         }
-        if directory.settings.record_format != RecordFormat::Long {
+        if directory.settings.record_format >= sizing::FORMAT {
             return Err(Error::Upgraded);
         }
         self.shorten(directory)?;

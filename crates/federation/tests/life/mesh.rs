@@ -74,7 +74,7 @@ impl Mesh {
     }
 
     pub fn can_send(&self, organizer: &PublicKey) -> bool {
-        let is_short = self.in_force().settings.record_format == RecordFormat::Short;
+        let is_short = self.in_force().settings.record_format != RecordFormat::Long;
         !self.down.contains(organizer) && (self.is_old || is_short)
     }
 

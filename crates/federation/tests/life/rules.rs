@@ -64,7 +64,7 @@ pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directo
     }
     let (was, is) = (before.at(Round(u64::MAX)), after.at(Round(u64::MAX)));
     let stays_upgraded = before.at(now).settings.record_format == RecordFormat::Long
-        || is.settings.record_format == RecordFormat::Short;
+        || is.settings.record_format != RecordFormat::Long;
     require(stays_upgraded, "a change goes back to the old records")?;
     let stays_closed = is.oldest_named >= before.at(now).oldest_named;
     require(

@@ -8,18 +8,21 @@ use std::fmt;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Contact, MAX_PENDING};
+use super::Contact;
+use crate::pending::MAX_PENDING;
 
 const WITH_COHORTS: usize = MAX_PENDING + 1;
+const WITH_BUNDLES: usize = MAX_PENDING + 2;
 
 impl Serialize for Contact {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (
             &self.pair,
-            WITH_COHORTS,
+            WITH_BUNDLES,
             &self.long.0,
             &self.pending,
             &self.cohorts,
+            &self.unvouched,
         )
             .serialize(serializer)
     }
@@ -48,10 +51,13 @@ impl<'de> Visitor<'de> for Fields {
                     contact.long.0.push(next(&mut fields)?);
                 }
             }
-            WITH_COHORTS => {
+            form @ (WITH_COHORTS | WITH_BUNDLES) => {
                 contact.long.0 = next(&mut fields)?;
                 contact.pending = next(&mut fields)?;
                 contact.cohorts = next(&mut fields)?;
+                if form == WITH_BUNDLES {
+                    contact.unvouched = next(&mut fields)?;
+                }
             }
             _ => return Err(A::Error::custom("a later release stored this contact")),
         }

@@ -10,9 +10,9 @@ mod record;
 
 use ed25519_dalek::VerifyingKey;
 
-use crate::contact::MAX_PENDING;
 use crate::open::Holder;
 use crate::pair::Day;
+use crate::pending::MAX_PENDING;
 use crate::{Columns, Starts, Verified, Want};
 use pending::Pending;
 

@@ -7,38 +7,48 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use super::*;
 use crate::layout::{record_range, slot_offset};
 use crate::pair::{Day, DayKey};
-use crate::proof::{Pad, Response, Statement};
+use crate::proof::{Pad, Statement};
 use crate::seal::Plan;
-use crate::segment::{Name, Segment, Signed, Tail};
+use crate::segment::{Name, Response, Segment, Signed, Tail};
 use crate::symmetric::{Salt, Secret, xor};
 
-fn day_key(world: &World, member: usize) -> DayKey {
+pub(super) fn day_key(world: &World, member: usize) -> DayKey {
     world.members[member].pair.ratchet.key(Day::at(NOW_MS))
 }
 
 /// All that a recipient can take from a column whose first segment has her record.
 #[derive(Clone)]
 pub(super) struct Opened {
-    salt: Salt,
+    layout: Layout,
+    pub salt: Salt,
     tags: Vec<u8>,
-    name: Name,
-    pads: Vec<Pad>,
+    pub name: Name,
+    pub pads: Vec<Pad>,
     pub segment: Signed,
-    response: Response,
+    pub response: Response,
 }
 
 impl Opened {
     pub fn new(key: &DayKey, column: &[u8], slot: usize) -> Self {
+        let layout = layouts()
+            .into_iter()
+            .find(|it| it.column_bytes == column.len())
+            .unwrap();
         let salt = *column.first_chunk().unwrap();
-        let name = open::unmask_record(column, slot, &key.derive("record", &salt, slot)).unwrap();
+        let name =
+            open::unmask_record(layout, column, slot, &key.derive("record", &salt, slot)).unwrap();
         let plain = open::unmask(&name, column).unwrap();
-        let found = (1..).find_map(|slots| match Segment::read(&plain, slot_offset(slots))? {
-            Segment::Signed(segment, response) => Some((segment, response)),
-            Segment::Tail(_) => None,
-        });
+        let found =
+            (1..).find_map(
+                |slots| match Segment::read(layout, &plain, slot_offset(slots))? {
+                    Segment::Signed(segment, response) => Some((segment, response)),
+                    Segment::Tail(_) => None,
+                },
+            );
         let (segment, response) = found.unwrap();
-        let pad = |slot| open::unmask_record(column, slot, &name).unwrap();
+        let pad = |slot| open::unmask_record(layout, column, slot, &name).unwrap();
         Self {
+            layout,
             salt,
             tags: column[8..slot_offset(segment.slots.end)].to_vec(),
             pads: segment.slots.clone().map(pad).collect(),
@@ -49,7 +59,7 @@ impl Opened {
     }
 
     /// Puts the tag and the pad of `key` in `slot`.
-    fn address(&mut self, key: &DayKey, slot: usize) {
+    pub fn address(&mut self, key: &DayKey, slot: usize) {
         self.pads[slot] = key.derive("record", &self.salt, slot);
         self.tag(key, slot);
     }
@@ -78,12 +88,12 @@ impl Opened {
     pub fn column(&self) -> Vec<u8> {
         let mut column = [&self.salt[..], &self.tags].concat();
         let offset = column.len();
-        column.resize(default_width(), 0);
+        column.resize(self.layout.column_bytes, 0);
         let plain = [&self.segment.body()[..], &self.response].concat();
         seal::write(&mut column, &self.salt, &self.name, offset, &plain);
         for (slot, pad) in self.segment.slots.clone().zip(&self.pads) {
-            let record = &mut column[record_range(default_width(), slot).unwrap()];
-            record.copy_from_slice(&pad.0);
+            let record = &mut column[record_range(self.layout, slot).unwrap()];
+            record.copy_from_slice(&pad.0[..record.len()]);
             xor(record, &self.name.0);
         }
         column
@@ -91,7 +101,7 @@ impl Opened {
 }
 
 /// A one-column alert to the first members, as the first of them opens it.
-fn opened(world: &mut World, text: &str, members: usize) -> Opened {
+pub(super) fn opened(world: &mut World, text: &str, members: usize) -> Opened {
     world.push(&content(1, text), Priority::Bulk, 0..members);
     let column = world.draft().unwrap().column;
     let opened = Opened::new(&day_key(world, 0), &column, 0);
@@ -103,7 +113,10 @@ fn opened(world: &mut World, text: &str, members: usize) -> Opened {
 fn another_organizer_cannot_forge_even_with_the_pair_secret() {
     let mut world = World::new(1, 1, default_width());
     let mut forged = opened(&mut world, "true", 1);
-    forged.segment.data = Alert::new(content(1, "forged")).unwrap().message.to_vec();
+    forged.segment.data = Alert::new(content(1, "forged"))
+        .unwrap()
+        .message(world.layout)
+        .to_vec();
     for (device, shown) in [
         (&*world.device.clone(), 1),
         (&SigningKey::from_bytes(&[6; 32]), 0),
@@ -123,20 +136,22 @@ fn notification_is_not_shown_as_another_organizers() {
 
 #[test]
 fn no_flipped_bit_changes_what_is_shown() {
-    let mut world = World::new(3, 12, default_width());
-    let sent = content(1, &world.noise(default_width()));
-    world.push(&sent, Priority::Bulk, 0..12);
-    let columns = joined(&world.draft_all());
-    let mut refused = 0;
-    for at in 0..columns.len() {
-        let mut altered = columns.clone();
-        altered[at] ^= 1 << world.rng.random_range(0..8);
-        match &world.shown_by(11, &altered)[..] {
-            [] => refused += 1,
-            shown => assert_eq!(shown, std::slice::from_ref(&sent), "byte {at}"),
+    for layout in layouts() {
+        let mut world = World::of(3, 12, layout);
+        let sent = content(1, &world.noise(default_width()));
+        world.push(&sent, Priority::Bulk, 0..12);
+        let columns = joined(&world.draft_all());
+        let mut refused = 0;
+        for at in 0..columns.len() {
+            let mut altered = columns.clone();
+            altered[at] ^= 1 << world.rng.random_range(0..8);
+            match &world.shown_by(11, &altered)[..] {
+                [] => refused += 1,
+                shown => assert_eq!(shown, std::slice::from_ref(&sent), "byte {at}"),
+            }
         }
+        assert!(refused > 2 * layout.column_bytes);
     }
-    assert!(refused > 2 * default_width());
 }
 
 #[test]
@@ -228,7 +243,7 @@ fn holder_of_a_cohorts_key_cannot_pass_his_own_alert_to_the_cohort() {
         assert_eq!(world.shown_by(1, &signed.column()).len(), cohorts);
     }
     let Member { key, contact, .. } = &mut world.members[1];
-    let digests = starts(world.width, [&forged.column()[..]]);
+    let digests = starts(world.layout, [&forged.column()[..]]);
     assert_eq!(
         contact.wants(key, &world.device.verifying_key(), &digests),
         [(0, Want::Cohort)]
@@ -249,7 +264,7 @@ fn fellow_recipient_can_neither_change_nor_block_the_tails() {
     let mut lies = Vec::new();
     for (draft, byte) in drafts.iter().cycle().zip(1..=255) {
         let plain = open::unmask(&key, &draft.column).unwrap();
-        let Some(Segment::Tail(mut tail)) = Segment::read(&plain, 8) else {
+        let Some(Segment::Tail(mut tail)) = Segment::read(world.layout, &plain, 8) else {
             panic!("he can read every tail");
         };
         match byte % 3 {
@@ -266,7 +281,7 @@ fn fellow_recipient_can_neither_change_nor_block_the_tails() {
             key: &key,
             tail: &tail,
         };
-        lies.extend(seal::column(&world.device, &[plan], world.width, &mut world.rng).0);
+        lies.extend(seal::column(&world.device, &[plan], world.layout, &mut world.rng).0);
     }
     let mut saved = world.save(records);
     for draft in drafts.into_iter().rev() {
@@ -300,7 +315,7 @@ fn fellow_recipient_cannot_change_the_head_that_a_later_record_links_to() {
         key: &true_one.name,
         tail: &tail,
     };
-    let (as_tail, _) = seal::column(&world.device, &[plan], world.width, &mut world.rng);
+    let (as_tail, _) = seal::column(&world.device, &[plan], world.layout, &mut world.rng);
     let page = [altered.column(), other.column(), as_tail, follower.column].concat();
     assert_eq!(world.shown_by(11, &page), []);
     assert_eq!(
@@ -343,7 +358,7 @@ fn knowing_a_long_text_does_not_find_it_in_another_bucket() {
     let mut world = World::new(14, 1, default_width());
     let alert = Alert::new(content(1, &world.noise(400))).unwrap();
     let links = [(); 2].map(|()| {
-        world.packer = Packer::new(world.device.clone(), world.width);
+        world.packer = Packer::new(world.device.clone(), world.layout);
         world
             .packer
             .push(&alert, Priority::Bulk, [(0, &world.members[0].pair)]);
@@ -362,12 +377,7 @@ fn every_notification_has_its_own_pseudonym() {
     let cohort = world.cohort(1, 0..12);
     world.push(&content(1, "first"), Priority::Bulk, 0..12);
     world.push_cohort(&Alert::new(content(2, "second")).unwrap(), &cohort, 0..12);
-    let page = Columns::new(
-        9,
-        NOW_MS,
-        short(world.width),
-        joined(&world.draft_all()).into(),
-    );
+    let page = Columns::new(9, NOW_MS, world.layout, joined(&world.draft_all()).into());
     let device = world.device.verifying_key();
     let mut keys = std::collections::HashSet::from([device.to_bytes()]);
     for Member { key, contact, .. } in &mut world.members {
@@ -387,7 +397,10 @@ fn mutated_columns_and_messages_never_panic() {
     let sent = content(1, "Meet at the hall at 7. Собрание в семь. 七点开会。");
     world.push(&sent, Priority::Bulk, 0..3);
     let columns = joined(&world.draft_all());
-    let message = Alert::new(sent.clone()).unwrap().message.to_vec();
+    let message = Alert::new(sent.clone())
+        .unwrap()
+        .message(world.layout)
+        .to_vec();
     let mut rng = world.rng.clone();
     let mut mutate = |bytes: &[u8]| {
         let mut bytes = bytes.to_vec();

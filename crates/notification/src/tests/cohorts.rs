@@ -129,6 +129,23 @@ fn keys_survive_storage_ratchet_daily_and_expire() {
 }
 
 #[test]
+fn outdated_keys_of_twenty_groups_push_out_no_live_key() {
+    let mut world = World::new(8, 1, default_width());
+    let mut live = vec![world.cohort(0, 0..1)];
+    for _ in 0..3 {
+        live.truncate(1);
+        live.extend((1..=20).map(|label| world.cohort(label, 0..1)));
+    }
+    for (id, key) in (0..).zip(&live) {
+        world
+            .packer
+            .push_cohort(&alert(id), Priority::Bulk, COHORT, key, 1);
+        world.drain();
+        assert_eq!(have(&world, id), 1, "audience {id}");
+    }
+}
+
+#[test]
 fn a_phone_keeps_the_newest_two_keys_of_an_audience_and_a_bounded_number_in_all() {
     let mut world = World::new(6, 1, default_width());
     let keys = [(); 4].map(|()| world.cohort(1, 0..1));
@@ -164,7 +181,7 @@ fn a_cohorts_record_that_lacks_its_text_is_never_counted_as_waiting() {
     let wants = contact.wants(
         key,
         &world.device.verifying_key(),
-        &starts(world.width, [&tail.column[..]]),
+        &starts(world.layout, [&tail.column[..]]),
     );
     assert_eq!((contact.pending(), wants), (0, vec![(0, Want::Cohort)]));
     world.save(tail);

@@ -8,13 +8,14 @@ use super::*;
 
 #[test]
 fn every_field_arrives_at_every_length_and_width() {
-    for width in [
+    let widths = [
         *layout::WIDTHS.start(),
         256,
         default_width(),
         *layout::WIDTHS.end(),
-    ] {
-        let mut world = World::new(1, 3, width);
+    ];
+    for layout in [widths.map(short), widths.map(bundled)].concat() {
+        let mut world = World::of(1, 3, layout);
         for (id, bytes) in (0..).zip([0, 1, 60, 280, 1000, MAX_TEXT_BYTES]) {
             let sent = Content {
                 kind: [Kind::Vote, Kind::Eviction, Kind::Safety][id as usize % 3],
@@ -60,13 +61,14 @@ fn oversized_content_is_refused() {
 /// Drafts are missed, salted afresh, published late and out of order, and reported later still.
 #[test]
 fn saved_means_shown_under_contention() {
-    for seed in 0..12 {
-        let mut world = World::new(seed, 16, default_width());
+    for (seed, layout) in (0..12).flat_map(|seed| layouts().map(|it| (seed, it))) {
+        let most = if layout.has_bundles() { 40 } else { 16 };
+        let mut world = World::of(seed, most, layout);
         let mut wanted = BTreeSet::new();
         for id in 0..8 {
             let bytes = [20, 280, 280, 1500][id as usize % 4];
             let sent = content(id, &world.noise(bytes));
-            let to = 0..world.rng.random_range(1..=[1, 16][id as usize % 2]);
+            let to = 0..world.rng.random_range(1..=[1, most][id as usize % 2]);
             wanted.extend(to.clone().map(|index| (sent.id, index as u64)));
             world.push(&sent, Priority::Bulk, to);
         }
@@ -183,15 +185,27 @@ fn express_passes_a_backlog_and_cancel_stops_it() {
 
 #[test]
 fn later_recipients_share_the_text_and_the_estimate_is_exact() {
-    for (bytes, recipients) in [(10, 2), (280, 2), (280, 30), (700, 9), (MAX_TEXT_BYTES, 3)] {
-        let mut world = World::new(5, recipients, default_width());
+    let cases = [
+        (10, 2),
+        (90, 14),
+        (90, 130),
+        (280, 2),
+        (280, 30),
+        (700, 9),
+        (MAX_TEXT_BYTES, 3),
+    ];
+    for ((bytes, recipients), layout) in cases
+        .into_iter()
+        .flat_map(|case| layouts().map(|it| (case, it)))
+    {
+        let mut world = World::of(5, recipients, layout);
         let alert = Alert::new(content(1, &world.noise(bytes))).unwrap();
         for (token, member) in (0..).zip(&world.members) {
             world
                 .packer
                 .push(&alert, Priority::Bulk, [(token, &member.pair)]);
         }
-        let estimate = alert.estimated_columns(recipients, world.width);
+        let estimate = alert.estimated_columns(recipients, world.layout);
         assert_eq!(world.packer.queued_columns(AlertId(1)), estimate);
         assert_eq!(world.drain().len(), recipients);
         assert_eq!(world.pages.len(), estimate);
@@ -199,23 +213,23 @@ fn later_recipients_share_the_text_and_the_estimate_is_exact() {
 }
 
 /// Fetches the likeliest column each time, and returns how many that took each member at most.
-fn fetches_of_light_readers(seed: u64, members: usize, text_bytes: usize) -> usize {
-    let mut world = World::new(seed, members, default_width());
+fn fetches_of_light_readers(layout: Layout, members: usize, text_bytes: usize) -> usize {
+    let mut world = World::of(6, members, layout);
     let sent = content(1, &world.noise(text_bytes));
     world.push(&sent, Priority::Bulk, 0..members);
     let drafts = world.draft_all();
-    let (device, width) = (world.device.verifying_key(), world.width);
+    let device = world.device.verifying_key();
     let read = |Member { key, contact, .. }: &mut Member| {
         let mut unread: Vec<_> = drafts.iter().rev().map(|draft| &draft.column[..]).collect();
         let (mut found, mut fetched) = (Vec::new(), Vec::new());
         while found.is_empty() {
-            let wants = contact.wants(key, &device, &starts(width, unread.iter().copied()));
+            let wants = contact.wants(key, &device, &starts(layout, unread.iter().copied()));
             let odds = |(_, want): &(usize, Want)| match want {
                 Want::Record { .. } | Want::Cohort => PartOdds::Remote,
                 Want::Part(odds) => *odds,
             };
             let column = unread.remove(wants.into_iter().min_by_key(odds).unwrap().0);
-            let column = Columns::new(0, NOW_MS, short(width), column.to_vec().into());
+            let column = Columns::new(0, NOW_MS, layout, column.to_vec().into());
             found = contact.scan(key, &device, &column, &fetched);
             fetched.push(column);
         }
@@ -227,19 +241,27 @@ fn fetches_of_light_readers(seed: u64, members: usize, text_bytes: usize) -> usi
 
 #[test]
 fn digests_lead_a_light_reader_past_other_members_records_to_the_text() {
-    assert_eq!(fetches_of_light_readers(6, 1, 100), 1);
-    assert_eq!(fetches_of_light_readers(6, 75, 100), 2);
-    assert_eq!(fetches_of_light_readers(6, 30, 1), 2);
-    assert_eq!(fetches_of_light_readers(6, 35, 600), 5);
+    let [short, bundled] = layouts();
+    assert_eq!(fetches_of_light_readers(bundled, 14, 90), 2);
+    assert_eq!(fetches_of_light_readers(bundled, 75, 100), 3);
+    assert_eq!(fetches_of_light_readers(short, 1, 100), 1);
+    assert_eq!(fetches_of_light_readers(short, 75, 100), 2);
+    assert_eq!(fetches_of_light_readers(short, 30, 1), 2);
+    assert_eq!(fetches_of_light_readers(short, 35, 600), 5);
 }
 
 #[test]
 fn any_lone_alert_of_280_bytes_takes_two_columns_and_ordinary_language_one() {
-    let mut world = World::new(7, 1, default_width());
     let notice = "The water will be off on Thursday from nine until about four, while the pipes under the \
         car park are replaced. Please fill a few bottles the night before, and look in on any neighbour \
         who may not see this. The hall will be open all day, with tea and working toilets. Thank you.";
-    for (text, columns) in [(world.noise(280), 2), (notice.into(), 1)] {
+    for (layout, columns) in layouts().into_iter().flat_map(|it| [(it, 2), (it, 1)]) {
+        let mut world = World::of(7, 1, layout);
+        let text = if columns == 1 {
+            notice.into()
+        } else {
+            world.noise(280)
+        };
         let sent = Content {
             expires_ms: Some(NOW_MS),
             corrects: Some(AlertId(9)),

@@ -65,7 +65,7 @@ fn stolen_phone_opens_no_page_of_an_earlier_day() {
     let old_column = world.pages[0].column(0).to_vec();
     for time_ms in [NOW_MS, world.time_ms] {
         let Member { key, contact, .. } = &mut world.members[0];
-        let page = Columns::new(0, time_ms, short(world.width), old_column.clone().into());
+        let page = Columns::new(0, time_ms, world.layout, old_column.clone().into());
         assert!(
             contact
                 .scan(key, &world.device.verifying_key(), &page, &[])
@@ -86,7 +86,7 @@ fn new_device_keeps_its_members_and_shuts_out_the_thief() {
     world.drain();
     assert_eq!(world.shown(), 0);
 
-    world.packer = Packer::new(world.device.clone(), world.width);
+    world.packer = Packer::new(world.device.clone(), world.layout);
     world.push(&content(2, "from the organizer"), Priority::Bulk, [0]);
     world.drain();
     assert_eq!(world.members[0].inbox, [content(2, "from the organizer")]);
@@ -94,6 +94,6 @@ fn new_device_keeps_its_members_and_shuts_out_the_thief() {
     // The thief has the chain and the old binding, but cannot even spot the new column.
     let (page, key) = (world.pages.last().unwrap(), &world.members[0].key);
     let old = stolen_device.verifying_key();
-    let starts = starts(world.width, page.iter());
+    let starts = starts(world.layout, page.iter());
     assert_eq!(Contact::new(stolen_pair).wants(key, &old, &starts), []);
 }

@@ -21,7 +21,7 @@ fn values(index: usize) -> [String; 2] {
 fn push(world: &mut World, template: &[Piece<'_>]) -> Alert {
     let fields =
         Vec::from_iter((0..world.members.len()).map(|it| Fields::new(&values(it)).unwrap()));
-    let alert = Alert::merged(&content(1, ""), template, &fields, world.width)
+    let alert = Alert::merged(&content(1, ""), template, &fields, world.layout)
         .unwrap()
         .unwrap();
     let recipients = (0..).zip(&world.members).zip(&fields);
@@ -32,8 +32,9 @@ fn push(world: &mut World, template: &[Piece<'_>]) -> Alert {
 
 #[test]
 fn everyone_gets_her_own_text_from_one_template() {
-    for (width, extra_bytes) in [(1024, 0), (default_width(), 0), (default_width(), 900)] {
-        let mut world = World::new(1, 24, width);
+    let usual = layouts().into_iter().flat_map(|it| [(it, 0), (it, 900)]);
+    for (layout, extra_bytes) in usual.chain([(short(1024), 0), (bundled(1024), 0)]) {
+        let mut world = World::of(1, 24, layout);
         let extra = world.noise(extra_bytes);
         push(
             &mut world,
@@ -92,9 +93,9 @@ fn a_template_is_never_shown_without_fields() {
                 records,
                 cohorts,
                 link: None,
-                data: &alert.message,
+                data: alert.message(world.layout),
             };
-            let (column, _) = seal::column(&world.device, &[plan], world.width, &mut world.rng);
+            let (column, _) = seal::column(&world.device, &[plan], world.layout, &mut world.rng);
             assert_eq!(world.shown_by(0, &column).len(), shown);
         }
     }
@@ -107,10 +108,10 @@ fn one_long_value_does_not_lengthen_everyones_fields() {
     let mut sample = Vec::from_iter((0..50).map(|it| Fields::new(&values(it)).unwrap()));
     sample.push(long.clone());
     let merged = |template: &[Piece<'_>]| {
-        Alert::merged(&content(1, ""), template, &sample, world.width).unwrap()
+        Alert::merged(&content(1, ""), template, &sample, world.layout).unwrap()
     };
     let alert = merged(&TEMPLATE).unwrap();
-    assert!(alert.takes(&sample[1], world.width) && !alert.takes(&long, world.width));
+    assert!(alert.takes(&sample[1], world.layout) && !alert.takes(&long, world.layout));
     assert!(merged(&[Piece::Field(MAX_FIELDS)]).is_none());
     assert!(Fields::new(&["two\nlines"]).is_none());
 }
@@ -121,7 +122,7 @@ fn fields_cannot_blow_a_text_up_past_the_limit() {
         .unwrap()
         .padded(99)
         .unwrap();
-    assert!(merge::fill(&[0xf5; 2], &fields).is_some());
-    assert!(merge::fill(&[0xf5; 3], &fields).is_none());
-    assert!(merge::fill(&[0xf6], &fields).is_none());
+    assert!(fields::fill(&[0xf5; 2], &fields).is_some());
+    assert!(fields::fill(&[0xf5; 3], &fields).is_none());
+    assert!(fields::fill(&[0xf6], &fields).is_none());
 }

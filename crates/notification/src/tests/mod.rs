@@ -1,10 +1,12 @@
 //! A bucket under a fake clock, with an organizer and members who enrolled by invitation.
 
 mod attacks;
+mod bundles;
 mod codes;
 mod cohorts;
 mod delivery;
 mod enrolment;
+mod leading;
 mod merged;
 mod randomness;
 mod repeats;
@@ -37,15 +39,27 @@ fn short(column_bytes: usize) -> Layout {
     }
 }
 
+fn bundled(column_bytes: usize) -> Layout {
+    Layout {
+        format: RecordFormat::Bundled,
+        column_bytes,
+    }
+}
+
+/// The default layouts of the formats that agents write.
+fn layouts() -> [Layout; 2] {
+    [short(default_width()), bundled(204)]
+}
+
 fn joined(drafts: &[Draft]) -> Vec<u8> {
     drafts.iter().flat_map(|it| it.column.clone()).collect()
 }
 
 /// What a light reader has of these columns.
-fn starts<'a>(width: usize, columns: impl IntoIterator<Item = &'a [u8]>) -> Starts {
-    let start = |column: &'a [u8]| &column[..short(width).digest_bytes()];
+fn starts<'a>(layout: Layout, columns: impl IntoIterator<Item = &'a [u8]>) -> Starts {
+    let start = |column: &'a [u8]| &column[..layout.digest_bytes()];
     let bytes = columns.into_iter().flat_map(start).copied().collect();
-    Starts::new(0, NOW_MS, short(width), bytes)
+    Starts::new(0, NOW_MS, layout, bytes)
 }
 
 fn content(id: u64, text: &str) -> Content {
@@ -64,7 +78,7 @@ struct Member {
 struct World {
     rng: ChaCha8Rng,
     device: Arc<SigningKey>,
-    width: usize,
+    layout: Layout,
     packer: Packer,
     members: Vec<Member>,
     pages: Vec<Columns>,
@@ -73,6 +87,10 @@ struct World {
 
 impl World {
     fn new(seed: u64, members: usize, width: usize) -> Self {
+        Self::of(seed, members, short(width))
+    }
+
+    fn of(seed: u64, members: usize, layout: Layout) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let device = Arc::new(SigningKey::from_bytes(&rng.random()));
         let enrol = |_| {
@@ -91,10 +109,10 @@ impl World {
         };
         Self {
             members: (0..members).map(enrol).collect(),
-            packer: Packer::new(device.clone(), width),
+            packer: Packer::new(device.clone(), layout),
             rng,
             device,
-            width,
+            layout,
             pages: Vec::new(),
             time_ms: NOW_MS,
         }
@@ -126,7 +144,7 @@ impl World {
     /// Publishes a page, which every member scans, and returns its number.
     fn publish(&mut self, columns: Vec<u8>) -> u64 {
         let number = self.pages.len() as u64;
-        let page = Columns::new(number, self.time_ms, short(self.width), columns.into());
+        let page = Columns::new(number, self.time_ms, self.layout, columns.into());
         let device = self.device.verifying_key();
         for member in &mut self.members {
             let found = member
@@ -158,7 +176,7 @@ impl World {
     fn cohort(&mut self, label: u16, members: std::ops::Range<usize>) -> CohortKey {
         let key = CohortKey::generate(label, self.time_ms, &mut self.rng);
         let all = Vec::from_iter(members.map(|index| (index as u64, &self.members[index].pair)));
-        let each = Packer::key_column_members(self.width);
+        let each = Packer::key_column_members(self.layout);
         for (index, chunk) in all.chunks(each).enumerate() {
             self.packer
                 .push_key(AlertId(0), &key, index * each, chunk.iter().copied());
@@ -179,7 +197,7 @@ impl World {
     /// What `member` would be shown by `columns`, without changing her state.
     fn shown_by(&self, member: usize, columns: &[u8]) -> Vec<Content> {
         let Member { key, contact, .. } = &mut self.members[member].clone();
-        let page = Columns::new(0, self.time_ms, short(self.width), columns.to_vec().into());
+        let page = Columns::new(0, self.time_ms, self.layout, columns.to_vec().into());
         let found = contact.scan(key, &self.device.verifying_key(), &page, &[]);
         found.into_iter().map(Verified::into_content).collect()
     }

@@ -7,8 +7,8 @@ use super::*;
 const DRAFTS: usize = 1024;
 
 /// One column, missed and drafted again many times.
-fn redrafts(text_bytes: usize, recipients: usize) -> Vec<Vec<u8>> {
-    let mut world = World::new(1, recipients, default_width());
+fn redrafts(layout: Layout, text_bytes: usize, recipients: usize) -> Vec<Vec<u8>> {
+    let mut world = World::of(1, recipients, layout);
     let text = world.noise(text_bytes);
     world.push(&content(0, &text), Priority::Bulk, 0..recipients);
     let redraft = |_| {
@@ -27,13 +27,20 @@ fn worst_bit_bias(columns: &[Vec<u8>]) -> f64 {
             .filter(|column| column[bit / 8] >> (bit % 8) & 1 == 1);
         (2.0 * ones.count() as f64 - DRAFTS as f64).abs() / (DRAFTS as f64).sqrt()
     };
-    (0..8 * default_width()).map(bias).fold(0.0, f64::max)
+    (0..8 * columns[0].len()).map(bias).fold(0.0, f64::max)
 }
 
 #[test]
 fn no_bit_is_biased_and_no_bytes_are_offered_twice() {
-    for (text_bytes, recipients) in [(1, 1), (1, 12), (MAX_TEXT_BYTES, 1)] {
-        let mut columns = redrafts(text_bytes, recipients);
+    let [short, bundled] = layouts();
+    for (layout, text_bytes, recipients) in [
+        (short, 1, 1),
+        (short, 1, 12),
+        (short, MAX_TEXT_BYTES, 1),
+        (bundled, 1, 30),
+        (bundled, 1, 2),
+    ] {
+        let mut columns = redrafts(layout, text_bytes, recipients);
         assert!(worst_bit_bias(&columns) < 5.0);
         let mut seen = HashSet::new();
         assert!(
@@ -56,7 +63,7 @@ fn no_bit_is_biased_and_no_bytes_are_offered_twice() {
 /// Half of all strings decode as points, and one in eight of those has prime order.
 #[test]
 fn no_offset_holds_a_bare_curve_point() {
-    let columns = redrafts(1, 12);
+    let columns = redrafts(short(default_width()), 1, 12);
     for offset in 0..=default_width() - 32 {
         let decodes = |column: &&Vec<u8>| {
             let bytes = *column[offset..].first_chunk().unwrap();

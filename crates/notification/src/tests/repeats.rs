@@ -25,7 +25,7 @@ fn the_true_column_shows_everything_after_a_copy_with_any_byte_spoiled() {
         if ids(&world).len() == 1 {
             partly_opened += 1;
             let Member { key, contact, .. } = &mut world.members[0];
-            let mut digest = starts(world.width, [&column[..]]);
+            let mut digest = starts(world.layout, [&column[..]]);
             digest.number = 1;
             let wants = contact.wants(key, &world.device.verifying_key(), &digest);
             assert_eq!(wants.len(), 1, "a light reader, byte {byte}");

@@ -23,8 +23,8 @@ struct Storm {
 }
 
 impl Storm {
-    fn new(seed: u64, width: usize) -> Self {
-        let mut world = World::new(seed, MEMBERS, width);
+    fn new(seed: u64, layout: Layout) -> Self {
+        let mut world = World::of(seed, MEMBERS, layout);
         Self {
             keys: COHORTS.map(|members| world.cohort(1, members)),
             world,
@@ -74,9 +74,9 @@ impl Storm {
         let values = [(); MEMBERS].map(|()| world.noise(6).replace('\n', " "));
         let fields = values.each_ref().map(|it| Fields::new(&[it]).unwrap());
         let template = [Piece::Field(0), Piece::Text(&rest)];
-        let merged = Alert::merged(&content(id, ""), &template, &fields, world.width);
+        let merged = Alert::merged(&content(id, ""), &template, &fields, world.layout);
         let Some(alert) = merged.unwrap() else { return };
-        for index in (1..MEMBERS).filter(|it| alert.takes(&fields[*it], world.width)) {
+        for index in (1..MEMBERS).filter(|it| alert.takes(&fields[*it], world.layout)) {
             let own = (index as u64, &world.members[index].pair, &fields[index]);
             world.packer.push_merged(&alert, Priority::Bulk, [own]);
             let text = format!("{}{rest}", values[index]);
@@ -140,8 +140,12 @@ impl Storm {
 
 #[test]
 fn saved_means_shown_to_her_alone_through_copies_gaps_midnights_and_restarts() {
-    for seed in 0..24 {
-        let mut storm = Storm::new(seed, [128, 224, 292, 1024][seed as usize % 4]);
+    let layouts = [
+        [128, 224, 292, 1024].map(short),
+        [128, 160, 204, 1024].map(bundled),
+    ];
+    for seed in 0..48 {
+        let mut storm = Storm::new(seed, layouts[seed as usize / 24][seed as usize % 4]);
         (1..150).for_each(|id| storm.step(id));
         storm.draft();
         while !storm.out.is_empty() {
@@ -164,10 +168,10 @@ fn keys_cohorts_fields_and_copies_share_no_bytes_and_have_no_bias() {
     let key = CohortKey::generate(1, NOW_MS, &mut world.rng);
     let long = Alert::new(content(1, &world.noise(300))).unwrap();
     let fields = [Fields::new(&["3B"]).unwrap()];
-    let merged = Alert::merged(&content(2, ""), &[Piece::Field(0)], &fields, world.width);
+    let merged = Alert::merged(&content(2, ""), &[Piece::Field(0)], &fields, world.layout);
     let (merged, mut columns) = (merged.unwrap().unwrap(), Vec::new());
     for _bucket in 0..40 {
-        world.packer = Packer::new(world.device.clone(), world.width);
+        world.packer = Packer::new(world.device.clone(), world.layout);
         world.push_cohort(&long, &key, 0..MEMBERS);
         let own = || (0..).zip(&world.members).map(|(at, it)| (at, &it.pair));
         let with_fields = own().map(|(token, pair)| (token, pair, &fields[0]));
@@ -187,7 +191,7 @@ fn keys_cohorts_fields_and_copies_share_no_bytes_and_have_no_bias() {
             .flat_map(|it| it.windows(6))
             .all(|run| seen.insert(run))
     );
-    for bit in 0..8 * world.width {
+    for bit in 0..8 * world.layout.column_bytes {
         let ones = columns
             .iter()
             .filter(|it| it[bit / 8] >> (bit % 8) & 1 == 1);
@@ -206,7 +210,7 @@ fn former_member_sees_nothing_of_the_cohort_that_replaced_his() {
     world.push_cohort(&alert, &key, 1..MEMBERS);
     world.drain();
     let columns = world.pages[first_page..].iter().map(|page| page.column(0));
-    let digests = starts(world.width, columns);
+    let digests = starts(world.layout, columns);
     for (index, member) in world.members.iter_mut().enumerate() {
         // A restart forgets which salts have opened.
         let stored = postcard::to_stdvec(&member.contact).unwrap();
@@ -228,13 +232,20 @@ fn a_new_device_does_not_by_itself_shut_a_thief_out_of_a_cohort() {
     let mut world = World::new(3, MEMBERS, default_width());
     let stolen = world.cohort(1, 0..MEMBERS);
     world.device = Arc::new(SigningKey::from_bytes(&[6; 32]));
-    world.packer = Packer::new(world.device.clone(), world.width);
+    world.packer = Packer::new(world.device.clone(), world.layout);
     let alert = Alert::new(content(1, "after the theft")).unwrap();
     world.push_cohort(&alert, &stolen, 0..MEMBERS);
     let (column, day) = (world.draft().unwrap().column, Day::at(NOW_MS));
     let device = world.device.verifying_key();
     let opens = |key, position, slot| {
-        open::record(&open::Holder::new(key, position), &device, &column, slot).is_some()
+        open::record(
+            &open::Holder::new(key, position),
+            &device,
+            world.layout,
+            &column,
+            slot,
+        )
+        .is_some()
     };
     assert!(opens(stolen.day_key(day, &device), Some(0), 0));
     assert_eq!(world.shown_by(0, &column).len(), 2, "slot 1 is her own");
@@ -263,7 +274,7 @@ fn a_key_is_taken_only_from_her_own_record_under_the_organizers_proof() {
             link: None,
             data: &message,
         };
-        let (column, _) = seal::column(signer, &[plan], world.width, &mut world.rng);
+        let (column, _) = seal::column(signer, &[plan], world.layout, &mut world.rng);
         world.publish(column);
         assert_eq!(
             (world.members[0].contact.audience_keys(), world.shown()),
@@ -280,7 +291,7 @@ fn a_recipient_cannot_unmask_another_alert_in_her_column() {
     let [draft] = world.draft_all().try_into().unwrap();
     let key = world.members[0].pair.ratchet.key(Day::at(NOW_MS));
     let pad = key.derive("record", draft.column.first_chunk().unwrap(), 0);
-    let name = open::unmask_record(&draft.column, 0, &pad).unwrap();
+    let name = open::unmask_record(world.layout, &draft.column, 0, &pad).unwrap();
     let plain = open::unmask(&name, &draft.column).unwrap();
     let has = |id: u64| plain.windows(8).any(|run| run == id.to_be_bytes());
     assert_eq!((has(1), has(2)), (true, false));

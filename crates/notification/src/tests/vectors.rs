@@ -1,4 +1,4 @@
-//! vectors.json, which readers in other languages are tested against, is what this crate writes.
+//! The vectors, which readers in other languages are tested against, are what this crate writes.
 
 use serde_json::{Value, json};
 
@@ -11,8 +11,8 @@ fn upcoming(rng: &ChaCha8Rng) -> [u8; 32] {
 }
 
 /// The member whom the vectors are for is the second.
-fn enrolled() -> (World, Value) {
-    let mut world = World::new(1, 3, default_width());
+fn enrolled(layout: Layout) -> (World, Value) {
+    let mut world = World::of(1, 3, layout);
     let device_key = world.device.verifying_key();
     let rng = &mut world.rng;
     let secret = InvitationSecret::generate(OrganizerId(300), [1; 32], NOW_MS, rng);
@@ -37,8 +37,8 @@ fn enrolled() -> (World, Value) {
     (world, enrolment)
 }
 
-fn example() -> Value {
-    let (mut world, enrolment) = enrolled();
+fn example(layout: Layout) -> Value {
+    let (mut world, enrolment) = enrolled(layout);
     let key = world.cohort(513, 0..3);
     let mut columns = Vec::from_iter(world.pages[0].iter().map(<[u8]>::to_vec));
     let long: Vec<String> = (0..260)
@@ -77,7 +77,7 @@ fn example() -> Value {
         Piece::Field(0),
     ];
     let fields = [["7Q2K", "Ben"], ["X91B", "Ana Díaz"]].map(|it| Fields::new(&it).unwrap());
-    let merged = Alert::merged(&content(7, ""), &template, &fields, world.width)
+    let merged = Alert::merged(&content(7, ""), &template, &fields, world.layout)
         .unwrap()
         .unwrap();
     let recipients = (0..2).map(|index| (index as u64, &world.members[index].pair, &fields[index]));
@@ -95,10 +95,22 @@ fn example() -> Value {
         Priority::Bulk,
         crowd,
     );
+    // She is in slot 0 of one bundle, and in slot 11 of one whose voucher is not in the head.
+    let bundles = [(10, 0), (11, 107)]
+        .into_iter()
+        .filter(|_| layout.has_bundles());
+    for (id, place) in bundles.clone() {
+        let crowd = (0..place + 20).map(|it| usize::from(it == place));
+        world.push(
+            &content(id, "She is in a bundle. 今晚停水。"),
+            Priority::Bulk,
+            crowd,
+        );
+    }
     let drafts = world.draft_all();
     world.publish(joined(&drafts));
     columns.extend(drafts.into_iter().map(|draft| draft.column));
-    assert_eq!(world.members[1].inbox.len(), 8);
+    assert_eq!(world.members[1].inbox.len(), 8 + bundles.count());
     json!({
         "enrolment": enrolment,
         "page_time_ms": NOW_MS,
@@ -110,12 +122,17 @@ fn example() -> Value {
 /// After a deliberate change of format, run this with `REWRITE_VECTORS=1`.
 #[test]
 fn committed_vectors_are_current() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/vectors.json");
-    if std::env::var_os("REWRITE_VECTORS").is_some() {
-        std::fs::write(path, format!("{:#}\n", example())).unwrap();
+    for (name, layout) in ["vectors.json", "vectors-format-3.json"]
+        .into_iter()
+        .zip(layouts())
+    {
+        let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(name);
+        if std::env::var_os("REWRITE_VECTORS").is_some() {
+            std::fs::write(&path, format!("{:#}\n", example(layout))).unwrap();
+        }
+        let committed: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        assert_eq!(committed, example(layout));
     }
-    let committed: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-    assert_eq!(committed, example());
 }
 
 #[test]
@@ -127,7 +144,7 @@ fn columns_in_format_1_are_still_read_whole_and_lightly() {
         format: RecordFormat::Long,
         column_bytes: 402,
     };
-    let (mut world, _) = enrolled();
+    let (mut world, _) = enrolled(short(default_width()));
     let (device, Member { key, contact, .. }) =
         (world.device.verifying_key(), &mut world.members[1]);
     let page = |layout, bytes: Vec<u8>| Columns::new(0, NOW_MS, layout, bytes.into());
@@ -181,7 +198,7 @@ fn a_contact_that_release_0_2_0_stored_keeps_its_waiting_record() {
         column_bytes: 402,
     };
     let page = |bytes: Vec<u8>| Columns::new(0, NOW_MS, layout, bytes.into());
-    let (mut world, _) = enrolled();
+    let (mut world, _) = enrolled(short(default_width()));
     let (device, Member { key, contact, .. }) =
         (world.device.verifying_key(), &mut world.members[1]);
     contact.scan(key, &device, &page(columns.pop().unwrap()), &[]);
@@ -190,4 +207,20 @@ fn a_contact_that_release_0_2_0_stored_keeps_its_waiting_record() {
     assert_eq!((contact.pending(), next), (1, "next"));
     let found = contact.scan(key, &device, &page(columns.concat()), &[]);
     assert!(found.iter().any(|it| it.content().id == AlertId(4)));
+}
+
+#[test]
+fn a_contact_that_release_0_3_0_stored_keeps_its_audience_keys() {
+    let (mut world, _) = enrolled(short(default_width()));
+    world.cohort(513, 0..3);
+    let contact = &world.members[1].contact;
+    let (mut stored, pair) = (
+        postcard::to_stdvec(contact).unwrap(),
+        postcard::to_stdvec(contact.pair()).unwrap(),
+    );
+    // Its form was one lower, and it did not end with a count of bundles.
+    stored[pair.len()] -= 1;
+    *stored.last_mut().unwrap() = 77;
+    let (contact, next): (Contact, u8) = postcard::from_bytes(&stored).unwrap();
+    assert_eq!((contact.audience_keys(), next), (1, 77));
 }

@@ -4,8 +4,11 @@
 //! has learnt beforehand.
 
 mod alphabet;
+mod contexts;
 mod model;
 mod rans;
+
+use lantern_protocol::RecordFormat;
 
 /// The longest text, in bytes of UTF-8.
 pub const MAX_TEXT_BYTES: usize = 4096;
@@ -15,12 +18,18 @@ const PLAIN: u8 = 0;
 const FIRST_PRIMED: u8 = 1;
 const ALPHABET: u8 = 2;
 const PRIMED: u8 = 3;
+/// Phones that cannot read format 3 do not have it.
+const BY_CHARACTER: u8 = 4;
 
-/// The shortest coding of `text`, and its number.
-pub(crate) fn compress(text: &[u8]) -> (u8, Vec<u8>) {
+/// The shortest coding of `text` that every reader of `format` has, and its number.
+pub(crate) fn compress(text: &[u8], format: RecordFormat) -> (u8, Vec<u8>) {
+    let (coding, primed) = match format {
+        RecordFormat::Bundled => (BY_CHARACTER, &model::BY_CHARACTER),
+        _ => (PRIMED, &model::WIDER),
+    };
     let codings = [
         (PLAIN, text.to_vec()),
-        (PRIMED, rans::encode(text, model::WIDER.model())),
+        (coding, rans::encode(text, primed.model())),
     ];
     let codings = codings
         .into_iter()
@@ -33,6 +42,7 @@ pub(crate) fn decompress(coding: u8, bytes: &[u8]) -> Option<Vec<u8>> {
     let text = match coding {
         PLAIN => bytes.to_vec(),
         PRIMED => rans::decode(bytes, model::WIDER.model())?,
+        BY_CHARACTER => rans::decode(bytes, model::BY_CHARACTER.model())?,
         FIRST_PRIMED => rans::decode(bytes, model::FIRST.model())?,
         ALPHABET => alphabet::decode(bytes)?,
         _ => return None,
@@ -62,7 +72,7 @@ mod tests {
             ("Завтра не будет горячей воды до самого вечера.", PRIMED, 42),
         ];
         for (text, expected, most_bytes) in cases {
-            let (coding, bytes) = compress(text.as_bytes());
+            let (coding, bytes) = compress(text.as_bytes(), RecordFormat::Short);
             assert_eq!(coding, expected, "{text}");
             assert!(bytes.len() <= most_bytes, "{} for {text}", bytes.len());
             assert_eq!(decompress(coding, &bytes), Some(text.into()));
@@ -75,7 +85,7 @@ mod tests {
         for (first, last) in [(' ', ' '), ('0', '9'), ('a', 'z'), (' ', '~')] {
             let text: String = (0..280).map(|_| rng.random_range(first..=last)).collect();
             let entropy_bytes = 280.0 * ((first..=last).count() as f64).log2() / 8.0;
-            let (coding, bytes) = compress(text.as_bytes());
+            let (coding, bytes) = compress(text.as_bytes(), RecordFormat::Short);
             assert_eq!(coding, ALPHABET);
             assert!((bytes.len() as f64) < entropy_bytes + 5.0, "{text}");
             assert_eq!(decompress(coding, &bytes), Some(text.into()));
@@ -91,8 +101,10 @@ mod tests {
             for _ in 0..rng.random_range(0..3) {
                 text.insert(rng.random_range(0..=text.len()), rng.random());
             }
-            let coded = rans::encode(&text, model::WIDER.model());
-            assert_eq!(rans::decode(&coded, model::WIDER.model()), Some(text));
+            for primed in [&model::WIDER, &model::BY_CHARACTER] {
+                let coded = rans::encode(&text, primed.model());
+                assert_eq!(rans::decode(&coded, primed.model()).as_ref(), Some(&text));
+            }
         }
     }
 
@@ -105,6 +117,7 @@ mod tests {
                 rans::encode(text, model::FIRST.model()),
                 alphabet::encode(text).unwrap(),
                 rans::encode(text, model::WIDER.model()),
+                rans::encode(text, model::BY_CHARACTER.model()),
             ];
             for (coding, bytes) in (0..).zip(coded) {
                 assert_eq!(decompress(coding, &bytes).is_some(), extra == 0);
@@ -113,7 +126,7 @@ mod tests {
         let mut rng = ChaCha8Rng::seed_from_u64(2);
         for _ in 0..2000 {
             let bytes: Vec<u8> = (0..rng.random_range(0..24)).map(|_| rng.random()).collect();
-            let text = decompress(rng.random_range(0..5), &bytes);
+            let text = decompress(rng.random_range(0..6), &bytes);
             assert!(text.is_none_or(|text| text.len() <= MAX_TEXT_BYTES));
         }
     }

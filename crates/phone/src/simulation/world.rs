@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use lantern_notification::{
-    self as notification, AlertId, Content, Kind, MemberKey, Packer, Pair, Priority,
+    self as notification, AlertId, Content, Kind, Layout, MemberKey, Packer, Pair, Priority,
 };
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::light::Prepared;
@@ -82,7 +82,7 @@ impl World {
         member.add_contact(ORGANIZER, pair.clone());
         let directories = Directories::new(local.directory.clone()).unwrap();
         Self {
-            packer: Packer::new(Arc::new(device), settings.column_bytes.into()),
+            packer: Packer::new(Arc::new(device), Layout::of(&settings)),
             round: settings.round_at(BEGINS_MS),
             first_directory: directories.clone(),
             directories,
@@ -176,11 +176,8 @@ impl World {
     }
 
     pub fn use_device(&mut self, device: &Identity) {
-        let column_bytes = self.local.directory.settings.column_bytes.into();
-        self.packer = Packer::new(
-            Arc::new(SigningKey::from_bytes(device.seed())),
-            column_bytes,
-        );
+        let layout = Layout::of(&self.local.directory.settings);
+        self.packer = Packer::new(Arc::new(SigningKey::from_bytes(device.seed())), layout);
     }
 
     pub fn publish(&mut self, pages: usize) {

@@ -11,7 +11,9 @@ use anyhow::Result;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use lantern_link::Credentials;
-use lantern_notification::{Alert, AlertId, Content, Kind, MemberKey, Packer, Pair, Priority};
+use lantern_notification::{
+    Alert, AlertId, Content, Kind, Layout, MemberKey, Packer, Pair, Priority,
+};
 use lantern_phone::Member;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::founding::{self, Local};
@@ -103,7 +105,7 @@ impl History {
             Pair::from_shared_secret(&[1; 32], key.public(), &device.verifying_key(), first_ms)
         };
         let pairs: Vec<_> = keys.iter().map(pair).collect();
-        let mut packer = Packer::new(Arc::new(device.clone()), settings.column_bytes.into());
+        let mut packer = Packer::new(Arc::new(device.clone()), Layout::of(settings));
         let mut history = Self {
             directories: Arc::new(Directories::new(directory.clone())?),
             pages: Vec::new(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{
-    Alert, AlertId, CohortKey, Content, Fields, Kind, Packer, Pair, Piece, Priority,
+    Alert, AlertId, CohortKey, Content, Fields, Kind, Layout, Packer, Pair, Piece, Priority,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -57,7 +57,7 @@ impl Sealer<'_> {
                 let values = [self.letters(8), self.letters(8)];
                 let fields = (values.each_ref()).map(|one| Fields::new(&[one]).expect("one line"));
                 let template = [Piece::Text(&content.text), Piece::Field(0)];
-                let alert = Alert::merged(&content, &template, &fields, self.column_bytes());
+                let alert = Alert::merged(&content, &template, &fields, self.layout());
                 let alert = alert.ok().flatten().expect("the fields are short");
                 let both = [0, 1].map(|one| (one as u64, &pairs[one], &fields[one]));
                 packer.push_merged(&alert, Priority::Express, both);
@@ -81,8 +81,8 @@ impl Sealer<'_> {
             .collect()
     }
 
-    fn column_bytes(&self) -> usize {
-        self.testbed.directory().settings.column_bytes.into()
+    fn layout(&self) -> Layout {
+        Layout::of(&self.testbed.directory().settings)
     }
 
     fn packer(&self) -> (Packer, [Pair; 2]) {
@@ -90,7 +90,7 @@ impl Sealer<'_> {
         let device = Arc::new(SigningKey::from_bytes(identity.seed()));
         let pair = |member| (self.testbed.members).pair(0, member, &device.verifying_key());
         let pairs = [0, 1].map(pair);
-        (Packer::new(device, self.column_bytes()), pairs)
+        (Packer::new(device, self.layout()), pairs)
     }
 
     fn drain(&mut self, mut packer: Packer) -> Columns {

@@ -5,57 +5,42 @@
 //! follow the links from its record to the end. A reader looks for each segment from
 //! [`LOOKBACK_PAGES`] before the page on which it learnt the link, until the end of the day after the
 //! record's. Whatever is too old for that is sent again.
+//!
+//! Where it saves a column, members' records go in bundles, and signed segments hold the vouchers.
 
-use std::collections::VecDeque;
+mod bundles;
+mod load;
 
 use ed25519_dalek::VerifyingKey;
 use rand::CryptoRng;
 
-use crate::layout::{self, Room};
-use crate::pair::{Day, Ratchet};
-use crate::seal::Plan;
+use crate::alert::Alert;
+use crate::draft::Role;
+use crate::layout::Layout;
+use crate::pair::Day;
+use crate::pending::LOOKBACK_PAGES;
+use crate::room::{self, Packing, Room};
+use crate::seal::{Named, Plan};
 use crate::segment::{Name, Shape, Tail};
 use crate::symmetric::Secret;
-use crate::{Alert, CohortKey, LOOKBACK_PAGES, Role};
+use bundles::Bundles;
+use load::Queue::{self, Cohorts, Following, FollowingVouchers, Showing, ShowingVouchers};
+pub(crate) use load::{Load, Recipient, SavedAt};
+use load::{Queues, Textless};
 
 /// Splitting a message costs 36 bytes, so a gap is left empty unless it can take more than that.
 const MIN_SPLIT_BYTES: usize = 48;
 
-pub(crate) enum Recipient {
-    Cohort {
-        token: u64,
-        key: CohortKey,
-        members: usize,
-    },
-    Own {
-        token: u64,
-        ratchet: Ratchet,
-        fields: Box<[u8]>,
-        role: Role,
-    },
-}
-
-/// A group's share of one draft.
-pub(crate) enum Load {
-    Tail(usize),
-    /// With `shared`, more records will link to it, so a digest must show it.
-    Head {
-        records: Vec<Recipient>,
-        shared: bool,
-        name: Option<Name>,
-    },
-    /// Without a head, the whole message is in tails, and the link is to the first.
-    Follower {
-        records: Vec<Recipient>,
-        head: Option<Name>,
-    },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SavedAt {
-    pub page: u64,
-    pub day: Day,
-}
+const ALL: &[Queue] = &[
+    Cohorts,
+    ShowingVouchers,
+    Showing,
+    FollowingVouchers,
+    Following,
+];
+const SHOWING: &[Queue] = &[Cohorts, ShowingVouchers, Showing];
+/// Each of these records stands for several members.
+const SHARED: &[Queue] = &[Cohorts, ShowingVouchers, FollowingVouchers];
 
 /// The head that new records link to. A new salt gives a head a new name, so it is never sent twice.
 struct Head {
@@ -79,27 +64,18 @@ enum CutState {
     Resting,
 }
 
-/// Saved records whose readers may not have the whole message yet.
-struct Textless {
-    records: Vec<Recipient>,
-    day: Day,
-    /// By page `reached`, the readers have all but this head and `cuts[..lacking]`.
-    head: Option<Name>,
-    lacking: usize,
-    reached: u64,
-}
-
 pub(crate) struct Group {
     pub alert: Alert,
-    column_bytes: usize,
+    layout: Layout,
+    packing: Packing,
     /// This much of the message is in no tail.
     head_bytes: usize,
     head: Option<Head>,
     /// The tails, last first, and the name of the first.
     cuts: Vec<Cut>,
     tails: Option<Name>,
-    /// Cohorts, own records that show the alert, and own records that follow a cohort's.
-    queues: [VecDeque<Recipient>; 3],
+    queues: Queues,
+    bundles: Bundles,
     textless: Vec<Textless>,
     loads_out: usize,
     /// Records that are queued, in a draft, or saved without their text.
@@ -112,54 +88,15 @@ pub(crate) struct Group {
     pub requeued_published: Vec<u64>,
 }
 
-const COHORTS: usize = 0;
-const SHOWING: usize = 1;
-const FOLLOWING: usize = 2;
-
-impl Recipient {
-    fn queue(&self) -> usize {
-        match self {
-            Self::Cohort { .. } => COHORTS,
-            Self::Own {
-                role: Role::Show, ..
-            } => SHOWING,
-            Self::Own { .. } => FOLLOWING,
-        }
-    }
-
-    /// How many members wait for this record to see the alert.
-    fn shows(&self) -> usize {
-        match self {
-            Self::Cohort { members, .. } => *members,
-            Self::Own { role, .. } => usize::from(*role == Role::Show),
-        }
-    }
-
-    fn token(&self) -> u64 {
-        let (Self::Cohort { token, .. } | Self::Own { token, .. }) = self;
-        *token
-    }
-}
-
-impl Load {
-    pub fn is_findable(&self) -> bool {
-        matches!(self, Self::Tail(_) | Self::Head { shared: true, .. })
-    }
-
-    fn records(&self) -> &[Recipient] {
-        match self {
-            Self::Tail(_) => &[],
-            Self::Head { records, .. } | Self::Follower { records, .. } => records,
-        }
-    }
-}
-
 impl Group {
-    pub fn new(alert: Alert, column_bytes: usize) -> Self {
+    /// An express column always has a copy standing by, and each copy of a bundle needs a voucher.
+    pub fn new(alert: Alert, layout: Layout, is_express: bool) -> Self {
         Self {
-            head_bytes: alert.message.len(),
+            head_bytes: alert.message(layout).len(),
+            packing: Packing::new(layout, alert.field_bytes, !is_express),
             alert,
-            column_bytes,
+            layout,
+            bundles: Bundles::default(),
             head: None,
             cuts: Vec::new(),
             tails: None,
@@ -176,7 +113,7 @@ impl Group {
     pub fn push(&mut self, recipient: Recipient) {
         self.unsaved += 1;
         self.unshown += recipient.shows();
-        self.queues[recipient.queue()].push_back(recipient);
+        self.queues.push(recipient);
     }
 
     /// That of what it would draft next, if anything.
@@ -184,7 +121,7 @@ impl Group {
         let has_tail = self.queued_cuts().next().is_some();
         if self.cancelled || (self.queued() == 0 && !has_tail) {
             None
-        } else if self.queued() > self.following() || (has_tail && self.unshown > 0) {
+        } else if self.queues.count(SHOWING) > 0 || (has_tail && self.unshown > 0) {
             Some(Role::Show)
         } else {
             Some(Role::Follow)
@@ -197,23 +134,32 @@ impl Group {
     }
 
     fn queued(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).sum()
+        self.queues.count(ALL)
     }
 
     pub fn following(&self) -> usize {
-        self.queues[FOLLOWING].len()
+        self.queues.count(&[Following])
     }
 
     /// About how many more columns it takes before everyone who was pushed can see the alert.
     pub fn showing_columns(&self) -> usize {
-        let records = self.queued() - self.following();
+        let (shared, own) = self.pressing(true);
         let rest = match self.needs_head() {
-            true => layout::columns(self.head_shape(), records, self.column_bytes),
-            false => {
-                records.div_ceil(Room::new(self.column_bytes).records(self.head_shape().follower()))
-            }
+            true => self.packing.columns(self.head_shape(), shared, own),
+            false => self
+                .packing
+                .further_columns(self.packing.followers(), shared, own),
         };
         rest + self.queued_cuts().count()
+    }
+
+    /// How many shared and own records are queued that show the alert, or else that follow.
+    fn pressing(&self, showing: bool) -> (usize, usize) {
+        let (shared, own): (&[_], _) = match showing {
+            true => (&[Cohorts, ShowingVouchers], Showing),
+            false => (&[FollowingVouchers], Following),
+        };
+        (self.queues.count(shared), self.queues.count(&[own]))
     }
 
     /// In the order in which a reader needs them.
@@ -227,10 +173,10 @@ impl Group {
     }
 
     fn head_shape(&self) -> Shape {
-        let whole = Shape::whole(self.head_bytes, self.alert.field_bytes);
+        let whole = self.packing.whole(self.head_bytes);
         Shape {
             linked: self.tails.is_some(),
-            extra: whole.extra || !self.queues[COHORTS].is_empty(),
+            extra: whole.extra || self.queues.count(SHARED) > 0,
             ..whole
         }
     }
@@ -246,7 +192,7 @@ impl Group {
         // What shows the alert must not wait for that.
         let is_behind = |head: &Head| !head.shows && head.saved_at.is_none();
         self.role()?;
-        if self.queued() > self.following() && self.head.as_ref().is_some_and(is_behind) {
+        if self.queues.count(SHOWING) > 0 && self.head.as_ref().is_some_and(is_behind) {
             self.drop_head();
         }
         if self.cuts.is_empty() && self.head.is_none() {
@@ -268,15 +214,15 @@ impl Group {
         } else {
             0
         };
-        if gap_bytes == 0 && room != Room::new(self.column_bytes) {
+        if gap_bytes == 0 && room != Room::new(self.layout) {
             return;
         }
-        for bytes in layout::cuts(whole, gap_bytes, self.column_bytes) {
+        for bytes in room::cuts(whole, gap_bytes, self.layout) {
             self.head_bytes -= bytes;
             let tail = Tail {
                 linked: self.tails.is_some(),
                 link: self.tails.take().unwrap_or_else(|| Secret::generate(rng)),
-                data: self.alert.message[self.head_bytes..][..bytes].to_vec(),
+                data: self.alert.message(self.layout)[self.head_bytes..][..bytes].to_vec(),
             };
             self.tails = Some(tail.name());
             self.cuts.push(Cut {
@@ -305,17 +251,29 @@ impl Group {
             true => group.head_shape(),
             false => group.head_shape().follower(),
         };
+        let (shared, own) = self.pressing(self.queues.count(SHOWING) > 0);
+        if self
+            .packing
+            .wants_bundle(self.packing.vouchers(shape(self)), shared, own)
+        {
+            return self.load_bundle(room);
+        }
         self.skip_needless_cohorts(room.records(Shape {
             extra: false,
             ..shape(self)
         }));
         let shape = shape(self);
-        let shared = is_head && room.records(shape) < self.queued();
+        let queues = if self.packing.bundles_all() {
+            SHARED
+        } else {
+            ALL
+        };
+        let queued = self.queues.count(queues);
+        let shared = is_head && room.records(shape).min(queued) < self.queued();
         let free = if shared { room.findable()? } else { *room };
-        let count = Some(free.records(shape).min(self.queued())).filter(|count| *count > 0)?;
+        let count = Some(free.records(shape).min(queued)).filter(|count| *count > 0)?;
         *room = free.after(shape, count);
-        let next = |_| self.queues.iter_mut().find_map(VecDeque::pop_front);
-        let records = (0..count).filter_map(next).collect();
+        let records = self.queues.take(queues, count);
         let head = self.head.as_ref().map(|head| head.name.clone());
         Some(match is_head {
             true => Load::Head {
@@ -327,19 +285,28 @@ impl Group {
         })
     }
 
+    fn load_bundle(&mut self, room: &mut Room) -> Option<Load> {
+        (*room == Room::new(self.layout)).then_some(())?;
+        *room = Room::NONE;
+        Some(Load::Bundle {
+            records: (self.queues).take(&[Showing, Following], self.packing.bundled()),
+            bundle: self.bundles.begin(),
+        })
+    }
+
     /// A cohort's record gains nothing if its members' own would fit in the same segment.
     fn skip_needless_cohorts(&mut self, capacity: usize) {
-        let members: usize = self.queues[COHORTS].iter().map(Recipient::shows).sum();
-        let own = self.queues[SHOWING].len() + self.following();
+        let members: usize = self.queues.of(Cohorts).iter().map(Recipient::shows).sum();
+        let own = self.queued() - self.queues.count(&[Cohorts]);
         if members == 0 || members != self.following() || own > capacity {
             return;
         }
-        self.unsaved -= std::mem::take(&mut self.queues[COHORTS]).len();
-        for mut recipient in std::mem::take(&mut self.queues[FOLLOWING]) {
+        self.unsaved -= std::mem::take(self.queues.of(Cohorts)).len();
+        for mut recipient in std::mem::take(self.queues.of(Following)) {
             if let Recipient::Own { role, .. } = &mut recipient {
                 *role = Role::Show;
             }
-            self.queues[SHOWING].push_back(recipient);
+            self.queues.push(recipient);
         }
     }
 
@@ -356,12 +323,29 @@ impl Group {
             (Role::Show, Load::Tail(_) | Load::Head { .. }) => self.unshown,
             (Role::Show, _) => shows,
             (_, Load::Tail(_) | Load::Head { .. }) => self.unsaved,
-            _ => records.len(),
+            _ => records
+                .iter()
+                .map(|it| {
+                    if it.is_own() {
+                        1
+                    } else {
+                        self.packing.bundled()
+                    }
+                })
+                .sum(),
         };
         brings as f32 / (1 + unsaved_tails) as f32
     }
 
     pub fn plan<'a>(&'a self, load: &'a Load, day: Day, device: &VerifyingKey) -> Plan<'a> {
+        let record = |recipient: &'a Recipient| match recipient {
+            Recipient::Cohort { key, .. } => (key.day_key(day, device), &[][..]),
+            Recipient::Voucher { key, .. } => (key.clone(), &[][..]),
+            Recipient::Own {
+                ratchet, fields, ..
+            } => (ratchet.key(day), &fields[..]),
+        };
+        let records = load.records().iter().map(record).collect();
         let (link, data) = match load {
             Load::Tail(index) => {
                 let key = self.tails.as_ref().expect("a tail has been cut");
@@ -370,38 +354,43 @@ impl Group {
                     tail: &self.cuts[*index].tail,
                 };
             }
-            Load::Head { .. } => (self.tails.clone(), &self.alert.message[..self.head_bytes]),
+            Load::Bundle { .. } => return Plan::Bundle { records },
+            Load::Head { .. } => (
+                self.tails.clone(),
+                &self.alert.message(self.layout)[..self.head_bytes],
+            ),
             Load::Follower { head, .. } => (head.clone().or_else(|| self.tails.clone()), &[][..]),
         };
-        let record = |recipient: &'a Recipient| match recipient {
-            Recipient::Cohort { key, .. } => (key.day_key(day, device), &[][..]),
-            Recipient::Own {
-                ratchet, fields, ..
-            } => (ratchet.key(day), &fields[..]),
-        };
-        let records = load.records().iter();
         Plan::Signed {
-            cohorts: records.clone().filter(|it| it.queue() == COHORTS).count(),
-            records: records.map(record).collect(),
+            cohorts: load.records().iter().filter(|it| !it.is_own()).count(),
+            records,
             link,
             data,
         }
     }
 
-    /// A column's first segment has been signed, and so has a name.
-    pub fn named(&mut self, load: &mut Load, given: Name) {
-        if let Load::Head {
-            shared: true,
-            name,
-            records,
-        } = load
-        {
-            *name = Some(given.clone());
-            self.head = Some(Head {
-                name: given,
-                saved_at: None,
-                shows: records.iter().any(|it| it.shows() > 0),
-            });
+    /// A column's first segment has been signed, and so has a name, or its bundle has a key.
+    pub fn named(&mut self, load: &mut Load, given: Named) {
+        let shows = load.records().iter().map(Recipient::shows).sum();
+        match (load, given) {
+            (
+                Load::Head {
+                    shared: true, name, ..
+                },
+                Named::Segment(given),
+            ) => {
+                *name = Some(given.clone());
+                self.head = Some(Head {
+                    name: given,
+                    saved_at: None,
+                    shows: shows > 0,
+                });
+            }
+            (&mut Load::Bundle { bundle, .. }, Named::Bundle(key)) => {
+                self.bundles.handle_copy(bundle);
+                self.queues.push(Recipient::Voucher { bundle, key, shows });
+            }
+            _ => {}
         }
     }
 
@@ -413,7 +402,12 @@ impl Group {
             } => self.is_head(name),
             _ => true,
         };
-        linked && !self.cancelled
+        linked && !self.cancelled && load.records().iter().all(|it| self.is_needed(it))
+    }
+
+    /// A voucher is of no use once its bundle has been taken back.
+    fn is_needed(&self, record: &Recipient) -> bool {
+        record.bundle().is_none_or(|it| self.bundles.has(it))
     }
 
     fn is_head(&self, name: &Name) -> bool {
@@ -436,7 +430,7 @@ impl Group {
     }
 
     fn requeue_published(&mut self, records: Vec<Recipient>) {
-        (self.requeued_published).extend(records.iter().map(Recipient::token));
+        (self.requeued_published).extend(records.iter().filter_map(Recipient::token));
         self.requeue(records);
     }
 
@@ -444,13 +438,19 @@ impl Group {
     /// that are published and lack their text.
     pub fn could_show<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = u64> {
         let textless = self.textless.iter().flat_map(|it| &it.records);
-        let records = load.records().iter().chain(textless);
-        (records.map(Recipient::token)).chain(self.requeued_published.iter().copied())
+        let records = load
+            .records()
+            .iter()
+            .chain(textless)
+            .chain(self.bundles.published());
+        (records.filter_map(Recipient::token)).chain(self.requeued_published.iter().copied())
     }
 
     fn requeue(&mut self, records: Vec<Recipient>) {
         for recipient in records.into_iter().rev() {
-            self.queues[recipient.queue()].push_front(recipient);
+            if self.is_needed(&recipient) {
+                self.queues.put_back(recipient);
+            }
         }
     }
 
@@ -463,20 +463,17 @@ impl Group {
         match load {
             Load::Tail(index) => self.cuts[index].state = CutState::Queued,
             Load::Head { records, .. } | Load::Follower { records, .. } => self.requeue(records),
+            Load::Bundle { records, bundle } => {
+                self.bundles.handle_missed(bundle);
+                self.queues.drop_vouchers(bundle);
+                self.requeue(records);
+            }
         }
     }
 
     /// Returns the tokens of the notifications that are now wholly saved.
     pub fn saved(&mut self, load: Load, at: SavedAt) -> Vec<u64> {
         self.loads_out -= 1;
-        let lacking = self.cuts.len();
-        let textless = |records, head| Textless {
-            records,
-            day: at.day,
-            head,
-            lacking,
-            reached: at.page,
-        };
         match load {
             Load::Tail(index) => {
                 let cut = &mut self.cuts[index];
@@ -491,9 +488,16 @@ impl Group {
                 {
                     head.saved_at = Some(at);
                 }
-                self.textless.push(textless(records, None));
+                self.signed_saved(records, None, at);
             }
-            Load::Follower { records, head } => self.textless.push(textless(records, head)),
+            Load::Follower { records, head } => self.signed_saved(records, head, at),
+            Load::Bundle { records, bundle } => self.bundles.handle_saved(bundle, records, at),
+        }
+        for whole in self.bundles.take_whole(self.cuts.len()) {
+            match whole {
+                Ok(records) => self.textless.push(records),
+                Err(records) => self.requeue_published(records),
+            }
         }
         let (mut tokens, mut head_is_old) = (Vec::new(), false);
         for mut records in std::mem::take(&mut self.textless) {
@@ -501,7 +505,7 @@ impl Group {
                 self.requeue_published(records.records);
             } else if records.head.is_none() && records.lacking == 0 {
                 self.unshown -= records.records.iter().map(Recipient::shows).sum::<usize>();
-                tokens.extend(records.records.iter().map(Recipient::token));
+                tokens.extend(records.records.iter().filter_map(Recipient::token));
             } else {
                 self.textless.push(records);
             }
@@ -511,6 +515,21 @@ impl Group {
         }
         self.unsaved -= tokens.len();
         tokens
+    }
+
+    fn signed_saved(&mut self, mut records: Vec<Recipient>, head: Option<Name>, at: SavedAt) {
+        for bundle in records.iter().filter_map(Recipient::bundle) {
+            self.bundles.handle_voucher(bundle, at, head.clone());
+        }
+        records.retain(|it| it.bundle().is_none());
+        self.textless
+            .extend((!records.is_empty()).then_some(Textless {
+                records,
+                day: at.day,
+                head,
+                lacking: self.cuts.len(),
+                reached: at.page,
+            }));
     }
 
     /// Takes the readers of `records` as far as the saved segments go, and queues again any tail that

@@ -1,0 +1,213 @@
+//! How much fits in a column, and how many columns an alert takes.
+
+use crate::layout::{
+    BUNDLED_RECORD_BYTES, Layout, RECORD_BYTES, SALT_BYTES, SLOT_BYTES, TRAILER_BYTES,
+};
+use crate::segment::{Commitment, MAX_DATA_BYTES, Shape};
+
+/// The slots that a segment's marker and header take.
+const FINDABLE_SLOTS: usize = 2;
+
+/// What is still free in a column that is being planned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Room {
+    bytes: usize,
+    slots: usize,
+    has_findable: bool,
+    /// What the next signed segment saves by leading.
+    lead_bytes: usize,
+}
+
+impl Room {
+    pub const NONE: Self = Self {
+        bytes: 0,
+        slots: 0,
+        has_findable: true,
+        lead_bytes: 0,
+    };
+
+    pub fn new(layout: Layout) -> Self {
+        Self {
+            bytes: layout.column_bytes - SALT_BYTES,
+            slots: layout.slots(),
+            has_findable: false,
+            lead_bytes: usize::from(layout.has_leading_segment())
+                * (RECORD_BYTES - size_of::<Commitment>()),
+        }
+    }
+
+    /// What is left if the next segment is to be the one that a digest shows.
+    pub fn findable(self) -> Option<Self> {
+        (!self.has_findable).then_some(Self {
+            slots: self.slots.checked_sub(FINDABLE_SLOTS)?,
+            has_findable: true,
+            ..self
+        })
+    }
+
+    /// How many records a segment of this shape can have.
+    pub fn records(self, shape: Shape) -> usize {
+        let each = SLOT_BYTES + RECORD_BYTES + shape.field_bytes;
+        let bytes = (self.bytes + self.lead_bytes).saturating_sub(shape.bytes(0));
+        match shape.data_bytes <= MAX_DATA_BYTES {
+            true => self.slots.min(bytes / each),
+            false => 0,
+        }
+    }
+
+    /// The most data that a tail can have.
+    pub fn tail_bytes(self) -> usize {
+        let bytes = self.bytes.saturating_sub(Shape::tail(1).bytes(0) - 1);
+        bytes.min(MAX_DATA_BYTES)
+    }
+
+    pub fn after(self, shape: Shape, records: usize) -> Self {
+        let saved = if records > 0 { self.lead_bytes } else { 0 };
+        Self {
+            bytes: self.bytes + saved
+                - shape.bytes(records)
+                - records * (SLOT_BYTES + RECORD_BYTES),
+            lead_bytes: self.lead_bytes - saved,
+            slots: self.slots - records,
+            ..self
+        }
+    }
+}
+
+/// The lengths of the tails that a message is cut into, from its end, so that the rest fits in a
+/// head with one record. If `gap_bytes` is not zero, that is the first.
+pub(crate) fn cuts(whole: Shape, gap_bytes: usize, layout: Layout) -> Vec<usize> {
+    let empty = Room::new(layout);
+    let (mut cuts, mut head) = (Vec::new(), whole);
+    let mut next_bytes = Some(gap_bytes).filter(|bytes| *bytes > 0);
+    while head.data_bytes > 0 && (next_bytes.is_some() || empty.records(head) == 0) {
+        let bytes = next_bytes.take().unwrap_or(empty.tail_bytes());
+        cuts.push(bytes.min(head.data_bytes));
+        head = Shape {
+            data_bytes: head.data_bytes.saturating_sub(bytes),
+            linked: true,
+            // A cohort may be pushed after the cut.
+            extra: true,
+            ..head
+        };
+    }
+    cuts
+}
+
+/// How one alert's records are shared out between signed segments and bundles.
+#[derive(Clone, Copy)]
+pub(crate) struct Packing {
+    layout: Layout,
+    field_bytes: usize,
+    has_bundles: bool,
+}
+
+impl Packing {
+    pub fn new(layout: Layout, field_bytes: usize, may_bundle: bool) -> Self {
+        Self {
+            layout,
+            field_bytes,
+            has_bundles: may_bundle && layout.has_bundles(),
+        }
+    }
+
+    /// A segment with vouchers has no fields, so a merged text has all its records in bundles.
+    pub fn bundles_all(self) -> bool {
+        self.has_bundles && self.field_bytes > 0
+    }
+
+    /// The shape of a segment with this much of the message, and no link.
+    pub fn whole(self, data_bytes: usize) -> Shape {
+        match self.bundles_all() {
+            true => Shape {
+                extra: true,
+                ..Shape::whole(data_bytes, 0)
+            },
+            false => Shape::whole(data_bytes, self.field_bytes),
+        }
+    }
+
+    /// The records in a full bundle.
+    pub fn bundled(self) -> usize {
+        let bytes = self.layout.column_bytes + BUNDLED_RECORD_BYTES - SALT_BYTES - TRAILER_BYTES;
+        let each = SLOT_BYTES + BUNDLED_RECORD_BYTES + self.field_bytes;
+        self.layout.slots().min(bytes / each)
+    }
+
+    /// The records in a full follower.
+    pub fn followers(self) -> usize {
+        Room::new(self.layout).records(self.whole(0).follower())
+    }
+
+    /// The most members' own records that a column holds.
+    pub fn members(self) -> usize {
+        if self.has_bundles {
+            self.bundled()
+        } else {
+            self.followers()
+        }
+    }
+
+    /// The vouchers that a segment of this shape can have.
+    pub fn vouchers(self, shape: Shape) -> usize {
+        Room::new(self.layout).records(Shape {
+            extra: true,
+            ..shape
+        })
+    }
+
+    /// Whether the next column is a bundle, when the next signed segment has room for `next` records
+    /// and `shared` of those are waiting. It is unless one more follower would finish the job.
+    pub fn wants_bundle(self, next: usize, shared: usize, own: usize) -> bool {
+        let pays = self.bundles_all() || shared + own > next + self.followers();
+        self.has_bundles && own > 0 && shared < next && pays
+    }
+
+    /// The columns that a message and its records take when they share none with another alert.
+    pub fn columns(self, whole: Shape, shared: usize, own: usize) -> usize {
+        if shared + own == 0 {
+            return 0;
+        }
+        let cuts = cuts(whole, 0, self.layout);
+        let head = Shape {
+            data_bytes: whole.data_bytes - cuts.iter().sum::<usize>(),
+            linked: !cuts.is_empty(),
+            ..whole
+        };
+        let empty = Room::new(self.layout);
+        let last_tail = cuts.last().map(|&bytes| Shape::tail(bytes));
+        match (head.data_bytes, last_tail, empty.findable()) {
+            (0, Some(tail), Some(room)) => {
+                let beside = room.after(tail, 0).records(head).min(shared + own);
+                let (shared, own) = self.without(beside, shared, own);
+                cuts.len() + self.further_columns(self.followers(), shared, own)
+            }
+            _ => cuts.len() + self.further_columns(empty.records(head), shared, own),
+        }
+    }
+
+    /// The columns that records take, if the first signed segment has room for `next`.
+    pub fn further_columns(self, mut next: usize, mut shared: usize, mut own: usize) -> usize {
+        let mut columns = 0;
+        while shared + own > 0 {
+            columns += 1;
+            if self.wants_bundle(next, shared, own) {
+                (shared, own) = (shared + 1, own.saturating_sub(self.bundled().max(1)));
+            } else {
+                (shared, own) = self.without(next, shared, own);
+                next = self.followers().max(1);
+            }
+        }
+        columns
+    }
+
+    /// What is left after a signed segment with room for `records`.
+    fn without(self, records: usize, shared: usize, own: usize) -> (usize, usize) {
+        let spare = if self.bundles_all() {
+            0
+        } else {
+            records.saturating_sub(shared)
+        };
+        (shared.saturating_sub(records), own.saturating_sub(spare))
+    }
+}

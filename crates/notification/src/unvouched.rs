@@ -1,0 +1,102 @@
+//! The bundles in which a member has found a record, until their vouchers come.
+
+use ed25519_dalek::VerifyingKey;
+use serde::{Deserialize, Serialize};
+
+use crate::bundle::Claimed;
+use crate::open::{self, Holder, Vouched};
+use crate::pair::{Day, DayKey};
+use crate::pending::{LOOKBACK_PAGES, MAX_PENDING};
+use crate::symmetric::Salt;
+use crate::tags::{Columns, Starts};
+
+/// How long after a bundle a reader is sure to wait for its voucher. Fellow recipients can make false
+/// bundles that only the lack of a voucher tells apart, so nothing is dropped sooner, and this
+/// bounds what a reader holds.
+pub(crate) const VOUCHER_PAGES: u64 = 512;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Bundle {
+    pub key: DayKey,
+    pub salt: Salt,
+    pub slot: u8,
+    fields: Option<Vec<u8>>,
+    pub day: Day,
+    pub page: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Unvouched(Vec<Bundle>);
+
+impl Bundle {
+    pub fn new(claimed: Claimed, salt: Salt, slot: usize, day: Day, page: u64) -> Self {
+        Self {
+            key: claimed.key,
+            salt,
+            slot: slot as u8,
+            fields: claimed.fields,
+            day,
+            page,
+        }
+    }
+
+    /// What the organizer vouches for in `page`, if the voucher is there.
+    pub fn vouched(&self, device: &VerifyingKey, page: &Columns) -> Option<Vouched> {
+        let holder = Holder::new(self.key.clone(), Some(self.slot));
+        let matches = page.tags.matches(&holder.tag_key).into_iter();
+        let mut vouched =
+            matches
+                .filter(|_| page.layout.has_bundles())
+                .find_map(|(index, slot)| {
+                    open::record(&holder, device, page.layout, page.column(index), slot)
+                })?;
+        vouched.fields = self.fields.clone();
+        Some(vouched)
+    }
+}
+
+impl Unvouched {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn hold(&mut self, bundle: Bundle) {
+        if self.0.len() >= MAX_PENDING {
+            (self.0).retain(|it| bundle.page <= it.page.saturating_add(VOUCHER_PAGES));
+        }
+        let is_same = |it: &&mut Bundle| it.key.0 == bundle.key.0 && it.slot == bundle.slot;
+        // A copy of it may have come first, and it is the latest that the organizer may count on.
+        match self.0.iter_mut().find(is_same) {
+            Some(held) => held.page = held.page.max(bundle.page),
+            None => self.0.push(bundle),
+        }
+    }
+
+    /// Takes out those whose vouchers are in `page`.
+    pub fn take_vouched(
+        &mut self,
+        device: &VerifyingKey,
+        page: &Columns,
+    ) -> Vec<(Bundle, Vouched)> {
+        let mut taken = Vec::new();
+        for bundle in std::mem::take(&mut self.0) {
+            match bundle.vouched(device, page) {
+                Some(vouched) => taken.push((bundle, vouched)),
+                None => self.0.push(bundle),
+            }
+        }
+        taken
+    }
+
+    /// The columns of a page that may hold their vouchers.
+    pub fn wants(&self, page: &Starts) -> impl Iterator<Item = usize> {
+        let is_near = |it: &&Bundle| it.page <= page.number.saturating_add(LOOKBACK_PAGES);
+        let matches = |it: &Bundle| page.tags.matches(&it.key.tag_key());
+        let near = self.0.iter().filter(is_near);
+        near.flat_map(matches).map(|(index, _)| index)
+    }
+
+    pub fn forget_before(&mut self, today: Day) {
+        self.0.retain(|it| it.day.patience() >= today);
+    }
+}
