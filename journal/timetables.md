@@ -74,7 +74,7 @@ from 31 to 37. Thirteen classes gained no more, and cost another half second. Mo
 
 ### Replays
 
-`SLICE=8 benches/targets.sh`, one run each with development builds. All but `silent-groups` ran on a 32-core machine that others kept at a load of 40 to 100. Every answer was right.
+`SLICE=8 benches/targets.sh`, one run each with development builds. `silent-groups` and `correction` had a quiet 8-core machine, and the rest ran on a 32-core machine that others kept at a load of 40 to 100. Every answer was right.
 
 | Row | p50 | p99 | Lone alerts: p99; the slowest | Rounds lost |
 | --- | --- | --- | --- | --- |
@@ -83,6 +83,7 @@ from 31 to 37. Thirteen classes gained no more, and cost another half second. Mo
 | `lone-at-start`: standing groups, and 100 lone alerts in the first 2 s | 8.7 s | 25.9 s | 2.1 s; 2.1 s | 9 of 271 |
 | `groups`, at a load of 95 | 11.5 s | 27.6 s | 5.6 s; 6.0 s | 0 |
 | `silent-groups`, with one relay of eight silent for 35 s | 8.4 s | 27.0 s | 3.2 s; 4.1 s | 3 of 255 |
+| `correction`: the urgent one alone | 1.4 s | 2.1 s | 2.1 s; 2.1 s | 0 |
 | `one` | 1.8 s | 2.5 s, and 89.0 s until each own record is saved | 2.4 s; 2.4 s | 0 |
 | `one-cold` | 44.0 s | 100.2 s | 2.6 s; 2.7 s | 39 of 423 |
 | `outage`, from when the relays are started again after two minutes | 8.4 s | | The slowest, 13.8 s | |
