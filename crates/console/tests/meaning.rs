@@ -56,6 +56,8 @@ fn numbered_notes_below_a_table_are_not_people() {
             let lines = note.lines().filter(|it| !it.is_empty()).count();
             assert_eq!(report(&file, "").skipped, lines as u64);
         }
+        let no_gap = format!("{top}{}\n", notes[0]);
+        assert_eq!(people(&no_gap, ""), people(top, ""), "{no_gap}");
         for unclear in ["1,Rent is per month", "Notes:\n103,Cy Dale"] {
             assert_stops(format!("{top}\n{unclear}\n"), "", "may be a note or an id");
         }
@@ -63,6 +65,7 @@ fn numbered_notes_below_a_table_are_not_people() {
     let goes_on = "id,name,flat\n7,Ana,1A\n\nNotes:\n1,Rent is per month\n8,Bo,2A\n9,Cy,\n\n\
         South:\n1,Di de la Cruz,\n10,Friends of the library,\n";
     assert_eq!(people(goes_on, "").len(), 5);
+    assert_eq!(people("id,name\nMB,Ana\nNB,Bo\nNC,Cy\n", "").len(), 3);
 }
 
 #[test]

@@ -15,21 +15,21 @@ const PARTICLES: &str =
 
 /// Rows that would pass for people, by their numbers: `true` for a note, and `false` if it could be either.
 ///
-/// Notes begin after a blank row, and end at the first row that is plainly a person's.
+/// Notes begin after a blank row or at a heading with a colon, and end at the first row that is
+/// plainly a person's.
 pub fn find(table: &Table, layout: &Layout) -> HashMap<u32, bool> {
     let (mut notes, mut last) = (HashMap::new(), None);
     // Whether the notes under way have a heading, and how many have been numbered.
     let mut run: Option<(bool, u32)> = None;
     let (mut people, mut sentences) = (0, 0);
     for row in table.rows().skip(layout.first) {
-        if last
-            .replace(row.number)
-            .is_some_and(|it| it + 1 < row.number)
-        {
-            run.get_or_insert((false, 0));
-        }
         let mut cells = row.filled();
         let (label, text) = (cells.next().unwrap_or_default(), cells.next());
+        let follows_blank = (last.replace(row.number)).is_some_and(|it| it + 1 < row.number);
+        // Without its colon, `NB` could be an id.
+        if follows_blank || (is_heading(label) && label.trim_end().ends_with(':')) {
+            run.get_or_insert((false, 0));
+        }
         let reads_as_sentence = is_sentence(label) || text.is_some_and(is_sentence);
         // In some lists all names are written so.
         let is_prose = reads_as_sentence && 2 * sentences < people;
