@@ -389,11 +389,20 @@ fn a_run_outlasts_a_disk_that_takes_nothing_and_stores_its_alerts_afterwards() {
     };
     phone.next("current");
     limit("0");
-    for text in ["First", "Second"] {
+    let published_ms = ["First", "Second"].map(|text| {
         world.run(&format!("org send --dir org0 --to ada {text}"));
-        assert_eq!(phone.next("alert")["text"], text);
-    }
+        let alert = phone.next("alert");
+        assert_eq!(alert["text"], text);
+        alert["published_ms"].as_u64().unwrap()
+    });
     assert!(world.texts("phone").is_empty());
+    let status = world.attempt("member status --json --dir phone").stdout;
+    let status: Value = serde_json::from_slice(&status).unwrap();
+    let as_of_ms = status["as_of_ms"].as_u64().unwrap();
+    assert!(
+        as_of_ms < published_ms[0],
+        "an empty inbox is called current"
+    );
     world.run("member set --dir phone --mute vote");
     phone.next("page");
     limit("unlimited");

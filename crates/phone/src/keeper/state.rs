@@ -189,7 +189,11 @@ impl State {
         running.or(self.progress.cursor.map(|cursor| cursor.next))
     }
 
+    /// None while the storage fails: other handles would call an inbox current that lacks alerts.
     pub fn own_pulse(&self) -> Option<Pulse> {
+        if self.unstored.is_some() {
+            return None;
+        }
         Some(Pulse {
             next_page: self.progress.cursor?.next.0,
             as_of_ms: self.progress.as_of_ms?,
