@@ -1,4 +1,4 @@
-# Three tests that were weakened
+# Five tests that were weakened
 
 A review of release 0.3.0 named commits that had changed a test to make it pass. Each was looked at again apart from the change that it came with.
 
@@ -30,3 +30,13 @@ The bound went from an eighth of the whole pages' bytes to a sixth. An eighth ca
 
 So the reader's own overhead was held as tightly as before. But a share of the page hides that, and the reader uses only 111 bytes beside the digests. The test now
 bounds that part by itself, at 125.
+
+## Half the pace on short uplinks: replaced
+
+Short uplinks used to shrink pages, to no less than half the pace. They now skip rounds, so the same promise reads differently: every page has its full size,
+between an eighth and a half of the rounds are skipped, and all 600 notifications arrive.
+
+## Exports that are not the project's: no longer silent
+
+The check of real exports passed when ../shared/cases was missing. It is now listed as ignored, and fails when it is asked for without them. The same
+checks always run on the project's own fixtures.

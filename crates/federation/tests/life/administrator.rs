@@ -269,9 +269,10 @@ impl Administrator {
         self.sign(Change::Upgrade(Default::default()), 0, false)?;
         self.repair(None)?;
         self.wait(15);
-        // Plans that take effect while their newcomers are dead can leave a shard no voters.
+        // Plans that take effect while their newcomers are dead can leave a shard no voters. One that
+        // the commands above have left so is not excused.
         for shard in mesh.in_force().settings.all_shards() {
-            if !self.mesh().has_majority(shard) {
+            if !mesh.has_majority(shard) && !self.mesh().has_majority(shard) {
                 self.repair(Some(shard))?;
                 self.wait(15);
             }

@@ -402,8 +402,9 @@ fn records_that_were_published_before_their_head_was_salted_afresh_may_have_been
         .resalt(head.id, NOW_MS, &mut world.rng)
         .unwrap();
     world.packer.cancel(AlertId(1));
-    let saved = world.save(head).len();
-    assert!(saved < 12);
-    let unsure = world.packer.take_unsure().len();
-    assert_eq!((world.shown(), saved + unsure), (12, 12));
+    let mut tokens = Vec::from_iter(world.save(head).into_iter().map(|it| it.1));
+    assert!(tokens.len() < 12);
+    tokens.extend(world.packer.take_unsure());
+    tokens.sort();
+    assert_eq!((world.shown(), tokens), (12, Vec::from_iter(0..12)));
 }

@@ -299,7 +299,7 @@ fn a_recipient_cannot_unmask_another_alert_in_her_column() {
 }
 
 #[test]
-fn whoever_is_shown_a_resalted_alert_is_reported_or_the_alert_is_called_unsure() {
+fn whoever_is_shown_a_resalted_alert_is_reported_as_saved_or_unsure() {
     let mut world = World::new(7, 30, default_width());
     world.push(
         &content(1, "Bailiffs at six, by the north gate"),
@@ -310,9 +310,13 @@ fn whoever_is_shown_a_resalted_alert_is_reported_or_the_alert_is_called_unsure()
     for draft in &drafts {
         world.packer.resalt(draft.id, world.time_ms, &mut world.rng);
     }
-    let saved: usize = drafts.into_iter().map(|it| world.save(it).len()).sum();
-    assert!(world.shown() > saved, "the case did not arise");
-    assert!(saved + world.packer.take_unsure().len() >= world.shown());
+    let saved = drafts.into_iter().flat_map(|it| world.save(it));
+    let mut reported = Vec::from_iter(saved.map(|it| it.1));
+    assert!(world.shown() > reported.len(), "the case did not arise");
+    reported.extend(world.packer.take_unsure());
+    for (token, member) in (0..).zip(&world.members) {
+        assert!(member.inbox.is_empty() || reported.contains(&token));
+    }
 }
 
 #[test]

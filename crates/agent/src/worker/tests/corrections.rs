@@ -34,7 +34,10 @@ fn a_cancelled_alert_is_corrected_for_exactly_those_who_got_it() {
 fn a_stalled_shard_holds_up_a_correction_for_a_while_only() {
     let mut bench = Bench::new(1200);
     let wrong = bench.sent(to_all("wrong"));
-    bench.offer(|_| true);
+    let under_way = bench.offer(|_| true);
+    let mut receipts = bench.publish(under_way);
+    receipts.truncate(1);
+    bench.receive(receipts);
     bench.worker().cancel(wrong).unwrap();
     let right = bench.sent(correction(wrong, "right"));
     for _ in 0..20 {
@@ -50,9 +53,11 @@ fn a_stalled_shard_holds_up_a_correction_for_a_while_only() {
     let (status, original) = (bench.alert(right), bench.alert(wrong));
     assert_eq!(
         (status.state, status.recipients),
-        (State::Queued, original.may_have)
+        (State::Queued, original.saved + original.may_have)
     );
     assert!((1..300).contains(&original.may_have));
+    assert!(bench.phones_with("wrong") as u64 > original.saved);
+    assert!(status.recipients >= bench.phones_with("wrong") as u64);
 }
 
 #[test]
