@@ -15,7 +15,9 @@ pub struct Draft {
     pub key: Option<String>,
     /// Looked up when the alert is sent.
     pub to: Audience,
-    pub kind: Kind,
+    /// If none, that of the alert that it corrects or edits, or else safety.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kind: Option<Kind>,
     /// Goes ahead of this organizer's other alerts.
     pub urgent: bool,
     /// For everyone whom `texts` gives no other.
@@ -180,13 +182,20 @@ pub enum Event {
     },
 }
 
+impl Draft {
+    /// Its kind, leaving aside any original.
+    pub(super) fn own_kind(&self) -> Kind {
+        self.kind.unwrap_or(Kind::Safety)
+    }
+}
+
 impl Default for Draft {
     /// To nobody, so that a draft that names no audience is an error.
     fn default() -> Self {
         Self {
             key: None,
             to: Audience::People(Vec::new()),
-            kind: Kind::Safety,
+            kind: None,
             urgent: false,
             text: String::new(),
             texts: None,

@@ -94,7 +94,14 @@ impl Checker<'_> {
 
     /// Waits and texts are left out when there are none, so that keys from before they existed still match.
     fn fingerprint(&self, it: &Draft) -> [u8; 16] {
-        let content = (&it.key, &it.to, it.kind, it.urgent, &it.text, it.merge);
+        let content = (
+            &it.key,
+            &it.to,
+            it.own_kind(),
+            it.urgent,
+            &it.text,
+            it.merge,
+        );
         let waits = Some((it.send_in_ms, it.expires_in_ms)).filter(|it| *it != (None, None));
         let bytes = postcard::to_stdvec(&(content, it.send_ms, it.expires_ms, it.corrects))
             .and_then(|bytes| {
@@ -174,11 +181,14 @@ impl Checker<'_> {
         draft.check_limits()?;
         let send_ms = self.time("send", draft.send_ms, draft.send_in_ms)?;
         let fingerprint = self.fingerprint(draft);
+        let original = submission.edits.or(draft.corrects);
+        let original = original.map(|id| self.find_unchanged(id)).transpose()?;
+        let inherited = original.as_ref().filter(|_| draft.kind.is_none());
         let mut alert = Stored {
             // An id may become another's.
             to: draft.to.renamed(|ids| self.roster.uids(ids)),
             texts: draft.texts.clone().filter(|it| !it.variants.is_empty()),
-            kind: draft.kind,
+            kind: inherited.map_or(draft.own_kind(), |it| it.1.kind),
             urgent: draft.urgent,
             merge: draft.merge,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
@@ -191,8 +201,6 @@ impl Checker<'_> {
             alert.id = AlertId(u64::from_be_bytes(alert.fingerprint.as_chunks().0[0]));
             alert.aliases.push(self.key_id(key));
         }
-        let original = submission.edits.or(draft.corrects);
-        let original = original.map(|id| self.find_unchanged(id)).transpose()?;
         let audience = match &original {
             Some((_, earlier)) if submission.edits.is_some() => {
                 self.edit(&mut alert, earlier, draft)?

@@ -36,9 +36,10 @@ fn share(kind: Kind) -> Share {
 pub fn mailings(drafts: &[Draft]) -> Vec<bool> {
     let mut counts = HashMap::<Kind, u64>::new();
     for draft in drafts.iter().filter(|draft| !draft.urgent) {
-        *counts.entry(draft.kind).or_default() += 1;
+        *counts.entry(draft.own_kind()).or_default() += 1;
     }
-    let is_mailing = |draft: &Draft| !draft.urgent && counts[&draft.kind] > share(draft.kind).run;
+    let is_mailing =
+        |draft: &Draft| !draft.urgent && counts[&draft.own_kind()] > share(draft.own_kind()).run;
     drafts.iter().map(is_mailing).collect()
 }
 

@@ -229,10 +229,8 @@ fn confirm(preview: &Preview) -> Result<()> {
 impl Send {
     fn draft(&self, client: &Client) -> Result<Draft> {
         let original = self.corrects.map(|it| status(client, it)).transpose()?;
-        let kind = self
-            .kind
-            .or(original.as_ref().map(|it| it.kind))
-            .unwrap_or(Kind::Safety);
+        // Spelled out, so that a key from release 0.3 still finds the same draft.
+        let kind = self.kind.or(original.as_ref().map(|it| it.kind));
         let texts = self.whom.texts(None)?;
         if texts.is_none() && original.as_ref().is_some_and(|it| it.texts.is_some()) {
             eprintln!(
@@ -273,7 +271,7 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
     let (expires_ms, expires_in_ms) = When::split(args.expires.or(kept));
     let draft = Draft {
         to: args.whom.audience()?.unwrap_or(Draft::default().to),
-        kind: args.kind.unwrap_or(old.kind),
+        kind: args.kind,
         urgent: old.urgent,
         text: args.text.unwrap_or(old.text),
         texts: args.whom.texts(old.texts.filter(|_| !args.one_text))?,

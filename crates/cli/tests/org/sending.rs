@@ -127,6 +127,18 @@ fn a_correction_keeps_its_kind_and_slips_are_pointed_out() {
         let status = client.get::<AlertStatus>(&format!("alerts/{}", accepted.alert), &());
         assert_eq!(status.unwrap().kind, kind);
     }
+    let draft = json!({"corrects": vote, "to": {"recipients_of": vote}, "text": "a", "send_in_ms": 3_600_000});
+    let correction: Accepted = client.post("alerts", &draft).unwrap();
+    let path = format!("alerts/{}", correction.alert);
+    assert_eq!(
+        client.get::<AlertStatus>(&path, &()).unwrap().kind,
+        Kind::Vote
+    );
+    client
+        .put::<Accepted>(&path, &json!({"text": "b"}))
+        .unwrap();
+    let edited: AlertStatus = client.get(&path, &()).unwrap();
+    assert_eq!((&*edited.text, edited.kind), ("b", Kind::Vote));
     [agent, phone].into_iter().for_each(kill);
 }
 

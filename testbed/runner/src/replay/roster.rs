@@ -120,11 +120,11 @@ pub fn draft(workload: &Workload, send: &Send) -> Draft {
             (_, Some((name, _))) => Audience::Group(group_name(name)),
             _ => Audience::People(workload.audience(send).map(|id| id.to_string()).collect()),
         },
-        kind: match send.kind {
+        kind: Some(match send.kind {
             lantern_workload::Kind::Vote => Kind::Vote,
             lantern_workload::Kind::Eviction => Kind::Eviction,
             lantern_workload::Kind::Safety => Kind::Safety,
-        },
+        }),
         urgent: send.urgent,
         text: send.text.clone(),
         texts: (!send.translations.is_empty()).then(|| Texts {

@@ -76,7 +76,7 @@ fn in_a_mailing_only_urgent_alerts_and_other_kinds_go_express() {
     let mut bench = Bench::new(50);
     let mut drafts = Vec::from_iter((0..50).map(|id| to(&id.to_string(), "yours")));
     drafts[20].urgent = true;
-    drafts[30].kind = Kind::Eviction;
+    drafts[30].kind = Some(Kind::Eviction);
     let mut outcomes = bench.worker().accept(Submission::all(drafts).collect());
     outcomes.push(bench.send(to("0", "by itself")));
     let mut is_express = |nth: &usize| {
