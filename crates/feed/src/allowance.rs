@@ -9,6 +9,11 @@ const AT_ONCE_US: u64 = 6_000_000;
 /// At a small pace, enough for a light reader or for polling a head.
 const LEAST_BYTES_PER_S: f64 = 5000.0;
 
+/// The most that one phone needs to stay level.
+pub(crate) fn usual_bytes_per_s(stream_bytes_per_s: f64) -> f64 {
+    LEAST_BYTES_PER_S.max(STREAMS * stream_bytes_per_s)
+}
+
 pub struct Allowance {
     pub network: Network,
     paid_off_at_us: u64,
@@ -32,7 +37,7 @@ impl Allowance {
         match wanted {
             Class::Newest if self.paid_off_at_us > now_us + AT_ONCE_US => Class::Recent,
             Class::Newest => {
-                let time_s = bytes as f64 / LEAST_BYTES_PER_S.max(STREAMS * stream_bytes_per_s);
+                let time_s = bytes as f64 / usual_bytes_per_s(stream_bytes_per_s);
                 self.paid_off_at_us = self.paid_off_at_us.max(now_us) + (1e6 * time_s) as u64;
                 wanted
             }

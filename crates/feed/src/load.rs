@@ -1,7 +1,7 @@
 //! What follows from the loads that relays report to each other: the pace, and who has too many phones.
 //!
 //! Relays are weighed by the directory and not by what they claim, and every figure is a quantile, so
-//! no one relay moves it. Backlog is in none of them.
+//! no one relay moves it. Backlog never lowers the pace.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,12 +10,19 @@ use crate::uplink::USABLE;
 /// A pace that is lowered leaves this much of the room in use, so that queues shrink.
 const FILL_WHEN_SHORT: f64 = 0.97;
 /// A relay whose newest pages wait this long is short whatever its link says: of processor, perhaps.
-const LAGGING_MS: u32 = 3000;
+/// With a skipped round, 2 s would make phones ask the replicas, which takes more of it.
+const LAGGING_MS: u32 = 1500;
+/// What a relay carries while it lags on a link that has room.
+const LAGGING_PERCENT: u8 = 50;
 /// A short relay's lag is worked off over this time. Leaders act about 4 s later, so less would oscillate.
 const DRAIN_MS: f64 = 10_000.0;
 /// A relay asks phones to move once it is this full, and this much fuller than most.
 const FULL: f64 = 0.96;
 const FULLER: f64 = 1.03;
+/// Backlog has only what the newest pages leave, so 1% more phones make it take 6% longer. A relay that
+/// owes this long of its link keeps closer to the others.
+const BACKLOG_S: f64 = 0.25;
+const FULLER_WITH_BACKLOG: f64 = 1.005;
 /// The part of its phones that a lagging relay counts as too many.
 const LAGGING_SURPLUS: f64 = 0.1;
 
@@ -53,7 +60,11 @@ impl Load {
         if fill <= 1.0 && !self.is_lagging() {
             return 100;
         }
-        (100.0 * (FILL_WHEN_SHORT / fill.max(1.0) - f64::from(self.lag_ms) / DRAIN_MS)) as u8
+        if fill <= 1.0 {
+            // Nothing says how much the processor carries, and a lag that lasts makes phones dial.
+            return LAGGING_PERCENT;
+        }
+        (100.0 * (FILL_WHEN_SHORT / fill - f64::from(self.lag_ms) / DRAIN_MS)) as u8
     }
 }
 
@@ -71,13 +82,17 @@ pub fn carried_percent(live: &[(Load, u64)]) -> u8 {
 }
 
 /// The part of its phones that a relay should ask to move. None if the others are as full.
-pub fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
+pub fn surplus(own: Load, owed_bytes: u64, live: &[(Load, u64)]) -> f64 {
     let median = |of: fn(&Load) -> u64| {
         let weighed = live.iter().map(|(load, weight)| (of(load), *weight));
         quantile(weighed.collect(), 0.5).unwrap_or(0)
     };
     let usual = median(|load| (1e3 * load.fill()) as u64) as f64 / 1e3;
-    let too_full = 1.0 - FULL.max(FULLER * usual) / own.fill();
+    let most = match owed_bytes as f64 > 125.0 * BACKLOG_S * own.room_kbit() {
+        true => FULLER_WITH_BACKLOG * usual,
+        false => FULL.max(FULLER * usual),
+    };
+    let too_full = 1.0 - most / own.fill();
     let lags_alone = own.is_lagging() && median(|load| load.is_lagging().into()) == 0;
     too_full.max(if lags_alone { LAGGING_SURPLUS } else { 0.0 })
 }
@@ -143,11 +158,14 @@ mod tests {
 
     #[test]
     fn phones_are_asked_to_move_only_if_others_have_more_room() {
-        let moved = |own, others| (100.0 * surplus(relay(own).0, &[relay(others); 9])) as u8;
+        let moved = |own, others| (100.0 * surplus(relay(own).0, 0, &[relay(others); 9])) as u8;
         assert_eq!(
             [moved(1.1, 0.5), moved(1.5, 1.5), moved(1.5, 1.0)],
             [0, 0, 24]
         );
-        assert_eq!(surplus(Load::default(), &[]), 0.0);
+        assert_eq!(surplus(Load::default(), 0, &[]), 0.0);
+        let owing =
+            |owed_bytes| (100.0 * surplus(relay(1.05).0, owed_bytes, &[relay(1.0); 9])) as u8;
+        assert_eq!([owing(0), owing(1 << 30)], [0, 4]);
     }
 }

@@ -3,6 +3,10 @@
 //! Classes share the link by weight, and within a class source networks share it equally. Both are
 //! start-time fair queueing (Goyal, Vin and Cheng, SIGCOMM 1996): an item starts, in virtual time,
 //! when its flow's last one finishes or else now, and the earliest start goes first.
+//!
+//! That alone puts a newcomer ahead of every network that has had anything, for as long as newcomers keep
+//! coming. So the newest class's virtual time also moves with the clock, and networks that take no more
+//! than a phone does are served in order of arrival.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -14,27 +18,40 @@ pub struct Network(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// What keeps a phone level: new pages, handshakes and small answers.
+    /// What keeps a phone level: new pages and small answers.
     Newest,
+    /// Phones whose pages are late dial other relays, so handshakes must not make pages late.
+    Handshake,
     /// Backlog that every relay holds, which is all that a dozing phone reads.
     Recent,
     /// Backlog from the disk.
     Old,
 }
 
-/// The virtual time that a byte of each class takes. When all are waiting, backlog keeps a
-/// thirty-second of the link, so that no number of streams can stop it.
-const BYTE_COSTS: [u64; 3] = [3, 124, 372];
+/// The virtual time that a byte of each class takes. When all are waiting, handshakes get a fifth of the
+/// link. Backlog keeps a little, so that no number of streams can stop it.
+const BYTE_COSTS: [u64; 4] = [3, 12, 124, 372];
+
+/// A handshake takes about 32 times a page's processor time for each byte. At this cost, they get a
+/// sixteenth of a processor that is short.
+const HANDSHAKE_WORK: u64 = 128;
+/// A processor does fewer handshakes than a link carries. The rest must wait here, where they keep no
+/// request waiting, or else each would be done only after its phone had given up.
+const MAX_HANDSHAKES_OUT: usize = 32;
 
 pub(crate) struct Queue<T> {
-    classes: [Flows<T>; 3],
+    classes: [Flows<T>; BYTE_COSTS.len()],
     /// The start of the item that left last, among the classes.
     now: u64,
     arrivals: u64,
+    /// Handshakes that have left, and that the relay has not begun to compute.
+    pub handshakes_out: usize,
+    /// Whether the processor, and not the link, keeps pages waiting.
+    pub is_processor_short: bool,
 }
 
 struct Flows<T> {
-    /// By start, and then by arrival.
+    /// By start, and then by turn.
     waiting: BTreeMap<(u64, u64), (T, usize)>,
     bytes: usize,
     finishes: HashMap<Network, u64>,
@@ -67,6 +84,8 @@ impl<T> Default for Queue<T> {
             classes: std::array::from_fn(flows),
             now: 0,
             arrivals: 0,
+            handshakes_out: 0,
+            is_processor_short: false,
         }
     }
 }
@@ -81,16 +100,30 @@ impl<T> Queue<T> {
         let start = flows.now.max(*finish);
         *finish = start + bytes as u64;
         self.arrivals += 1;
-        flows.waiting.insert((start, self.arrivals), (item, bytes));
+        // The latest to dial is the least likely to have dialled another relay too.
+        let turn = match class {
+            Class::Handshake => !self.arrivals,
+            _ => self.arrivals,
+        };
+        flows.waiting.insert((start, turn), (item, bytes));
         flows.bytes += bytes;
     }
 
+    /// Each network is forgiven this many of its bytes in the newest class.
+    pub fn forgive(&mut self, bytes: u64) {
+        self.classes[Class::Newest as usize].now += bytes;
+    }
+
     pub fn pop(&mut self) -> Option<T> {
-        let classes = self.classes.iter_mut().zip(BYTE_COSTS);
-        let busy = classes.filter(|(flows, _)| !flows.waiting.is_empty());
-        let (flows, byte_cost) = busy.min_by_key(|(flows, _)| flows.class_start)?;
+        let class = self
+            .ready()
+            .min_by_key(|it| self.classes[*it].class_start)?;
+        let is_work = class == Class::Handshake as usize && self.is_processor_short;
+        let byte_cost = BYTE_COSTS[class] * if is_work { HANDSHAKE_WORK } else { 1 };
+        let flows = &mut self.classes[class];
+        flows.class_start = flows.class_start.max(self.now);
         let ((start, _), (item, bytes)) = flows.waiting.pop_first()?;
-        (self.now, flows.now) = (flows.class_start, start);
+        (self.now, flows.now) = (flows.class_start, start.max(flows.now));
         flows.class_start += bytes as u64 * byte_cost;
         flows.bytes -= bytes;
         // What a network had of an idle link is not held against it.
@@ -100,8 +133,20 @@ impl<T> Queue<T> {
         Some(item)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.classes.iter().all(|flows| flows.waiting.is_empty())
+    /// Whether [`Self::pop`] has anything.
+    pub fn is_ready(&self) -> bool {
+        self.ready().next().is_some()
+    }
+
+    pub fn takes_handshake(&self) -> bool {
+        self.handshakes_out < MAX_HANDSHAKES_OUT
+    }
+
+    fn ready(&self) -> impl Iterator<Item = usize> {
+        let may_go = |class: &usize| *class != Class::Handshake as usize || self.takes_handshake();
+        let waiting =
+            (0..BYTE_COSTS.len()).filter(|class| !self.classes[*class].waiting.is_empty());
+        waiting.filter(may_go)
     }
 
     pub fn bytes(&self, class: Class) -> usize {
@@ -137,8 +182,36 @@ mod tests {
         for class in [Class::Old, Class::Recent, Class::Newest] {
             (0..2000).for_each(|phone| queue.push(class, Network(phone), 100, class));
         }
-        let mut served = [0; 3];
+        let mut served = [0; 4];
         (0..1280).for_each(|_| served[queue.pop().unwrap() as usize] += 1);
-        assert_eq!(served, [1240, 30, 10]);
+        assert_eq!(served, [1240, 0, 30, 10]);
+    }
+
+    #[test]
+    fn newcomers_do_not_pass_a_network_that_has_had_only_its_due() {
+        let mut queue = Queue::default();
+        (0..2).for_each(|phone| queue.push(Class::Newest, Network(phone), 100, phone));
+        queue.pop();
+        queue.forgive(100);
+        for phone in [0, 2] {
+            queue.push(Class::Newest, Network(phone), 100, phone);
+        }
+        assert_eq!([(); 3].map(|()| queue.pop().unwrap()), [1, 0, 2]);
+    }
+
+    #[test]
+    fn handshakes_get_a_fifth_latest_first_and_wait_while_the_processor_has_enough() {
+        let mut queue = Queue::default();
+        for phone in 0..100 {
+            queue.push(Class::Newest, Network(phone), 100, None);
+            queue.push(Class::Handshake, Network(phone), 100, Some(phone));
+        }
+        let handshakes = Vec::from_iter((0..20).filter_map(|_| queue.pop().unwrap()));
+        assert_eq!(handshakes, [99, 98, 97, 96]);
+        queue.handshakes_out = MAX_HANDSHAKES_OUT;
+        assert_eq!(
+            Vec::from_iter(std::iter::from_fn(|| queue.pop())),
+            [None; 84]
+        );
     }
 }

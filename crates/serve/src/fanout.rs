@@ -81,7 +81,11 @@ impl Fanout {
         let thread = std::thread::Builder::new()
             .name("fanout".into())
             .spawn(move || worker.run(&queue, &is_stopping))?;
-        shared.uplink.driver.get_or_init(|| thread.thread().clone());
+        shared
+            .uplink
+            .driver
+            .thread
+            .get_or_init(|| thread.thread().clone());
         let thread = Some(thread);
         Ok((Self { work, shared }, FanoutThread { stopping, thread }))
     }

@@ -5,7 +5,7 @@
 use std::convert::Infallible;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use hyper::body::{Body, Incoming};
@@ -13,11 +13,11 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use lantern_feed::route::RESPONSE_HEAD_BYTES;
+use lantern_feed::route::{RESPONSE_HEAD_BYTES, make_up_for_wait};
 use lantern_feed::{Allowance, Class, Network, Refusal};
 use lantern_protocol::Bucket;
 use rustix::net::sockopt;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
@@ -32,6 +32,8 @@ use crate::routes::{Answer, Routes};
 use crate::shared::{IDLE_LIMIT, Shared};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// A socket with unread bytes is always ready, so a hang-up behind them has to be looked for.
+const HANG_UP_CHECK: Duration = Duration::from_millis(500);
 /// The kernel ends a connection that accepts no bytes for this long.
 const STALL_LIMIT_MS: u32 = 30_000;
 /// Bounds the kernel's memory for a slow phone, and still carries over 1 MB/s at 80 ms.
@@ -119,13 +121,20 @@ async fn turn_away(
 }
 
 async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::Result<()> {
-    let shared = &listener.routes.shared;
-    timeout(HANDSHAKE_LIMIT, shared.uplink.handshake(place.network())).await?;
+    let (shared, accepted) = (&listener.routes.shared, Instant::now());
+    timeout(
+        HANDSHAKE_LIMIT,
+        await_turn(&socket, shared, place.network()),
+    )
+    .await??;
+    let waited_ms = accepted.elapsed().as_millis() as u64;
     let mut stream = timeout(HANDSHAKE_LIMIT, listener.tls.accept(socket)).await??;
     let allowance = Mutex::new(Allowance::new(place.network()));
     let takeover = exchange(&mut stream, &listener.routes, &allowance).await;
     let (bucket, subscription) = match takeover {
-        Some(Answer::Feed(bucket, request)) => {
+        Some(Answer::Feed(bucket, mut request)) => {
+            let directories = shared.cache.source.directories();
+            make_up_for_wait(&mut request, waited_ms, &directories.latest().settings);
             // It goes with the first frame.
             stream
                 .get_mut()
@@ -159,6 +168,21 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
     let socket = socket.into_std()?;
     (listener.fanout).join(bucket, subscription, Subscriber { socket, tls, place });
     Ok(())
+}
+
+/// A phone that has found another relay meanwhile costs no handshake.
+async fn await_turn(socket: &TcpStream, shared: &Shared, network: Network) -> io::Result<()> {
+    let hung_up = async {
+        while !socket.ready(Interest::READABLE).await?.is_read_closed() {
+            tokio::time::sleep(HANG_UP_CHECK).await;
+        }
+        Err(io::ErrorKind::ConnectionAborted.into())
+    };
+    tokio::select! {
+        biased;
+        ended = hung_up => ended,
+        () = shared.uplink.handshake(network) => Ok(()),
+    }
 }
 
 fn stream_head() -> String {

@@ -1,7 +1,7 @@
 //! Waiting for the uplink, from any thread. The [`Dispatcher`] decides, and `fanout` drives it.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Instant;
 
@@ -13,12 +13,32 @@ pub(crate) struct Uplink {
     dispatcher: Mutex<Dispatcher<Waiting>>,
     /// Sent by the mesh, and not yet counted. The mesh must never wait for the lock.
     mesh_bytes: AtomicUsize,
-    /// The thread that polls the dispatcher.
-    pub driver: OnceLock<Thread>,
+    pub driver: Arc<Driver>,
     started: Instant,
 }
 
-pub(crate) struct Waiting(oneshot::Sender<()>);
+#[derive(Default)]
+pub(crate) struct Driver {
+    /// The one that polls the dispatcher.
+    pub thread: OnceLock<Thread>,
+    /// Not yet counted.
+    handshakes_begun: AtomicUsize,
+}
+
+/// With the driver if it waits for a handshake.
+pub(crate) struct Waiting(oneshot::Sender<Turn>, Option<Arc<Driver>>);
+
+/// A handshake's is dropped once its task runs, or has ended without.
+struct Turn(Option<Arc<Driver>>);
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if let Some(driver) = &self.0 {
+            driver.handshakes_begun.fetch_add(1, Relaxed);
+            driver.thread.get().inspect(|thread| thread.unpark());
+        }
+    }
+}
 
 impl Waiter for Waiting {
     fn is_gone(&self) -> bool {
@@ -28,7 +48,7 @@ impl Waiter for Waiting {
 
 impl Waiting {
     pub fn grant(self) {
-        _ = self.0.send(());
+        _ = self.0.send(Turn(self.1));
     }
 }
 
@@ -37,7 +57,7 @@ impl Uplink {
         Self {
             dispatcher: Dispatcher::new(conditions, 0).into(),
             mesh_bytes: 0.into(),
-            driver: OnceLock::new(),
+            driver: Arc::default(),
             started: Instant::now(),
         }
     }
@@ -51,11 +71,12 @@ impl Uplink {
         if let bytes @ 1.. = self.mesh_bytes.swap(0, Relaxed) {
             dispatcher.handle_mesh(bytes, self.now_us());
         }
+        dispatcher.handle_handshakes_begun(self.driver.handshakes_begun.swap(0, Relaxed));
         dispatcher
     }
 
     pub fn wake_driver(&self) {
-        self.driver.get().inspect(|driver| driver.unpark());
+        self.driver.thread.get().inspect(|thread| thread.unpark());
     }
 
     /// Counts bytes that have gone to a relay or an agent, with their packets' headers.
@@ -64,10 +85,10 @@ impl Uplink {
     }
 
     pub async fn handshake(&self, network: Network) {
-        (self.wait(|dispatcher, waiting, now_us| {
+        let enqueue = |dispatcher: &mut Dispatcher<_>, waiting, now_us| {
             dispatcher.handle_handshake(network, waiting, now_us)
-        }))
-        .await;
+        };
+        self.wait(Some(self.driver.clone()), enqueue).await;
     }
 
     /// Waits until an answer of this many bytes may be sent.
@@ -75,11 +96,12 @@ impl Uplink {
         let enqueue = |dispatcher: &mut Dispatcher<_>, waiting, now_us| {
             dispatcher.handle_answer(allowance, (class, bytes), waiting, now_us)
         };
-        self.wait(enqueue).await;
+        self.wait(None, enqueue).await;
     }
 
     async fn wait(
         &self,
+        driver: Option<Arc<Driver>>,
         enqueue: impl FnOnce(&mut Dispatcher<Waiting>, Waiting, u64) -> Option<Waiting>,
     ) {
         let (waiting, granted) = oneshot::channel();
@@ -88,15 +110,15 @@ impl Uplink {
             let was_idle = dispatcher.due_us().is_none();
             (
                 was_idle,
-                enqueue(&mut dispatcher, Waiting(waiting), self.now_us()).is_some(),
+                enqueue(&mut dispatcher, Waiting(waiting, driver), self.now_us()),
             )
         };
-        if !may_go {
-            if was_idle {
-                self.wake_driver();
-            }
-            // It fails only once the server is stopping.
-            _ = granted.await;
+        match may_go {
+            Some(waiting) => waiting.grant(),
+            None if was_idle => self.wake_driver(),
+            None => {}
         }
+        // It fails only once the server is stopping.
+        _ = granted.await;
     }
 }

@@ -6,6 +6,7 @@
 //! Call [`Dispatcher::poll`] after any input and at [`Dispatcher::due_us`], and
 //! [`Dispatcher::handle_time`] about ten times a second.
 
+mod interface;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -13,15 +14,15 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use bytes::Bytes;
 use lantern_protocol::feed::{self, Request};
-use lantern_protocol::{Bucket, Settings, egress};
+use lantern_protocol::{Bucket, egress};
 
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, usual_bytes_per_s};
 use crate::demand::Demand;
 use crate::load::Load;
 use crate::queue::{Class, Network, Queue};
 use crate::uplink::Uplink;
+pub use interface::{Conditions, Counts, Output, Pages, StreamId, Waiter};
 use stream::{Moving, Part, Stream};
 
 const MEASURE_EVERY_US: u64 = 1_000_000;
@@ -29,59 +30,11 @@ const MEASURE_EVERY_US: u64 = 1_000_000;
 const MOVE_PER_S: f64 = 0.2;
 /// New pages wait for the whole of an answer, so a run of pages takes at most this much of the link.
 const LONGEST_RUN_S: f64 = 0.05;
+/// Pages that wait this long, on a link that is less full than this, wait for the processor.
+const SHORT_LAG_MS: u32 = 500;
+const FULL_LINK: f64 = 0.9;
 /// What a relay sends to open and close a connection.
 pub const HANDSHAKE_BYTES: usize = 2000;
-
-/// The pages in the relay's memory.
-pub trait Pages {
-    fn held(&self, bucket: Bucket) -> Range<u64>;
-    fn page(&self, bucket: Bucket, number: u64) -> Option<Bytes>;
-    /// Whether the relay is in touch with the bucket's shard, so that new pages will come.
-    fn is_current(&self, bucket: Bucket) -> bool;
-}
-
-/// Whoever waits to send an answer of its own.
-pub trait Waiter {
-    fn is_gone(&self) -> bool;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct StreamId(u64);
-
-#[derive(Debug, PartialEq)]
-pub enum Output<W> {
-    /// Signals, and then a page. One of them may be empty.
-    Write(StreamId, Vec<u8>, Bytes),
-    /// The stream is forgotten. Close its connection.
-    End(StreamId),
-    /// The answer may go.
-    Grant(W),
-}
-
-pub struct Conditions<'a> {
-    pub settings: &'a Settings,
-    /// `None` has no limit.
-    pub uplink_kbit: Option<u64>,
-    /// From [`crate::load::surplus`].
-    pub surplus: f64,
-}
-
-/// None depends on what is real. All but the last are since the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counts {
-    /// Pages, signals and answers.
-    pub served_bytes: u64,
-    /// The part of those that was not in the newest class.
-    pub backlog_bytes: u64,
-    /// All that was put on the link, with the mesh, handshakes and packets' headers.
-    pub wire_bytes: u64,
-    pub handshakes: u64,
-    pub asked_to_move: u64,
-    /// Streams that fell behind by more than is in memory.
-    pub dropped: u64,
-    /// Backlog that phones have asked for and not had.
-    pub owed_bytes: u64,
-}
 
 pub struct Dispatcher<W> {
     uplink: Uplink,
@@ -95,6 +48,8 @@ pub struct Dispatcher<W> {
     stream_bytes_per_s: f64,
     tick_after_us: u64,
     measured_at_us: u64,
+    measured_bytes: u64,
+    forgiven_at_us: u64,
     /// The fraction of a phone that is due to be asked to move.
     moves_due: f64,
     load: Load,
@@ -105,6 +60,8 @@ pub struct Dispatcher<W> {
 struct Audience {
     streams: BTreeSet<StreamId>,
     tick_at_us: u64,
+    /// When the newest pages came, newest first.
+    published_us: VecDeque<u64>,
 }
 
 struct Item<W> {
@@ -133,6 +90,8 @@ impl<W: Waiter> Dispatcher<W> {
             stream_bytes_per_s: 0.0,
             tick_after_us: 0,
             measured_at_us: now_us,
+            measured_bytes: 0,
+            forgiven_at_us: now_us,
             moves_due: 0.0,
             load: Load::default(),
             counts: Counts::default(),
@@ -188,7 +147,10 @@ impl<W: Waiter> Dispatcher<W> {
     /// The bucket has a new newest page.
     pub fn handle_page(&mut self, bucket: Bucket, pages: &impl Pages, now_us: u64) {
         let held = pages.held(bucket);
-        self.audiences.entry(bucket).or_default().tick_at_us = now_us + self.tick_after_us;
+        let audience = self.audiences.entry(bucket).or_default();
+        audience.tick_at_us = now_us + self.tick_after_us;
+        audience.published_us.truncate(feed::MAX_NEWEST as usize);
+        audience.published_us.push_front(now_us);
         let bytes = Self::page_bytes(bucket, &held, pages);
         for id in Vec::from_iter(self.streams(bucket)) {
             // It comes back with its cursor.
@@ -252,8 +214,13 @@ impl<W: Waiter> Dispatcher<W> {
 
     /// A phone has connected. Returns the waiter if its handshake need not wait.
     pub fn handle_handshake(&mut self, network: Network, waiter: W, now_us: u64) -> Option<W> {
-        let place = (Class::Newest, network);
+        let place = (Class::Handshake, network);
         self.wait(What::Handshake(waiter), place, HANDSHAKE_BYTES, now_us)
+    }
+
+    /// The relay has begun to compute this many of the handshakes that were granted, or has dropped them.
+    pub fn handle_handshakes_begun(&mut self, count: usize) {
+        self.queue.handshakes_out -= count;
     }
 
     /// The relay has sent these bytes, with their packets' headers, to relays and agents.
@@ -265,6 +232,9 @@ impl<W: Waiter> Dispatcher<W> {
 
     pub fn handle_time(&mut self, conditions: &Conditions, pages: &impl Pages, now_us: u64) {
         self.follow(conditions);
+        let elapsed_us = now_us - std::mem::replace(&mut self.forgiven_at_us, now_us);
+        let bytes_per_s = usual_bytes_per_s(self.stream_bytes_per_s);
+        (self.queue).forgive((bytes_per_s * elapsed_us as f64 / 1e6) as u64);
         let overdue = (self.audiences.iter()).filter(|(_, audience)| audience.tick_at_us <= now_us);
         for bucket in Vec::from_iter(overdue.map(|(bucket, _)| *bucket)) {
             if pages.is_current(bucket) {
@@ -290,7 +260,7 @@ impl<W: Waiter> Dispatcher<W> {
 
     /// When [`Self::poll`] will next have something.
     pub fn due_us(&self) -> Option<u64> {
-        (!self.queue.is_empty()).then(|| self.uplink.idle_at_us())
+        self.queue.is_ready().then(|| self.uplink.idle_at_us())
     }
 
     pub fn poll(&mut self, pages: &impl Pages, now_us: u64) -> Option<Output<W>> {
@@ -300,7 +270,8 @@ impl<W: Waiter> Dispatcher<W> {
         while self.uplink.idle_at_us() <= now_us {
             let item = self.queue.pop()?;
             if item.class == Class::Newest {
-                (self.demand).add_wait(item.network, now_us.saturating_sub(item.queued_at_us));
+                let since_us = self.due_since_us(&item, pages).unwrap_or(item.queued_at_us);
+                (self.demand).add_wait(item.network, now_us.saturating_sub(since_us));
             }
             let output = match item.what {
                 What::Stream(id, part) => self.write(id, part, pages, now_us),
@@ -313,13 +284,26 @@ impl<W: Waiter> Dispatcher<W> {
         None
     }
 
+    /// A feed has one place in the queue however far behind it is, so its wait counts from its page.
+    fn due_since_us(&self, item: &Item<W>, pages: &impl Pages) -> Option<u64> {
+        let What::Stream(id, _) = &item.what else {
+            return None;
+        };
+        let stream = self.streams.get(id).filter(|it| it.feed.is_some())?;
+        let newer = (pages.held(stream.bucket).end.checked_sub(stream.next)?).checked_sub(1)?;
+        let published_us = &self.audiences.get(&stream.bucket)?.published_us;
+        let at_us = published_us.get(newer as usize).or(published_us.back())?;
+        Some(stream.began_us.max(*at_us))
+    }
+
     fn follow(&mut self, conditions: &Conditions) {
         self.uplink.kbit = conditions.uplink_kbit;
         self.stream_bytes_per_s = egress::stream_bytes_per_s(conditions.settings);
         self.tick_after_us = 1000 * feed::tick_after_ms(conditions.settings);
     }
 
-    fn begin(&mut self, stream: Stream, pages: &impl Pages, now_us: u64) -> StreamId {
+    fn begin(&mut self, mut stream: Stream, pages: &impl Pages, now_us: u64) -> StreamId {
+        stream.began_us = now_us;
         self.streams_begun += 1;
         let id = StreamId(self.streams_begun);
         self.demand.add_streams(stream.network, 1);
@@ -386,7 +370,8 @@ impl<W: Waiter> Dispatcher<W> {
         bytes: usize,
         now_us: u64,
     ) -> Option<W> {
-        if self.queue.is_empty() && self.uplink.idle_at_us() <= now_us {
+        let may_go = place.0 != Class::Handshake || self.queue.takes_handshake();
+        if may_go && !self.queue.is_ready() && self.uplink.idle_at_us() <= now_us {
             return self.grant(what, place.0, now_us);
         }
         self.push(what, place, bytes, now_us);
@@ -401,6 +386,7 @@ impl<W: Waiter> Dispatcher<W> {
             }
             What::Handshake(waiter) if !waiter.is_gone() => {
                 self.counts.handshakes += 1;
+                self.queue.handshakes_out += 1;
                 self.send(HANDSHAKE_BYTES, now_us);
                 Some(waiter)
             }
@@ -469,6 +455,11 @@ impl<W: Waiter> Dispatcher<W> {
 
     fn measure(&mut self, pages: &impl Pages, elapsed_s: f64) {
         self.load = (self.demand).measure(&self.uplink, self.stream_bytes_per_s, elapsed_s);
+        let sent = self.counts.wire_bytes
+            - std::mem::replace(&mut self.measured_bytes, self.counts.wire_bytes);
+        let is_link_full =
+            (self.uplink.bytes_per_s()).is_some_and(|it| sent as f64 > FULL_LINK * it * elapsed_s);
+        self.queue.is_processor_short = !is_link_full && self.load.lag_ms > SHORT_LAG_MS;
         self.queue.sweep(|item| match &item.what {
             What::Stream(id, _) => self.streams.contains_key(id),
             What::Answer(waiter, _) | What::Handshake(waiter) => !waiter.is_gone(),

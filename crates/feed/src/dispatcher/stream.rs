@@ -20,6 +20,7 @@ pub(super) enum Part {
 pub(super) struct Stream {
     pub bucket: Bucket,
     pub network: Network,
+    pub began_us: u64,
     /// The page to send next in order.
     pub next: u64,
     /// Pages from this one on go without their context.
@@ -60,6 +61,7 @@ impl Stream {
         Self {
             bucket,
             network,
+            began_us: 0,
             next,
             chained_from,
             feed: None,

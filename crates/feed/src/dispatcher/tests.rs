@@ -1,5 +1,7 @@
 use std::collections::HashMap;
 
+use bytes::Bytes;
+use lantern_protocol::Settings;
 use lantern_protocol::feed::Signal;
 use lantern_protocol::page::CONTEXT_BYTES;
 

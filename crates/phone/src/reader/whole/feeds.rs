@@ -47,6 +47,7 @@ pub(super) struct Feeds {
     failures: Backoff,
     /// Since the last new page.
     tour: Backoff,
+    woke_ms: u64,
     drift_ms: u64,
     /// The feed is to be replaced, though it works.
     pub must_move: bool,
@@ -62,6 +63,7 @@ impl Feeds {
             patience: Patience::default(),
             failures: FAILURES,
             tour: TOUR,
+            woke_ms: reading.now_ms(),
             drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
             must_move: false,
             has_had_answer: false,
@@ -285,12 +287,14 @@ impl Feeds {
         let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
         let again =
             u64::from(reading.must_check_clock() && lacking <= gap_rounds && !held.is_contradicted);
+        let awake_ms = reading.now_ms() - self.woke_ms;
         feed::Request {
             from: has_start.then_some(top.saturating_sub(again)),
-            // These go ahead of other phones' backlogs, so a phone that was away takes only one.
+            // These go ahead of other phones' backlogs, so a phone that was away takes only those
+            // that may have been saved since it woke.
             newest: match has_start && (self.has_read || lacking < MAX_NEWEST) {
                 true => MAX_NEWEST,
-                false => 1,
+                false => MAX_NEWEST.min(1 + awake_ms.div_ceil(settings.page_gap_ms())),
             },
             back: held.gaps(reading).pop().unwrap_or_default(),
         }
