@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lantern_phone::Light;
+use lantern_phone::{self as phone, Light};
 use lantern_protocol::{Budget, Directory, Settings, sizing};
 use serde::{Deserialize, Serialize};
 
 use lantern_mesh::Plan;
-use lantern_workload::Workload;
+use lantern_workload::{Id, Workload};
 
 /// Lantern Mutual's. A slice of it then gets the same pace as the whole.
 const PHONES_PER_RELAY: u64 = 41_667;
+const DOZE: Duration = Duration::from_secs(60);
 const SMALL_UPLINK: f64 = 0.3;
 
 /// The federation and its phones.
@@ -76,6 +77,9 @@ pub struct Shared {
     /// The columns in each of them.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
     pub light_columns: Option<u8>,
+    /// One more client holds this many connections to each relay, half of them feeds and half pulls.
+    #[arg(long, default_value_t = 0)]
+    pub greedy: usize,
     /// Members who are sent nothing, and are checked for showing nothing.
     #[arg(long, default_value_t = 50_000)]
     pub bystanders: usize,
@@ -96,6 +100,8 @@ pub enum Reads {
     Light,
     /// The same, on a phone that wakes every 60 s.
     LightDoze,
+    /// Members whose ids end in 1 poll, in 2 wake every 60 s, and in 3 read lightly. The rest stream.
+    Mixed,
 }
 
 /// When a replay on one machine stops.
@@ -111,12 +117,30 @@ pub struct Ending {
 }
 
 impl Shared {
-    /// `None` for whole reads.
+    pub(super) fn reads_of(&self, member: Id) -> phone::Reads {
+        match (self.reads, member.rem_euclid(10)) {
+            (Reads::Mixed, 1) => phone::Reads::Poll,
+            (Reads::Mixed, 2) => phone::Reads::Doze { every: DOZE },
+            (Reads::Mixed, 3) => phone::Reads::Light(Light::default()),
+            _ => (self.light()).map_or(phone::Reads::Stream, phone::Reads::Light),
+        }
+    }
+
+    /// The longest that any phone sleeps.
+    pub(super) fn sleep(&self) -> Duration {
+        match (self.reads, self.light()) {
+            (Reads::Mixed, _) => DOZE,
+            (Reads::LightDoze, Some(light)) => light.tick,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// `None` unless all phones read lightly.
     pub(super) fn light(&self) -> Option<Light> {
         let usual = match self.reads {
-            Reads::Whole => return None,
+            Reads::Whole | Reads::Mixed => return None,
             Reads::Light => Light::default(),
-            Reads::LightDoze => Light::dozing(Duration::from_secs(60)),
+            Reads::LightDoze => Light::dozing(DOZE),
         };
         let tick = self
             .light_tick_ms

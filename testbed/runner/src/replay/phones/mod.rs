@@ -2,6 +2,7 @@
 //! members it verifies and whose logs it pulls.
 
 mod crowd;
+mod greedy;
 mod handset;
 mod logs;
 mod settle;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::MemberKey;
-use lantern_phone::{Control, Member, Pool, Reads};
+use lantern_phone::{Control, Member, Pool};
 use lantern_protocol::Bucket;
 use rayon::prelude::*;
 
@@ -51,7 +52,7 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     let phones = Phones::new(&stage, part, scratch)?;
     let mut received = Received::default();
     let clock = thread::scope(|scope| {
-        let clock = phones.run(scope, times, &mut received);
+        let clock = phones.run(scope, (part, times), &mut received);
         phones.orders.stop.store(true, SeqCst);
         clock
     })?;
@@ -114,11 +115,11 @@ impl<'a> Phones<'a> {
             watchers: Vec::new(),
         };
         let settings = &stage.directory().settings;
-        let reads = stage.shared.light().map_or(Reads::Stream, Reads::Light);
+        let reads = |id| stage.shared.reads_of(id);
         let mine =
             (phones.sample.live.par_iter().enumerate()).filter(|(place, _)| part.has(*place));
         let bucket = |id| settings.bucket_of(&stage.population.key(id).public());
-        phones.live = (mine.map(|(_, &id)| (id, Handset::new(bucket(id), reads)))).collect();
+        phones.live = (mine.map(|(_, &id)| (id, Handset::new(bucket(id), reads(id))))).collect();
         // A bucket cannot be chosen, so draw keys until each has one.
         let mut taken: Vec<bool> = (0..settings.buckets).map(|b| !part.has(b.into())).collect();
         while taken.contains(&false) {
@@ -178,7 +179,7 @@ impl<'a> Phones<'a> {
     fn run<'s>(
         &'s self,
         scope: &'s Scope<'s, '_>,
-        times: Times,
+        (part, times): (Part, Times),
         received: &mut Received,
     ) -> Result<Clock> {
         for seats in self.crowds() {
@@ -194,6 +195,15 @@ impl<'a> Phones<'a> {
             self.set_online(&event.members, false);
         }
         let clock = times.await_start()?;
+        if let (each @ 1.., true) = (self.stage.shared.greedy, part.has(0)) {
+            scope.spawn(move || {
+                let bytes = greedy::run(self.stage.directory(), each, &self.orders.stop);
+                tracing::info!(
+                    "the greedy client got {} bytes",
+                    bytes.expect("an event loop can be made")
+                );
+            });
+        }
         let events = clock.clone();
         let events = scope.spawn(move || self.play_events(&events));
 

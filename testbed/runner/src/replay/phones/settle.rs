@@ -6,6 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use lantern_phone::Reads;
 
 use super::Phones;
 use super::handset::Handset;
@@ -26,7 +27,7 @@ impl Phones<'_> {
         let interrupted = catch_interrupts()?;
         let light = self.stage.shared.light();
         let fetching = light.map(|light| light.tick * TIMEOUT_COLUMNS / u32::from(light.columns));
-        let patience = TIMEOUT + fetching.unwrap_or_default();
+        let patience = TIMEOUT + fetching.unwrap_or(self.stage.shared.sleep());
         let (stop_unix_ms, expected) = (unix_ms(), self.expected());
         let (mut shown, mut progressed, mut logged) = (0, Instant::now(), Instant::now());
         let mut fewest = usize::MAX;
@@ -75,10 +76,10 @@ impl Phones<'_> {
             |phone: &Handset| phone.round.load(Relaxed) < settings.round_at(stop_unix_ms).0;
         let since_stop = Duration::from_millis(unix_ms().saturating_sub(stop_unix_ms));
         let page_gap = Duration::from_millis(settings.page_gap_ms());
-        let is_behind = |(id, phone): &(&Id, &Handset)| match self.stage.shared.light() {
+        let is_behind = |(id, phone): &(&Id, &Handset)| match phone.reads {
             _ if !phone.is_online() => false,
-            None => lacks_pages(phone),
-            Some(light) => {
+            Reads::Stream | Reads::Poll | Reads::Doze { .. } => lacks_pages(phone),
+            Reads::Light(light) => {
                 let vouches =
                     since_stop > TIMEOUT + page_gap + light.tick && phone.current.load(Relaxed);
                 !vouches && phone.shown.lock().len() < expected[id]

@@ -7,16 +7,17 @@ mod summary;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use lantern_judge::replay::{self, Facts};
 use lantern_judge::{Rule, Run};
+use lantern_phone::Reads;
 
 use super::meter::Load;
 use super::record::{PageRow, Received, Record, Seen, Sent, add_counts};
-use super::{Part, Reads, Stage};
+use super::{Part, Stage};
 use deliveries::{Deliveries, Outcome, Row};
 use lantern_workload::{Absences, Id, Workload};
 use logs::Logs;
@@ -107,9 +108,7 @@ impl<'a> Evidence<'a> {
             replicas: Some(settings.all_shards().flat_map(replicas).collect()),
             live_phones: Some(members.filter(|member| member.live).count()),
             alarms: (self.received.iter().flat_map(|part| part.alarms.clone())).collect(),
-            phone_sleep_ms: (self.stage.shared.light())
-                .filter(|_| self.stage.shared.reads == Reads::LightDoze)
-                .map_or(0, |light| light.tick.as_millis() as u64),
+            phone_sleep_ms: self.stage.shared.sleep().as_millis() as u64,
             shaped: false,
         }
     }
@@ -142,6 +141,13 @@ impl<'a> Evidence<'a> {
         let lanes = directory.organizers.iter().map(|entry| entry.lanes);
         let small = small_organizers(workload);
         let refusals = deliveries.refusals.iter();
+        let way_of = |member| match self.stage.shared.reads_of(member) {
+            Reads::Stream => "stream",
+            Reads::Poll => "poll",
+            Reads::Doze { .. } => "doze",
+            Reads::Light(_) => "light",
+        };
+        let ways = BTreeSet::from_iter(members.clone().map(|it| way_of(it.id)));
         Summary {
             live_phones,
             swept_members: members.count() - live_phones,
@@ -183,7 +189,11 @@ impl<'a> Evidence<'a> {
                 )
             })),
             saved_to_shown: saved_to_shown(deliveries, absences),
-            saved_online_to_shown: saved_online_to_shown(deliveries, absences),
+            saved_online_to_shown: saved_online_to_shown(deliveries, absences, |_| true),
+            saved_online_to_shown_by_reads: BTreeMap::from_iter(ways.into_iter().map(|way| {
+                let waits = saved_online_to_shown(deliveries, absences, |id| way_of(id) == way);
+                (way, waits)
+            })),
             rounds: logs.rounds,
             lost_rounds: logs.lost_rounds,
             unread_relays: logs.unread_relays,
@@ -273,9 +283,14 @@ fn saved_to_shown(deliveries: &Deliveries, absences: &Absences) -> Waits {
 }
 
 /// For live phones that were online from the save on.
-fn saved_online_to_shown(deliveries: &Deliveries, absences: &Absences) -> Waits {
+fn saved_online_to_shown(
+    deliveries: &Deliveries,
+    absences: &Absences,
+    counts: impl Fn(Id) -> bool,
+) -> Waits {
     let wait = |row: &Row| {
-        let (saved_ms, (shown_ms, _)) = row.saved_ms.zip(row.shown).filter(|_| row.live)?;
+        let is_counted = row.live && counts(row.member);
+        let (saved_ms, (shown_ms, _)) = row.saved_ms.zip(row.shown).filter(|_| is_counted)?;
         let was_online = absences.online_since_ms(row.member, shown_ms) <= saved_ms;
         was_online.then(|| Some(shown_ms.saturating_sub(saved_ms)))
     };

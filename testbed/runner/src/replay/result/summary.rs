@@ -43,6 +43,7 @@ pub struct Summary {
     pub wait_saved: Waits,
     pub saved_to_shown: Waits,
     pub saved_online_to_shown: Waits,
+    pub saved_online_to_shown_by_reads: BTreeMap<&'static str, Waits>,
     pub rounds: u64,
     pub lost_rounds: u64,
     pub unread_relays: BTreeSet<RelayId>,
@@ -193,6 +194,10 @@ impl fmt::Display for Summary {
         writeln!(f, "until saved: {}", self.wait_saved)?;
         writeln!(f, "saved to shown: {}", self.saved_to_shown)?;
         writeln!(f, "the same, while online: {}", self.saved_online_to_shown)?;
+        let by_reads = &self.saved_online_to_shown_by_reads;
+        for (reads, waits) in by_reads.iter().filter(|_| by_reads.len() > 1) {
+            writeln!(f, "  {reads}: {waits}")?;
+        }
         writeln!(
             f,
             "{} live phones: {:.0} wire bytes/s each; pace {}; {} of {} rounds left no page",

@@ -52,6 +52,7 @@ fn stage() -> Stage {
             reads: Reads::Whole,
             light_tick_ms: None,
             light_columns: None,
+            greedy: 0,
             bystanders: 1,
             cold: false,
             restart_agents: false,
