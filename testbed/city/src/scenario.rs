@@ -38,7 +38,7 @@ pub struct Scenario {
     pub outages: Vec<Outage>,
     /// When a third of the phones are away.
     pub absence: Option<Range<u64>>,
-    /// A tenth of the phones poll, a tenth doze and a tenth read lightly.
+    /// A tenth of the phones poll, and a tenth doze.
     pub is_mixed: bool,
     /// One client's connections to each relay, from the surge on.
     pub greed: Option<(Greed, u32)>,

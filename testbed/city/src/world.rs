@@ -20,6 +20,8 @@ pub const SETTLED_MS: u64 = 20_000;
 pub const PROMISED_MS: u64 = 10_000;
 /// From a relay's start until its replicas have recovered.
 pub const RECOVERY_MS: u64 = 3000;
+/// What `fed found` fits to those uplinks.
+const PACE: u16 = 20;
 const UPLINK_KBIT: f64 = 1e6;
 /// What a real relay sends to its followers, which does not shrink with the phones.
 const FOLLOWERS_KBIT: f64 = 4800.0;
@@ -51,10 +53,9 @@ pub struct Saved {
 impl World {
     pub fn new(scenario: Scenario) -> Self {
         let size = scenario.size;
-        let usual = Settings::sized_for(48, 600_000);
         let mut settings = Settings::sized_for(size.relays, 600_000);
         (settings.buckets, settings.shards) = (size.buckets, size.buckets.min(size.relays));
-        settings.pace = scenario.pace.unwrap_or(usual.pace);
+        settings.pace = scenario.pace.unwrap_or(PACE);
         settings.budget = scenario.rests_until_ms.map(|_| Budget::new(1000));
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); size.relays.into()];
         let mut rng = StdRng::seed_from_u64(size.seed);

@@ -2,6 +2,7 @@
 
 mod link;
 mod memory;
+mod processor;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -153,7 +154,7 @@ impl<'a> Relay<'a> {
             uplink_kbit: Some(world.uplink_kbit(self.me)),
             surplus: match world.scenario.lacks(Part::Moves) {
                 true => 0.0,
-                false => load::surplus(own, &live),
+                false => load::surplus(own, self.serving.dispatcher.counts().owed_bytes, &live),
             },
         };
         (self.serving.dispatcher).handle_time(&conditions, &*memory, 1000 * now_ms);

@@ -1,6 +1,6 @@
 //! A relay's ends of its connections, its uplink and its processor.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
@@ -15,16 +15,12 @@ use lantern_protocol::{Bucket, RelayId, egress};
 
 use super::link::Link;
 use super::memory::Memory;
+use super::processor::{ANSWER_US, CORES, HANDSHAKE_US, Processor, WRITE_US};
 use crate::outcome::Sample;
 use crate::packet::{Line, Packet, Post, ToClient, WEATHER};
 use crate::scenario::Part;
-use crate::world::{TICK_MS, World};
+use crate::world::World;
 
-/// A real relay's processor time. The first two are from journal/serving.md, and the last is a guess.
-const WRITE_US: f64 = 17.0;
-const ANSWER_US: f64 = 30.0;
-const HANDSHAKE_US: f64 = 250.0;
-const CORES: f64 = 4.0;
 const SYN_ACK_BYTES: usize = 74;
 
 pub struct Serving<'a> {
@@ -40,13 +36,18 @@ pub struct Serving<'a> {
     poll_limits: Flights<(Bucket, u64, Line)>,
     /// Handshakes whose first flight is on its way.
     hellos: Flights<Line>,
-    processor_us: f64,
+    processor: Processor,
+    /// They have their turn on the uplink, and wait for a worker.
+    granted: VecDeque<Waiting>,
     sample: Sample,
 }
 
 struct End {
     allowance: Allowance,
     stream: Option<StreamId>,
+    dialled_ms: u64,
+    /// For its handshake.
+    waited_ms: u64,
     last_ms: u64,
     is_open: Rc<()>,
 }
@@ -82,7 +83,8 @@ impl<'a> Serving<'a> {
             polls: BTreeMap::new(),
             poll_limits: Flights::default(),
             hellos: Flights::default(),
-            processor_us: 0.0,
+            processor: Processor::default(),
+            granted: VecDeque::new(),
             sample: Sample::default(),
         }
     }
@@ -94,6 +96,8 @@ impl<'a> Serving<'a> {
         let end = End {
             allowance: Allowance::new(network),
             stream: None,
+            dialled_ms: now_ms,
+            waited_ms: 0,
             last_ms: 0,
             is_open: Rc::default(),
         };
@@ -107,7 +111,7 @@ impl<'a> Serving<'a> {
             return post.send((now_ms, &mut 0), 1, Packet::Client(line, ToClient::Reset));
         }
         if let Err(refusal) = self.route(line, target, now_ms, post) {
-            self.answer(line, Err(refusal), Class::Newest, now_ms, post);
+            self.answer(line, Err(refusal), Class::Newest, now_ms);
         }
     }
 
@@ -138,8 +142,7 @@ impl<'a> Serving<'a> {
         let scenario = &self.world.scenario;
         let starved =
             (scenario.starved).filter(|it| self.me.0 < it.0 && now_ms >= scenario.surge.0);
-        let tick_us = starved.map_or(CORES, |it| it.1) * scenario.scale() * 1e3 * TICK_MS as f64;
-        self.processor_us = self.processor_us.min(0.0) + tick_us;
+        (self.processor).begin_tick(starved.map_or(CORES, |it| it.1), scenario.scale());
         while let Some(line) = self.hellos.pop(now_ms) {
             if let Some(end) = self.ends.get(&line) {
                 let (network, waiting) = (
@@ -147,9 +150,7 @@ impl<'a> Serving<'a> {
                     end.waiting(line, ToClient::Secured, HANDSHAKE_BYTES),
                 );
                 let granted = (self.dispatcher).handle_handshake(network, waiting, 1000 * now_ms);
-                granted
-                    .into_iter()
-                    .for_each(|it| self.grant(it, now_ms, post));
+                self.granted.extend(granted);
             }
         }
         while let Some(poll @ (bucket, number, line)) = self.poll_limits.pop(now_ms) {
@@ -160,10 +161,10 @@ impl<'a> Serving<'a> {
             {
                 self.polls.remove(&poll);
                 let page = self.memory.page(bucket, number).ok_or(Refusal::NOT_YET);
-                self.answer(line, page, Class::Newest, now_ms, post);
+                self.answer(line, page, Class::Newest, now_ms);
             }
         }
-        while self.processor_us > 0.0
+        while self.processor.writer_us > 0.0
             && let Some(output) = self.dispatcher.poll(&self.memory, 1000 * now_ms)
         {
             match output {
@@ -173,8 +174,13 @@ impl<'a> Serving<'a> {
                         self.send(line, ToClient::Reset, SYN_ACK_BYTES, now_ms, post);
                     }
                 }
-                Output::Grant(waiting) => self.grant(waiting, now_ms, post),
+                Output::Grant(waiting) => self.granted.push_back(waiting),
             }
+        }
+        while self.processor.workers_us > 0.0
+            && let Some(waiting) = self.granted.pop_front()
+        {
+            self.grant(waiting, now_ms, post);
         }
     }
 
@@ -216,7 +222,12 @@ impl<'a> Serving<'a> {
             .servable(bucket)?
             .plan(ask.expect("a whole reader's request"))?;
         let (body, class) = match plan {
-            Plan::Feed(request, wanted) => {
+            Plan::Feed(mut request, wanted) => {
+                route::make_up_for_wait(
+                    &mut request,
+                    self.ends[&line].waited_ms,
+                    self.world.settings(),
+                );
                 self.refuse_backlog(Class::of_age(wanted.end.saturating_sub(wanted.start)))?;
                 self.memory.recall(bucket, wanted);
                 self.feed(line, bucket, &request, now_ms, post);
@@ -246,7 +257,7 @@ impl<'a> Serving<'a> {
             Plan::Head(head) => (serde_json::json!(head).to_string().into(), Class::Newest),
             Plan::Stream { .. } => panic!("phones read feeds"),
         };
-        self.answer(line, Ok(body), class, now_ms, post);
+        self.answer(line, Ok(body), class, now_ms);
         Ok(())
     }
 
@@ -294,14 +305,7 @@ impl<'a> Serving<'a> {
             .and_modify(|end| end.stream = Some(id));
     }
 
-    fn answer(
-        &mut self,
-        line: Line,
-        answer: Result<Bytes, Refusal>,
-        class: Class,
-        now_ms: u64,
-        post: &mut Post,
-    ) {
+    fn answer(&mut self, line: Line, answer: Result<Bytes, Refusal>, class: Class, now_ms: u64) {
         if let Some(end) = self.ends.get_mut(&line) {
             let bytes = RESPONSE_HEAD_BYTES + answer.as_ref().map_or(0, Bytes::len);
             let waiting = end.waiting(line, ToClient::Answer(answer), bytes);
@@ -311,16 +315,21 @@ impl<'a> Serving<'a> {
                 waiting,
                 1000 * now_ms,
             );
-            granted
-                .into_iter()
-                .for_each(|it| self.grant(it, now_ms, post));
+            self.granted.extend(granted);
         }
     }
 
     fn grant(&mut self, waiting: Waiting, now_ms: u64, post: &mut Post) {
         let is_handshake = matches!(waiting.packet, ToClient::Secured);
+        self.dispatcher.handle_handshakes_begun(is_handshake.into());
+        if waiting.is_gone() {
+            return;
+        }
+        if let Some(end) = self.ends.get_mut(&waiting.line).filter(|_| is_handshake) {
+            end.waited_ms = now_ms - end.dialled_ms;
+        }
         self.sample.handshakes += u32::from(is_handshake);
-        self.processor_us -= if is_handshake {
+        self.processor.workers_us -= if is_handshake {
             HANDSHAKE_US
         } else {
             ANSWER_US
@@ -332,7 +341,7 @@ impl<'a> Serving<'a> {
     fn write(&mut self, id: StreamId, signals: Vec<u8>, page: Bytes, now_ms: u64, post: &mut Post) {
         let is_tick = matches!(Signal::decode(&signals), Some(Signal::Tick { .. }));
         if !(is_tick && self.world.scenario.lacks(Part::Ticks)) {
-            self.processor_us -= WRITE_US;
+            self.processor.writer_us -= WRITE_US;
             let wire_bytes = egress::with_packets(signals.len() + page.len());
             self.send(
                 self.streams[&id],

@@ -1,0 +1,193 @@
+//! Each case in a small city, beside a control in which a part of the design is off.
+//!
+//! One of 12 relays stands for five of 48. `cargo run --example city` plays them at any size.
+
+use lantern_city::{Case, FAULTS_MS, Group, Outcome, Part, Scenario, Size, run};
+
+const SMALL: Size = Size {
+    relays: 12,
+    buckets: 4,
+    phones: 2400,
+    threads: 1,
+    seed: 1,
+};
+/// The healthy p99: 25 pages, and the last one's way.
+const LISTS_MS: u64 = 50_300;
+
+fn play(case: Case, without: &[Part], seconds: u64) -> Outcome {
+    let outcome = run(Scenario {
+        without: without.into(),
+        duration_ms: 1000 * seconds,
+        ..case.scenario(SMALL)
+    });
+    println!("{case:?} without {without:?}:\n{outcome}");
+    outcome
+}
+
+fn surge_ms(outcome: &Outcome) -> u64 {
+    outcome.all().surge.percentile_ms(99)
+}
+
+/// Whether the last ten seconds had every relay at the full pace, and about one connection a phone.
+fn has_recovered(outcome: &Outcome) -> bool {
+    outcome.seconds.iter().rev().take(10).all(|relays| {
+        let connections: u32 = relays.iter().map(|it| it.connections).sum();
+        relays.iter().all(|it| it.carried_percent == 100) && connections < SMALL.phones * 11 / 10
+    })
+}
+
+#[test]
+fn a_seed_gives_one_outcome_on_several_threads_too() {
+    let played = |seed| {
+        let size = Size {
+            phones: 300,
+            threads: 2,
+            seed,
+            ..SMALL
+        };
+        run(Scenario {
+            duration_ms: 24_000,
+            ..Case::LostRounds.scenario(size)
+        })
+    };
+    let first = played(1);
+    assert!(first.all().online.count() > 0 && first == played(1) && first != played(2));
+}
+
+#[test]
+fn a_lost_round_makes_no_phone_dial() {
+    let [with, without] = [&[][..], &[Part::Ticks]].map(|off| play(Case::LostRounds, off, 70));
+    assert!(with.rounds.lost > 0 && with.all().online.longest_ms() < 2000);
+    assert!(with.handshakes() < 240 && without.handshakes() > 1200);
+}
+
+#[test]
+fn silent_relays_cost_seconds_and_no_pace_and_get_their_share_back() {
+    let outcome = play(Case::FiveSilent, &[], 180);
+    assert_eq!(outcome.rounds.skipped, 0);
+    assert!(
+        outcome.all().online.longest_ms() <= 4000 && surge_ms(&outcome) <= LISTS_MS * 108 / 100
+    );
+    let silent = &Case::FiveSilent.scenario(SMALL).outages[0];
+    assert!(outcome.share(&silent.relays, silent.during.end + 60_000) >= 0.8);
+    assert!(
+        play(Case::FiveSilent, &[Part::Following], 120)
+            .rounds
+            .skipped
+            > 0
+    );
+}
+
+#[test]
+fn at_a_budget_silent_relays_make_no_page_late() {
+    let outcome = play(Case::Budget, &[], 140);
+    assert!(outcome.all().late == 0 && surge_ms(&outcome) <= 70_000);
+    assert!(play(Case::Budget, &[Part::Following], 140).rounds.skipped > outcome.rounds.skipped);
+}
+
+#[test]
+fn phones_that_return_get_new_pages_at_once_and_their_backlog_near_its_floor() {
+    let outcome = play(Case::ThirdReturns, &[], 300);
+    assert_eq!((outcome.all().late, outcome.rounds.skipped), (0, 0));
+    assert!(outcome.backlog_ms.unwrap() <= outcome.backlog_floor_ms.unwrap() * 3 / 2);
+    for part in [Part::NewestFirst, Part::Queueing] {
+        assert!(
+            play(Case::ThirdReturns, &[part], 110).all().late > 100,
+            "{part:?}"
+        );
+    }
+}
+
+#[test]
+fn those_who_stayed_do_not_notice_a_third_back_from_a_night_away() {
+    let outcome = play(Case::Night, &[], 130);
+    let stayed = &outcome.tallies[Group::Streaming];
+    assert!(
+        stayed.online.longest_ms() < 2000 && stayed.surge.percentile_ms(99) <= LISTS_MS * 102 / 100
+    );
+    assert_eq!((outcome.all().late, outcome.rounds.skipped), (0, 0));
+    assert!(outcome.all().unread_backlog_pages > 400_000);
+    assert!(play(Case::Night, &[Part::Queueing], 110).all().late > 100);
+}
+
+#[test]
+fn uneven_uplinks_add_up() {
+    let outcome = play(Case::Uneven, &[], 120);
+    assert!(outcome.all().online.longest_ms() < 2000 && surge_ms(&outcome) <= LISTS_MS * 101 / 100);
+    let control = play(Case::Uneven, &[Part::Weights, Part::Moves], 60);
+    assert!(control.all().online.over(4000) > 100);
+}
+
+#[test]
+fn a_dark_site_lowers_the_pace_until_it_is_back() {
+    let outcome = play(Case::DarkSite, &[], 220);
+    assert!(outcome.all().late == 0 && outcome.rounds.skipped > 0 && has_recovered(&outcome));
+    assert!(play(Case::DarkSite, &[Part::Skipping], 140).all().late > 100);
+}
+
+#[test]
+fn a_shard_without_a_majority_keeps_its_pages_readable_and_recovers() {
+    let outcome = play(Case::NoMajority, &[], 200);
+    assert!(outcome.rounds.lost > 15 && has_recovered(&outcome));
+    assert!(outcome.all().online.longest_ms() < 10_000);
+    assert!(!has_recovered(&play(
+        Case::NoMajority,
+        &[],
+        FAULTS_MS / 1000 + 20
+    )));
+}
+
+#[test]
+fn when_all_relays_restart_phones_are_soon_back() {
+    let outcome = play(Case::AllRestart, &[], 160);
+    // Their handshakes take the processors 10 s, so the last few break promise 1: journal/city-simulation.md.
+    assert!(outcome.all().late < u64::from(SMALL.phones) / 100 && has_recovered(&outcome));
+    assert!(outcome.handshakes() >= u64::from(SMALL.phones));
+}
+
+#[test]
+fn a_greedy_client_slows_only_itself() {
+    for case in [Case::GreedyStreams, Case::GreedyPulls] {
+        let outcome = play(case, &[], 100);
+        assert!(outcome.all().online.longest_ms() < 3000 && outcome.rounds.skipped == 0);
+        assert!(play(case, &[Part::Fairness], 84).rounds.skipped > 0);
+    }
+}
+
+#[test]
+fn polling_and_dozing_phones_read_in_time_beside_the_others() {
+    // Dozing phones are woken a bucket at a time, so they need more of them.
+    let size = Size {
+        buckets: 24,
+        ..SMALL
+    };
+    let outcome = run(Case::Mixed.scenario(size));
+    println!("{outcome}");
+    for group in [Group::Streaming, Group::Polling] {
+        let tally = &outcome.tallies[group];
+        assert!(
+            tally.online.count() > 10_000 && tally.late == 0,
+            "{group:?}"
+        );
+    }
+    // They read as backlog, and one wake-up is a large part of so small a relay's spare room.
+    let dozing = &outcome.tallies[Group::Dozing].online;
+    assert!(dozing.count() > 10_000 && dozing.percentile_ms(99) < 75_000);
+}
+
+#[test]
+fn phones_leave_relays_that_are_short_of_processor_time() {
+    let outcome = play(Case::SomeStarved, &[], 140);
+    let usual = outcome.share(&[0, 1], 140_000);
+    assert!(outcome.all().late == 0 && usual < 0.7);
+}
+
+#[test]
+fn a_federation_that_is_short_of_processor_time_slows_down_and_does_not_stop() {
+    let outcome = play(Case::Starved, &[], 160);
+    let pages = outcome.all().online;
+    // Under a page in a thousand breaks promise 1 here: journal/city-simulation.md.
+    assert!(outcome.rounds.skipped > 0 && 1000 * outcome.all().late < pages.count());
+    assert!(pages.percentile_ms(99) < 7000);
+    assert!(play(Case::Starved, &[Part::Skipping], 130).all().late > 10_000);
+}
