@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import ClassVar
 
 from nacl import bindings as sodium
 
@@ -21,6 +22,7 @@ class Segment:
     link: bytes
     fields: list[bytes]
     data: bytes
+    rest: bytes  # Of the commitment, if the segment leads.
     body: bytes
     response: bytes
 
@@ -34,24 +36,41 @@ class Opened:
     fields: bytes
 
 
-def tagged_slots(column: bytes, key: bytes) -> list[int]:
-    count = min(31, (len(column) - 59) // 18)
-    plain = xor(column[SALT : SALT + 2 * count], stream(key, column[:SALT], 2 * count))
-    return [j for j in range(count) if plain[2 * j : 2 * j + 2] == b"\0\0"]
+@dataclass(frozen=True)
+class Column:
+    """A column in the current format, and the organizer's device on its page."""
+
+    data: bytes
+    device: bytes
+    has_leaders: ClassVar[bool] = True
+    has_bundles: ClassVar[bool] = True
+
+    @property
+    def salt(self) -> bytes:
+        return self.data[:SALT]
+
+    def slot_count(self) -> int:
+        return min(31, (len(self.data) + 1) // 17)
+
+    def record_offset(self, j: int) -> int:
+        return len(self.data) - 16 * j
+
+    def record(self, j: int) -> bytes:
+        return (self.data + bytes(16))[self.record_offset(j) :][:16]
+
+    def tagged_slots(self, key: bytes) -> list[int]:
+        size = 2 * self.slot_count()
+        plain = xor(self.data[SALT : SALT + size], stream(key, self.salt, size))
+        return [j for j in range(size // 2) if plain[2 * j : 2 * j + 2] == b"\0\0"]
+
+    def unmask(self, key: bytes) -> bytes:
+        return self.salt + xor(self.data[SALT:], stream(key, self.salt, len(self.data) - SALT))
 
 
-def record(column: bytes, j: int) -> bytes:
-    return column[len(column) - 16 * (j + 1) :][:16]
-
-
-def unmask(column: bytes, key: bytes) -> bytes:
-    return column[:SALT] + xor(column[SALT:], stream(key, column[:SALT], len(column) - SALT))
-
-
-def read_segment(plain: bytes, offset: int) -> Segment:
+def read_segment(column: Column, plain: bytes, offset: int) -> Segment:
     zero, first, header = Fields(plain[offset:]).take(3)
     count, linked = header >> 3, bool(header & 4)
-    room = plain[offset : max(len(plain) - 16 * (first + count), 0)]
+    room = plain[offset : max(column.record_offset(first + count - 1), 0)]
     fields = Fields(room[3:])
     extra = fields.number(1) if header & 1 else None
     length = fields.number(1) if header & 2 else None
@@ -63,17 +82,22 @@ def read_segment(plain: bytes, offset: int) -> Segment:
     link = fields.take(16) if linked or not count else b""
     each = [fields.take(max((extra or 0) - 31, 0)) for _ in range(count)]
     data = fields.take(length or 0)
+    rest = fields.take(8 if column.has_leaders and count and not first else 0)
     body, response = room[: len(room) - len(fields.rest)], fields.take(32 if count else 0)
-    return Segment(range(first, first + count), cohorts, linked, link, each, data, body, response)
+    slots = range(first, first + count)
+    return Segment(slots, cohorts, linked, link, each, data, rest, body, response)
 
 
-def is_proved(column: bytes, segment: Segment, name: bytes, device: bytes) -> bool:
-    salt, pads = column[:SALT], [xor(record(column, j), name) for j in segment.slots]
+def is_proved(column: Column, segment: Segment, name: bytes) -> bool:
+    salt, device = column.salt, column.device
+    pads = [xor(column.record(j), name) for j in segment.slots]
+    statement = salt + segment.body + b"".join(pads)
     blinds = b"".join(
         stream(h("blinds", pad, 16), salt, 32 * (COHORT_MEMBERS if i < segment.cohorts else 1))
         for i, pad in enumerate(pads)
     )
-    c, s = int.from_bytes(name, "little"), int.from_bytes(segment.response, "little")
+    challenge = h("leading segment", device + statement, 16) if segment.rest else name
+    c, s = int.from_bytes(challenge, "little"), int.from_bytes(segment.response, "little")
     if not (c and 0 < s < ORDER):
         return False
     # Pseudonym by pseudonym, where a phone folds the blinds into one scalar.
@@ -83,45 +107,47 @@ def is_proved(column: bytes, segment: Segment, name: bytes, device: bytes) -> bo
         pseudonym = sodium.crypto_scalarmult_ed25519_noclamp(blind, device)
         term = sodium.crypto_scalarmult_ed25519_noclamp(scalar(pow(c, power, ORDER)), pseudonym)
         commitment = sodium.crypto_core_ed25519_sub(commitment, term)
-    return name == h("segment", device + commitment + salt + segment.body + b"".join(pads), 16)
+    if segment.rest:
+        return salt + segment.rest == h("commitment", device + commitment, 16)
+    return name == h("segment", device + commitment + statement, 16)
 
 
-def opened(column: bytes, day_key: bytes, of_cohort: bool, device: bytes) -> Iterator[Opened]:
-    """Each record in the column that `device` made for the holder of `day_key`."""
-    salt = column[:SALT]
-    for j in tagged_slots(column, h("tags", day_key, 16)):
+def opened(column: Column, day_key: bytes, of_cohort: bool) -> Iterator[Opened]:
+    """Each record in the column that the organizer made for the holder of `day_key`."""
+    salt = column.salt
+    for j in column.tagged_slots(h("tags", day_key, 16)):
         place = day_key + salt + bytes([j])
-        name = xor(record(column, j), h("record", place, 16))
-        plain = unmask(column, name)
-        for offset in range(SALT + 2 * j + 2, len(column)):
+        name = xor(column.record(j), h("record", place, 16))
+        plain = column.unmask(name)
+        for offset in range(SALT + 2 * j + 2, len(plain)):
             with suppress(Invalid):
-                segment = read_segment(plain, offset)
+                segment = read_segment(column, plain, offset)
                 index = j - segment.slots.start
                 is_ours = j in segment.slots and (index < segment.cohorts) == of_cohort
-                if is_ours and is_proved(column, segment, name, device):
+                if is_ours and is_proved(column, segment, name):
                     fields = segment.fields[index]
                     mask = stream(h("fields", place, 16), salt, len(fields))
                     yield Opened(segment, index, xor(fields, mask))
 
 
-def linked_segment(link: bytes, key: bytes, columns: Iterable[bytes], device: bytes) -> Segment:
+def linked_segment(link: bytes, key: bytes, columns: Iterable[Column]) -> Segment:
     for column in columns:
-        for j in tagged_slots(column, key):
+        for j in column.tagged_slots(key):
             with suppress(Invalid):
-                found = read_segment(unmask(column, key), SALT + 2 * j)
+                found = read_segment(column, column.unmask(key), SALT + 2 * j)
                 if not found.slots:
                     if link == h("tail", bytes([found.linked]) + found.link + found.data, 16):
                         return found
-                elif found.data and link == key and is_proved(column, found, link, device):
+                elif found.data and link == key and is_proved(column, found, link):
                     return found
     raise Invalid("a segment is not published yet")
 
 
-def message(segment: Segment, columns: list[bytes], device: bytes) -> bytes:
+def message(segment: Segment, columns: list[Column]) -> bytes:
     """Follows the links through `columns`."""
     joined, key = segment.data, segment.link
     while segment.linked:
         key = segment.link if segment.slots else key
-        segment = linked_segment(segment.link, key, columns, device)
+        segment = linked_segment(segment.link, key, columns)
         joined += segment.data
     return joined

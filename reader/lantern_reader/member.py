@@ -3,13 +3,16 @@
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import takewhile
 
-from . import Invalid, columns, format_1, text
+from . import Invalid, bundles, columns, format_1, format_2, text
+from .columns import Column
 from .enrolment import DAY_MS, Pair
 from .primitives import h
 
 LOOKBACK_PAGES = 128
 KEY_DAYS = 32
+SHORT_FORMATS = {2: format_2.Column, 3: Column}
 
 
 @dataclass(frozen=True)
@@ -20,6 +23,18 @@ class Readable:
     time_ms: int
     record_format: int
     device: bytes | None
+
+    @property
+    def day(self) -> int:
+        return self.time_ms // DAY_MS
+
+    def short_columns(self) -> list[Column]:
+        """Its columns, unless it is in format 1 or the organizer had no device."""
+        if self.record_format == 1 or self.device is None:
+            return []
+        if self.record_format not in SHORT_FORMATS:
+            raise Invalid(f"this reader does not know record format {self.record_format}")
+        return [SHORT_FORMATS[self.record_format](data, self.device) for data in self.columns]
 
 
 @dataclass(frozen=True)
@@ -38,11 +53,8 @@ def alerts(pair: Pair, log: list[Readable]) -> Iterator[text.Alert]:
     """Each alert and notice once, in the order of their first records."""
     shown: set[str] = set()
     cohorts: list[CohortKey] = []
-    for index, page in enumerate(log):
-        if page.device is None:
-            continue
-        nearby = log[max(index - LOOKBACK_PAGES, 0) :]
-        for message, fields in messages(pair, cohorts, page, page.device, nearby):
+    for index in range(len(log)):
+        for message, fields in messages(pair, cohorts, log, index):
             with suppress(Invalid):
                 alert = text.parse(message, fields)
                 if alert.id not in shown:
@@ -50,26 +62,49 @@ def alerts(pair: Pair, log: list[Readable]) -> Iterator[text.Alert]:
                     yield alert
 
 
-def messages(
-    pair: Pair, cohorts: list[CohortKey], page: Readable, device: bytes, nearby: list[Readable]
-) -> Iterator[tuple[bytes, bytes]]:
-    """The message and fields of each of her records in `page`. Keys are added to `cohorts`."""
+def nearby(log: list[Readable], index: int, day: int) -> Iterator[tuple[int, Readable]]:
+    """The numbered pages to search for what was learnt of in page `index`, by a record of `day`."""
+    start = max(index - LOOKBACK_PAGES, 0)
+    return takewhile(lambda it: it[1].day <= day + 1, enumerate(log[start:], start))
 
-    def others() -> list[bytes]:
-        return [c for it in nearby if it.record_format == page.record_format for c in it.columns]
 
-    own, day = pair.day_key(device, page.time_ms), page.time_ms // DAY_MS
-    for column in page.columns:
-        if page.record_format == 1:
-            for group, head in format_1.proved_segments(column, own, device):
+def whole(segment: columns.Segment, log: list[Readable], index: int, day: int) -> bytes:
+    others = [column for _, page in nearby(log, index, day) for column in page.short_columns()]
+    return columns.message(segment, others)
+
+
+def vouched(key: bytes, log: list[Readable], index: int) -> Iterator[bytes]:
+    """The message of each voucher for the bundle in page `index` that has `key`."""
+    day = log[index].day
+    for number, page in nearby(log, index, day):
+        for column in page.short_columns():
+            for found in columns.opened(column, key, True) if column.has_bundles else []:
                 with suppress(Invalid):
-                    yield format_1.message(head, group, others()), b""
-            continue
+                    yield whole(found.segment, log, max(index, number), day)
+
+
+def messages(
+    pair: Pair, cohorts: list[CohortKey], log: list[Readable], index: int
+) -> Iterator[tuple[bytes, bytes]]:
+    """The message and fields of each of her records in a page. Keys are added to `cohorts`."""
+    page = log[index]
+    device, day = page.device, page.day
+    if device is None:
+        return
+    own = pair.day_key(device, page.time_ms)
+    for data in page.columns if page.record_format == 1 else []:
+        for group, head in format_1.proved_segments(data, own, device):
+            pages = (it for _, it in nearby(log, index, day) if it.record_format == 1)
+            with suppress(Invalid):
+                yield format_1.message(head, group, (c for it in pages for c in it.columns)), b""
+    for column in page.short_columns():
+        for bundle in bundles.opened(column, own):
+            yield from ((message, bundle.fields) for message in vouched(bundle.key, log, index))
         for key in [own, *(it.day_key(device, day) for it in cohorts if day <= it.day + KEY_DAYS)]:
-            for found in columns.opened(column, key, key != own, device):
+            for found in columns.opened(column, key, key != own):
                 data = found.segment.data
                 if key == own and not found.segment.linked and len(data) == 20 and data[0] == 0xFF:
                     cohorts.append(CohortKey(day, data[4:]))
                     continue
                 with suppress(Invalid):
-                    yield columns.message(found.segment, others(), device), found.fields
+                    yield whole(found.segment, log, index, day), found.fields

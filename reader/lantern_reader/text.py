@@ -13,15 +13,18 @@ from .primitives import Fields
 
 MAX_TEXT = 4096
 ORDER = 4
+WINDOW = 15
 TOTAL = 65536
 CLASSES = re.compile(rb"( )|([0-9])|([a-f])|([g-z])|([A-Z])|([.,:])|([-+/_=])|([!-~\n])")
 PRIMER = files(__package__).joinpath("primer.txt").read_bytes()
 MORE = files(__package__).joinpath("more.txt").read_bytes()
+WORDS = files(__package__).joinpath("words.txt").read_bytes()
 FIRST_PLACEHOLDER = 0xF5
 NOTICES = [None, "enrolled", "removed", "replaced"]
 KINDS = ("vote", "eviction", "safety")
 
-Counts = defaultdict[bytes, Counter[int]]
+Context = bytes | int
+Contexts = Callable[[bytes], list[Context]]
 
 
 @dataclass(frozen=True)
@@ -69,32 +72,52 @@ def decode(coding: int, coded: bytes) -> bytes:
         case 0:
             return coded
         case 1:
-            return unprime(coded, PRIMER, 2)
+            return unprime(coded, PRIMER, b"", by_byte, 2)
         case 2:
             return unflatten(coded)
         case 3:
-            return unprime(coded, PRIMER + MORE, 3)
+            return unprime(coded, PRIMER + MORE, b"", by_byte, 3)
+        case 4:
+            return unprime(coded, PRIMER + MORE, WORDS, by_character, 3)
     raise Invalid("the text has an unknown coding")
 
 
-def learn(counts: Counts, history: bytes, byte: int, weight: int) -> None:
-    for start in range(len(history) + 1):
-        seen = counts[history[start:]]
-        seen[byte] += weight
-        if seen[byte] > weight:
-            break
+def by_byte(history: bytes) -> list[Context]:
+    return [history[-ORDER:][start:] for start in range(min(len(history), ORDER) + 1)]
 
 
-def unprime(coded: bytes, primer: bytes, bits: int) -> bytes:
-    counts: Counts = defaultdict(Counter)
-    for index, byte in enumerate(primer):
-        learn(counts, primer[max(index - ORDER, 0) : index], byte, 1)
+def by_character(history: bytes) -> list[Context]:
+    window = history[-WINDOW:]
+    endings = [window[at:] for at, byte in enumerate(window) if byte >> 6 != 2][-5:]
+    lead = endings[-1][0] if endings else 0
+    if not 0xC0 <= lead < FIRST_PLACEHOLDER:
+        return [*endings, b""]
+    is_whole = len(endings[-1]) >= 2 + (lead >= 0xE0) + (lead >= 0xF0)
+    return [*endings, min(lead, 0xE3), b""] if is_whole else [*endings, 0]
+
+
+def unprime(coded: bytes, primer: bytes, words: bytes, contexts: Contexts, bits: int) -> bytes:
+    counts: defaultdict[Context, Counter[int]] = defaultdict(Counter)
+
+    def learn(text: bytes, index: int, weight: int) -> None:
+        for context in contexts(text[max(index - WINDOW, 0) : index]):
+            seen = counts[context]
+            seen[text[index]] += weight
+            if seen[text[index]] > weight:
+                break
+
+    for index in range(len(primer)):
+        learn(primer, index, 1)
+    for word in words.split():
+        space = b" " * (word[0] < 0xE2)
+        for index in range(len(space), len(word) + 2 * len(space)):
+            learn(space + word + space, index, 1)
 
     def predict(text: bytes) -> list[int]:
         if text:
-            learn(counts, text[-ORDER - 1 : -1], text[-1], 2)
-        history, shares, left = text[-ORDER:], [0] * 256, TOTAL - 256
-        for seen in filter(None, (counts[history[start:]] for start in range(len(history) + 1))):
+            learn(text, len(text) - 1, 2)
+        shares, left = [0] * 256, TOTAL - 256
+        for seen in filter(None, (counts[context] for context in contexts(text))):
             unit = (left << 16 - bits) // seen.total()
             for byte, count in seen.items():
                 taken = unit * ((count - 1 << bits) + 1) >> 16

@@ -1,18 +1,18 @@
 """The worked examples that docs/notifications.md and docs/record-format-1.md link to."""
 
 import json
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from lantern_reader import member
+from lantern_reader import bundles, member
 from lantern_reader.enrolment import accept
 
 FOLDER = Path(__file__).parents[2] / "crates/notification"
-FILES = {1: "vectors-format-1.json", 2: "vectors.json"}
+FILES = {1: "vectors-format-1.json", 2: "vectors.json", 3: "vectors-format-3.json"}
 
 
 class Example:
@@ -46,11 +46,28 @@ def test_no_flipped_bit_proves_another_message(record_format: int) -> None:
     example = Example(record_format)
 
     def proved(column: bytes) -> set[tuple[bytes, bytes]]:
-        page = example.page([column])
-        return set(member.messages(example.pair, [], page, example.device, [page]))
+        return set(member.messages(example.pair, [], [example.page([column])], 0))
 
     column = next(column for column in example.columns if proved(column))
     flipped = [column[:i] + bytes([column[i] ^ 1]) + column[i + 1 :] for i in range(len(column))]
     outcomes = [proved(altered) for altered in flipped]
     assert all(outcome <= proved(column) for outcome in outcomes)
     assert any(outcome < proved(column) for outcome in outcomes)
+
+
+def test_a_bundle_shows_nothing_once_a_byte_of_it_changes_or_in_format_2() -> None:
+    example = Example(3)
+    own = example.pair.day_key(example.device, example.vectors["page_time_ms"])
+    page = example.page(example.columns)
+    found = [it.data for it in page.short_columns() if list(bundles.opened(it, own))]
+    assert len(found) >= 2
+    others = example.page([column for column in example.columns if column not in found])
+
+    def proved(page: member.Readable) -> list[tuple[bytes, bytes]]:
+        return list(member.messages(example.pair, [], [others, page], 1))
+
+    for column in found:
+        assert proved(example.page([column]))
+        assert not proved(replace(example.page([column]), record_format=2))
+        for i in range(len(column)):
+            assert not proved(example.page([column[:i] + bytes([column[i] ^ 1]) + column[i + 1 :]]))
