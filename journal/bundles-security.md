@@ -1,6 +1,6 @@
 # Why record format 3 is secure
 
-An argument on paper, written by a model. No cryptographer has read it, and it is not machine-checked. Format 3 is format 2 with two additions, leading segments and
+An argument on paper, written by one model and reviewed by another in journal/bundles-review.md. No cryptographer has read it, and it is not machine-checked. Format 3 is format 2 with two additions, leading segments and
 bundles, so this builds on journal/short-records-security.md and keeps its notation and its models of SHA-2 and AES. The bytes are in docs/notifications.md, and the
 reasons in journal/bundles.md. The new text coding is inside the message, where nothing depends on it but the length.
 
@@ -65,7 +65,8 @@ He can make **false bundles** that open for the others, under that salt. Unlike 
 
 - It is never shown, since it has another `U`.
 - It cannot push out a true one. A reader drops no bundle within 512 pages, whatever it holds, and the organizer counts one as saved only if its voucher came in that time, or at most 128 pages before.
-- So what a reader holds is bounded by the attacker's lanes: 3,072 bundles with six, each of about 50 bytes and its fields, and each a tag search in every page. Past 256, older ones are dropped.
+- So what a reader holds is bounded by the attacker's lanes: 3,072 bundles with six, each of about 50 bytes and its fields, and each a tag search in every page. Past 256, older ones are dropped, but never the earliest under a salt and slot.
+- Once a voucher verifies, the others under that salt and slot are dropped, and no later one is held.
 - A reader counts a salt and slot as done only once a voucher has verified, so a false bundle cannot make a light reader skip the true one.
 
 He can put the voucher's tag on other columns. A whole reader checks and drops them. A light reader fetches them, so he can delay her, as he can with a link.

@@ -122,7 +122,10 @@ impl Contact {
             {
                 self.opened.note(page.layout, column, slot, day, number);
                 found.push((vouched, holder.position.is_some()));
-            } else if page.layout.has_bundles() && holder.position.is_none() {
+            } else if page.layout.has_bundles()
+                && holder.position.is_none()
+                && !self.opened.may_be_replay(column, slot, number)
+            {
                 let claimed = bundle::open(&holder.key, column, slot).zip(column.first_chunk());
                 bundles.extend(claimed.map(|(it, salt)| Bundle::new(it, *salt, slot, day, number)));
             }
@@ -155,10 +158,7 @@ impl Contact {
         window: impl Iterator<Item = &'a Columns> + Clone,
     ) {
         let mut whole = self.unvouched.take_vouched(device, page);
-        for bundle in new
-            .into_iter()
-            .filter(|it| !self.opened.is_bundle_replay(it))
-        {
+        for bundle in new {
             match window.clone().find_map(|page| bundle.vouched(device, page)) {
                 Some(vouched) => whole.push((bundle, vouched)),
                 None => self.unvouched.hold(bundle),
@@ -166,7 +166,9 @@ impl Contact {
         }
         for (bundle, vouched) in whole {
             self.opened.note_bundle(&bundle);
-            let mut pending = Pending::new(vouched, false, bundle.day, page.number());
+            self.unvouched.drop_rivals(&bundle);
+            // `page` may hold a late copy of the voucher, from which the text would seem out of reach.
+            let mut pending = Pending::new(vouched, false, bundle.day, bundle.first_page);
             pending.search(device, window.clone());
             self.hold(pending);
         }

@@ -28,18 +28,16 @@ impl Opened {
 
     /// Only once its voucher is verified: a false bundle may have the salt and slot of a true one.
     pub fn note_bundle(&mut self, bundle: &Bundle) {
-        self.insert(bundled(bundle), bundle.day, bundle.page);
+        let record = (bundle.salt, bundle.slot.into(), [0; 16]);
+        self.insert(record, bundle.day, bundle.first_page);
     }
 
     pub fn is_replay(&self, layout: Layout, column: &[u8], slot: usize, page: u64) -> bool {
-        record(layout, column, slot).is_some_and(|record| self.opened_before(&record, page))
+        let opened = record(layout, column, slot).and_then(|record| self.0.get(&record));
+        opened.is_some_and(|(_, first)| *first < page)
     }
 
-    pub fn is_bundle_replay(&self, bundle: &Bundle) -> bool {
-        self.opened_before(&bundled(bundle), bundle.page)
-    }
-
-    /// For a digest, which has no records.
+    /// For a digest, which has no records, or a bundle, whose records prove nothing.
     pub fn may_be_replay(&self, digest: &[u8], slot: usize, page: u64) -> bool {
         Starts::salt(digest).is_some_and(|&salt| {
             let mut alike = self
@@ -57,15 +55,6 @@ impl Opened {
         let (_, first) = self.0.entry(record).or_insert((day, page));
         *first = page.min(*first);
     }
-
-    fn opened_before(&self, record: &Record, page: u64) -> bool {
-        self.0.get(record).is_some_and(|(_, first)| *first < page)
-    }
-}
-
-/// A hash of its key stands for the record's bytes.
-fn bundled(bundle: &Bundle) -> Record {
-    (bundle.salt, bundle.slot.into(), bundle.key.tag_key().0)
 }
 
 /// Slot 0 of a leading segment has no record. Its salt is enough, since it commits to the proof.

@@ -22,7 +22,11 @@ pub(crate) enum Plan<'a> {
         data: &'a [u8],
     },
     /// It is the column's only plan.
-    Bundle { records: Vec<(DayKey, &'a [u8])> },
+    Bundle {
+        records: Vec<(DayKey, &'a [u8])>,
+        /// It is not in the column, but keeps it from being the same for another alert.
+        message: &'a [u8],
+    },
 }
 
 /// What others need to refer to a column.
@@ -52,7 +56,7 @@ impl Plan<'_> {
     fn records(&self) -> usize {
         match self {
             Self::Tail { .. } => 0,
-            Self::Signed { records, .. } | Self::Bundle { records } => records.len(),
+            Self::Signed { records, .. } | Self::Bundle { records, .. } => records.len(),
         }
     }
 }
@@ -83,7 +87,7 @@ pub(crate) fn column(
     for plan in plans {
         let (key, plain) = match plan {
             Plan::Tail { key, tail } => ((*key).clone(), tail.body()),
-            Plan::Bundle { records } => {
+            Plan::Bundle { records, .. } => {
                 let keys = Vec::from_iter(records.iter().map(|(key, _)| key));
                 for (slot, key) in keys.iter().enumerate() {
                     tag(&mut column, &salt, key, slot);
@@ -129,7 +133,7 @@ fn hedge(device: &SigningKey, plans: &[Plan<'_>]) -> Secret<16> {
     let mut key = Secret(hash("hedge", &[device.as_bytes()]));
     let mut absorb = |bytes: &[u8]| key = Secret(hash("hedge step", &[&key.0, bytes]));
     for plan in plans {
-        if let Plan::Signed { records, .. } | Plan::Bundle { records } = plan {
+        if let Plan::Signed { records, .. } | Plan::Bundle { records, .. } = plan {
             for (key, fields) in records {
                 absorb(&[&key.tag_key().0, *fields].concat());
             }
@@ -142,7 +146,7 @@ fn hedge(device: &SigningKey, plans: &[Plan<'_>]) -> Secret<16> {
                 absorb(link.as_ref().map_or(&[], |name| &name.0));
                 absorb(data);
             }
-            Plan::Bundle { .. } => {}
+            Plan::Bundle { message, .. } => absorb(message),
         }
     }
     key

@@ -1,5 +1,7 @@
 //! The bundles in which a member has found a record, until their vouchers come.
 
+use std::collections::HashMap;
+
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +24,9 @@ pub(crate) struct Bundle {
     pub slot: u8,
     fields: Option<Vec<u8>>,
     pub day: Day,
-    pub page: u64,
+    /// Anyone can publish copies, so the organizer may count on any page from the first to the last.
+    pub first_page: u64,
+    last_page: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,8 +40,14 @@ impl Bundle {
             slot: slot as u8,
             fields: claimed.fields,
             day,
-            page,
+            first_page: page,
+            last_page: page,
         }
+    }
+
+    /// At most one of the bundles that open in a place is the organizer's.
+    fn place(&self) -> (Salt, u8) {
+        (self.salt, self.slot)
     }
 
     /// What the organizer vouches for in `page`, if the voucher is there.
@@ -62,14 +72,36 @@ impl Unvouched {
 
     pub fn hold(&mut self, bundle: Bundle) {
         if self.0.len() >= MAX_PENDING {
-            (self.0).retain(|it| bundle.page <= it.page.saturating_add(VOUCHER_PAGES));
+            self.drop_overdue(bundle.last_page);
         }
         let is_same = |it: &&mut Bundle| it.key.0 == bundle.key.0 && it.slot == bundle.slot;
-        // A copy of it may have come first, and it is the latest that the organizer may count on.
         match self.0.iter_mut().find(is_same) {
-            Some(held) => held.page = held.page.max(bundle.page),
+            Some(held) => {
+                held.first_page = held.first_page.min(bundle.first_page);
+                held.last_page = held.last_page.max(bundle.last_page);
+            }
             None => self.0.push(bundle),
         }
+    }
+
+    /// The earliest in each place stay, since a reader with a backlog may have `page` long before
+    /// those that follow them. False ones are made from a true one, so they come later.
+    fn drop_overdue(&mut self, page: u64) {
+        let mut earliest = HashMap::new();
+        for bundle in &self.0 {
+            let first = earliest.entry(bundle.place()).or_insert(u64::MAX);
+            *first = bundle.first_page.min(*first);
+        }
+        self.0.retain(|it| {
+            it.first_page == earliest[&it.place()]
+                || page <= it.last_page.saturating_add(VOUCHER_PAGES)
+        });
+    }
+
+    /// The others in the place of one that is vouched for are false. Their maker knows their keys, and
+    /// could keep a light reader fetching for them.
+    pub fn drop_rivals(&mut self, vouched: &Bundle) {
+        self.0.retain(|it| it.place() != vouched.place());
     }
 
     /// Takes out those whose vouchers are in `page`.
@@ -90,7 +122,10 @@ impl Unvouched {
 
     /// The columns of a page that may hold their vouchers.
     pub fn wants(&self, page: &Starts) -> impl Iterator<Item = usize> {
-        let is_near = |it: &&Bundle| it.page <= page.number.saturating_add(LOOKBACK_PAGES);
+        let is_near = |it: &&Bundle| {
+            let first = it.first_page.saturating_sub(LOOKBACK_PAGES);
+            (first..=it.last_page.saturating_add(VOUCHER_PAGES)).contains(&page.number)
+        };
         let matches = |it: &Bundle| page.tags.matches(&it.key.tag_key());
         let near = self.0.iter().filter(is_near);
         near.flat_map(matches).map(|(index, _)| index)

@@ -354,7 +354,10 @@ impl Group {
                     tail: &self.cuts[*index].tail,
                 };
             }
-            Load::Bundle { .. } => return Plan::Bundle { records },
+            Load::Bundle { .. } => {
+                let message = self.alert.message(self.layout);
+                return Plan::Bundle { records, message };
+            }
             Load::Head { .. } => (
                 self.tails.clone(),
                 &self.alert.message(self.layout)[..self.head_bytes],

@@ -20,7 +20,7 @@ const BUNDLED: usize = 12;
 const RECIPIENTS: usize = 13;
 
 /// An alert, its bundle, and the head with the voucher.
-fn drafted(seed: u64) -> (World, Content, Draft, Draft) {
+pub(super) fn drafted(seed: u64) -> (World, Content, Draft, Draft) {
     let mut world = World::of(seed, RECIPIENTS + 1, bundled(WIDTH));
     let sent = content(1, &world.noise(100));
     world.push(&sent, Priority::Bulk, 0..RECIPIENTS);
@@ -37,7 +37,7 @@ fn altered(world: &World, column: &[u8], change: impl FnOnce(&mut [u8], &BundleS
     column
 }
 
-fn false_bundles(world: &World, column: &[u8], count: usize) -> Vec<u8> {
+pub(super) fn false_bundles(world: &World, column: &[u8], count: usize) -> Vec<u8> {
     let last = bundle::record_range(WIDTH, BUNDLED - 1).unwrap();
     let spoil = |nth: usize| {
         altered(world, column, |it, _| {
@@ -234,7 +234,7 @@ fn no_count_or_length_in_a_trailer_makes_a_reader_panic() {
 }
 
 #[test]
-fn false_bundles_before_and_after_push_out_no_true_one_and_are_dropped_later() {
+pub(super) fn false_bundles_before_and_after_push_out_no_true_one_and_are_dropped_later() {
     let (mut world, sent, bundle, head) = drafted(8);
     world.members.truncate(2);
     let flood = false_bundles(&world, &bundle.column, 2 * MAX_PENDING + 1);
@@ -247,7 +247,20 @@ fn false_bundles_before_and_after_push_out_no_true_one_and_are_dropped_later() {
     assert_eq!(world.save(head).len(), RECIPIENTS);
     assert_eq!(world.members[1].inbox, [sent]);
     world.publish(last.into());
-    assert_eq!(world.members[1].contact.pending(), MAX_PENDING + 1);
+    assert_eq!(world.members[1].contact.pending(), 0);
+}
+
+#[test]
+fn false_bundles_are_dropped_in_time_even_if_no_voucher_comes() {
+    let (mut world, _, bundle, _) = drafted(13);
+    world.members.truncate(2);
+    let flood = false_bundles(&world, &bundle.column, MAX_PENDING + 1);
+    let (early, late) = flood.split_at(MAX_PENDING * WIDTH);
+    world.save(bundle);
+    world.publish(early.into());
+    (0..VOUCHER_PAGES).for_each(|_| _ = world.publish(Vec::new()));
+    world.publish(late.into());
+    assert_eq!(world.members[1].contact.pending(), 2);
 }
 
 #[test]

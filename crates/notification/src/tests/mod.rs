@@ -1,6 +1,7 @@
 //! A bucket under a fake clock, with an organizer and members who enrolled by invitation.
 
 mod attacks;
+mod bundle_review;
 mod bundles;
 mod codes;
 mod cohorts;
