@@ -127,7 +127,9 @@ impl Life {
     pub(super) fn bring_forward(&mut self, id: AlertId) {
         let worker = self.bench.worker();
         let (number, _) = worker.outbox.find(&worker.store, id).unwrap();
-        let now = |it: &mut crate::outbox::Stored| it.send_ms = now_ms() - 1;
+        // The bench counts its rounds, so on a crowded machine their time falls behind the wall's.
+        let now_ms = worker.clock.now_ms();
+        let now = |it: &mut crate::outbox::Stored| it.send_ms = now_ms - 1;
         worker.outbox.change(&worker.store, number, now).unwrap();
         worker.flush();
     }
