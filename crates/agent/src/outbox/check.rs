@@ -38,7 +38,7 @@ pub struct Checked {
     pub original: Option<(u32, Stored)>,
     /// The latest correction of the original, if this one goes to all who got or await that.
     pub outdated: Option<(u32, Stored)>,
-    pub not_enrolled: u64,
+    pub not_enrolled: RoaringBitmap,
     /// Of each text, by number.
     pub examples: Vec<Example>,
 }
@@ -147,7 +147,7 @@ impl Checker<'_> {
         let example =
             |(number, text): (usize, &str)| merges.examples.remove(&number).unwrap_or(text.into());
         Ok(Checked {
-            not_enrolled: audience.len() - alert.recipients.len(),
+            not_enrolled: audience - &alert.recipients,
             examples: alert.all_texts().enumerate().map(example).collect(),
             alert,
             original,

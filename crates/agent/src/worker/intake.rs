@@ -6,7 +6,7 @@ use super::Worker;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::submission::Submission;
 use crate::outbox::{Counts, Stored};
-use crate::{Accepted, Error, Refusal, State};
+use crate::{Accepted, Audience, Error, Refusal, State};
 
 /// An alert that is in the open transaction.
 struct Written {
@@ -82,6 +82,11 @@ impl Worker {
         let checked = self.check(submission)?;
         let (mut alert, original) = (checked.alert, checked.original);
         self.check_may_send(alert.send_ms)?;
+        let accepted = accepted(&alert, false);
+        // An edit must not drop someone who was named and is between phones.
+        if alert.state == State::Scheduled && matches!(alert.to, Audience::People(_)) {
+            alert.address(checked.not_enrolled | &alert.recipients);
+        }
         let (mut allowance, per_minute) =
             (self.dispatch.express, self.settings().express_per_minute);
         alert.express = alert.state == State::Queued
@@ -111,7 +116,6 @@ impl Worker {
         self.store.put(number, &alert)?;
         (alert.ids()).try_for_each(|id| self.store.index_alert(id.0, number))?;
         self.dispatch.express = allowance;
-        let accepted = accepted(&alert, false);
         written.push(Written {
             number,
             alert,

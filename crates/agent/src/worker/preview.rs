@@ -27,7 +27,7 @@ impl Worker {
             Some(alert) => Checked {
                 original: None,
                 outdated: None,
-                not_enrolled: 0,
+                not_enrolled: RoaringBitmap::new(),
                 examples: alert.all_texts().map(Example::from).collect(),
                 alert,
             },
@@ -54,7 +54,7 @@ impl Worker {
         let lengths = examples.iter().map(|it| it.longest.len());
         Ok(Preview {
             recipients: alert.recipients.len(),
-            not_enrolled: checked.not_enrolled,
+            not_enrolled: checked.not_enrolled.len(),
             left_out: left_out.len(),
             text_bytes: lengths.max().unwrap_or(0),
             estimated_ms: Some(self.estimate_ms(alert, &parts, examples)?).filter(|_| is_going),

@@ -224,3 +224,30 @@ fn a_name_that_leads_to_nobody_is_refused_with_its_cause() {
             .contains("already used")
     );
 }
+
+#[test]
+fn an_edit_keeps_someone_who_was_named_and_is_between_phones() {
+    let mut bench = Bench::new(2);
+    let to = Audience::People(strings(&["0", "1"]));
+    let mut alert = bench.sent(later(
+        Draft {
+            to,
+            ..to_all("old")
+        },
+        3_600_000,
+    ));
+    bench.worker().cut_off(strings(&["1"]), None).unwrap();
+    for (text, wait_ms) in [("edited", 3_600_000), ("due", SOON_MS)] {
+        let draft = Draft {
+            text: text.into(),
+            ..Draft::default()
+        };
+        let edit = Submission::edit(alert, later(draft, wait_ms));
+        alert = bench.worker().accept(vec![edit]).remove(0).unwrap().alert;
+        if text == "edited" {
+            bench.enrol("1", "new");
+        }
+    }
+    bench.drain_after(alert);
+    assert_eq!(bench.texts("new"), ["due"]);
+}
