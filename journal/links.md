@@ -1,5 +1,7 @@
 # Links that survive packet loss
 
+Links now run on QUIC: [quic.md](quic.md) says why, and which of the reasons below against it were wrong.
+
 ## The problem
 
 Release 0.2.0's links were TLS over the kernel's TCP. On separate machines with CUBIC, 1,500-byte packets, round trips of 40 to 80 ms and 1%

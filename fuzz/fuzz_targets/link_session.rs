@@ -1,45 +1,66 @@
-//! A link's session against a peer that holds its keys and sends any frames, by either path.
+//! A link's session against any frames over TCP and any datagrams, and a stream's assembly against any
+//! chunks and parity. quinn has fuzz targets of its own for what is inside its packets.
 #![no_main]
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use lantern_link::session::{Datagrams, Room, SECRET_BYTES, Session, Side, StreamFrame};
-use lantern_link::{Order, Traffic};
+use lantern_link::session::{
+    Assembly, LinkId, Part, Port, Room, Route, Session, Side, TcpFrame, Uplink,
+};
+use lantern_link::{Credentials, Order};
+use lantern_protocol::Identity;
 
 const MAX_MESSAGE_BYTES: usize = 100_000;
 
-/// What to do, a number for it, a frame, and zeros to add to the frame.
+static ME: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed(&[1; 32]));
+static CREDENTIALS: LazyLock<Credentials> = LazyLock::new(|| Credentials::new(&ME));
+
+/// What to do, a number for it, some bytes, and zeros to add to them.
 type Step = (u8, u16, Vec<u8>, u16);
 
-fn seal(number: u32, mut frame: Vec<u8>) -> Vec<u8> {
-    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[0; 16]).unwrap());
-    let nonce = [[0; 4], [0; 4], number.to_be_bytes()].concat();
-    let clear = &nonce[4..];
-    let nonce = Nonce::try_assume_unique_for_key(&nonce).unwrap();
-    (key.seal_in_place_append_tag(nonce, Aad::from(clear), &mut frame)).unwrap();
-    [clear, &frame].concat()
-}
-
-libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
-    let mut now = Instant::now();
-    let mut session = Session::new(&[0; SECRET_BYTES], Side::Acceptor, now);
-    session.traffic = Traffic::Relay;
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
+    let ((accepts, steps), mut now) = (input, Instant::now());
+    let (peer, local) = (([192, 0, 2, 1], 7000).into(), None);
+    let side = if accepts {
+        Side::Acceptor
+    } else {
+        Side::Dialler(Some(peer))
+    };
+    let mut port = Port::new(&CREDENTIALS, accepts, 1, [0; 32]);
+    let mut session = Session::new(now, LinkId(0), ME.public_key(), side, &Uplink::new(now));
+    let mut assembly = Assembly::default();
     session.limit_messages(MAX_MESSAGE_BYTES);
-    for (action, number, mut frame, padding) in steps {
-        frame.resize(frame.len() + usize::from(padding % 1232), 0);
-        match action % 5 {
-            0 => _ = session.handle_datagram(now, &mut seal(number.into(), frame)),
-            1 => _ = StreamFrame::parse(frame.into()).map(|it| session.handle_stream(now, it)),
+    session.begin(now, true);
+    for (action, number, mut bytes, padding) in steps {
+        bytes.resize(bytes.len() + usize::from(padding % 1232), 0);
+        match action % 7 {
+            0 => {
+                if let Some((_, arrival)) = port.sort(now, Route { peer, local }, &bytes) {
+                    session.handle_datagram(now, &mut port, arrival);
+                }
+            }
+            1 => {
+                if let Ok(frame) = TcpFrame::parse(bytes.into()) {
+                    session.handle_tcp(now, Some(&mut port), frame);
+                }
+            }
             2 => {
                 let order = Order::Within((action / 64).into());
-                session.push(Room::Live, order, vec![0; number.into()].into());
+                session.push(now, Room::Live, order, vec![0; number.into()].into());
             }
             3 => now += Duration::from_millis(number.into()),
-            _ => while session.poll_stream(now).is_some() {},
+            4 => _ = assembly.add_chunk(number.into(), &bytes),
+            5 => assembly.add_part(&Part {
+                stream: 0,
+                length: number.into(),
+                number: (action / 16).into(),
+                bytes: &bytes,
+            }),
+            _ => while session.poll_tcp(now).is_some() {},
         }
-        session.poll_datagrams(now, &mut Datagrams::default());
-        assert!(session.next_wake().is_none_or(|wake| wake > now));
+        assembly.take_mended();
+        session.poll(now, Some(&mut port), &mut |_, _| {});
         while let Ok(Some(message)) = session.poll_message() {
             assert!(message.len() <= MAX_MESSAGE_BYTES);
         }

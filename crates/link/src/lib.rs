@@ -11,9 +11,7 @@ pub mod session;
 pub mod tls;
 
 #[cfg(feature = "async")]
-pub use endpoint::{
-    Acceptor, Dialler, Link, Meter, Receiver, Sender, connect, encode, is_displaced,
-};
+pub use endpoint::{Acceptor, Dialler, Link, Meter, Receiver, Sender, connect, is_displaced};
 #[cfg(feature = "async")]
-pub use session::{MAX_FRAME_BYTES, Order, Stats, Traffic};
+pub use session::{MAX_FRAME_BYTES, Order, Stats, Traffic, encode};
 pub use tls::Credentials;

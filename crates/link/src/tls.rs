@@ -19,7 +19,7 @@ use rustls::{
 };
 use zeroize::Zeroizing;
 
-const NAME: &str = "lantern";
+pub(crate) const NAME: &str = "lantern";
 /// The DER that precedes an Ed25519 public key and an Ed25519 seed (RFC 8410).
 const PUBLIC_KEY_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SEED_DER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -53,6 +53,11 @@ impl Credentials {
     /// the directory before reading from it.
     pub fn mesh_server(&self) -> Arc<ServerConfig> {
         self.server(Arc::new(Pin(None)))
+    }
+
+    /// For a link's QUIC connection, which only the holder of `client` may make.
+    pub fn server_for(&self, client: PublicKey) -> Arc<ServerConfig> {
+        self.server(Arc::new(Pin(Some(client))))
     }
 
     pub fn client(&self, server: PublicKey) -> Arc<ClientConfig> {

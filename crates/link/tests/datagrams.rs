@@ -131,18 +131,6 @@ async fn the_end_of_an_idle_link_is_noticed_with_its_cause() {
 }
 
 #[tokio::test]
-async fn a_peer_with_nothing_to_say_is_alive_and_one_that_hangs_is_not() {
-    let (mut near, mut far) = Relay::start(true).0.link().await;
-    let limit = Duration::from_millis(800);
-    tokio::select! {
-        _ = near.receiver.receive_while_alive::<()>(limit) => panic!("it answers knocks"),
-        _ = timeout(2 * limit, far.receiver.receive::<()>()) => {}
-    }
-    let cause = near.receiver.receive_while_alive::<()>(limit).await;
-    assert_eq!(cause.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
-}
-
-#[tokio::test]
 async fn a_link_that_ends_is_dialled_again() {
     let ((relay, _), dialler, never) = (Relay::start(true), dialler(), Notify::new());
     let (heard, mut numbers) = mpsc::unbounded_channel();

@@ -26,8 +26,6 @@ pub struct RelayLink {
     pub address: String,
     pub key: PublicKey,
     pub dialler: Dialler,
-    /// A relay that answers nothing for this long is taken for dead, as when it hangs.
-    pub silence: Duration,
     pub max_frame_bytes: usize,
     pub events: mpsc::Sender<(RelayId, LinkEvent)>,
 }
@@ -54,7 +52,7 @@ impl RelayLink {
     async fn read(&self, mut receiver: Receiver) -> io::Result<Infallible> {
         receiver.limit_frames(self.max_frame_bytes);
         loop {
-            let frame = receiver.receive_while_alive(self.silence).await?;
+            let frame = receiver.receive().await?;
             let is_directory = matches!(frame, ToAgent::Directory(_));
             self.report(LinkEvent::Frame(frame)).await;
             if is_directory {

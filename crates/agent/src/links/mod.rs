@@ -18,7 +18,7 @@ use lantern_link::dial::Proxy;
 use lantern_protocol::{Directories, Identity, RelayId, fresh};
 use lantern_round::ToAgent;
 pub use lantern_sending::{Notice, Shared};
-use lantern_sending::{Now, Output, outage_ms};
+use lantern_sending::{Now, Output};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Duration, Instant, sleep_until};
 
@@ -56,7 +56,6 @@ impl Links {
         let started = Instant::now();
         let (worker, notices) = mpsc::channel(QUEUED_NOTICES);
         let (leases, lease) = Leases::open(dir, &directories.latest().settings, now_ms())?;
-        let silence = Duration::from_millis(2 * outage_ms(directories.at_time(now_ms())));
         let lease = (lease.through, Some(lease.offered_ms).filter(|ms| *ms > 0));
         let links = Self {
             core: lantern_sending::Links::new(
@@ -65,7 +64,7 @@ impl Links {
                 lease,
                 now(started),
             ),
-            peers: Peers::new(identity, silence, proxy),
+            peers: Peers::new(identity, proxy),
             leases,
             stamper: Stamper::new(stamps),
             worker,

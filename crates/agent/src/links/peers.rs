@@ -1,7 +1,6 @@
 //! A link to each relay of the directory in force, and of the versions to come.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use lantern_link::dial::Proxy;
 use lantern_link::{Credentials, Dialler, Order, Sender, encode};
@@ -29,7 +28,6 @@ pub struct Peers {
     proxy: Option<Proxy>,
     /// Made on the runtime that dials.
     dialler: Option<Dialler>,
-    silence: Duration,
     peers: HashMap<RelayId, Peer>,
     /// The versions, in force and latest, that `peers` was drawn from.
     versions: (u32, u32),
@@ -38,13 +36,12 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(identity: &Identity, silence: Duration, proxy: Option<Proxy>) -> Self {
+    pub fn new(identity: &Identity, proxy: Option<Proxy>) -> Self {
         let (event_sender, events) = mpsc::channel(QUEUED_EVENTS);
         Self {
             credentials: Credentials::new(identity),
             proxy,
             dialler: None,
-            silence,
             peers: HashMap::new(),
             versions: (0, 0),
             events,
@@ -77,7 +74,6 @@ impl Peers {
                     address: relay.mesh_address.clone(),
                     key: relay.card.signing,
                     dialler: dialler.clone(),
-                    silence: self.silence,
                     max_frame_bytes: latest.bytes().len() + FRAME_SLACK_BYTES,
                     events: self.event_sender.clone(),
                 };

@@ -15,25 +15,22 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
-use zeroize::Zeroizing;
 
 use super::Endpoint;
 use super::links::{Entry, Key};
-use super::socket::Route;
 use crate::session::{
-    Fault, MAX_FRAME_BYTES, Order, Room, SECRET_BYTES, STREAM_HEADER_BYTES, Session, Side, Stats,
-    StreamFrame, Traffic,
+    Fault, MAX_FRAME_BYTES, MOST_HEADER_BYTES, Order, Room, Side, Stats, TcpFrame, Traffic, encode,
 };
 use crate::tls;
 
-const EXPORTER_LABEL: &[u8] = b"EXPORTER-lantern-link-datagrams-1";
 /// A link that carried a batch once would otherwise hold a buffer of that size for ever.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
-/// An idle stream is knocked on this often, or a NAT would forget it.
-const KNOCK_PERIOD: Duration = Duration::from_secs(50);
 /// A link is dead when what its stream was sent has gone unacknowledged for this long.
 #[cfg(target_os = "linux")]
 const STREAM_LIMIT: Duration = Duration::from_secs(10);
+/// What the kernel may hold unsent. The rest stays in the link's queue, where its users can see it.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 32 << 10;
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 /// TLS's, TCP's and IPv4's, for each packet.
 const STREAM_OVERHEAD_BYTES: usize = 74;
@@ -61,31 +58,23 @@ pub struct Receiver {
     frames: FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>,
 }
 
-/// Encodes a message once, for any number of links.
-pub fn encode(message: &impl Serialize) -> Bytes {
-    let encoded = postcard::to_stdvec(message).expect("messages have sized parts");
-    encoded.into()
-}
-
 /// Whether a link ended because the peer took a newer one with the same key.
 pub fn is_displaced(cause: &io::Error) -> bool {
     cause.get_ref().and_then(|it| it.downcast_ref()) == Some(&Fault::Displaced)
 }
 
 impl Link {
-    pub(super) fn new(
-        endpoint: &Endpoint,
-        stream: Stream,
-        side: Side,
-        route: Option<Route>,
-    ) -> io::Result<Self> {
+    pub(super) fn new(endpoint: &Endpoint, stream: Stream, side: Side) -> io::Result<Self> {
         let peer = tls::peer_key(stream.get_ref().1).ok_or(io::ErrorKind::PermissionDenied)?;
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(stream.get_ref().0).set_tcp_user_timeout(Some(STREAM_LIMIT))?;
-        let session = Session::new(&*export_secret(&stream)?, side, Instant::now());
+        {
+            let socket = socket2::SockRef::from(stream.get_ref().0);
+            socket.set_tcp_user_timeout(Some(STREAM_LIMIT))?;
+            socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        }
         let sender = Sender {
             endpoint: endpoint.clone(),
-            key: (endpoint.links.insert(session, route)).ok_or(io::ErrorKind::AlreadyExists)?,
+            key: endpoint.links.insert(peer, side),
         };
         let (reader, writer) = tokio::io::split(stream);
         tokio::spawn(sender.clone().write_stream(writer));
@@ -101,29 +90,17 @@ impl Link {
         })
     }
 
-    /// A link is taken for an agent's until this says otherwise.
+    /// A link is taken for an agent's until this says otherwise, which it must before the first read.
     pub fn carry(&self, traffic: Traffic) {
-        self.sender.update(|entry| entry.session.traffic = traffic);
+        self.sender
+            .update(|entry, now| entry.session.carry(now, traffic));
     }
-}
-
-fn export_secret(stream: &Stream) -> io::Result<Zeroizing<[u8; SECRET_BYTES]>> {
-    let secret = Zeroizing::new([0; SECRET_BYTES]);
-    let exported = match stream {
-        Stream::Client(tls) => {
-            (tls.get_ref().1).export_keying_material(secret, EXPORTER_LABEL, None)
-        }
-        Stream::Server(tls) => {
-            (tls.get_ref().1).export_keying_material(secret, EXPORTER_LABEL, None)
-        }
-    };
-    exported.map_err(io::Error::other)
 }
 
 impl Sender {
     /// Never waits. `false` if the link is behind or gone, and the message was dropped.
     pub fn push(&self, order: Order, message: Bytes) -> bool {
-        self.update(|entry| entry.session.push(Room::Live, order, message)) == Some(true)
+        self.update(|entry, now| entry.session.push(now, Room::Live, order, message)) == Some(true)
     }
 
     /// For a backlog that must not be dropped: waits for room, and takes none of `push`'s. `false` if
@@ -131,9 +108,9 @@ impl Sender {
     pub async fn feed(&self, order: Order, message: Bytes) -> bool {
         loop {
             let room = self.key.room.notified();
-            let attempt = |Entry { session, .. }: &mut Entry| {
+            let attempt = |Entry { session, .. }: &mut Entry, now| {
                 (session.has_backlog_room())
-                    .then(|| session.push(Room::Backlog, order, message.clone()))
+                    .then(|| session.push(now, Room::Backlog, order, message.clone()))
             };
             if let Some(taken) = self.update(attempt).unwrap_or(Some(false)) {
                 return taken;
@@ -161,10 +138,9 @@ impl Sender {
         stats.unwrap_or_default()
     }
 
-    /// Sends something down the stream, so that the link ends if the peer has forgotten it. False if
-    /// the peer has not answered the last knock.
-    pub fn knock(&self) -> bool {
-        self.update(|entry| entry.session.knock()) == Some(true)
+    /// Sends something over TCP, so that the link ends if the peer has forgotten it.
+    pub fn knock(&self) {
+        self.update(|entry, now| entry.session.knock(now));
     }
 
     /// Ends the link, and tells the peer that a newer one with its key has replaced it.
@@ -181,7 +157,7 @@ impl Sender {
         self.endpoint.links.inspect(&self.key, look)
     }
 
-    fn update<T>(&self, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+    fn update<T>(&self, change: impl FnOnce(&mut Entry, Instant) -> T) -> Option<T> {
         self.endpoint.links.update(&self.key, change)
     }
 
@@ -199,10 +175,7 @@ impl Sender {
         self.close();
         if self.key.displaced.load(Ordering::Relaxed) {
             let farewell = async {
-                for mut frame in unwritten
-                    .into_iter()
-                    .chain([StreamFrame::Displaced.encode()])
-                {
+                for mut frame in unwritten.into_iter().chain([TcpFrame::Displaced.encode()]) {
                     stream.write_all_buf(&mut frame).await?;
                 }
                 stream.shutdown().await
@@ -211,21 +184,21 @@ impl Sender {
         }
     }
 
-    async fn next_stream_frame(&self) -> StreamFrame {
+    async fn next_stream_frame(&self) -> TcpFrame {
         loop {
-            let take = |entry: &mut Entry| {
-                let frame = entry.session.poll_stream(Instant::now())?;
+            let take = |entry: &mut Entry, now| {
+                let frame = entry.session.poll_tcp(now)?;
                 let bytes = frame.clone().encode().remaining();
                 let headers = bytes.div_ceil(STREAM_PACKET_BYTES) * STREAM_OVERHEAD_BYTES;
-                self.endpoint.links.count_sent(entry, bytes + headers);
+                self.endpoint
+                    .links
+                    .count_sent(&mut entry.sent_bytes, bytes + headers);
                 Some(frame)
             };
             if let Some(frame) = self.update(take).flatten() {
                 return frame;
             }
-            if (timeout(KNOCK_PERIOD, self.key.stream_owed.notified()).await).is_err() {
-                self.knock();
-            }
+            self.key.stream_owed.notified().await;
         }
     }
 }
@@ -234,7 +207,7 @@ impl Receiver {
     /// Sets the size past which a message ends the link.
     pub fn limit_frames(&mut self, max_bytes: usize) {
         let max_bytes = max_bytes.min(MAX_FRAME_BYTES);
-        (self.frames.decoder_mut()).set_max_frame_length(max_bytes + STREAM_HEADER_BYTES);
+        (self.frames.decoder_mut()).set_max_frame_length(max_bytes + MOST_HEADER_BYTES);
         (self.link).inspect(|entry| entry.session.limit_messages(max_bytes));
     }
 
@@ -246,30 +219,9 @@ impl Receiver {
         })
     }
 
-    /// As [`Self::receive`], but fails once the peer has sent nothing for `limit`, not even the answer
-    /// to a knock halfway through.
-    pub async fn receive_while_alive<T: DeserializeOwned>(
-        &mut self,
-        limit: Duration,
-    ) -> io::Result<T> {
-        let mut has_knocked = false;
+    async fn next_message(&mut self) -> io::Result<Bytes> {
         loop {
-            if let Ok(outcome) = timeout(limit / 2, self.receive()).await {
-                return outcome;
-            }
-            if !self.link.knock() && has_knocked {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            has_knocked = true;
-        }
-    }
-
-    async fn next_message(&mut self) -> io::Result<Vec<u8>> {
-        loop {
-            let polled = self.link.inspect(|entry| {
-                entry.reading = true;
-                entry.session.poll_message()
-            });
+            let polled = self.link.endpoint.links.poll_message(&self.link.key);
             let polled = polled.ok_or(io::ErrorKind::ConnectionAborted)?;
             if let Some(message) = polled.map_err(io::Error::other)? {
                 return Ok(message);
@@ -283,8 +235,8 @@ impl Receiver {
                 let buffer = self.frames.read_buffer_mut();
                 *buffer = buffer[..].into();
             }
-            let frame = StreamFrame::parse(frame.freeze()).map_err(io::Error::other)?;
-            (self.link).update(|entry| entry.session.handle_stream(Instant::now(), frame));
+            let frame = TcpFrame::parse(frame.freeze()).map_err(io::Error::other)?;
+            self.link.endpoint.links.handle_tcp(&self.link.key, frame);
         }
     }
 }

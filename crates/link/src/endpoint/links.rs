@@ -3,16 +3,20 @@
 use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures_util::future::OptionFuture;
+use lantern_protocol::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
-use super::socket::{Held, Route, Socket};
-use crate::session::{Datagrams, LinkId, Session};
+use super::socket::{Held, Socket};
+use crate::Credentials;
+use crate::session::{Fault, LinkId, Outlet, Port, Route, Session, Side, TcpFrame, Uplink};
 
 /// Unread datagrams may hold the acknowledgements that a timer waits for, so they go first. A flood
 /// of them delays timers by this much.
@@ -21,42 +25,44 @@ const READ_AHEAD: Duration = Duration::from_millis(100);
 /// Told of the bytes that an endpoint sends, headers included. It must not block or use the endpoint.
 pub type Meter = Arc<dyn Fn(usize) + Send + Sync>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Dialler,
+    Acceptor,
+}
+
 pub struct Links {
     pub socket: Option<Socket>,
     meter: Option<Meter>,
+    /// A dialler's links start out sharing this.
+    uplink: Option<Uplink>,
     table: Mutex<Table>,
     /// Has the task look at the table again.
     changed: Notify,
 }
 
-#[derive(Default)]
 struct Table {
-    entries: HashMap<LinkId, Entry>,
+    entries: HashMap<LinkId, Box<Entry>>,
+    inserted: u64,
     shared: Shared,
 }
 
-#[derive(Default)]
 struct Shared {
+    port: Option<Port>,
     wakes: BTreeSet<(Instant, LinkId)>,
     /// When the task will wake by itself.
     alarm: Option<Instant>,
-    datagrams: Datagrams,
     held: Held,
 }
 
 pub struct Entry {
     pub session: Session,
     pub sent_bytes: u64,
-    /// No datagram is taken until the link's user reads from it, having set its limits.
-    pub reading: bool,
-    route: Option<Route>,
-    /// A dialler keeps to the address that it dialled. An acceptor follows its peer through a NAT.
-    follows_peer: bool,
     wake: Option<Instant>,
     key: Arc<Key>,
 }
 
-/// Names one link, even if a later one gets the same id, and wakes those who wait on it.
+/// Names one link, and wakes those who wait on it.
 pub struct Key {
     id: LinkId,
     pub readable: Notify,
@@ -67,142 +73,211 @@ pub struct Key {
 }
 
 impl Links {
-    pub fn new(socket: Option<Socket>, meter: Option<Meter>) -> Self {
+    pub fn new(me: &Credentials, role: Role, socket: Option<Socket>, meter: Option<Meter>) -> Self {
+        let accepts = role == Role::Acceptor;
+        let port = |socket: &Socket| Port::new(me, accepts, socket.most_segments(), rand::random());
+        let table = Table {
+            entries: HashMap::new(),
+            inserted: 0,
+            shared: Shared {
+                port: socket.as_ref().map(port),
+                wakes: BTreeSet::new(),
+                alarm: None,
+                held: Held::default(),
+            },
+        };
         Self {
             socket,
             meter,
-            table: Mutex::default(),
+            uplink: (!accepts).then(|| Uplink::new(Instant::now())),
+            table: table.into(),
             changed: Notify::new(),
         }
     }
 
-    /// `None` if another link has the same id.
-    pub fn insert(&self, session: Session, route: Option<Route>) -> Option<Arc<Key>> {
+    pub fn insert(&self, peer: PublicKey, side: Side) -> Arc<Key> {
+        let (table, now) = (&mut *self.table.lock(), Instant::now());
+        table.inserted += 1;
         let key = Arc::new(Key {
-            id: session.id(),
+            id: LinkId(table.inserted),
             readable: Notify::new(),
             stream_owed: Notify::new(),
             room: Notify::new(),
             closed: CancellationToken::new(),
             displaced: AtomicBool::new(false),
         });
+        let uplink = self.uplink.clone().unwrap_or_else(|| Uplink::new(now));
         let entry = Entry {
-            session,
+            session: Session::new(now, key.id, peer, side, &uplink),
             sent_bytes: 0,
-            reading: false,
-            route,
-            follows_peer: route.is_none(),
             wake: None,
             key: key.clone(),
         };
-        let entries = &mut self.table.lock().entries;
-        (!entries.contains_key(&key.id)).then(|| entries.insert(key.id, entry))?;
-        Some(key)
+        table.entries.insert(key.id, entry.into());
+        key
     }
 
     pub fn remove(&self, key: &Key) {
-        let Table { entries, shared } = &mut *self.table.lock();
-        if let Some(entry) = find(entries, key) {
-            (entry.wake).map(|wake| shared.wakes.remove(&(wake, key.id)));
-            entries.remove(&key.id);
-            key.closed.cancel();
-            key.readable.notify_one();
+        let Table {
+            entries, shared, ..
+        } = &mut *self.table.lock();
+        let Some(entry) = entries.remove(&key.id) else {
+            return;
+        };
+        (entry.wake).map(|wake| shared.wakes.remove(&(wake, key.id)));
+        key.closed.cancel();
+        key.readable.notify_one();
+        if let Some(port) = &mut shared.port {
+            let displaced = key.displaced.load(Ordering::Relaxed);
+            self.sending(&mut shared.held, &mut 0, |outlet| {
+                entry.session.close(Instant::now(), port, displaced, outlet);
+            });
         }
     }
 
     /// For a look, or a change that leaves nothing new to send.
     pub fn inspect<T>(&self, key: &Key, look: impl FnOnce(&mut Entry) -> T) -> Option<T> {
-        find(&mut self.table.lock().entries, key).map(look)
+        Some(look(self.table.lock().entries.get_mut(&key.id)?))
     }
 
     /// Changes a link, and sends whatever follows from that on the calling thread.
-    pub fn update<T>(&self, key: &Key, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
-        let Table { entries, shared } = &mut *self.table.lock();
-        let entry = find(entries, key)?;
-        let (outcome, was_held) = (change(entry), !shared.held.is_empty());
-        self.flush(entry, shared, Instant::now());
-        let sooner = |wake| shared.alarm.is_none_or(|alarm| wake < alarm);
-        if entry.wake.is_some_and(sooner) || !(was_held || shared.held.is_empty()) {
-            shared.alarm = entry.wake.into_iter().chain(shared.alarm).min();
-            self.changed.notify_one();
+    pub fn update<T>(&self, key: &Key, change: impl FnOnce(&mut Entry, Instant) -> T) -> Option<T> {
+        self.change(key, |entry, _, now| (change(entry, now), true))
+    }
+
+    pub fn handle_tcp(&self, key: &Key, frame: TcpFrame) {
+        self.change(key, |entry, port, now| {
+            (entry.session.handle_tcp(now, port, frame), true)
+        });
+    }
+
+    pub fn poll_message(&self, key: &Key) -> Option<Result<Option<Bytes>, Fault>> {
+        self.change(key, |Entry { session, .. }, port, now| {
+            let must_flush = session.begin(now, port.is_some()) || session.has_unread();
+            (session.poll_message(), must_flush)
+        })
+    }
+
+    /// `change` says whether anything may follow from it.
+    fn change<T>(
+        &self,
+        key: &Key,
+        change: impl FnOnce(&mut Entry, Option<&mut Port>, Instant) -> (T, bool),
+    ) -> Option<T> {
+        let (
+            Table {
+                entries, shared, ..
+            },
+            now,
+        ) = (&mut *self.table.lock(), Instant::now());
+        let (entry, was_held) = (entries.get_mut(&key.id)?, !shared.held.is_empty());
+        let (outcome, must_flush) = change(entry, shared.port.as_mut(), now);
+        if must_flush {
+            self.flush(entry, shared, now);
+            let sooner = |wake| shared.alarm.is_none_or(|alarm| wake < alarm);
+            if entry.wake.is_some_and(sooner) || !(was_held || shared.held.is_empty()) {
+                shared.alarm = entry.wake.into_iter().chain(shared.alarm).min();
+                self.changed.notify_one();
+            }
         }
         Some(outcome)
     }
 
-    pub fn count_sent(&self, entry: &mut Entry, bytes: usize) {
-        entry.sent_bytes += bytes as u64;
-        if let Some(meter) = self.meter.as_ref().filter(|_| bytes > 0) {
+    pub fn count_sent(&self, sent_bytes: &mut u64, bytes: usize) {
+        *sent_bytes += bytes as u64;
+        if let Some(meter) = &self.meter {
             meter(bytes);
         }
     }
 
-    fn flush(&self, entry: &mut Entry, shared: &mut Shared, now: Instant) {
-        if let Some((socket, route)) = self.socket.as_ref().zip(entry.route) {
-            shared.datagrams.clear();
-            entry.session.poll_datagrams(now, &mut shared.datagrams);
-            let sent_bytes = socket.send(route, &shared.datagrams, &mut shared.held);
-            self.count_sent(entry, sent_bytes);
-            let (id, wake) = (entry.session.id(), entry.session.next_wake());
-            if wake != entry.wake {
-                (entry.wake).map(|old| shared.wakes.remove(&(old, id)));
-                shared.wakes.extend(wake.map(|wake| (wake, id)));
-                entry.wake = wake;
+    fn sending(&self, held: &mut Held, sent_bytes: &mut u64, send: impl FnOnce(Outlet<'_>)) {
+        send(&mut |transmit, run| {
+            if let Some(socket) = &self.socket {
+                self.count_sent(sent_bytes, socket.send(transmit, run, held));
             }
+        });
+    }
+
+    fn flush(&self, entry: &mut Entry, shared: &mut Shared, now: Instant) {
+        let Entry { session, key, .. } = entry;
+        self.sending(&mut shared.held, &mut entry.sent_bytes, |outlet| {
+            session.poll(now, shared.port.as_mut(), outlet);
+        });
+        let wake = session.next_wake(now);
+        if wake != entry.wake {
+            (entry.wake).map(|old| shared.wakes.remove(&(old, key.id)));
+            shared.wakes.extend(wake.map(|wake| (wake, key.id)));
+            entry.wake = wake;
         }
-        if entry.session.is_readable() {
-            entry.key.readable.notify_one();
+        if session.is_readable() {
+            key.readable.notify_one();
         }
-        if entry.session.owes_stream() {
-            entry.key.stream_owed.notify_one();
+        if session.owes_tcp() {
+            key.stream_owed.notify_one();
         }
-        if entry.session.has_backlog_room() {
-            entry.key.room.notify_waiters();
+        if session.has_backlog_room() {
+            key.room.notify_waiters();
         }
     }
 
     pub async fn run(self: Arc<Self>) {
-        let Some(socket) = &self.socket else { return };
         let mut alarm = pin!(sleep_until(Instant::now().into()));
+        let socket = self.socket.as_ref();
         loop {
-            let more = socket.receive(|route, run, length| self.handle_run(route, run, length));
-            let (wake, holds) = self.handle_time(socket, more);
+            let handle = |route, run: &[u8], length| self.handle_run(route, run, length);
+            let (wake, holds) = self.handle_time(socket.is_some_and(|it| it.receive(handle)));
             if let Some(wake) = wake.filter(|wake| *wake != alarm.deadline().into_std()) {
                 alarm.as_mut().reset(wake.into());
             }
+            let readable = OptionFuture::from(socket.map(Socket::readable));
+            let writable = OptionFuture::from(socket.map(Socket::writable));
             tokio::select! {
                 biased;
-                () = socket.readable() => tokio::task::consume_budget().await,
+                Some(()) = readable => tokio::task::consume_budget().await,
                 () = self.changed.notified() => {}
-                () = socket.writable(), if holds => {}
+                Some(()) = writable, if holds => {}
                 () = &mut alarm, if wake.is_some() => {}
             }
         }
     }
 
-    fn handle_run(&self, route: Route, run: &mut [u8], length: usize) {
-        let (Table { entries, shared }, now) = (&mut *self.table.lock(), Instant::now());
-        let mut datagrams = run.chunks_mut(length.max(1)).peekable();
-        while let Some(datagram) = datagrams.next() {
-            let id = LinkId::of(datagram);
-            let Some(entry) = id
-                .and_then(|id| entries.get_mut(&id))
-                .filter(|it| it.reading)
-            else {
+    /// A run is from one address, and nearly always for one link, which is flushed once.
+    fn handle_run(&self, route: Route, run: &[u8], length: usize) {
+        let (
+            Table {
+                entries, shared, ..
+            },
+            now,
+        ) = (&mut *self.table.lock(), Instant::now());
+        let mut unflushed = None;
+        for datagram in run.chunks(length.max(1)) {
+            let Some(port) = &mut shared.port else { return };
+            let Some((id, arrival)) = port.sort(now, route, datagram) else {
                 continue;
             };
-            if entry.session.handle_datagram(now, datagram) && entry.follows_peer {
-                entry.route = Some(route);
-            }
-            if datagrams.peek().is_none_or(|next| LinkId::of(next) != id) {
+            let entry = entries.get_mut(&id).expect("a link leaves its port too");
+            entry.session.handle_datagram(now, port, arrival);
+            let earlier = unflushed.replace(id).filter(|earlier| *earlier != id);
+            if let Some(entry) = earlier.and_then(|id| entries.get_mut(&id)) {
                 self.flush(entry, shared, now);
             }
+        }
+        if let Some(entry) = unflushed.and_then(|id| entries.get_mut(&id)) {
+            self.flush(entry, shared, now);
         }
     }
 
     /// Returns when to come again, and whether datagrams wait for the kernel.
-    fn handle_time(&self, socket: &Socket, behind: bool) -> (Option<Instant>, bool) {
-        let (Table { entries, shared }, now) = (&mut *self.table.lock(), Instant::now());
-        socket.send_held(&mut shared.held);
+    fn handle_time(&self, behind: bool) -> (Option<Instant>, bool) {
+        let (
+            Table {
+                entries, shared, ..
+            },
+            now,
+        ) = (&mut *self.table.lock(), Instant::now());
+        self.socket
+            .as_ref()
+            .inspect(|it| it.send_held(&mut shared.held));
         let due_by = if behind { now - READ_AHEAD } else { now };
         let due = shared.wakes.iter().take_while(|(wake, _)| *wake <= due_by);
         for id in due.map(|(_, id)| *id).collect::<Vec<_>>() {
@@ -212,8 +287,4 @@ impl Links {
         shared.alarm = shared.wakes.first().map(|(wake, _)| *wake);
         (shared.alarm, !shared.held.is_empty())
     }
-}
-
-fn find<'a>(entries: &'a mut HashMap<LinkId, Entry>, key: &Key) -> Option<&'a mut Entry> {
-    (entries.get_mut(&key.id)).filter(|entry| std::ptr::eq(&*entry.key, key))
 }

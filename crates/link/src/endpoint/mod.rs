@@ -1,7 +1,7 @@
 //! Making links, and the I/O around their sessions.
 //!
-//! A link begins as TLS over TCP, which proves both keys and yields the keys for its datagrams. The
-//! connection stays open, so a peer that crashes is noticed by its reset.
+//! A link begins as TLS over TCP, which proves both keys and carries the ticket for its QUIC
+//! connection. TCP stays open, so a peer that crashes is noticed by its reset.
 
 mod link;
 mod links;
@@ -22,9 +22,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::dial::{self, Proxy};
 use crate::session::Side;
 use crate::{Credentials, bind, tls};
-pub use link::{Link, Receiver, Sender, encode, is_displaced};
-use links::Links;
+pub use link::{Link, Receiver, Sender, is_displaced};
 pub use links::Meter;
+use links::{Links, Role};
 use socket::Socket;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
@@ -47,13 +47,13 @@ pub struct Acceptor {
 #[derive(Clone)]
 struct Endpoint {
     links: Arc<Links>,
-    _task: Option<Arc<AbortOnDropHandle<()>>>,
+    _task: Arc<AbortOnDropHandle<()>>,
 }
 
 /// One link, over TCP alone.
 pub async fn connect(address: &str, me: &Credentials, server: PublicKey) -> io::Result<Link> {
     let dialler = Dialler {
-        endpoint: Endpoint::new(None, None),
+        endpoint: Endpoint::new(Links::new(me, Role::Dialler, None, None)),
         me: me.clone(),
         proxy: None,
     };
@@ -61,12 +61,11 @@ pub async fn connect(address: &str, me: &Credentials, server: PublicKey) -> io::
 }
 
 impl Endpoint {
-    fn new(socket: Option<Socket>, meter: Option<Meter>) -> Self {
-        let links = Arc::new(Links::new(socket, meter));
-        let task = (links.socket.as_ref()).map(|_| tokio::spawn(links.clone().run()));
+    fn new(links: Links) -> Self {
+        let links = Arc::new(links);
         Self {
+            _task: Arc::new(AbortOnDropHandle::new(tokio::spawn(links.clone().run()))),
             links,
-            _task: task.map(|task| Arc::new(AbortOnDropHandle::new(task))),
         }
     }
 }
@@ -79,8 +78,9 @@ impl Dialler {
             let warn = |error: &_| tracing::warn!(%error, "no UDP socket, so links will use TCP");
             socket.inspect_err(warn).ok()
         };
+        let socket = proxy.is_none().then(open).flatten();
         Self {
-            endpoint: Endpoint::new(proxy.is_none().then(open).flatten(), meter),
+            endpoint: Endpoint::new(Links::new(me, Role::Dialler, socket, meter)),
             me: me.clone(),
             proxy,
         }
@@ -90,18 +90,18 @@ impl Dialler {
     pub async fn connect(&self, address: &str, server: PublicKey) -> io::Result<Link> {
         let tcp = dial::tcp(address, self.proxy.as_ref(), HANDSHAKE_LIMIT).await?;
         let peer = tcp.peer_addr()?;
-        let route = (self.endpoint.links.socket.as_ref()).map(|socket| socket.route_to(peer));
+        let over_udp = (self.endpoint.links.socket.as_ref()).map(|socket| socket.address_of(peer));
         let handshake = TlsConnector::from(self.me.client(server)).connect(tls::server_name(), tcp);
         let stream = timeout(HANDSHAKE_LIMIT, handshake).await??;
-        Link::new(&self.endpoint, stream.into(), Side::Dialler, route)
+        Link::new(&self.endpoint, stream.into(), Side::Dialler(over_udp))
     }
 }
 
 impl Acceptor {
-    /// For links over TCP alone.
+    /// Needs a runtime. For links over TCP alone.
     pub fn new(me: &Credentials) -> Self {
         Self {
-            endpoint: Endpoint::new(None, None),
+            endpoint: Endpoint::new(Links::new(me, Role::Acceptor, None, None)),
             tls: me.mesh_server().into(),
         }
     }
@@ -109,7 +109,12 @@ impl Acceptor {
     /// Needs a runtime. `udp` has the address and port of the TCP listener.
     pub fn with_udp(me: &Credentials, udp: UdpSocket, meter: Option<Meter>) -> io::Result<Self> {
         Ok(Self {
-            endpoint: Endpoint::new(Some(Socket::new(udp)?), meter),
+            endpoint: Endpoint::new(Links::new(
+                me,
+                Role::Acceptor,
+                Some(Socket::new(udp)?),
+                meter,
+            )),
             tls: me.mesh_server().into(),
         })
     }
@@ -118,6 +123,6 @@ impl Acceptor {
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Link> {
         tcp.set_nodelay(true)?;
         let stream = timeout(HANDSHAKE_LIMIT, self.tls.accept(tcp)).await??;
-        Link::new(&self.endpoint, stream.into(), Side::Acceptor, None)
+        Link::new(&self.endpoint, stream.into(), Side::Acceptor)
     }
 }

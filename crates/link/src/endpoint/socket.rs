@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
-use crate::session::{Datagrams, MAX_DATAGRAM_BYTES};
+use crate::session::{MAX_DATAGRAM_BYTES, Route};
 
 /// The kernel joins one peer's datagrams up to this length.
 const JOINED_BYTES: usize = 64 << 10;
@@ -19,15 +19,8 @@ const READS_PER_CALL: usize = 16;
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// Past this, a datagram that the kernel has no room for is lost.
 const HELD_BYTES: usize = 4 << 20;
-/// IPv4's and UDP's.
-const HEADER_BYTES: usize = 28;
-
-/// Where a peer is, and which of this host's addresses it sends to.
-#[derive(Clone, Copy, Debug)]
-pub struct Route {
-    pub peer: SocketAddr,
-    pub local: Option<IpAddr>,
-}
+/// UDP's with IPv6's, and with IPv4's.
+const HEADER_BYTES: [usize; 2] = [48, 28];
 
 pub struct Socket {
     udp: UdpSocket,
@@ -59,26 +52,32 @@ impl Socket {
         })
     }
 
-    pub fn route_to(&self, peer: SocketAddr) -> Route {
-        let peer = match peer {
+    /// The peer's address as this socket names it.
+    pub fn address_of(&self, peer: SocketAddr) -> SocketAddr {
+        match peer {
             SocketAddr::V4(v4) if self.is_ipv6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
             _ => peer,
-        };
-        Route { peer, local: None }
+        }
+    }
+
+    pub fn most_segments(&self) -> usize {
+        self.state.max_gso_segments().min(MOST_SEGMENTS)
     }
 
     /// Never waits. Returns the bytes on the wire.
-    pub fn send(&self, route: Route, datagrams: &Datagrams, held: &mut Held) -> usize {
-        let mut wire_bytes = 0;
-        for (run, length) in datagrams.runs(self.state.max_gso_segments().min(MOST_SEGMENTS)) {
-            wire_bytes += run.len() + run.len() / length * HEADER_BYTES;
-            let sent = held.is_empty() && self.transmit(route, run, length).is_ok();
-            if !sent && held.bytes < HELD_BYTES {
-                held.bytes += run.len();
-                held.runs.push_back((route, run.to_vec(), length));
-            }
+    pub fn send(&self, transmit: &quinn_proto::Transmit, run: &[u8], held: &mut Held) -> usize {
+        let (peer, local) = (transmit.destination, transmit.src_ip);
+        let (route, length) = (
+            Route { peer, local },
+            transmit.segment_size.unwrap_or(run.len()),
+        );
+        let sent = held.is_empty() && self.transmit(route, run, length).is_ok();
+        if !sent && held.bytes < HELD_BYTES {
+            held.bytes += run.len();
+            held.runs.push_back((route, run.to_vec(), length));
         }
-        wire_bytes
+        let is_ipv4 = peer.ip().to_canonical().is_ipv4();
+        run.len() + run.len().div_ceil(length) * HEADER_BYTES[usize::from(is_ipv4)]
     }
 
     pub async fn writable(&self) {
@@ -105,6 +104,10 @@ impl Socket {
             segment_size: (run.len() > length).then_some(length),
             src_ip: route.local,
         };
+        if run.len() > length && self.most_segments() == 1 {
+            // The device has turned out to take no runs.
+            return (run.chunks(length)).try_for_each(|it| self.transmit(route, it, length));
+        }
         match self.state.try_send((&self.udp).into(), &transmit) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
             _ => Ok(()),
@@ -117,7 +120,7 @@ impl Socket {
 
     /// Gives `handle` each run of datagrams that has arrived, with their length, up to a limit.
     /// Returns whether more may be waiting.
-    pub fn receive(&self, mut handle: impl FnMut(Route, &mut [u8], usize)) -> bool {
+    pub fn receive(&self, mut handle: impl FnMut(Route, &[u8], usize)) -> bool {
         thread_local! {
             static BUFFER: std::cell::RefCell<Vec<u8>> = vec![0; READS_PER_CALL * JOINED_BYTES].into();
         }
@@ -126,9 +129,9 @@ impl Socket {
             let mut slices = [(); READS_PER_CALL].map(|()| chunks.next().expect("enough chunks"));
             let mut metas = [RecvMeta::default(); READS_PER_CALL];
             let count = (self.state).recv((&self.udp).into(), &mut slices, &mut metas)?;
-            for (slice, meta) in slices.iter_mut().zip(metas).take(count) {
+            for (slice, meta) in slices.iter().zip(metas).take(count) {
                 let (peer, local) = (meta.addr, meta.dst_ip);
-                handle(Route { peer, local }, &mut slice[..meta.len], meta.stride);
+                handle(Route { peer, local }, &slice[..meta.len], meta.stride);
             }
             // A short read has emptied the socket, which saves asking again.
             match count < READS_PER_CALL.min(quinn_udp::BATCH_SIZE) {

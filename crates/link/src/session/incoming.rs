@@ -1,36 +1,22 @@
-//! Putting fragments together, and delivering each message once, after the one that it names.
+//! Delivering each whole message once, after the one that it names, whichever path brought it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::layout::Layout;
-use super::packet::{Header, Place};
-use super::{Fault, MAX_FRAME_BYTES, Traffic};
+use bytes::Bytes;
+
+use super::frame::Header;
+use super::kinds::{Fault, LEAST_COST_BYTES, MAX_FRAME_BYTES, Traffic};
 
 pub struct Incoming {
     /// Every message up to this one has been delivered.
-    floor: u32,
-    delivered_above: BTreeSet<u32>,
-    undelivered: BTreeMap<u32, Assembly>,
-    /// Each whole message that waits, after the one that it waits for.
-    waiting: BTreeSet<(u32, u32)>,
-    undelivered_cost: usize,
-    ready: VecDeque<(Vec<u8>, usize)>,
-    ready_cost: usize,
+    floor: u64,
+    delivered_above: BTreeSet<u64>,
+    /// By the number that each waits for, and its own.
+    waiting: BTreeMap<(u64, u64), Bytes>,
+    waiting_bytes: usize,
+    ready: VecDeque<Bytes>,
+    ready_bytes: usize,
     pub max_message_bytes: usize,
-}
-
-struct Assembly {
-    header: Header,
-    cost_bytes: usize,
-    bytes: Vec<u8>,
-    blocks: Vec<Block>,
-    unfinished_blocks: usize,
-}
-
-#[derive(Clone, Default)]
-struct Block {
-    held: u64,
-    parity: Vec<(usize, Vec<u8>)>,
 }
 
 impl Default for Incoming {
@@ -38,11 +24,10 @@ impl Default for Incoming {
         Self {
             floor: 0,
             delivered_above: BTreeSet::new(),
-            undelivered: BTreeMap::new(),
-            waiting: BTreeSet::new(),
-            undelivered_cost: 0,
+            waiting: BTreeMap::new(),
+            waiting_bytes: 0,
             ready: VecDeque::new(),
-            ready_cost: 0,
+            ready_bytes: 0,
             max_message_bytes: MAX_FRAME_BYTES,
         }
     }
@@ -53,154 +38,75 @@ impl Incoming {
         !self.ready.is_empty()
     }
 
-    pub fn pop(&mut self) -> Option<Vec<u8>> {
-        let (message, cost_bytes) = self.ready.pop_front()?;
-        self.ready_cost -= cost_bytes;
+    pub fn pop(&mut self) -> Option<Bytes> {
+        let message = self.ready.pop_front()?;
+        self.ready_bytes -= cost(&message);
         Some(message)
     }
 
-    /// False if there is no room for a new message. Unacknowledged, it will come again.
-    pub fn handle_fragment(
-        &mut self,
-        traffic: Traffic,
-        header: Header,
-        place: Place,
-        bytes: &[u8],
-    ) -> Result<bool, Fault> {
-        self.check(header)?;
-        if self.is_delivered(header.id) {
-            return Ok(true);
-        }
-        if !self.undelivered.contains_key(&header.id) {
-            if !self.has_room(traffic, header.id) {
-                return Ok(false);
-            }
-            let assembly = Assembly::new(header, traffic.cost(header.length as usize));
-            self.undelivered_cost += assembly.cost_bytes;
-            self.undelivered.insert(header.id, assembly);
-        }
-        let assembly = self.undelivered.get_mut(&header.id).expect("it was added");
-        assembly.add(traffic, header, place, bytes)?;
-        if assembly.unfinished_blocks == 0 {
-            self.waiting.insert((header.after, header.id));
-            if self.is_delivered(header.after) {
-                self.deliver_those_after(header.after);
-            }
-        }
-        Ok(true)
+    /// What cannot be delivered or forgotten until some other message arrives.
+    pub fn held_bytes(&self) -> usize {
+        self.waiting_bytes + self.delivered_above.len() * LEAST_COST_BYTES
     }
 
-    /// The sender gives a message whole only when it is the oldest that may be missing.
-    pub fn handle_whole(&mut self, header: Header, bytes: Vec<u8>) -> Result<(), Fault> {
-        self.check(header)?;
-        if self.is_delivered(header.id) {
-            return Ok(());
+    /// More than an honest sender has under way: its two allowances, which hold five messages of any
+    /// length, and QUIC's receive window.
+    pub fn most_held_bytes(&self, traffic: Traffic) -> usize {
+        3 * traffic.queue_bytes() + 5 * self.max_message_bytes
+    }
+
+    /// Whether to read on, with `partial_bytes` held of messages that are not whole yet.
+    pub fn has_room(&self, traffic: Traffic, partial_bytes: usize) -> bool {
+        self.ready_bytes < traffic.queue_bytes()
+            && self.held_bytes() + partial_bytes < self.most_held_bytes(traffic)
+    }
+
+    pub fn handle_message(&mut self, header: Header, message: Bytes) -> Result<(), Fault> {
+        if message.len() > self.max_message_bytes {
+            return Err(Fault::TooLong);
         }
-        if header.id != self.floor + 1 {
-            return Err(Fault::Malformed);
+        let after = match header.back {
+            0 => 0,
+            back => header.number.checked_sub(back).ok_or(Fault::Malformed)?,
+        };
+        if self.is_delivered(after) {
+            self.deliver(header.number, message);
+        } else if !self.waiting.contains_key(&(after, header.number)) {
+            self.waiting_bytes += cost(&message);
+            self.waiting.insert((after, header.number), message);
         }
-        if let Some(begun) = self.undelivered.remove(&header.id) {
-            self.undelivered_cost -= begun.cost_bytes;
-        }
-        self.deliver(header.id, bytes, 0);
-        self.deliver_those_after(header.id);
         Ok(())
     }
 
-    fn check(&self, header: Header) -> Result<(), Fault> {
-        if header.length as usize > self.max_message_bytes {
-            return Err(Fault::TooLong);
-        }
-        (header.after < header.id && header.id < u32::MAX)
-            .then_some(())
-            .ok_or(Fault::Malformed)
+    fn is_delivered(&self, number: u64) -> bool {
+        number <= self.floor || self.delivered_above.contains(&number)
     }
 
-    /// An honest sender's queue holds less than twice `queue_bytes`.
-    fn has_room(&self, traffic: Traffic, id: u32) -> bool {
-        let most_bytes = 2 * traffic.queue_bytes();
-        let ahead = (id - self.floor - 1) as usize;
-        let within_queue =
-            self.undelivered_cost < most_bytes && ahead < most_bytes / traffic.cost(0);
-        self.ready_cost < traffic.queue_bytes() && (ahead == 0 || within_queue)
-    }
-
-    fn is_delivered(&self, id: u32) -> bool {
-        id <= self.floor || self.delivered_above.contains(&id)
-    }
-
-    fn deliver_those_after(&mut self, first: u32) {
-        let mut delivered = vec![first];
-        while let Some(after) = delivered.pop() {
-            while let Some(&(_, id)) = self.waiting.range((after, 0)..(after + 1, 0)).next() {
-                self.waiting.remove(&(after, id));
-                let mut whole = self.undelivered.remove(&id).expect("it waits");
-                self.undelivered_cost -= whole.cost_bytes;
-                whole.bytes.truncate(whole.header.length as usize);
-                self.deliver(id, whole.bytes, whole.cost_bytes);
-                delivered.push(id);
+    /// Then delivers those that waited for it.
+    fn deliver(&mut self, number: u64, message: Bytes) {
+        let (mut next, mut freed) = (Some((number, message)), Vec::new());
+        while let Some((number, message)) = next.take().or_else(|| freed.pop()) {
+            if self.is_delivered(number) {
+                continue;
             }
-        }
-    }
-
-    fn deliver(&mut self, id: u32, message: Vec<u8>, cost_bytes: usize) {
-        self.ready_cost += cost_bytes;
-        self.ready.push_back((message, cost_bytes));
-        self.delivered_above.insert(id);
-        while self.delivered_above.remove(&(self.floor + 1)) {
-            self.floor += 1;
+            self.ready_bytes += cost(&message);
+            self.ready.push_back(message);
+            match number == self.floor + 1 {
+                true => self.floor = number,
+                false => drop(self.delivered_above.insert(number)),
+            }
+            while self.delivered_above.remove(&(self.floor + 1)) {
+                self.floor += 1;
+            }
+            let followers = (number, 0)..=(number, u64::MAX);
+            for ((_, follower), message) in self.waiting.extract_if(followers, |_, _| true) {
+                self.waiting_bytes -= cost(&message);
+                freed.push((follower, message));
+            }
         }
     }
 }
 
-impl Assembly {
-    fn new(header: Header, cost_bytes: usize) -> Self {
-        let layout = Layout::of(header.length as usize);
-        Self {
-            header,
-            cost_bytes,
-            bytes: vec![0; layout.padded_bytes()],
-            blocks: vec![Block::default(); layout.blocks()],
-            unfinished_blocks: layout.blocks(),
-        }
-    }
-
-    fn add(
-        &mut self,
-        traffic: Traffic,
-        header: Header,
-        place: Place,
-        bytes: &[u8],
-    ) -> Result<(), Fault> {
-        let (layout, index) = (Layout::of(header.length as usize), usize::from(place.index));
-        let block = self.blocks.get_mut(usize::from(place.block));
-        let Some(block) = block.filter(|_| header == self.header) else {
-            return Err(Fault::Malformed);
-        };
-        let data = layout.data(place.block);
-        // Decoding is costly, and an agent has no call to ask it of a relay.
-        let parity = match traffic {
-            Traffic::Agent => 0,
-            Traffic::Relay => layout.parity(place.block),
-        };
-        if bytes.len() != layout.fragment_bytes || index >= data + parity {
-            return Err(Fault::Malformed);
-        }
-        if block.held.count_ones() as usize == data || block.held >> index & 1 == 1 {
-            return Ok(());
-        }
-        block.held |= 1 << index;
-        match index.checked_sub(data) {
-            Some(parity) => block.parity.push((parity, bytes.to_vec())),
-            None => self.bytes[layout.range(place.block, index)].copy_from_slice(bytes),
-        }
-        if block.held.count_ones() as usize == data {
-            self.unfinished_blocks -= 1;
-            let parity = std::mem::take(&mut block.parity);
-            if !parity.is_empty() {
-                layout.restore(place.block, &mut self.bytes, block.held, &parity);
-            }
-        }
-        Ok(())
-    }
+fn cost(message: &Bytes) -> usize {
+    message.len().max(LEAST_COST_BYTES)
 }

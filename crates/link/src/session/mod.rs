@@ -1,174 +1,115 @@
 //! One link's protocol, with no I/O and no clock.
 //!
-//! Whole messages arrive once each, by either of two paths. The stream (TLS over TCP) is always there,
-//! and carries them until a ping by datagram is answered, and again if datagrams stop arriving.
-//! Nothing here looks inside a message, so packets depend only on messages' lengths and times, and on
-//! the network.
+//! Whole messages arrive once each, by either of two paths. TLS over TCP is always there. It carries
+//! them until a QUIC connection is made, and again whenever it does better than that. Nothing here
+//! looks inside a message, so packets depend only on messages' lengths and times, and on the network.
 //!
-//! After any `handle_*` or `push`, call `poll_datagrams`, take what the stream is owed from
-//! `poll_stream`, and call `poll_datagrams` again by `next_wake`.
+//! After `begin`, `push` or any `handle_*`, call `poll`, take what TCP is owed from `poll_tcp`, and
+//! call `poll` again by `next_wake`. End with `close`.
 
-mod flight;
+mod assembly;
+mod attempts;
+mod frame;
+mod health;
 mod incoming;
-mod layout;
+mod kinds;
 mod outgoing;
-mod packet;
-mod stream;
+mod parity;
+mod port;
+mod quic;
+mod reader;
+mod uplink;
 mod window;
+mod writer;
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lantern_protocol::PublicKey;
 
-use flight::{Fate, Flight, RoundTrip, Sent};
+pub use assembly::Assembly;
+pub use attempts::Side;
+use attempts::{Attempts, Context};
+pub use frame::{Header, MOST_HEADER_BYTES, TcpFrame, encode};
+use health::{Health, Limits, Sight, Verdict};
 use incoming::Incoming;
+pub use kinds::{Fault, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Order, Stats, Traffic};
+use outgoing::Outgoing;
 pub use outgoing::Room;
-use outgoing::{FragmentId, Outgoing};
-use packet::{Arrivals, Frame, Keys};
-pub use packet::{Datagrams, LinkId, MAX_DATAGRAM_BYTES, SECRET_BYTES, Side};
-pub use stream::{STREAM_HEADER_BYTES, StreamFrame};
-use window::Window;
+pub use parity::Part;
+use port::Kind;
+pub use port::{Arrival, LinkId, Port, Route};
+pub use quic::Outlet;
+use quic::{Quic, Stage};
+pub use uplink::Uplink;
 
-/// Above the longest directory, and the longest message of a round or of Raft.
-pub const MAX_FRAME_BYTES: usize = 20 << 20;
-/// Within a burst, so that the window opens before it ends.
-const PACKETS_PER_ACK: u32 = 16;
-/// Unanswered probes after which the stream is tried. A peer that has restarted resets it.
-const PROBES_BEFORE_KNOCK: u32 = 2;
-/// Datagrams are taken for blocked after this many probes and this much silence, if the stream works.
-const BLOCKED_PROBES: u32 = 5;
-const BLOCKED_AFTER: Duration = Duration::from_secs(1);
-/// Probes slow down to these, while datagrams are in use and while they are not.
-const SLOWEST_PROBE: Duration = Duration::from_millis(400);
-const SLOWEST_PING: Duration = Duration::from_secs(5);
-/// Unanswered pings that are remembered.
-const KEPT_PINGS: usize = 8;
-/// A link ends well before a packet or message number could repeat, and is dialled again.
-const LAST_NUMBER: u32 = u32::MAX - (1 << 24);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Order {
-    /// Delivered as soon as it is whole.
-    Any,
-    /// Delivered after the earlier messages of this sequence, and waits for no others.
-    Within(u32),
-}
-
-/// What a link carries. Both ends must say the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Traffic {
-    /// An agent's uplink may be thin, and its messages make one trip, so they get no parity.
-    #[default]
-    Agent,
-    Relay,
-}
-
-/// Why a link must end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Fault {
-    #[error("the peer broke the link's protocol")]
-    Malformed,
-    #[error("the frame is too long")]
-    TooLong,
-    #[error("the link has used up its numbers")]
-    Exhausted,
-    #[error("a newer link with the same key has replaced this one")]
-    Displaced,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stats {
-    /// Smoothed. `None` until the peer has answered something.
-    pub round_trip: Option<Duration>,
-    /// With packets' headers, parity and repeats.
-    pub sent_bytes: u64,
-    /// Messages that the peer is not known to have.
-    pub queued_bytes: usize,
-    pub lost_packets: u64,
-    pub over_udp: bool,
-}
+/// How often a link with bulk to send looks whether its turn has come.
+const TURN_PERIOD: Duration = Duration::from_millis(20);
 
 pub struct Session {
-    pub traffic: Traffic,
-    keys: Keys,
+    traffic: Traffic,
     outgoing: Outgoing,
     incoming: Incoming,
-    flight: Flight,
-    window: Window,
-    arrivals: Arrivals,
-    last_number: u32,
-    unacked: u32,
-    over_udp: bool,
-    owes_ack: bool,
-    /// Probes since a packet last arrived, and when the first went.
-    probes: u32,
-    /// The newest packet when the last probe went.
-    last_probe: u32,
-    silent_since: Option<Instant>,
-    knock: Knock,
+    health: Health,
+    attempts: Attempts,
+    quic: Option<Box<Quic>>,
+    has_begun: bool,
     owes_answer: bool,
-    lost_packets: u64,
+    /// Tickets and abandonments.
+    owed: VecDeque<TcpFrame>,
     fault: Option<Fault>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Knock {
-    Idle,
-    Owed,
-    Sent(Instant),
-}
-
-impl Traffic {
-    fn queue_bytes(self) -> usize {
-        match self {
-            Self::Agent => 1 << 20,
-            Self::Relay => 8 << 20,
-        }
-    }
-
-    /// What a message counts for. The least bounds their number, and the most lets one of any length
-    /// through a link that keeps up.
-    fn cost(self, length: usize) -> usize {
-        length.clamp(256, self.queue_bytes() / 4)
-    }
-}
-
 impl Session {
-    pub fn new(secret: &[u8; SECRET_BYTES], side: Side, now: Instant) -> Self {
+    /// `peer` is the key that the other end proved over TCP.
+    pub fn new(now: Instant, id: LinkId, peer: PublicKey, side: Side, uplink: &Uplink) -> Self {
+        let limits = match side {
+            Side::Dialler(_) => Limits::AGENT,
+            Side::Acceptor => Limits::RELAY,
+        };
         Self {
-            traffic: Traffic::default(),
-            keys: Keys::new(secret, side),
-            outgoing: Outgoing::default(),
+            traffic: Traffic::Agent,
+            outgoing: Outgoing::new(uplink.claim()),
             incoming: Incoming::default(),
-            flight: Flight::default(),
-            window: Window::new(now),
-            arrivals: Arrivals::default(),
-            last_number: 0,
-            unacked: 0,
-            over_udp: false,
-            owes_ack: false,
-            probes: 0,
-            last_probe: 0,
-            silent_since: None,
-            knock: Knock::Owed,
+            health: Health::new(now, limits),
+            attempts: Attempts::new((id, peer), side),
+            quic: None,
+            has_begun: false,
             owes_answer: false,
-            lost_packets: 0,
+            owed: VecDeque::new(),
             fault: None,
         }
     }
 
-    pub fn id(&self) -> LinkId {
-        self.keys.id
+    /// Only before `begin`.
+    pub fn carry(&mut self, now: Instant, traffic: Traffic) {
+        self.traffic = traffic;
+        if traffic == Traffic::Relay {
+            self.health.limits = Limits::RELAY;
+            self.outgoing.claim.move_to(&Uplink::new(now));
+        }
+    }
+
+    /// Until the link's user has set its limits and begun to read, there is no QUIC and no timer.
+    /// True the first time.
+    pub fn begin(&mut self, now: Instant, has_port: bool) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_begun, true);
+        if is_first && has_port {
+            self.attempts.begin(now);
+        }
+        is_first
     }
 
     /// Leaves `sent_bytes` to whoever sends them.
     pub fn stats(&self) -> Stats {
+        let sight = self.sight();
         Stats {
-            round_trip: self.flight.round_trip.measured(),
+            round_trip: sight.map(|it| it.round_trip).or(self.health.tcp_round_trip),
             sent_bytes: 0,
             queued_bytes: self.outgoing.queued_bytes(),
-            lost_packets: self.lost_packets,
-            over_udp: self.over_udp,
+            lost_packets: sight.map_or(0, |it| it.tally.lost),
+            over_udp: sight.is_some(),
         }
     }
 
@@ -177,12 +118,9 @@ impl Session {
     }
 
     /// False if there is no room, or the message is too long for any link.
-    pub fn push(&mut self, room: Room, order: Order, message: Bytes) -> bool {
-        if self.outgoing.newest_id() >= LAST_NUMBER {
-            self.fault = Some(Fault::Exhausted);
-        }
+    pub fn push(&mut self, now: Instant, room: Room, order: Order, message: Bytes) -> bool {
         let allowed = self.fault.is_none() && message.len() <= MAX_FRAME_BYTES;
-        allowed && self.outgoing.push(self.traffic, room, order, message)
+        allowed && (self.outgoing).push(now, self.traffic, (room, order), message)
     }
 
     pub fn has_backlog_room(&self) -> bool {
@@ -194,247 +132,185 @@ impl Session {
         self.incoming.has_ready() || self.fault.is_some()
     }
 
-    pub fn poll_message(&mut self) -> Result<Option<Vec<u8>>, Fault> {
-        self.fault.map_or_else(|| Ok(self.incoming.pop()), Err)
+    /// Whether messages were left with QUIC for want of room, so that `poll` should follow a read.
+    pub fn has_unread(&self) -> bool {
+        self.quic.as_ref().is_some_and(|quic| quic.has_unread())
     }
 
-    /// True if it is the peer's newest, so that answers should go where it came from.
-    pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> bool {
-        let opened = self.keys.open(datagram);
-        let Some((number, plain)) = opened.filter(|(number, _)| self.arrivals.is_new(*number))
-        else {
-            return false;
-        };
-        let newest = number > self.arrivals.newest;
-        let frame = Frame::parse(plain).ok_or(Fault::Malformed);
-        match frame.and_then(|frame| self.handle_frame(now, frame)) {
-            Ok(true) => self.arrivals.insert(number),
-            Ok(false) => {}
-            Err(fault) => self.fault = Some(fault),
-        }
-        newest
+    pub fn poll_message(&mut self) -> Result<Option<Bytes>, Fault> {
+        let message = self.incoming.pop();
+        (self.fault.filter(|_| message.is_none())).map_or(Ok(message), Err)
     }
 
-    /// False if the frame was not taken.
-    fn handle_frame(&mut self, now: Instant, frame: Frame<'_>) -> Result<bool, Fault> {
-        match frame {
-            Frame::Fragment {
-                header,
-                place,
-                ack_now,
-                bytes,
-            } => {
-                self.unacked = self.unacked.saturating_add(1);
-                self.owes_ack |= ack_now || self.unacked >= PACKETS_PER_ACK;
-                return (self.incoming).handle_fragment(self.traffic, header, place, bytes);
+    /// Has TCP checked, so that the link ends if the peer has forgotten it.
+    pub fn knock(&mut self, now: Instant) {
+        self.health.knock(now);
+    }
+
+    pub fn handle_datagram(&mut self, now: Instant, port: &mut Port, Arrival(kind): Arrival) {
+        match (kind, &mut self.quic) {
+            (Kind::Packet(event), Some(quic)) => quic.handle_packet(event),
+            (Kind::Packet(_), None) => {}
+            (Kind::Handshake(incoming), _) => {
+                let link = context(self.traffic, &self.outgoing, &self.health);
+                self.quic = self
+                    .attempts
+                    .accept(now, port, incoming, link)
+                    .map(Box::new);
             }
-            Frame::Ping => self.owes_ack = true,
-            Frame::Ack(arrivals) => {
-                self.silent_since = None;
-                let (outgoing, window) = (&mut self.outgoing, &mut self.window);
-                let report = reporter(now, outgoing, window, &mut self.lost_packets);
-                if self.flight.handle_ack(now, arrivals, report) {
-                    (self.probes, self.over_udp) = (0, true);
+        }
+    }
+
+    /// Give it frames only while it has no message to be read.
+    pub fn handle_tcp(&mut self, now: Instant, port: Option<&mut Port>, frame: TcpFrame) {
+        self.health.handle_heard(now);
+        match (frame, port) {
+            (TcpFrame::Knock, _) => self.owes_answer = true,
+            (TcpFrame::Answer, _) => self.health.handle_answer(now),
+            (TcpFrame::Displaced, _) => self.fault = Some(Fault::Displaced),
+            (TcpFrame::Message(header, bytes), _) => {
+                let outcome = self.incoming.handle_message(header, bytes);
+                let most_bytes = 2 * self.incoming.most_held_bytes(self.traffic);
+                let excess = (self.incoming.held_bytes() > most_bytes).then_some(Fault::Malformed);
+                self.fault = self.fault.or(outcome.err()).or(excess);
+            }
+            (TcpFrame::Ticket(ticket), Some(port)) if self.attempts.side != Side::Acceptor => {
+                if self.quic.is_some() {
+                    self.drop_quic(now, port);
                 }
+                (self.attempts).handle_ticket(now, ticket, &self.outgoing.claim.uplink);
             }
-        }
-        Ok(true)
-    }
-
-    pub fn handle_stream(&mut self, now: Instant, frame: StreamFrame) {
-        match frame {
-            StreamFrame::Knock => self.owes_answer = true,
-            StreamFrame::Answer => self.handle_answer(now),
-            StreamFrame::Displaced => self.fault = Some(Fault::Displaced),
-            StreamFrame::Message(header, bytes) => {
-                let outcome = self.incoming.handle_whole(header, bytes.into());
-                self.fault = self.fault.or(outcome.err());
-            }
+            (TcpFrame::Abandon, Some(port)) => self.drop_quic(now, port),
+            (TcpFrame::Ticket(_) | TcpFrame::Abandon, _) => {}
         }
     }
 
-    fn handle_answer(&mut self, now: Instant) {
-        let Knock::Sent(knocked_at) = self.knock else {
-            return;
-        };
-        self.knock = Knock::Idle;
-        let blocked_after = BLOCKED_AFTER.max(2 * self.flight.round_trip.probe_wait());
-        // A knock that was itself held up shows only that the peer or the whole path was away.
-        let blocked =
-            |since| knocked_at >= since + blocked_after && now - knocked_at < blocked_after;
-        if !self.over_udp {
-            self.flight.round_trip.add(now, now - knocked_at);
-        } else if self.probes >= BLOCKED_PROBES && self.silent_since.is_some_and(blocked) {
-            self.over_udp = false;
-            self.forget_flight(0);
-        }
-    }
-
-    /// Has the stream checked, and kept open through a NAT. False if the last knock is unanswered.
-    pub fn knock(&mut self) -> bool {
-        let answered = self.knock == Knock::Idle;
-        if answered {
-            self.knock = Knock::Owed;
-        }
-        answered
-    }
-
-    pub fn owes_stream(&self) -> bool {
+    pub fn owes_tcp(&mut self) -> bool {
         self.owes_answer
-            || self.knock == Knock::Owed
-            || !(self.over_udp || self.outgoing.is_empty())
+            || self.health.owes_knock()
+            || !self.owed.is_empty()
+            || (self.carrier().is_none() && self.outgoing.may_take_oldest())
     }
 
-    /// The next frame for the stream, which must deliver it or end the link.
-    pub fn poll_stream(&mut self, now: Instant) -> Option<StreamFrame> {
+    /// The next frame for TCP, which must deliver it or end the link.
+    pub fn poll_tcp(&mut self, now: Instant) -> Option<TcpFrame> {
         if std::mem::take(&mut self.owes_answer) {
-            return Some(StreamFrame::Answer);
+            return Some(TcpFrame::Answer);
         }
-        if self.knock == Knock::Owed {
-            self.knock = Knock::Sent(now);
-            return Some(StreamFrame::Knock);
+        if self.health.take_knock() {
+            return Some(TcpFrame::Knock);
         }
-        let (header, bytes) = (!self.over_udp).then(|| self.outgoing.take_whole())??;
-        Some(StreamFrame::Message(header, bytes))
+        if !self.owed.is_empty() || self.carrier().is_some() {
+            return self.owed.pop_front();
+        }
+        let (header, bytes) = self.outgoing.take_oldest(now)?;
+        Some(TcpFrame::Message(header, bytes))
     }
 
-    pub fn poll_datagrams(&mut self, now: Instant, out: &mut Datagrams) {
-        if self.last_number >= LAST_NUMBER {
-            self.fault = Some(Fault::Exhausted);
-        }
-        if self.fault.is_some() {
+    /// Takes in what has arrived, runs the timers, and gives `outlet` the datagrams that are due.
+    pub fn poll(&mut self, now: Instant, mut port: Option<&mut Port>, outlet: Outlet<'_>) {
+        if !self.has_begun || self.fault.is_some() {
             return;
         }
-        if std::mem::take(&mut self.owes_ack) {
-            self.unacked = 0;
-            self.last_number += 1;
-            (self.keys).seal(self.last_number, &Frame::Ack(self.arrivals), out);
+        self.outgoing.claim.refund_rested(now);
+        if let Some(port) = port.as_deref_mut() {
+            self.poll_attempts(now, port);
         }
-        let probe_due = self.probe_at().map_or(!self.over_udp, |at| at <= now);
-        if probe_due {
-            let (outgoing, window) = (&mut self.outgoing, &mut self.window);
-            let report = reporter(now, outgoing, window, &mut self.lost_packets);
-            self.flight.give_up_overtaken(report);
+        self.receive(now);
+        self.health.handle_sight(now, self.sight());
+        let verdict = self.health.poll(now);
+        if verdict == Some(Verdict::Dead) {
+            self.fault = self.fault.or(Some(Fault::Silent));
         }
-        let before = self.last_number;
-        self.send_burst(now, out);
-        if probe_due && self.last_number == before {
-            self.probe(now, out);
-        } else if probe_due {
-            self.count_probe(now);
-        }
-    }
-
-    pub fn next_wake(&self) -> Option<Instant> {
-        let paced = self.may_send().then(|| self.window.next_burst());
-        let wake = self.probe_at().into_iter().chain(paced).min();
-        wake.filter(|_| self.fault.is_none())
-    }
-
-    fn may_send(&self) -> bool {
-        self.over_udp && self.outgoing.has_sendable() && self.flight.bytes() < self.window.bytes()
-    }
-
-    fn send_burst(&mut self, now: Instant, out: &mut Datagrams) {
-        let with_parity = self.traffic == Traffic::Relay && self.window.parity_helps(now);
-        let mut more = self.may_send() && self.window.may_burst(now, &self.flight.round_trip);
-        while more && let Some(id) = self.outgoing.take_fragment(with_parity) {
-            let last_chance = self.flight.bytes() + MAX_DATAGRAM_BYTES >= self.window.bytes();
-            let ack_now = last_chance || !self.outgoing.has_sendable();
-            self.send(now, Some(id), ack_now, out);
-            more = self.may_send() && self.window.may_burst(now, &self.flight.round_trip);
-        }
-    }
-
-    /// The first probe repeats the newest fragment that matters, which mends a lost tail at once.
-    /// Later ones are pings, which even a peer with no room acknowledges.
-    fn probe(&mut self, now: Instant, out: &mut Datagrams) {
-        if self.over_udp && self.flight.bytes() == 0 {
+        let (Some(quic), Some(port), None) = (&mut self.quic, port, self.fault) else {
             return;
-        }
-        let needed = (self.flight.packets().filter_map(|sent| sent.fragment))
-            .rfind(|id| self.outgoing.fragment(*id).is_some());
-        self.send(now, needed.filter(|_| self.probes < 2), true, out);
-        self.count_probe(now);
-        if !self.over_udp {
-            self.forget_flight(KEPT_PINGS);
-        }
-    }
-
-    fn count_probe(&mut self, now: Instant) {
-        self.probes = self.probes.saturating_add(1);
-        self.last_probe = self.last_number;
-        self.silent_since.get_or_insert(now);
-        if self.over_udp && self.probes >= PROBES_BEFORE_KNOCK {
-            self.knock();
-        }
-    }
-
-    /// Counted from the oldest packet that asked for an answer since the last probe, so that a trickle
-    /// of new messages cannot put it off.
-    fn probe_at(&self) -> Option<Instant> {
-        let wait = self.flight.round_trip.probe_wait();
-        let slowest = if self.over_udp {
-            SLOWEST_PROBE
+        };
+        if verdict == Some(Verdict::PreferTcp) || quic.stage == Stage::Failed {
+            self.drop_quic(now, port);
+            self.owe(TcpFrame::Abandon);
         } else {
-            SLOWEST_PING
-        };
-        let wait = (wait * (1 << self.probes.min(8))).min(slowest.max(2 * wait));
-        let mut asked = self.flight.packets().filter(|sent| sent.ack_now);
-        let first = asked.find(|sent| sent.number >= self.last_probe);
-        Some(first.or(self.flight.packets().next_back())?.at + wait)
+            if verdict == Some(Verdict::Ping) {
+                quic.ping();
+            }
+            quic.send(now, port, (&mut self.outgoing, self.traffic), outlet);
+        }
+        self.health.handle_sight(now, self.sight());
     }
 
-    fn forget_flight(&mut self, keep: usize) {
-        self.flight.forget_old(keep, |sent| {
-            (sent.fragment).inspect(|id| self.outgoing.handle_lost(*id));
-        });
+    /// `now` is that of the last `poll`.
+    pub fn next_wake(&mut self, now: Instant) -> Option<Instant> {
+        let wakes = [
+            Some(self.health.next_wake()),
+            self.attempts.next_wake(),
+            self.quic.as_mut().and_then(|quic| quic.next_wake()),
+            self.outgoing.awaits_turn().then(|| now + TURN_PERIOD),
+        ];
+        (wakes.into_iter().flatten().min()).filter(|_| self.has_begun && self.fault.is_none())
     }
 
-    /// Sends a fragment, or a ping.
-    fn send(&mut self, now: Instant, id: Option<FragmentId>, ack_now: bool, out: &mut Datagrams) {
-        self.last_number += 1;
-        let fragment = id.and_then(|id| Some((id.place, self.outgoing.fragment(id)?)));
-        let frame = match &fragment {
-            Some((place, (header, bytes))) => Frame::Fragment {
-                header: *header,
-                place: *place,
-                ack_now,
-                bytes,
-            },
-            None => Frame::Ping,
-        };
-        let bytes = self.keys.seal(self.last_number, &frame, out);
-        self.window.handle_sent(now, bytes, &self.flight.round_trip);
-        self.flight.add(Sent {
-            number: self.last_number,
-            at: now,
-            bytes,
-            fragment: id,
-            ack_now,
-            crowded: 2 * (self.flight.bytes() + bytes) >= self.window.bytes(),
-        });
+    pub fn close(mut self, now: Instant, port: &mut Port, displaced: bool, outlet: Outlet<'_>) {
+        self.attempts.withdraw(port);
+        if let Some(quic) = self.quic {
+            quic.close(now, port, displaced, outlet);
+        }
+    }
+
+    fn poll_attempts(&mut self, now: Instant, port: &mut Port) {
+        if let Some(ticket) = self.attempts.poll_ticket(now, port) {
+            self.owe(TcpFrame::Ticket(ticket));
+        }
+        let link = context(self.traffic, &self.outgoing, &self.health);
+        if let Some(quic) = self.attempts.poll_dial(now, port, link) {
+            self.quic = Some(quic.into());
+        }
+    }
+
+    /// Each supersedes the last of its kind, so a peer that reads nothing cannot pile them up.
+    fn owe(&mut self, frame: TcpFrame) {
+        let kind = std::mem::discriminant(&frame);
+        self.owed.retain(|it| std::mem::discriminant(it) != kind);
+        self.owed.push_back(frame);
+    }
+
+    fn receive(&mut self, now: Instant) {
+        let Some(quic) = &mut self.quic else { return };
+        match quic.receive(now, (&mut self.incoming, &mut self.outgoing), self.traffic) {
+            Ok(true) => self.health.handle_heard(now),
+            Ok(false) => {}
+            Err(fault) => self.fault = self.fault.or(Some(fault)),
+        }
+    }
+
+    fn drop_quic(&mut self, now: Instant, port: &mut Port) {
+        self.receive(now);
+        let began = self.quic.as_ref().map(|quic| quic.began);
+        if let Some(quic) = self.quic.take() {
+            self.fault = self.fault.or(quic.abandon(port, &mut self.incoming).err());
+        }
+        self.outgoing.recall();
+        self.attempts.handle_failure(now, port, began);
+    }
+
+    fn carrier(&self) -> Option<&Quic> {
+        self.quic
+            .as_deref()
+            .filter(|it| it.stage == Stage::Carrying)
+    }
+
+    fn sight(&self) -> Option<Sight> {
+        self.carrier().map(|quic| Sight {
+            round_trip: quic.round_trip(),
+            tally: quic.tally(),
+            oldest_flying: quic.oldest_flying(),
+        })
     }
 }
 
-/// Tells the queue and the window of each packet's fate.
-fn reporter(
-    now: Instant,
-    outgoing: &mut Outgoing,
-    window: &mut Window,
-    lost_packets: &mut u64,
-) -> impl FnMut(&Sent, Fate, &RoundTrip) {
-    move |sent, fate, round_trip| {
-        // Pings are lost in runs, to an outage or a firewall, which is no measure of congestion.
-        let Some(id) = sent.fragment else { return };
-        window.handle_fate(now, sent, fate, round_trip);
-        match fate {
-            Fate::Arrived => outgoing.handle_acked(id),
-            Fate::Lost => {
-                *lost_packets += 1;
-                outgoing.handle_lost(id);
-            }
-        }
+fn context<'a>(traffic: Traffic, outgoing: &'a Outgoing, health: &Health) -> Context<'a> {
+    Context {
+        traffic,
+        uplink: &outgoing.claim.uplink,
+        round_trip: health.tcp_round_trip,
     }
 }
 

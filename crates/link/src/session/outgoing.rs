@@ -1,16 +1,16 @@
-//! The messages that the peer does not have yet, and which fragment should go next.
+//! The messages that the peer does not have yet, and which should go next.
 //!
 //! A message keeps its room until all before it have arrived too. That bounds what an honest sender
 //! can make the receiver hold.
 
-use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::time::Instant;
 
 use bytes::Bytes;
 
-use super::layout::Layout;
-use super::packet::{Header, Place};
-use super::{Order, Traffic};
+use super::frame::Header;
+use super::kinds::{Order, Traffic};
+use super::uplink::{Claim, Pool};
 
 /// Shorter messages overtake longer ones at these lengths: a round's trips pass its forwards, and
 /// those pass a replica's catching up.
@@ -24,67 +24,88 @@ pub enum Room {
     Backlog,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FragmentId {
-    message: u32,
-    pub place: Place,
+/// The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    pub is_bulk: bool,
+    pub class: u8,
 }
 
-#[derive(Default)]
 pub struct Outgoing {
-    /// The first is never finished.
+    /// The first has not arrived.
     queue: VecDeque<Message>,
     /// How many messages have left the queue.
-    retired: u32,
-    last_within: HashMap<u32, u32>,
-    /// Class, message and block, for each block with fragments to send.
-    sendable: BTreeSet<(u8, u32, u16)>,
+    retired: u64,
+    last_within: HashMap<u32, u64>,
+    /// Those that no path has been given.
+    unsent: BTreeSet<(Rank, u64)>,
     used_bytes: [usize; 2],
+    queued_bytes: usize,
+    /// What QUIC has been given and the peer has not acknowledged: of bursts, and of bulk.
+    flying_bytes: [usize; 2],
+    pub claim: Claim,
 }
 
-struct Message {
-    header: Header,
-    bytes: Bytes,
-    layout: Layout,
-    class: u8,
+pub struct Message {
+    pub header: Header,
+    pub bytes: Bytes,
+    pub rank: Rank,
     room: Room,
+    pool: Pool,
     cost_bytes: usize,
-    blocks: Vec<Block>,
-    unfinished_blocks: usize,
+    state: State,
 }
 
-/// Sets of fragments, a bit for each.
-#[derive(Clone, Default)]
-struct Block {
-    pending: u64,
-    flying: u64,
-    acked: u64,
-    parity: Vec<Vec<u8>>,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Unsent,
+    Flying,
+    Arrived,
 }
 
 impl Outgoing {
+    pub fn new(claim: Claim) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            retired: 0,
+            last_within: HashMap::new(),
+            unsent: BTreeSet::new(),
+            used_bytes: [0; 2],
+            queued_bytes: 0,
+            flying_bytes: [0; 2],
+            claim,
+        }
+    }
+
     pub fn queued_bytes(&self) -> usize {
-        self.queue.iter().map(|message| message.bytes.len()).sum()
+        self.queued_bytes
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+    pub fn flying_bytes(&self) -> [usize; 2] {
+        self.flying_bytes
     }
 
-    pub fn has_sendable(&self) -> bool {
-        !self.sendable.is_empty()
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Whether bulk waits for another link's turn to end.
+    pub fn awaits_turn(&self) -> bool {
+        self.flying_bytes[1] == 0 && self.unsent.last().is_some_and(|(rank, _)| rank.is_bulk)
     }
 
     pub fn has_backlog_room(&self, traffic: Traffic) -> bool {
-        self.used_bytes[Room::Backlog as usize] < traffic.queue_bytes() / 8
-    }
-
-    pub fn newest_id(&self) -> u32 {
-        self.retired + self.queue.len() as u32
+        self.used_bytes[Room::Backlog as usize] < traffic.backlog_bytes()
     }
 
     /// False if there is no room.
-    pub fn push(&mut self, traffic: Traffic, room: Room, order: Order, bytes: Bytes) -> bool {
+    pub fn push(
+        &mut self,
+        now: Instant,
+        traffic: Traffic,
+        (room, order): (Room, Order),
+        bytes: Bytes,
+    ) -> bool {
         let (used, cost_bytes) = (self.used_bytes[room as usize], traffic.cost(bytes.len()));
         let fits = match room {
             Room::Live => used + cost_bytes <= traffic.queue_bytes(),
@@ -94,153 +115,106 @@ impl Outgoing {
             return false;
         }
         self.used_bytes[room as usize] += cost_bytes;
-        let id = self.newest_id() + 1;
-        let after = match order {
-            Order::Any => 0,
-            Order::Within(sequence) => self.last_within.insert(sequence, id).unwrap_or(0),
+        self.queued_bytes += bytes.len();
+        let number = self.retired + self.queue.len() as u64 + 1;
+        let (pool, after) = match order {
+            Order::Any => (Pool::Unordered, None),
+            Order::Within(sequence) => (Pool::Ordered, self.last_within.insert(sequence, number)),
         };
-        let own_class = CLASS_BYTES.partition_point(|limit| *limit < bytes.len()) as u8;
-        let class = own_class.max(self.message(after).map_or(0, |earlier| earlier.class));
-        let (layout, length) = (Layout::of(bytes.len()), bytes.len() as u32);
-        let numbers = 0..layout.blocks() as u16;
-        (self.sendable).extend(numbers.clone().map(|block| (class, id, block)));
-        let unsent = |block| Block {
-            pending: first_bits(layout.data(block)),
-            ..Block::default()
+        let own_rank = Rank {
+            is_bulk: !self.claim.charge(now, pool, bytes.len()),
+            class: CLASS_BYTES.partition_point(|limit| *limit < bytes.len()) as u8,
         };
+        let earlier = after.and_then(|after| self.message(after));
+        let rank = earlier.map_or(own_rank, |earlier| own_rank.max(earlier.rank));
+        self.unsent.insert((rank, number));
+        let back = after.map_or(0, |after| number - after);
         self.queue.push_back(Message {
-            header: Header { id, after, length },
+            header: Header { number, back },
             bytes,
-            layout,
-            class,
+            rank,
             room,
+            pool,
             cost_bytes,
-            blocks: numbers.map(unsent).collect(),
-            unfinished_blocks: layout.blocks(),
+            state: State::Unsent,
         });
         true
     }
 
-    /// The oldest message, for a path that loses nothing.
-    pub fn take_whole(&mut self) -> Option<(Header, Bytes)> {
-        let message = self.queue.front_mut()?;
-        message.unfinished_blocks = 0;
-        for block in 0..message.blocks.len() as u16 {
-            (self.sendable).remove(&(message.class, message.header.id, block));
-        }
-        let whole = (message.header, message.bytes.clone());
-        self.retire();
-        Some(whole)
+    pub fn may_take_oldest(&mut self) -> bool {
+        (self.queue.front()).is_some_and(|it| !it.rank.is_bulk || self.claim.has_turn(true))
     }
 
-    /// Marks the most urgent fragment as flying. A block gets its parity, or none, when it begins.
-    pub fn take_fragment(&mut self, with_parity: bool) -> Option<FragmentId> {
-        let &(_, id, number) = self.sendable.first()?;
-        let message = &mut self.queue[(id - self.retired - 1) as usize];
-        let (layout, block) = (message.layout, &mut message.blocks[usize::from(number)]);
-        let data = layout.data(number);
-        if with_parity && block.pending == first_bits(data) && block.parity.is_empty() {
-            let fragments = (0..data).map(|index| padded(&message.bytes, layout, number, index));
-            block.parity = layout.encode(number, fragments);
-            block.pending = first_bits(data + block.parity.len());
+    /// The oldest message, for TCP, which delivers it or ends the link.
+    pub fn take_oldest(&mut self, now: Instant) -> Option<(Header, Bytes)> {
+        let message = self.may_take_oldest().then(|| &self.queue[0])?;
+        let (header, bytes, rank) = (message.header, message.bytes.clone(), message.rank);
+        self.unsent.remove(&(rank, header.number));
+        if rank.is_bulk {
+            self.claim.use_turn(bytes.len());
         }
-        let index = block.pending.trailing_zeros() as u8;
-        block.pending ^= 1 << index;
-        block.flying |= 1 << index;
-        if block.pending == 0 {
-            self.sendable.pop_first();
-        }
-        let block = number;
-        Some(FragmentId {
-            message: id,
-            place: Place { block, index },
-        })
+        self.handle_arrived(now, header.number);
+        Some((header, bytes))
     }
 
-    /// `None` once the peer has no more need of it.
-    pub fn fragment(&self, id: FragmentId) -> Option<(Header, Cow<'_, [u8]>)> {
-        let (message, Place { block, index }) = (self.message(id.message)?, id.place);
-        let (state, data) = (
-            &message.blocks[usize::from(block)],
-            message.layout.data(block),
-        );
-        if state.acked.count_ones() as usize >= data {
+    /// Gives `open` the chance to open a stream, if a message may go now. Bulk goes only in this link's
+    /// turn, and so little at once that it cannot use up the peer's receive window.
+    pub fn take_next<T>(
+        &mut self,
+        traffic: Traffic,
+        open: impl FnOnce() -> Option<T>,
+    ) -> Option<(T, &Message)> {
+        let &(rank, number) = self.unsent.first()?;
+        let (at, flying) = (self.position(number)?, self.flying_bytes[1]);
+        let is_crowded = flying >= traffic.backlog_bytes() && rank.class > 0;
+        if rank.is_bulk && (is_crowded || !self.claim.has_turn(flying == 0)) {
             return None;
         }
-        let bytes = match usize::from(index).checked_sub(data) {
-            Some(parity) => state.parity[parity].as_slice().into(),
-            None => padded(&message.bytes, message.layout, block, index.into()),
-        };
-        Some((message.header, bytes))
+        let (stream, length) = (open()?, self.queue[at].bytes.len());
+        if rank.is_bulk {
+            self.claim.use_turn(length);
+        }
+        self.unsent.pop_first();
+        self.flying_bytes[usize::from(rank.is_bulk)] += length.max(1);
+        self.queue[at].state = State::Flying;
+        Some((stream, &self.queue[at]))
     }
 
-    pub fn handle_acked(&mut self, id: FragmentId) {
-        self.settle(id, |block, bit| block.acked |= bit);
-        self.retire();
-    }
-
-    pub fn handle_lost(&mut self, id: FragmentId) {
-        self.settle(id, |_, _| {});
-    }
-
-    /// Queues as many fragments as the block still lacks, counting those in flight as arriving.
-    fn settle(&mut self, id: FragmentId, note: impl FnOnce(&mut Block, u64)) {
-        let position = id.message.checked_sub(self.retired + 1);
-        let Some(message) = position.and_then(|at| self.queue.get_mut(at as usize)) else {
+    pub fn handle_arrived(&mut self, now: Instant, number: u64) {
+        let Some(at) = self.position(number) else {
             return;
         };
-        let data = message.layout.data(id.place.block) as u32;
-        let block = &mut message.blocks[usize::from(id.place.block)];
-        if block.acked.count_ones() >= data {
-            return;
+        let message = &mut self.queue[at];
+        if std::mem::replace(&mut message.state, State::Arrived) == State::Flying {
+            self.flying_bytes[usize::from(message.rank.is_bulk)] -= message.bytes.len().max(1);
         }
-        let was_sendable = block.pending != 0;
-        block.flying &= !(1 << id.place.index);
-        note(block, 1 << id.place.index);
-        block.pending &= !block.acked;
-        if block.acked.count_ones() >= data {
-            *block = Block {
-                acked: block.acked,
-                ..Block::default()
-            };
-            message.unfinished_blocks -= 1;
+        let has_more = self.unsent.last().is_some_and(|(rank, _)| rank.is_bulk);
+        if message.rank.is_bulk && self.flying_bytes[1] == 0 && !has_more {
+            self.claim.end_turn();
         }
-        let expected = |block: &Block| block.acked | block.flying | block.pending;
-        while expected(block).count_ones() < data {
-            block.pending |= 1 << expected(block).trailing_ones();
-        }
-        let key = (message.class, id.message, id.place.block);
-        match (was_sendable, block.pending != 0) {
-            (false, true) => drop(self.sendable.insert(key)),
-            (true, false) => drop(self.sendable.remove(&key)),
-            _ => {}
-        }
-    }
-
-    fn retire(&mut self) {
-        while let Some(message) = self.queue.pop_front_if(|it| it.unfinished_blocks == 0) {
+        self.queued_bytes -= std::mem::take(&mut message.bytes).len();
+        self.claim.settle(now, message.pool);
+        while let Some(message) = self.queue.pop_front_if(|it| it.state == State::Arrived) {
             self.used_bytes[message.room as usize] -= message.cost_bytes;
             self.retired += 1;
         }
     }
 
-    fn message(&self, id: u32) -> Option<&Message> {
-        self.queue.get(id.checked_sub(self.retired + 1)? as usize)
+    /// QUIC will deliver no more of what it was given.
+    pub fn recall(&mut self) {
+        for message in self.queue.iter_mut().filter(|it| it.state == State::Flying) {
+            message.state = State::Unsent;
+            self.unsent.insert((message.rank, message.header.number));
+        }
+        self.flying_bytes = [0; 2];
+        self.claim.end_turn();
     }
-}
 
-fn padded(message: &[u8], layout: Layout, block: u16, index: usize) -> Cow<'_, [u8]> {
-    let range = layout.range(block, index);
-    message
-        .get(range.clone())
-        .map(Cow::from)
-        .unwrap_or_else(|| {
-            let mut last = message[range.start..].to_vec();
-            last.resize(layout.fragment_bytes, 0);
-            last.into()
-        })
-}
+    pub fn message(&self, number: u64) -> Option<&Message> {
+        self.queue.get(self.position(number)?)
+    }
 
-fn first_bits(count: usize) -> u64 {
-    (1 << count) - 1
+    fn position(&self, number: u64) -> Option<usize> {
+        Some(number.checked_sub(self.retired + 1)? as usize)
+    }
 }

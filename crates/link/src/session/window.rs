@@ -1,112 +1,212 @@
-//! Congestion control and pacing for a link that idles for seconds and then bursts.
+//! The congestion controller that quinn is given: one window for bursts, and CUBIC's for bulk.
 //!
-//! The window starts large enough for a round's burst and is not forgotten in silence. Scattered
+//! The window for bursts starts large enough for a round's, and is not forgotten in silence. Scattered
 //! losses leave it alone. It shrinks when losses come thick, or come with a queue. A queue alone never
-//! takes it below its first size, because on a relay's uplink that queue is mostly pages, which should
-//! give way to rounds. See journal/links.md.
+//! shrinks it, because on a relay's uplink that queue is mostly pages, which should give way to rounds.
+//!
+//! CUBIC hears of every loss that comes thick or with a queue, so bulk shares a bottleneck as TCP
+//! does, and is not held to 2 Mbit/s by a path that merely loses 1%. See journal/quic.md.
 
+use std::any::Any;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::flight::{Fate, RoundTrip, Sent};
-use super::packet::MAX_DATAGRAM_BYTES;
+use parking_lot::Mutex;
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
 
-const LEAST_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
-const FIRST_BYTES: usize = 256 << 10;
-const MOST_BYTES: usize = 4 << 20;
+use super::kinds::MAX_DATAGRAM_BYTES;
+use super::uplink::Uplink;
+
+const PACKET_BYTES: u64 = MAX_DATAGRAM_BYTES as u64;
+const LEAST_BYTES: u64 = 4 * PACKET_BYTES;
+/// quinn paces at 1.25 windows a round trip, so a forward of 180 KB leaves in a third of one.
+const BURST_WINDOW_BYTES: u64 = 416 << 10;
 
 /// Losses are counted over this many packets.
-const SAMPLE_PACKETS: u32 = 32;
+const SAMPLE_PACKETS: u64 = 32;
 /// Random loss of 3% reaches this in one sample of 400.
-const THICK_LOSSES: u32 = 5;
-const QUEUED_LOSSES: u32 = 3;
+const THICK_LOSSES: u64 = 5;
+const QUEUED_LOSSES: u64 = 3;
+const LOSS_MEMORY: f32 = 1.0 - 1.0 / SAMPLE_PACKETS as f32;
 /// More than jitter explains.
-const QUEUE: Duration = Duration::from_millis(25);
+const LONG_QUEUE: Duration = Duration::from_millis(25);
+/// More than the peer's delay of its acknowledgements explains.
+const SHORT_QUEUE: Duration = Duration::from_millis(15);
 
 /// Random loss of 1% leaves a gap this long less than once in a hundred.
-const CLEAN_PACKETS: u32 = 500;
+const CLEAN_PACKETS: u64 = 500;
 const CONGESTION_MEMORY: Duration = Duration::from_secs(10);
-/// Timers are no finer than this.
-const TIMER_GRAIN: Duration = Duration::from_millis(2);
 
+/// Packets since the connection began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub acked: u64,
+    pub lost: u64,
+}
+
+/// quinn holds one clone, and the connection's owner another.
+#[derive(Clone)]
 pub struct Window {
-    bytes: usize,
-    sampled: u32,
-    lost_in_sample: u32,
-    since_loss: u32,
+    state: Arc<Mutex<State>>,
+    uplink: Uplink,
+}
+
+struct State {
+    burst_window_bytes: u64,
+    /// Of bursts, and of bulk.
+    flying_bytes: [u64; 2],
+    tally: Tally,
+    sample: Tally,
+    acked_at_last_loss: u64,
+    /// The quickest acknowledgement in this half of a round trip and in the one before, and when this began.
+    quickest: [Duration; 2],
+    quickest_since: Option<Instant>,
+    /// The quickest ever for a full packet, which a thin link takes a while to send.
+    quickest_full: Duration,
+    /// Of about the last 32 packets.
+    lost_share: f32,
+    /// What all packets wait, not counting what a burst makes its own last ones wait.
+    queueing: Duration,
     /// Packets sent before this say nothing of the present window.
-    shrunk_at: Instant,
     congested_at: Option<Instant>,
-    /// When the bytes sent so far will have left at the paced rate.
-    paced_until: Instant,
 }
 
 impl Window {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            bytes: FIRST_BYTES,
-            sampled: 0,
-            lost_in_sample: 0,
-            since_loss: 0,
-            shrunk_at: now,
+    pub fn new(uplink: Uplink) -> Self {
+        let state = Arc::new(Mutex::new(State {
+            burst_window_bytes: BURST_WINDOW_BYTES,
+            flying_bytes: [0; 2],
+            tally: Tally::default(),
+            sample: Tally::default(),
+            acked_at_last_loss: 0,
+            quickest: [Duration::ZERO; 2],
+            quickest_since: None,
+            quickest_full: Duration::MAX,
+            lost_share: 0.0,
+            queueing: Duration::ZERO,
             congested_at: None,
-            paced_until: now,
-        }
+        }));
+        Self { state, uplink }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn tally(&self) -> Tally {
+        self.state.lock().tally
+    }
+
+    pub fn set_flying(&self, bytes: [usize; 2]) {
+        self.state.lock().flying_bytes = bytes.map(|bytes| bytes as u64);
+    }
+
+    /// A link that carries a few packets at a time never fills its window, so this is how it shows
+    /// that the path is full.
+    pub fn loses_much(&self) -> bool {
+        self.state.lock().lost_share * SAMPLE_PACKETS as f32 > QUEUED_LOSSES as f32
     }
 
     /// Parity is waste on a path that loses nothing, and harm on one that is full.
     pub fn parity_helps(&self, now: Instant) -> bool {
-        let congested = (self.congested_at).is_some_and(|at| now - at < CONGESTION_MEMORY);
-        self.since_loss < CLEAN_PACKETS && !congested
+        let state = self.state.lock();
+        let congested = (state.congested_at).is_some_and(|at| now < at + CONGESTION_MEMORY);
+        state.tally.acked - state.acked_at_last_loss < CLEAN_PACKETS && !congested
+    }
+}
+
+impl State {
+    fn measure_queue(&mut self, now: Instant, took: Duration, rtt: &RttEstimator) {
+        if (self.quickest_since).is_none_or(|since| now >= since + rtt.get() / 2) {
+            (self.quickest, self.quickest_since) = ([took, self.quickest[0]], Some(now));
+        }
+        self.quickest[0] = self.quickest[0].min(took);
+        let empty = self.quickest_full.min(rtt.min() + SHORT_QUEUE);
+        self.queueing = (self.quickest[0].min(self.quickest[1])).saturating_sub(empty);
     }
 
-    pub fn handle_fate(&mut self, now: Instant, sent: &Sent, fate: Fate, round_trip: &RoundTrip) {
-        self.since_loss = match fate {
-            Fate::Arrived => self.since_loss.saturating_add(1),
-            Fate::Lost => 0,
-        };
-        if sent.at < self.shrunk_at {
-            return;
+    fn is_current(&self, sent: Instant) -> bool {
+        self.congested_at.is_none_or(|at| sent >= at)
+    }
+}
+
+impl Controller for Window {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
+        let state = &mut *self.state.lock();
+        state.tally.acked += 1;
+        state.lost_share *= LOSS_MEMORY;
+        if bytes == PACKET_BYTES {
+            state.quickest_full = state.quickest_full.min(now - sent);
         }
-        let queued = round_trip.queueing() > QUEUE;
-        self.sampled += 1;
-        self.lost_in_sample += u32::from(fate == Fate::Lost);
-        if self.lost_in_sample >= if queued { QUEUED_LOSSES } else { THICK_LOSSES } {
-            self.congested_at = Some(now);
-            self.shrink(now, (self.bytes * 7 / 10).max(LEAST_BYTES));
-        } else if queued && self.bytes > FIRST_BYTES {
-            self.shrink(now, (self.bytes * 8 / 10).max(FIRST_BYTES));
-        } else if fate == Fate::Arrived && sent.crowded {
-            self.bytes = match queued {
-                true => (self.bytes + sent.bytes / 32).min(FIRST_BYTES),
-                false => (self.bytes + sent.bytes / 2).min(MOST_BYTES),
+        state.measure_queue(now, now - sent, rtt);
+        if state.flying_bytes[1] > 0 {
+            (self.uplink).with_cubic(|cubic| cubic.on_ack(now, sent, bytes, idle, rtt));
+        }
+        if state.is_current(sent) {
+            let growth = bytes / if state.queueing > LONG_QUEUE { 32 } else { 2 };
+            state.burst_window_bytes = (state.burst_window_bytes + growth).min(BURST_WINDOW_BYTES);
+            state.sample.acked += 1;
+            if state.sample.acked + state.sample.lost >= SAMPLE_PACKETS {
+                state.sample = Tally::default();
+            }
+        }
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, lasting: bool, bytes: u64) {
+        let (state, lost) = (&mut *self.state.lock(), bytes.div_ceil(PACKET_BYTES));
+        state.tally.lost += lost;
+        state.lost_share = 1.0 - (1.0 - state.lost_share) * LOSS_MEMORY.powf(lost as f32);
+        state.acked_at_last_loss = state.tally.acked;
+        if state.is_current(sent) {
+            state.sample.lost += lost;
+        } else {
+            // The path had no room for these either.
+            state.burst_window_bytes =
+                (state.burst_window_bytes.saturating_sub(bytes)).max(LEAST_BYTES);
+        }
+        let is_queued = state.queueing > LONG_QUEUE;
+        let is_thick = state.sample.lost
+            >= if is_queued {
+                QUEUED_LOSSES
+            } else {
+                THICK_LOSSES
             };
+        if is_thick {
+            state.burst_window_bytes = (state.burst_window_bytes * 7 / 10).max(LEAST_BYTES);
+            (state.congested_at, state.sample) = (Some(now), Tally::default());
         }
-        if self.sampled == SAMPLE_PACKETS {
-            (self.sampled, self.lost_in_sample) = (0, 0);
+        if state.flying_bytes[1] > 0 && (is_thick || state.queueing > SHORT_QUEUE) {
+            (self.uplink).with_cubic(|cubic| cubic.on_congestion_event(now, sent, lasting, bytes));
         }
     }
 
-    fn shrink(&mut self, now: Instant, bytes: usize) {
-        (self.bytes, self.shrunk_at) = (bytes, now);
-        (self.sampled, self.lost_in_sample) = (0, 0);
+    /// Bursts go first, so beside bulk they get room of their own, and take none of CUBIC's.
+    fn window(&self) -> u64 {
+        let state = self.state.lock();
+        let [burst_bytes, flying_bulk_bytes] = state.flying_bytes;
+        if flying_bulk_bytes == 0 {
+            return state.burst_window_bytes;
+        }
+        let with_headers = burst_bytes + burst_bytes / 4;
+        let bulk_bytes = self.uplink.with_cubic(|cubic| cubic.window());
+        // quinn keeps a packet short of the window, and sends no part of one.
+        bulk_bytes.max(LEAST_BYTES) + 2 * PACKET_BYTES + with_headers.min(state.burst_window_bytes)
     }
 
-    /// Paces at two windows a round trip.
-    pub fn handle_sent(&mut self, now: Instant, bytes: usize, round_trip: &RoundTrip) {
-        let share = bytes as f64 / (2 * self.bytes) as f64;
-        self.paced_until = self.paced_until.max(now) + round_trip.smoothed().mul_f64(share);
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
     }
 
-    /// An eighth of the window may leave at once.
-    pub fn may_burst(&self, now: Instant, round_trip: &RoundTrip) -> bool {
-        self.paced_until <= now + (round_trip.smoothed() / 16).max(TIMER_GRAIN)
+    fn initial_window(&self) -> u64 {
+        BURST_WINDOW_BYTES
     }
 
-    pub fn next_burst(&self) -> Instant {
-        self.paced_until - TIMER_GRAIN / 2
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for Window {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
     }
 }

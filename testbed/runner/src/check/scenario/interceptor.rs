@@ -69,9 +69,10 @@ impl Interceptor {
         {
             let address = (INTERCEPTOR, mesh_listener(entry)?.port());
             let listener = runtime.block_on(TcpListener::bind(address))?;
-            let acceptor = Acceptor::new(&Credentials::new(identity));
+            let me = Credentials::new(identity);
             let (shared, entry) = (shared.clone(), entry.clone());
             runtime.spawn(async move {
+                let acceptor = Acceptor::new(&me);
                 while let Ok((socket, _)) = listener.accept().await {
                     if let Ok(link) = acceptor.accept(socket).await {
                         tokio::spawn(shared.clone().serve(entry.clone(), link));

@@ -1,0 +1,219 @@
+//! Whether the peer is alive, and whether TCP does better than QUIC.
+//!
+//! Both are learnt by knocking on TCP. A message that QUIC is slow to deliver starts a race, and TCP
+//! wins by making prompt round trips while the message still waits. An outage or a paused peer holds
+//! up both paths alike, so it moves nothing.
+
+use std::time::{Duration, Instant};
+
+use super::window::Tally;
+
+/// TCP is knocked on this often, or a NAT would forget it.
+const KNOCK_PERIOD: Duration = Duration::from_secs(50);
+/// With three round trips, more than a lost packet takes to mend.
+const LEAST_PATIENCE: Duration = Duration::from_millis(300);
+/// Between TCP's trips, so that an acknowledgement which came beside the first answer is read.
+const RACE_PAUSE: Duration = Duration::from_millis(60);
+/// What TCP must score to win. A trip that met no queue scores half of it, and any other 1: a full
+/// queue lets short knocks through where it drops long packets, and TCP's own would fare no better.
+const WINNING_SCORE: u32 = 16;
+const QUEUE: Duration = Duration::from_millis(10);
+/// A link is never dropped sooner after a knock, in case it was this process that had stopped.
+const LEAST_ANSWER_WAIT: Duration = Duration::from_secs(2);
+
+/// After how long with nothing heard the peer is asked, and after how long it is taken for dead.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    quiet: Duration,
+    silent: Duration,
+}
+
+impl Limits {
+    /// A laptop that wakes or moves has lost all its links, and nothing tells it so.
+    pub const AGENT: Self = Self {
+        quiet: Duration::from_millis(1500),
+        silent: Duration::from_secs(5),
+    };
+    pub const RELAY: Self = Self {
+        quiet: Duration::from_secs(5),
+        silent: Duration::from_secs(10),
+    };
+}
+
+/// What the QUIC connection looks like, while it carries messages.
+#[derive(Clone, Copy)]
+pub struct Sight {
+    pub round_trip: Duration,
+    pub tally: Tally,
+    pub oldest_flying: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Ping,
+    PreferTcp,
+    Dead,
+}
+
+pub struct Health {
+    pub limits: Limits,
+    heard_at: Instant,
+    /// When to ping, unless something is heard first.
+    ping_at: Option<Instant>,
+    knock: Knock,
+    knocked_at: Instant,
+    pub tcp_round_trip: Option<Duration>,
+    quickest_knock: Duration,
+    sight: Option<Sight>,
+    race: Option<Race>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Knock {
+    Answered,
+    Owed,
+    Sent,
+}
+
+struct Race {
+    stream: u64,
+    /// As the race began, and then halfway to the present at each answer, so that old losses fade.
+    tally: Tally,
+    /// When to knock next.
+    due: Instant,
+    score: u32,
+}
+
+impl Health {
+    pub fn new(now: Instant, limits: Limits) -> Self {
+        Self {
+            limits,
+            heard_at: now,
+            ping_at: None,
+            knock: Knock::Owed,
+            knocked_at: now,
+            tcp_round_trip: None,
+            quickest_knock: Duration::MAX,
+            sight: None,
+            race: None,
+        }
+    }
+
+    pub fn handle_heard(&mut self, now: Instant) {
+        (self.heard_at, self.ping_at) = (now, Some(now + self.limits.quiet));
+    }
+
+    pub fn knock(&mut self, now: Instant) {
+        if self.knock == Knock::Answered {
+            (self.knock, self.knocked_at) = (Knock::Owed, now);
+        }
+    }
+
+    pub fn owes_knock(&self) -> bool {
+        self.knock == Knock::Owed
+    }
+
+    pub fn take_knock(&mut self) -> bool {
+        self.owes_knock()
+            .then(|| self.knock = Knock::Sent)
+            .is_some()
+    }
+
+    pub fn handle_answer(&mut self, now: Instant) {
+        if self.knock != Knock::Sent {
+            return;
+        }
+        let (took, patience) = (now - self.knocked_at, self.patience());
+        (self.knock, self.tcp_round_trip) = (Knock::Answered, Some(took));
+        self.quickest_knock = self.quickest_knock.min(took);
+        let met_queue = took > self.quickest_knock + self.quickest_knock / 4 + QUEUE;
+        let points = if met_queue { 1 } else { WINNING_SCORE / 2 };
+        if let Some((race, Sight { tally, .. })) = self.race.as_mut().zip(self.sight) {
+            race.tally.acked = race.tally.acked.midpoint(tally.acked);
+            race.tally.lost = race.tally.lost.midpoint(tally.lost);
+        }
+        match &mut self.race {
+            Some(race) if self.knocked_at < race.due => {}
+            Some(race) if took < patience => {
+                (race.score, race.due) = (race.score + points, now + RACE_PAUSE)
+            }
+            // After an outage, quinn's own next probe may be seconds away.
+            Some(race) => (race.score, race.due, self.ping_at) = (0, now + patience, Some(now)),
+            None => {}
+        }
+    }
+
+    /// Call it after sending, so that a race starts with its message.
+    pub fn handle_sight(&mut self, now: Instant, sight: Option<Sight>) {
+        let acked = |sight: Option<Sight>| sight.map(|it| it.tally.acked);
+        if acked(sight) > acked(self.sight) {
+            self.handle_heard(now);
+        }
+        self.sight = sight;
+        let Some((stream, tally)) = sight.and_then(|it| Some((it.oldest_flying?, it.tally))) else {
+            self.race = None;
+            return;
+        };
+        // A long message may take its time while most packets get through.
+        let is_moving = |race: &Race| {
+            let (acked, lost) = (tally.acked - race.tally.acked, tally.lost - race.tally.lost);
+            acked >= 4 + 3 * lost
+        };
+        if (self.race.as_ref()).is_none_or(|race| race.stream != stream || is_moving(race)) {
+            self.race = Some(Race {
+                stream,
+                tally,
+                due: now + self.patience(),
+                score: 0,
+            });
+        }
+    }
+
+    pub fn poll(&mut self, now: Instant) -> Option<Verdict> {
+        if self
+            .race
+            .as_ref()
+            .is_some_and(|race| race.score >= WINNING_SCORE)
+        {
+            return Some(Verdict::PreferTcp);
+        }
+        match self.knock {
+            Knock::Answered if now >= self.knock_at() => self.knock(now),
+            Knock::Owed | Knock::Sent if now >= self.dead_at() => return Some(Verdict::Dead),
+            _ => {}
+        }
+        self.ping_at().filter(|at| now >= *at)?;
+        self.ping_at = None;
+        Some(Verdict::Ping)
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        let at = match self.knock {
+            Knock::Answered => self.knock_at(),
+            Knock::Owed | Knock::Sent => self.dead_at(),
+        };
+        self.ping_at().map_or(at, |ping_at| ping_at.min(at))
+    }
+
+    fn patience(&self) -> Duration {
+        (self.sight).map_or(Duration::ZERO, |it| LEAST_PATIENCE.max(3 * it.round_trip))
+    }
+
+    /// A ping is cheaper than a knock, and shows the peer a new address.
+    fn ping_at(&self) -> Option<Instant> {
+        self.sight.and(self.ping_at)
+    }
+
+    fn knock_at(&self) -> Instant {
+        let at = (self.heard_at + self.limits.quiet + self.patience())
+            .min(self.knocked_at + KNOCK_PERIOD);
+        self.race.as_ref().map_or(at, |race| race.due.min(at))
+    }
+
+    /// A slow path, such as Tor's, gets up to three times as long.
+    fn dead_at(&self) -> Instant {
+        let slow = 8 * self.tcp_round_trip.unwrap_or(self.limits.silent);
+        let silent = slow.clamp(self.limits.silent, 3 * self.limits.silent);
+        (self.heard_at + silent).max(self.knocked_at + LEAST_ANSWER_WAIT)
+    }
+}
