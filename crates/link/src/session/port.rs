@@ -44,7 +44,6 @@ pub struct Route {
 /// A datagram for [`Session::handle_datagram`](super::Session::handle_datagram).
 pub struct Arrival(pub(super) Kind);
 
-#[expect(clippy::large_enum_variant, reason = "it is never stored")]
 pub(super) enum Kind {
     Packet(ConnectionEvent),
     Handshake(Incoming),
