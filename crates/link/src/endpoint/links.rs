@@ -1,12 +1,13 @@
 //! The sessions of one endpoint, and the task that feeds them datagrams and the time.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use foldhash::{HashMap, HashMapExt};
 use futures_util::future::OptionFuture;
 use lantern_protocol::PublicKey;
 use parking_lot::Mutex;

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::kinds::MAX_DATAGRAM_BYTES;
 
@@ -26,7 +26,13 @@ pub struct Part<'a> {
     pub stream: u64,
     pub length: u32,
     pub number: u32,
+    #[serde(serialize_with = "in_one_piece")]
     pub bytes: &'a [u8],
+}
+
+/// serde would take a slice byte by byte.
+fn in_one_piece<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 pub type Parts = BTreeMap<u32, Vec<u8>>;

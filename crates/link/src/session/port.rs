@@ -3,11 +3,11 @@
 //! A handshake is taken only with a ticket that a link has sent over TCP, once, and only from that
 //! link's key. Nothing else that reaches the socket gets an answer.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::{HashMap, HashMapExt};
 use lantern_protocol::PublicKey;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
