@@ -33,7 +33,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let offers = split(
         directory,
         &duty,
-        OrganizerId(0),
         1,
         |_, _| Some((Class::FIRST, &column)),
         rng,

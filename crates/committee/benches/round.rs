@@ -36,7 +36,7 @@ fn drain(seats: &mut [Seat; 4], duty: &Duty, cost: &mut Cost, phase: usize) -> O
             return chosen;
         };
         let kind = match &message {
-            Message::Columns(_) => "columns passed on",
+            Message::Pieces(_) => "pieces passed on",
             _ if phase == 0 => "tables",
             _ => "choosing",
         };
@@ -77,7 +77,7 @@ fn measure(organizers: usize, lanes: u16, (pace, width): (u16, u16)) {
         let column = Vec::from_iter((0..width).map(|_| rng.random()));
         for agent in directory.organizers.iter().map(|entry| entry.id) {
             let lane = |_, _| Some((Class::new(agent.0 as u8 % 15), &column[..]));
-            let offers = split(directory, &duty, agent, lanes, lane, rng);
+            let offers = split(directory, &duty, lanes, lane, rng);
             let started = Instant::now();
             for (seat, offer) in seats.iter_mut().zip(offers) {
                 seat.handle_offer(agent, offer).unwrap();

@@ -1,31 +1,26 @@
 //! Agreeing on the offers that count, so that no one seat can leave an agent out and no agent can
 //! stop the round.
 //!
-//! An offer counts if three seats report the same digest for it, and one of those has its columns.
-//! Two of any three reports are honest, so seats never count different offers of one agent, and no
-//! signature is needed.
+//! An offer counts if three seats report the same digest for it. Two of those are helpers, and their
+//! pieces give its columns. Two of any three reports are honest, so seats never count different offers
+//! of one agent, and no signature is needed.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use lantern_protocol::committee::SEATS;
 use lantern_protocol::{Hash, OrganizerId};
-use serde::{Deserialize, Serialize};
 
 use crate::mailbox::{Abort, Held, Step};
-use crate::offer::{Parts, spared_and_forwarder};
+use crate::offer::Parts;
 use crate::party::{Party, others};
+use crate::piece::{self, other_helpers};
 use crate::planted::{self, Bug};
 use crate::shape::Shape;
 
 pub(crate) type Counted = BTreeMap<OrganizerId, Held>;
 
 /// Half a digest is enough to find the gaps. The seats then confirm the whole ones.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Line {
-    digest: [u8; 16],
-    has_columns: bool,
-}
+type Line = [u8; 16];
 
 pub(crate) type Report = BTreeMap<OrganizerId, Line>;
 
@@ -40,6 +35,7 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
     let mut reports: [Report; SEATS] = Default::default();
     reports[me] = held.iter().map(|(agent, it)| (*agent, line(it))).collect();
     others(me).for_each(|seat| mailbox.send(Step::Report, seat, &reports[me]));
+    mailbox.lock().send_pieces(me);
     for seat in others(me) {
         reports[seat] = mailbox.receive(Step::Report, seat).await?;
     }
@@ -54,11 +50,10 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
             mailbox.send(Step::Fill, seat, &fill);
         }
     }
-    for (agent, offer) in &held {
-        for seat in helpers_to_supply(*agent, &counted[agent], me) {
-            let columns = offer.columns.clone().expect("it reported them");
-            mailbox.lock().pass_on(seat, *agent, columns);
-        }
+    if me == piece::SPARE {
+        let needed = held.iter().filter(|(it, _)| unused(&counted[it]) != me);
+        needed.for_each(|(agent, it)| mailbox.lock().pass_on(me, *agent, it.piece.clone()));
+        mailbox.lock().send_pieces(me);
     }
     if lacked_by(me).next().is_some() {
         let next = (me + 1) % SEATS;
@@ -73,61 +68,71 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
             let offer = digest.map(|digest| Held {
                 digest,
                 parts,
-                columns: None,
+                piece: Default::default(),
+                unused: me,
             });
-            let reported = lines[next].map(|line| line.digest);
-            let offer = offer.filter(|offer| Some(line(offer).digest) == reported);
+            let offer = offer.filter(|offer| Some(line(offer)) == lines[next]);
             held.insert(*agent, offer.ok_or(Abort::Mismatch(Step::Fill))?);
         }
     }
+    (held.iter_mut()).for_each(|(agent, it)| it.unused = unused(&counted[agent]));
     Ok(held)
 }
 
-/// What the seats confirm, and the helpers sign.
+/// What the seats confirm, and the helpers sign. It covers the choice of pieces, or an agent whose
+/// three disagree could leave honest helpers with different shares.
 pub(crate) fn hash(counted: &Counted) -> Hash {
-    let digests = Vec::from_iter(counted.values().flat_map(|offer| offer.digest.0));
-    Hash::of(&[b"lantern offers\0", &digests])
+    let line = |offer: &Held| {
+        let unused = (!planted::has(Bug::UnconfirmedPieces)).then_some(offer.unused as u8);
+        offer.digest.0.into_iter().chain(unused)
+    };
+    let lines = Vec::from_iter(counted.values().flat_map(line));
+    Hash::of(&[b"lantern offers\0", &lines])
 }
 
 /// For a helper, share 0 of each counted agent's columns, once the other helpers have passed on
-/// those that it was not sent.
-pub(crate) async fn columns(party: &Party, shape: &Shape, counted: &Counted) -> Vec<Bytes> {
+/// their pieces.
+pub(crate) async fn columns(
+    party: &Party,
+    shape: &Shape,
+    counted: &Counted,
+) -> Result<Vec<Vec<u8>>, Abort> {
     let mut all = Vec::new();
     for (agent, offer) in counted {
-        let found = party.mailbox.until(|mail| {
-            let mut passed_on = mail.passed_on.remove(agent).into_iter().flatten();
-            let checked = || passed_on.find(|columns| offer.parts.vouches_for(shape, columns));
-            offer.columns.clone().or_else(checked)
-        });
-        all.push(found.await);
+        let mut pieces = Vec::new();
+        for helper in other_helpers(offer.unused) {
+            if helper == party.me {
+                pieces.push(offer.piece.clone());
+                continue;
+            }
+            let key = (*agent, helper);
+            let piece = party.mailbox.until(|it| it.passed_on.remove(&key)).await;
+            let is_hers = offer.parts.vouches_for(shape, helper, &piece);
+            pieces.push(is_hers.then_some(piece).ok_or(Abort::WrongPiece(helper))?);
+        }
+        let whole_bytes = offer.parts.columns_bytes(shape);
+        all.push(piece::join(
+            offer.unused,
+            [&pieces[0], &pieces[1]],
+            whole_bytes,
+        ));
     }
-    all
+    Ok(all)
 }
 
 fn line(offer: &Held) -> Line {
-    Line {
-        digest: *offer.digest.0.first_chunk().expect("half of it"),
-        has_columns: offer.columns.is_some(),
-    }
+    *offer.digest.0.first_chunk().expect("half of it")
 }
 
 fn holders(reports: &[Report; SEATS], agent: &OrganizerId) -> Option<Holders> {
     let needed = SEATS - usize::from(!planted::has(Bug::UnanimousCount));
     let lines = reports.each_ref().map(|report| report.get(agent).copied());
-    let agreeing = |with: &Line| lines.map(|line| line.filter(|it| it.digest == with.digest));
-    lines.iter().flatten().map(agreeing).find(|holders| {
-        let has_columns = holders[1..].iter().flatten().any(|line| line.has_columns);
-        has_columns && holders.iter().flatten().count() >= needed
-    })
+    let agreeing = |with: &Line| lines.map(|line| line.filter(|it| it == with));
+    let mut all = lines.iter().flatten().map(agreeing);
+    all.find(|holders| holders.iter().flatten().count() >= needed)
 }
 
-/// The first helper that has an agent's columns supplies those that have not, and are not about to.
-fn helpers_to_supply(agent: OrganizerId, holders: &Holders, me: usize) -> Vec<usize> {
-    let has = |seat: &usize| holders[*seat].is_some_and(|line| line.has_columns);
-    let (spared, forwarder) = spared_and_forwarder(agent);
-    let needs = |seat: &usize| !(has(seat) || (*seat == spared && has(&forwarder)));
-    match (1..SEATS).find(has) == Some(me) {
-        true => (1..SEATS).filter(needs).collect(),
-        false => Vec::new(),
-    }
+fn unused(holders: &Holders) -> usize {
+    let lacking = (1..SEATS).find(|helper| holders[*helper].is_none());
+    lacking.unwrap_or(piece::SPARE)
 }

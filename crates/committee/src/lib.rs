@@ -15,6 +15,7 @@ mod gather;
 mod mailbox;
 mod offer;
 mod party;
+mod piece;
 mod planted;
 mod ring;
 mod seat;

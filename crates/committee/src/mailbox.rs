@@ -13,6 +13,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::offer::Parts;
+use crate::piece::other_helpers;
+
+/// Pieces are passed on in batches, since every message costs a relay processor time. The last batch
+/// goes with the reports, and has four trips in which to arrive.
+const BATCH_BYTES: usize = 16 << 10;
 
 /// Each seat sends each other at most one message in a step. The tables take three hops each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,18 +42,20 @@ pub enum Step {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     Step(Step, Bytes),
-    /// Share 0 of some agents' columns.
-    Columns(Vec<(OrganizerId, Bytes)>),
+    /// The sender's pieces of some agents' columns.
+    Pieces(Vec<(OrganizerId, Bytes)>),
     Abort,
 }
 
-/// Why a round stopped. It names no culprit: of two seats that disagree, either may be the liar.
+/// Why a round stopped. Of two seats that disagree, either may be the liar.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Abort {
     #[error("two seats disagreed in step {0:?}")]
     Mismatch(Step),
     #[error("a seat sent a malformed message in step {0:?}")]
     Malformed(Step),
+    #[error("helper {0} passed on a piece that its agent did not vouch for")]
+    WrongPiece(usize),
     #[error("a seat sent more than a round takes")]
     Flooded,
     #[error("another seat stopped the round")]
@@ -62,22 +69,25 @@ pub enum Abort {
 pub(crate) struct Held {
     pub digest: Hash,
     pub parts: Parts,
-    /// Checked against the parts.
-    pub columns: Option<Bytes>,
+    /// Empty at the leader, and at a helper that had the parts from other seats.
+    pub piece: Bytes,
+    /// The helper whose piece is left out. The reports settle it.
+    pub unused: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct Mail {
     pub received: BTreeMap<(Step, usize), Bytes>,
     pub offers: BTreeMap<OrganizerId, Held>,
-    /// Unchecked, from other helpers.
-    pub passed_on: BTreeMap<OrganizerId, Vec<Bytes>>,
+    /// Unchecked, by the helper that passed them on.
+    pub passed_on: BTreeMap<(OrganizerId, usize), Bytes>,
     pub is_closed: bool,
     pub unsent: VecDeque<(usize, Message)>,
-    /// Every seat is known to have sat. One that has not would drop columns, and later wait for them.
+    /// Every seat is known to have sat. One that has not would drop pieces, and later wait for them.
     all_have_sat: bool,
-    /// Columns to pass on once they have, and to which seat.
-    held_back: Vec<(usize, OrganizerId, Bytes)>,
+    /// Pieces that are yet to be passed on.
+    batch: Vec<(OrganizerId, Bytes)>,
+    batch_bytes: usize,
 }
 
 #[derive(Clone, Default)]
@@ -109,17 +119,22 @@ impl Mailbox {
 impl Mail {
     pub fn note_all_have_sat(&mut self) {
         self.all_have_sat = true;
-        for (to, agent, columns) in std::mem::take(&mut self.held_back) {
-            self.pass_on(to, agent, columns);
+    }
+
+    pub fn pass_on(&mut self, me: usize, agent: OrganizerId, piece: Bytes) {
+        self.batch_bytes += piece.len();
+        self.batch.push((agent, piece));
+        if self.all_have_sat && self.batch_bytes >= BATCH_BYTES {
+            self.send_pieces(me);
         }
     }
 
-    /// Joins the columns to a message that is still waiting, so that a burst takes few packets.
-    pub fn pass_on(&mut self, to: usize, agent: OrganizerId, columns: Bytes) {
-        match self.unsent.back_mut() {
-            _ if !self.all_have_sat => self.held_back.push((to, agent, columns)),
-            Some((seat, Message::Columns(all))) if *seat == to => all.push((agent, columns)),
-            _ => (self.unsent).push_back((to, Message::Columns(vec![(agent, columns)]))),
+    /// Sends the batch, full or not, to both other helpers.
+    pub fn send_pieces(&mut self, me: usize) {
+        let batch = std::mem::take(&mut self.batch);
+        self.batch_bytes = 0;
+        for to in other_helpers(me).filter(|_| !batch.is_empty()) {
+            self.unsent.push_back((to, Message::Pieces(batch.clone())));
         }
     }
 }
@@ -129,7 +144,7 @@ impl Message {
     pub fn may_come_first(&self) -> bool {
         match self {
             Self::Step(step, body) => *step <= Step::Compare && body.len() <= size_of::<Hash>(),
-            Self::Columns(_) => false,
+            Self::Pieces(_) => false,
             Self::Abort => true,
         }
     }

@@ -1,9 +1,9 @@
 //! An agent's offer, in four parts. Seat `i` gets the hash of part `i`, and the other three.
 //!
 //! Parts 1 to 3 are seeds, whose streams are those shares of her classes and columns. Share 0 is
-//! what is left, so the leader, which lacks it, is spared the bulk of every offer. Part 0 holds a
-//! salt, the salted hash of the columns' share 0, and the classes' share 0. Without the salt, the
-//! leader could test guesses against the hashes.
+//! what is left, so the leader, which lacks it, is spared the bulk of every offer. The columns' share
+//! 0 goes to the helpers as three [pieces](crate::piece). Part 0 holds a salt, the pieces' hashes, and
+//! the classes' share 0. Without the salt, the leader could test guesses against its hash.
 
 use bytes::Bytes;
 use lantern_protocol::committee::{Duty, HELPERS, SEATS};
@@ -11,12 +11,13 @@ use lantern_protocol::{Directory, Hash, OrganizerId};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
+use crate::piece;
 use crate::shape::Shape;
 use crate::stream::{Key, stream};
 
 const SEED_BYTES: usize = size_of::<Key>();
 const HASH_BYTES: usize = size_of::<Hash>();
-const CLASSES_AT: usize = SEED_BYTES + HASH_BYTES;
+const CLASSES_AT: usize = SEED_BYTES + HELPERS * HASH_BYTES;
 const CLASSES_LABEL: u64 = 0;
 const COLUMNS_LABEL: u64 = 1;
 
@@ -30,9 +31,10 @@ pub type Lane<'a> = Option<(Class, &'a [u8])>;
 /// What one seat gets from one agent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
+    /// A helper's part 0 lacks the hash of its own piece, which it works out.
     pub(crate) parts: Parts,
-    /// Share 0 of the columns, for two of the helpers.
-    pub(crate) columns: Option<Bytes>,
+    /// Empty for the leader.
+    pub(crate) piece: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,17 +73,10 @@ impl Class {
     }
 }
 
-/// The helper that an agent sends no columns to, and the one that passes them on to it.
-pub(crate) fn spared_and_forwarder(agent: OrganizerId) -> (usize, usize) {
-    let nth = agent.0 as usize % HELPERS;
-    (1 + nth, 1 + (nth + 1) % HELPERS)
-}
-
 /// Each seat's offer, for `lanes` lanes whose contents are `lane(bucket, lane)`, both from 0.
 pub fn split<'a>(
     directory: &Directory,
     duty: &Duty,
-    agent: OrganizerId,
     lanes: u16,
     mut lane: impl FnMut(usize, usize) -> Lane<'a>,
     rng: &mut impl CryptoRng,
@@ -101,14 +96,41 @@ pub fn split<'a>(
         stream(seed, COLUMNS_LABEL).xor_into(&mut columns);
     }
     let mut parts = seeds.map(|seed| Bytes::copy_from_slice(&seed));
-    let salted = Hash::of(&[&seeds[0], &columns]);
-    parts[0] = [&seeds[0][..], &salted.0, &classes].concat().into();
-    let (whole, columns) = (Parts { lanes, parts }, Bytes::from(columns));
-    let (spared, _) = spared_and_forwarder(agent);
-    std::array::from_fn(|seat| Offer {
-        parts: whole.hiding(seat),
-        columns: (seat != 0 && seat != spared).then(|| columns.clone()),
+    let pieces = piece::cut(columns);
+    let hashes = pieces.each_ref().map(|it| piece::hash(it).0);
+    parts[0] = [&seeds[0][..], hashes.as_flattened(), &classes]
+        .concat()
+        .into();
+    let whole = Parts { lanes, parts };
+    std::array::from_fn(|seat| {
+        let (mut parts, mut piece) = (whole.hiding(seat), Bytes::new());
+        if seat > 0 {
+            let (part, own) = (&whole.parts[0], hash_range(seat));
+            parts.parts[0] = [&part[..own.start], &part[own.end..]].concat().into();
+            piece = pieces[seat - 1].clone();
+        }
+        Offer { parts, piece }
     })
+}
+
+/// Where part 0 has the hash of a helper's piece.
+fn hash_range(helper: usize) -> std::ops::Range<usize> {
+    let start = SEED_BYTES + (helper - 1) * HASH_BYTES;
+    start..start + HASH_BYTES
+}
+
+impl Offer {
+    /// The whole parts, and the piece. A piece that is not the one she vouched for to the other seats
+    /// gives another digest. `None` if it is malformed.
+    pub(crate) fn open(self, shape: &Shape, seat: usize) -> Option<(Parts, Bytes)> {
+        let Self { mut parts, piece } = self;
+        if seat == 0 {
+            return piece.is_empty().then_some((parts, piece));
+        }
+        let (before, after) = parts.parts[0].split_at_checked(hash_range(seat).start)?;
+        parts.parts[0] = [before, &piece::hash(&piece).0, after].concat().into();
+        (piece.len() == piece::bytes(parts.columns_bytes(shape))).then_some((parts, piece))
+    }
 }
 
 impl Parts {
@@ -147,10 +169,13 @@ impl Parts {
     }
 
     /// For a helper, on parts that have a digest.
-    pub fn vouches_for(&self, shape: &Shape, columns: &[u8]) -> bool {
-        let (salt, salted) = self.parts[0][..CLASSES_AT].split_at(SEED_BYTES);
-        columns.len() == self.count(shape) * shape.column_bytes
-            && Hash::of(&[salt, columns]).0 == salted
+    pub fn vouches_for(&self, shape: &Shape, helper: usize, piece: &[u8]) -> bool {
+        piece.len() == piece::bytes(self.columns_bytes(shape))
+            && piece::hash(piece).0 == self.parts[0][hash_range(helper)]
+    }
+
+    pub fn columns_bytes(&self, shape: &Shape) -> usize {
+        self.count(shape) * shape.column_bytes
     }
 
     /// One share of the classes, bucket by bucket.
@@ -163,7 +188,7 @@ impl Parts {
 
     /// One of shares 1 to 3 of the columns, bucket by bucket.
     pub fn columns(&self, shape: &Shape, share: usize) -> Vec<u8> {
-        self.expand(share, COLUMNS_LABEL, self.count(shape) * shape.column_bytes)
+        self.expand(share, COLUMNS_LABEL, self.columns_bytes(shape))
     }
 
     fn expand(&self, share: usize, label: u64, bytes: usize) -> Vec<u8> {

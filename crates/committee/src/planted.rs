@@ -12,6 +12,8 @@ pub(crate) enum Bug {
     PublicTies,
     /// An offer counts only if all four seats report it.
     UnanimousCount,
+    /// The seats do not compare which two pieces of an offer they use.
+    UnconfirmedPieces,
     /// An organizer may use all her listed lanes.
     UncutLanes,
     /// A class is whatever byte the agent sent.

@@ -11,8 +11,9 @@ use rand::{CryptoRng, RngExt};
 
 use crate::gather;
 use crate::mailbox::{Abort, Held, Mailbox, Message, Step};
-use crate::offer::{Offer, OfferError, spared_and_forwarder};
+use crate::offer::{Offer, OfferError};
 use crate::party::{Party, others};
+use crate::piece;
 use crate::select::{Choice, pad};
 use crate::shape::Shape;
 use crate::tables::Tables;
@@ -95,26 +96,27 @@ impl Seat {
 
     /// `agent` must be who the link proved it to be.
     pub fn handle_offer(&mut self, agent: OrganizerId, offer: Offer) -> Result<(), OfferError> {
-        let (mut mail, Offer { parts, columns }) = (self.mailbox.lock(), offer);
+        let mut mail = self.mailbox.lock();
         if mail.is_closed {
             return Err(OfferError::Late);
         }
         if mail.offers.contains_key(&agent) {
             return Err(OfferError::Repeated);
         }
+        let (parts, piece) = (offer.open(&self.shape, self.me)).ok_or(OfferError::Malformed)?;
         let digest = parts.digest(&self.shape, agent, self.me);
         let digest = digest.ok_or(OfferError::Malformed)?;
-        let columns = columns.filter(|it| self.me > 0 && parts.vouches_for(&self.shape, it));
-        let (spared, forwarder) = spared_and_forwarder(agent);
-        if let Some(columns) = columns.clone().filter(|_| self.me == forwarder) {
-            mail.pass_on(spared, agent, columns);
+        let unused = piece::SPARE;
+        if ![0, unused].contains(&self.me) {
+            mail.pass_on(self.me, agent, piece.clone());
         }
         mail.offers.insert(
             agent,
             Held {
                 digest,
                 parts,
-                columns,
+                piece,
+                unused,
             },
         );
         Ok(())
@@ -154,11 +156,11 @@ impl Seat {
                     .entry((step, seat))
                     .or_insert(body);
             }
-            Message::Columns(all) => {
+            Message::Pieces(all) => {
                 let mut mail = self.mailbox.lock();
-                for (agent, columns) in all {
-                    note(&columns);
-                    mail.passed_on.entry(agent).or_default().push(columns);
+                for (agent, piece) in all {
+                    note(&piece);
+                    mail.passed_on.entry((agent, seat)).or_insert(piece);
                 }
             }
             Message::Abort => return self.end(Err(Abort::Reported)),

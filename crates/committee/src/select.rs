@@ -64,7 +64,7 @@ impl<'a> Choice<'a> {
         let ((), (classes, coin)) = try_join!(confirmed, self.open_classes())?;
         let places = self.open_places(&classes, &coin).await?;
         let selection = self.selection(&places).await?;
-        let columns = self.columns().await;
+        let columns = self.columns().await?;
         let inputs = self.lanes + self.shape.columns;
         let chosen = self.product(&selection, &columns, inputs);
         let chosen = self.party.reshare((Step::Rows, Octets), &chosen).await?;
@@ -204,13 +204,13 @@ impl<'a> Choice<'a> {
     }
 
     /// The inputs of [`Self::selection`].
-    async fn columns(&self) -> Shared<u8> {
+    async fn columns(&self) -> Result<Shared<u8>, Abort> {
         let (party, shape) = (self.party, self.shape);
         let uploaded = match party.me {
             0 => Vec::new(),
-            _ => gather::columns(party, shape, self.counted).await,
+            _ => gather::columns(party, shape, self.counted).await?,
         };
-        Shared::held_by(party.me, |share| {
+        Ok(Shared::held_by(party.me, |share| {
             let mut random = party.stream(share, Purpose::Secret(Step::Rows));
             let spare = |_| random.bytes(shape.columns * shape.column_bytes);
             if share == 0 {
@@ -221,7 +221,7 @@ impl<'a> Choice<'a> {
                 .values()
                 .map(|it| it.parts.columns(shape, share));
             self.by_bucket(&Vec::from_iter(expanded), spare)
-        })
+        }))
     }
 
     /// Regroups what each agent has for every bucket, and ends each bucket with `last(bucket)`.

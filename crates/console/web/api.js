@@ -22,7 +22,7 @@
  *   sent_by: string | null, held: Affected | null, readers: number[], missing: string[],
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble
- * @typedef {{federation: string, organizer: {name: string} | null, people: number, enrolled: number,
+ * @typedef {{federation: string, organizer: {name: string, needs: string} | null, people: number, enrolled: number,
  *   problems: Trouble[], warnings: Trouble[], needs_review: boolean, sending: "all" | "some" | "none",
  *   backup: {folder: string | null, last_ms: number | null, error: string | null},
  *   outages: {from_ms: number, to_ms: number}[]}} Status

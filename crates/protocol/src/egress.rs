@@ -1,6 +1,7 @@
-//! What bytes sent to a phone cost on a relay's uplink.
+//! What the mesh costs on relays' uplinks, and on an organizer's link.
 
-use crate::{CertifiedPage, Directory, Selection, Settings};
+use crate::committee::most_lanes;
+use crate::{CertifiedPage, Directory, PageHashes, Selection, Settings};
 
 /// A TLS 1.3 record's header, type and tag, and the most that it carries.
 const RECORD_HEADER_BYTES: usize = 22;
@@ -26,7 +27,7 @@ pub fn stream_bytes_per_s(settings: &Settings) -> f64 {
     page as f64 * 1000.0 / f64::from(settings.round_ms)
 }
 
-/// About what each relay sends to relays and agents: its part of six copies of every offered column,
+/// About what each relay sends to relays and agents: its part of seven copies of every offered column,
 /// and one copy of every page for the followers.
 pub fn mesh_kbit(directory: &Directory) -> u64 {
     let (settings, lanes) = (
@@ -37,7 +38,81 @@ pub fn mesh_kbit(directory: &Directory) -> u64 {
         Selection::Committee => lanes.map(u64::from).sum(),
         Selection::Rota => u64::from(settings.pace),
     };
-    let columns = 6 * offered / directory.relays.len().max(1) as u64 + u64::from(settings.pace);
+    let columns = 7 * offered / directory.relays.len().max(1) as u64 + u64::from(settings.pace);
     let round_bytes = columns * u64::from(settings.column_bytes) * u64::from(settings.buckets);
     8 * round_bytes / u64::from(settings.round_ms)
+}
+
+/// What an agent's links carry, day and night, in IP bytes a second.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AgentTraffic {
+    pub up: f64,
+    pub down: f64,
+}
+
+/// What a shard's round costs an agent beside her columns and the receipt's hashes: seeds, invites,
+/// the certificate, acknowledgements and packets' headers. journal/traffic.md itemizes them.
+const COMMITTEE_ROUND: AgentTraffic = AgentTraffic {
+    up: 1560.0,
+    down: 910.0,
+};
+const ROTA_ROUND: AgentTraffic = AgentTraffic {
+    up: 350.0,
+    down: 550.0,
+};
+/// Longer offers take more packets, each with a header and part of an acknowledgement.
+const UP_PER_BYTE: f64 = 1.044;
+const DOWN_PER_BYTE_UP: f64 = 0.0;
+const MONTH_S: f64 = 30.0 * 86_400.0;
+
+impl AgentTraffic {
+    /// For an organizer who is listed with these lanes, at the full pace.
+    pub fn of(directory: &Directory, lanes: u16) -> Self {
+        let settings = &directory.settings;
+        match directory.selection() {
+            Selection::Committee => Self::with_committee(settings, lanes),
+            Selection::Rota => {
+                let invited = f64::from(settings.pace) / directory.slots() as f64;
+                let columns = f64::from(lanes) * invited.min(1.0);
+                Self::offering(settings, Selection::Rota, columns)
+            }
+        }
+    }
+
+    pub fn with_committee(settings: &Settings, lanes: u16) -> Self {
+        let lanes = f64::from(lanes.min(most_lanes(settings.pace)));
+        // Each of three helpers gets a piece that is half as long as her columns.
+        Self::offering(settings, Selection::Committee, 1.5 * lanes)
+    }
+
+    /// `columns` is how many columns' bytes she sends for each bucket in a round.
+    fn offering(settings: &Settings, selection: Selection, columns: f64) -> Self {
+        let (buckets, shards) = (f64::from(settings.buckets), f64::from(settings.shards));
+        let round = match selection {
+            Selection::Committee => COMMITTEE_ROUND,
+            Selection::Rota => ROTA_ROUND,
+        };
+        let offered = columns * buckets * f64::from(settings.column_bytes);
+        let hashes = buckets * PageHashes::wire_bytes(selection, settings.pace) as f64;
+        let rounds_per_s = 1000.0 / f64::from(settings.round_ms);
+        Self {
+            up: rounds_per_s * (shards * round.up + offered * UP_PER_BYTE),
+            down: rounds_per_s * (shards * round.down + hashes + offered * DOWN_PER_BYTE_UP),
+        }
+    }
+}
+
+/// As in "1.00 Mbit/s up and 0.320 down, or 428 GB a month".
+impl std::fmt::Display for AgentTraffic {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [up, down] = [self.up, self.down].map(|bytes| figure(bytes * 8.0 / 1e6));
+        let month = figure((self.up + self.down) * MONTH_S / 1e9);
+        write!(out, "{up} Mbit/s up and {down} down, or {month} GB a month")
+    }
+}
+
+/// Three figures, so that rounding hides nothing of a small federation's costs.
+pub fn figure(value: f64) -> String {
+    let decimals = (2.0 - value.log10().floor()).clamp(0.0, 4.0) as usize;
+    format!("{value:.decimals$}")
 }

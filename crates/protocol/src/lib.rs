@@ -40,7 +40,7 @@ pub use history::{Directories, DirectoryStore, NamingError};
 pub use identity::{Card, Identity, PublicKey, Signature};
 pub use ids::{Bucket, OrganizerId, PageNumber, RelayId, Round, Shard};
 pub use page::{CertifiedPage, Header, Page, PageError};
-pub use receipt::{CertifiedReceipt, ColumnHash, Receipt};
+pub use receipt::{CertifiedReceipt, ColumnHash, PageHashes, Receipt, ReceiptKey};
 pub use release::{MalformedRelease, Release};
 pub use repair::Repair;
 pub use settings::{RecordFormat, Selection, Settings};

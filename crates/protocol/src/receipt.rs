@@ -1,17 +1,32 @@
 //! What every agent is told about a round: the hashes of all the columns that it published.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::committee::{Absent, Attestation, Seats};
 use crate::{
-    Certificate, CertificateError, Directory, Hash, OrganizerId, Page, PageNumber, Round, Shard,
-    fixed_bytes, merkle,
+    Certificate, CertificateError, Directory, Hash, OrganizerId, Page, PageNumber, Round,
+    Selection, Shard, merkle,
 };
 
-/// The first half of a column's Merkle leaf. An agent compares it with columns of its own making,
-/// so passing off another column takes a second preimage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ColumnHash(#[serde(with = "fixed_bytes")] pub [u8; 16]);
+/// A rota's leader knows an agent's column and may publish what it likes, so passing off another
+/// column must take a second preimage.
+const PLAIN_BYTES: usize = 16;
+/// No seat can steer a committee's pages, so none can search for a match under their key. A column
+/// that is not among 20 matches by chance once in 2^51. journal/traffic.md has the other widths.
+const KEYED_BYTES: usize = 7;
+
+/// The first half of a column's Merkle leaf.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ColumnHash(pub [u8; PLAIN_BYTES]);
+
+/// The first half of a hash of the round's heads. It changes with every byte of every page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptKey([u8; 16]);
+
+/// One page's hashes, back to back. The receipt's key, or the lack of one, says how long each is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageHashes(bytes::Bytes);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -23,7 +38,9 @@ pub struct Receipt {
     /// The version of the directory under which the round ran.
     pub directory: u32,
     /// The columns of each of the shard's buckets, in order.
-    pub buckets: Vec<Vec<ColumnHash>>,
+    pub buckets: Vec<PageHashes>,
+    /// `None` on a rota, and in rounds of releases up to 0.3.0, whose hashes are plain.
+    pub key: Option<ReceiptKey>,
     /// The committee whose attestation the replicas checked. `None` if no committee chose the pages.
     pub seats: Option<Seats>,
     /// Whose offers that committee did not count. Read it through [`Self::counted`].
@@ -33,40 +50,77 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertifiedReceipt {
     pub receipt: Receipt,
+    #[serde(serialize_with = "pack", deserialize_with = "unpack")]
     pub certificate: Certificate,
 }
 
 impl ColumnHash {
     pub fn of(column: &[u8]) -> Self {
-        let leaf = merkle::leaf(column);
-        Self(*leaf.0.first_chunk().expect("a hash has 32 bytes"))
+        Self(half(merkle::leaf(column)))
+    }
+}
+
+impl PageHashes {
+    pub fn of<'a>(key: Option<ReceiptKey>, columns: impl Iterator<Item = &'a [u8]>) -> Self {
+        let hashes = columns.flat_map(|column| hash(key, column).into_iter().take(width(key)));
+        Self(hashes.collect())
+    }
+
+    /// `key` is that of the receipt that these came in.
+    pub fn includes(&self, key: Option<ReceiptKey>, column: &[u8]) -> bool {
+        let wanted = &hash(key, column)[..width(key)];
+        self.each(key).any(|hash| hash == wanted)
+    }
+
+    /// What a page of this many columns adds to a new receipt.
+    pub fn wire_bytes(selection: Selection, columns: u16) -> usize {
+        usize::from(columns)
+            * match selection {
+                Selection::Committee => KEYED_BYTES,
+                Selection::Rota => PLAIN_BYTES,
+            }
+    }
+
+    fn each(&self, key: Option<ReceiptKey>) -> std::slice::ChunksExact<'_, u8> {
+        self.0.chunks_exact(width(key))
+    }
+}
+
+/// For a receipt with no key.
+impl FromIterator<ColumnHash> for PageHashes {
+    fn from_iter<T: IntoIterator<Item = ColumnHash>>(hashes: T) -> Self {
+        Self(hashes.into_iter().flat_map(|hash| hash.0).collect())
     }
 }
 
 impl Receipt {
-    /// The receipt for one round's pages, one for each of the shard's buckets, in order.
+    /// The receipt for one round's pages and their heads, one for each of the shard's buckets, in order.
     ///
     /// # Panics
     /// If there are no pages.
-    pub fn of<'a>(
+    pub fn of(
         shard: Shard,
         previous_round: Round,
         attestation: Option<&Attestation>,
-        pages: impl IntoIterator<Item = &'a Page>,
+        (pages, heads): (&[Page], &[Hash]),
     ) -> Self {
-        let mut pages = pages.into_iter().peekable();
-        let header = pages.peek().expect("a shard has a bucket").header;
+        let header = pages[0].header;
+        let absent = attestation.and_then(|it| it.absent.clone());
+        // A round from an earlier release's log keeps the receipt that some replicas have signed.
+        let key = absent.is_some().then(|| {
+            let heads = Vec::from_iter(heads.iter().flat_map(|head| head.0));
+            ReceiptKey(half(Hash::of(&[b"lantern receipt key\0", &heads])))
+        });
         Self {
             shard,
             number: header.number,
             round: header.round,
             previous_round,
             directory: header.directory,
-            buckets: pages
-                .map(|page| page.columns().map(ColumnHash::of).collect())
-                .collect(),
+            buckets: Vec::from_iter(pages.iter().map(|it| PageHashes::of(key, it.columns()))),
+            key,
             seats: attestation.map(|it| it.seats),
-            absent: attestation.and_then(|it| it.absent.clone()),
+            absent,
         }
     }
 
@@ -80,15 +134,19 @@ impl Receipt {
     pub fn hash(&self, directory: &Directory) -> Hash {
         let mut columns = Vec::new();
         for bucket in &self.buckets {
-            columns.extend((bucket.len() as u32).to_be_bytes());
-            columns.extend(bucket.iter().flat_map(|hash| hash.0));
+            columns.extend((bucket.each(self.key).len() as u32).to_be_bytes());
+            (bucket.each(self.key)).for_each(|hash| columns.extend_from_slice(hash));
         }
         let label: &[u8] = match self.seats {
             Some(_) => b"lantern attested receipt\0",
             None => b"lantern receipt\0",
         };
         let seats = self.seats.iter().flat_map(|seats| seats.0);
+        let key = self
+            .key
+            .map(|key| [&b"lantern keyed\0"[..], &key.0].concat());
         Hash::of(&[
+            &key.unwrap_or_default(),
             label,
             &Vec::from_iter(seats.flat_map(|relay| relay.0.to_be_bytes())),
             &directory.federation.0,
@@ -109,5 +167,81 @@ impl CertifiedReceipt {
         let hash = self.receipt.hash(directory);
         self.certificate
             .verify(directory, self.receipt.shard, &hash)
+    }
+}
+
+fn hash(key: Option<ReceiptKey>, column: &[u8]) -> [u8; PLAIN_BYTES] {
+    match key {
+        Some(key) => half(Hash::of(&[b"lantern column\0", &key.0, column])),
+        None => ColumnHash::of(column).0,
+    }
+}
+
+fn width(key: Option<ReceiptKey>) -> usize {
+    key.map_or(PLAIN_BYTES, |_| KEYED_BYTES)
+}
+
+fn half(hash: Hash) -> [u8; 16] {
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
+}
+
+/// As in a page, so that an aggregated certificate leaves out its zeros.
+fn pack<S: Serializer>(certificate: &Certificate, to: S) -> Result<S::Ok, S::Error> {
+    let mut bytes = Vec::new();
+    certificate.encode(&mut bytes);
+    to.serialize_bytes(&bytes)
+}
+
+fn unpack<'de, D: Deserializer<'de>>(from: D) -> Result<Certificate, D::Error> {
+    let bytes = bytes::Bytes::deserialize(from)?;
+    Certificate::decode(&bytes).ok_or_else(|| D::Error::custom("a malformed certificate"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Bucket, Header, RelayId, Signature};
+
+    fn receipt(absent: Option<Absent>, head: u8) -> Receipt {
+        let header = Header {
+            bucket: Bucket(0),
+            number: PageNumber(3),
+            round: Round(9),
+            directory: 1,
+            previous: Hash::default(),
+        };
+        let page = Page {
+            header,
+            column_bytes: 4,
+            body: (0..80).collect(),
+        };
+        let attestation = Attestation {
+            seats: Seats([0, 1, 2, 3].map(RelayId)),
+            offers: Hash::default(),
+            pads: Default::default(),
+            signatures: [Signature([0; 64]); 3],
+            absent,
+        };
+        let pages = (&[page][..], &[Hash([head; 32])][..]);
+        Receipt::of(Shard(0), Round(8), Some(&attestation), pages)
+    }
+
+    #[test]
+    fn a_receipt_includes_its_columns_and_no_others() {
+        for (absent, bytes) in [(Some(Absent::default()), 140), (None, 320)] {
+            let Receipt { buckets, key, .. } = receipt(absent, 1);
+            assert_eq!(buckets[0].0.len(), bytes);
+            for first in 0..200u8 {
+                let column = [0, 1, 2, 3].map(|nth| first + nth);
+                let is_in = first < 80 && first % 4 == 0;
+                assert_eq!(buckets[0].includes(key, &column), is_in);
+            }
+        }
+    }
+
+    #[test]
+    fn a_match_found_for_one_page_is_none_for_another() {
+        let [one, other] = [1, 2].map(|head| receipt(Some(Absent::default()), head));
+        assert!(!other.buckets[0].includes(one.key, &[0, 1, 2, 3]));
     }
 }

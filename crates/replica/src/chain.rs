@@ -140,15 +140,15 @@ impl Chain {
             })
             .collect();
         let attestation = proposal.attestation.as_deref();
+        self.heads = pages.iter().map(|page| page.head(directory)).collect();
         let receipt = Receipt::of(
             shard,
             self.last_round.unwrap_or_default(),
             attestation,
-            &pages,
+            (&pages, &self.heads),
         );
         self.directory = directory.version;
         self.predates_committees &= attestation.is_none();
-        self.heads = pages.iter().map(|page| page.head(directory)).collect();
         self.last_round = Some(proposal.round);
         self.next_page += 1;
         // A round adds at most one page, so this many pages span at least the retention period.

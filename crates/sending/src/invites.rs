@@ -212,7 +212,6 @@ impl Invites {
                 return Some(Assignment {
                     task: chosen.task,
                     directory: directory.clone(),
-                    organizer: entry.id,
                     inviter: chosen.inviters[0],
                     lanes,
                 });

@@ -414,8 +414,9 @@ impl Links {
                 buckets: self
                     .settings()
                     .buckets_of(shard)
-                    .map(|_| Vec::new())
+                    .map(|_| Default::default())
                     .collect(),
+                key: None,
                 seats: Some(duty.seats),
                 absent: None,
             };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lantern_committee::split;
-use lantern_protocol::{OrganizerId, RelayId, SignedDirectory};
+use lantern_protocol::{RelayId, SignedDirectory};
 use lantern_round::{Offer, Task, ToRelay};
 use rand::CryptoRng;
 
@@ -15,7 +15,6 @@ use crate::handoff::{Handoff, LOCK_WAIT};
 pub struct Assignment {
     pub(crate) task: Task,
     pub(crate) directory: SignedDirectory,
-    pub(crate) organizer: OrganizerId,
     /// The first to invite her. On a rota, that is the leader.
     pub(crate) inviter: RelayId,
     pub(crate) lanes: u16,
@@ -58,7 +57,7 @@ impl Assignment {
             offer,
         };
         if let Task::Committee(duty) = self.task {
-            let shares = split(&self.directory, &duty, self.organizer, lanes, real, rng);
+            let shares = split(&self.directory, &duty, lanes, real, rng);
             let frames = shares.map(|share| frame(Offer::Shares(duty.seats, share)));
             return duty.seats.0.into_iter().zip(frames).collect();
         }

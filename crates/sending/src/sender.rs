@@ -280,7 +280,7 @@ impl Sender {
             .is_some_and(|it| self.writes_for(it) && it.organizer_with_key(&self.key).is_some());
         let start_ms = self.directory.settings.round_start_ms(receipt.round);
         let has_left_her_out = leaves_out(receipt, directories, &self.key);
-        let mut saved = Vec::new();
+        let (mut saved, unread) = (Vec::new(), Default::default());
         let buckets = self.directory.settings.buckets_of(receipt.shard);
         for (bucket, hashes) in buckets.zip(&receipt.buckets) {
             let (table, first) = (&mut self.tables[usize::from(bucket.0)], saved.len());
@@ -289,7 +289,8 @@ impl Sender {
                 round: receipt.round,
                 start_ms,
                 seats: receipt.seats.filter(|_| is_read),
-                hashes: if is_read { hashes } else { &[] },
+                hashes: if is_read { hashes } else { &unread },
+                key: receipt.key,
                 has_left_her_out,
             };
             table.handle_receipt(&page, &mut saved);

@@ -16,7 +16,7 @@
 use bytes::Bytes;
 use lantern_notification::{AlertId, DraftId, Priority};
 use lantern_protocol::committee::Seats;
-use lantern_protocol::{ColumnHash, PageNumber, Round};
+use lantern_protocol::{PageHashes, PageNumber, ReceiptKey, Round};
 use rand::CryptoRng;
 
 use crate::class::Claim;
@@ -63,7 +63,8 @@ pub(crate) struct Published<'a> {
     pub round: Round,
     pub start_ms: u64,
     pub seats: Option<Seats>,
-    pub hashes: &'a [ColumnHash],
+    pub hashes: &'a PageHashes,
+    pub key: Option<ReceiptKey>,
     pub has_left_her_out: bool,
 }
 
@@ -137,7 +138,7 @@ impl Table {
         let (packer, mut advanced, mut passed) = (&mut self.queue.packer, Vec::new(), Vec::new());
         self.columns.retain_mut(|column| {
             for offered in column.offered.extract_if(.., |it| it.round <= page.round) {
-                if page.hashes.contains(&ColumnHash::of(&offered.bytes)) {
+                if page.hashes.includes(page.key, &offered.bytes) {
                     let tokens = packer.saved(column.draft, page.number.0, page.start_ms);
                     saved.extend(tokens.into_iter().map(|(_, it)| Notification::from(it)));
                     advanced.append(&mut column.alerts);

@@ -58,7 +58,8 @@ fn receipt(keys: &Local, shard: Shard, number: u64) -> CertifiedReceipt {
         round: Round(number + 1),
         previous_round: Round(number),
         directory: 1,
-        buckets: vec![Vec::new()],
+        buckets: vec![Default::default()],
+        key: None,
         seats: None,
         absent: Default::default(),
     };

@@ -85,7 +85,8 @@ impl Relays {
             round: Round(number + 1),
             previous_round: Round(number),
             directory: 1,
-            buckets: vec![Vec::new()],
+            buckets: vec![Default::default()],
+            key: None,
             seats: None,
             absent: None,
         };
@@ -205,7 +206,7 @@ fn receipts_count_only_in_order_and_from_a_majority_and_silence_moves_on() {
     follower.handle_offer(Round(8));
     let mut takes = |receipt, from| follower.handle_receipt(&receipt, from, &relays.directories, 0);
     let mut replaced = relays.receipt(8, 3);
-    replaced.receipt.buckets[0].push(ColumnHash([1; 16]));
+    replaced.receipt.buckets[0] = [ColumnHash([1; 16])].into_iter().collect();
     assert!(takes(relays.receipt(2, 3), first));
     assert!(
         takes(relays.receipt(7, 3), second),

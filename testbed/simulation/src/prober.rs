@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use lantern_committee::{Class, split};
 use lantern_protocol::committee::Duty;
-use lantern_protocol::{Bucket, Directories, OrganizerId, RelayId, Round};
+use lantern_protocol::{Bucket, Directories, RelayId, Round};
 use lantern_round::{Invite, Offer, Task, ToAgent, ToRelay};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -42,11 +42,8 @@ impl Prober {
         let all = Vec::from_iter(buckets.map(|it| columns(it, round, lanes.into(), width)));
         let lane =
             |bucket: usize, lane: usize| Some((Class::LAST, &all[bucket][lane * width..][..width]));
-        let (me, rng) = (
-            OrganizerId(self.agent as u32),
-            &mut StdRng::seed_from_u64(round.0),
-        );
-        let frames = split(directory, &duty, me, lanes, lane, rng).map(|share| ToRelay::Offer {
+        let rng = &mut StdRng::seed_from_u64(round.0);
+        let frames = split(directory, &duty, lanes, lane, rng).map(|share| ToRelay::Offer {
             shard,
             round,
             offer: Offer::Shares(duty.seats, share),

@@ -60,6 +60,8 @@ pub struct Organizer {
     pub id: OrganizerId,
     pub name: String,
     pub lanes: u16,
+    /// What those lanes take of her internet connection, in words.
+    pub needs: String,
 }
 
 /// The keys with which an alert to everyone, or to a standing group, is shown sooner.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_protocol::Bucket;
+use lantern_protocol::egress::AgentTraffic;
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -28,6 +29,7 @@ impl Worker {
                 id: entry.id,
                 name: entry.name.clone(),
                 lanes: entry.lanes,
+                needs: AgentTraffic::of(directory, entry.lanes).to_string(),
             });
         let counts = self.outbox.counts;
         let problems = self.problems(&traffic);

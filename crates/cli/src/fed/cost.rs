@@ -5,17 +5,16 @@ use std::time::Duration;
 use lantern_budget::Terms;
 use lantern_federation::change::fitted;
 use lantern_phone::Light;
-use lantern_protocol::committee::{MIN_COLUMNS, most_lanes};
+use lantern_protocol::committee::MIN_COLUMNS;
+use lantern_protocol::egress::{AgentTraffic, figure};
 use lantern_protocol::page::CONTEXT_BYTES;
 use lantern_protocol::{
-    CertifiedPage, ColumnHash, Directory, RelayEntry, RelayId, Selection, Settings, Signature,
+    CertifiedPage, Directory, PageHashes, RelayEntry, RelayId, Selection, Settings, Signature,
     egress, sizing,
 };
 
 /// What an archive keeps for each round of a shard, beside pages, hashes and signatures.
 const ROUND_RECORD_BYTES: usize = 64;
-/// What an agent sends to a shard in a round beside its columns: seeds, hashes and framing.
-const OFFER_BYTES: usize = 500;
 const DOZE: Duration = Duration::from_secs(60);
 const DAY_S: f64 = 86_400.0;
 /// A few new members take a fitted uplink past its share, and that needs no warning.
@@ -31,7 +30,7 @@ pub fn print(directory: &Directory, members: Option<u64>) {
         settings.pace, settings.column_bytes, settings.round_ms
     );
     print_reading(directory, members);
-    print_upload(directory);
+    print_agents(directory);
     let (fitted, relays) = fitted(settings, &directory.relays);
     print_fit(&Settings { members, ..fitted }, relays);
     print_hidden(directory, members);
@@ -125,18 +124,11 @@ fn print_reading(directory: &Directory, members: Option<u64>) {
     }
     row("A relay's disk", "GB a day", &|pace| {
         let copies = f64::from(settings.replicas) / relays;
-        per_s(pace, stored_bytes(settings, pace)) * copies * DAY_S / 1e9
+        per_s(pace, stored_bytes(directory, pace)) * copies * DAY_S / 1e9
     });
 }
 
 fn print_row(what: &str, unit: &str, quiet: Option<f64>, peak: f64) {
-    // Three figures, so that rounding hides nothing of a small federation's costs.
-    let figure = |value: f64| {
-        format!(
-            "{value:.*}",
-            (2.0 - value.log10().floor()).clamp(0.0, 4.0) as usize
-        )
-    };
     match quiet.map(figure) {
         None => println!("  {what:<41} {} {unit}", figure(peak)),
         Some(quiet) => println!(
@@ -147,39 +139,24 @@ fn print_row(what: &str, unit: &str, quiet: Option<f64>, peak: f64) {
 }
 
 /// One copy of all shards' pages and receipts of one round.
-fn stored_bytes(settings: &Settings, pace: u16) -> usize {
-    let page =
-        CertifiedPage::wire_bytes(settings, pace) + usize::from(pace) * size_of::<ColumnHash>();
+fn stored_bytes(directory: &Directory, pace: u16) -> usize {
+    let settings = &directory.settings;
+    let page = CertifiedPage::wire_bytes(settings, pace)
+        + PageHashes::wire_bytes(directory.selection(), pace);
     let receipt = ROUND_RECORD_BYTES + settings.majority() * size_of::<(RelayId, Signature)>();
     usize::from(settings.buckets) * page + usize::from(settings.shards) * receipt
 }
 
-fn print_upload(directory: &Directory) {
+fn print_agents(directory: &Directory) {
     let settings = &directory.settings;
-    let lane_bytes = f64::from(settings.buckets) * f64::from(settings.column_bytes);
-    let mbit_s = |lanes: u16| {
-        let bytes = match directory.selection() {
-            // Two seats get each column.
-            Selection::Committee => {
-                let offers = usize::from(settings.shards) * OFFER_BYTES;
-                2.0 * f64::from(lanes.min(most_lanes(settings.pace))) * lane_bytes + offers as f64
-            }
-            Selection::Rota => {
-                let invited = f64::from(settings.pace) / directory.slots() as f64;
-                f64::from(lanes) * lane_bytes * invited.min(1.0)
-            }
-        };
-        bytes * 8.0 / 1000.0 / f64::from(settings.round_ms)
-    };
     let lanes = directory.organizers.iter().map(|entry| entry.lanes);
     for (what, lanes) in [
-        (
-            "An agent's upload, at the fewest lanes",
-            lanes.clone().min(),
-        ),
+        ("An agent's link, at the fewest lanes", lanes.clone().min()),
         ("The same, at the most", lanes.max()),
     ] {
-        print_row(what, "Mbit/s", None, lanes.map_or(0.0, mbit_s));
+        if let Some(lanes) = lanes {
+            println!("  {what:<41} {}", AgentTraffic::of(directory, lanes));
+        }
     }
     let rounds = directory.slots().div_ceil(settings.pace.into());
     if directory.selection() == Selection::Rota && rounds > 1 {

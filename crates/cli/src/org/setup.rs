@@ -7,12 +7,16 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use lantern_agent::http::Client;
 use lantern_agent::{Agent, Lock, save_file};
+use lantern_protocol::egress::AgentTraffic;
 use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{DirectoryStore, Identity, files, fresh};
+use lantern_protocol::{DirectoryStore, Identity, Settings, files, fresh, sizing};
 
 use super::passphrase::{self, lock};
 use super::upkeep::backup_date;
 use crate::terminal::plain;
+
+const CITY_RELAYS: u16 = 48;
+const CITY_PEAK: u32 = 600_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -52,6 +56,7 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
             Agent::init(dir, &identity, &new_lock(passphrase::CURRENT)?)?;
             request(dir, &identity, Role::Organizer { name, roster })?;
             println!("When a `directories` folder comes back, give it to `lantern org join`.");
+            print_needs(roster);
         }
         Command::Request(Wanted { name, roster }) => {
             request(
@@ -92,6 +97,15 @@ fn request(dir: &Path, identity: &Identity, role: Role) -> Result<()> {
         path.display()
     );
     Ok(())
+}
+
+/// She has no directory yet, so this is for the largest federation that the defaults make.
+fn print_needs(roster: u32) {
+    let city = Settings::sized_for(CITY_RELAYS, CITY_PEAK);
+    println!(
+        "Lantern uses your connection day and night. In a whole city's federation, this roster takes {}. A smaller federation takes less, and the console's Settings will say how much.",
+        AgentTraffic::with_committee(&city, sizing::lanes(&city, roster))
+    );
 }
 
 fn back_up(dir: &Path, to: &Path) -> Result<()> {

@@ -53,9 +53,10 @@ fn the_default_settings_fit_the_rosters() {
         (2_000_000, "", 256, 600_000),
         (500, "--peak 600000", 256, 600_000),
     ] {
-        world.ok(&format!(
+        let said = world.ok(&format!(
             "org --dir o{roster} init --name A --roster {roster}"
         ));
+        assert!(said.contains("Mbit/s up") && said.contains("GB a month"));
         let fed = |line: &str| world.ok(&format!("fed --dir f{roster} {line}"));
         fed("init");
         let requests = format!("r0/request.json r1/request.json o{roster}/request.json");
@@ -63,7 +64,8 @@ fn the_default_settings_fit_the_rosters() {
         let directory: Value = serde_json::from_str(&fed("show --json")).unwrap();
         assert_eq!(directory["settings"]["buckets"], buckets);
         assert_eq!(directory["settings"]["peak"], peak);
-        assert!(fed("show").contains(&format!("for {roster} members")));
+        let shown = fed("show");
+        assert!(shown.contains(&format!("for {roster} members")) && shown.contains("GB a month"));
     }
 }
 

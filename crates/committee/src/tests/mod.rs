@@ -88,13 +88,13 @@ impl Committee {
     }
 
     fn offers(&self, load: &Load, rng: &mut StdRng) -> Vec<[Option<Offer>; 4]> {
-        Vec::from_iter((0..).zip(load).map(|(agent, buckets)| {
+        Vec::from_iter(load.iter().map(|buckets| {
             let lane = |bucket: usize, lane: usize| {
                 let (class, column) = buckets[bucket][lane].as_ref()?;
                 Some((*class, &column[..]))
             };
             let (directory, lanes) = (&self.keys.directory, buckets[0].len() as u16);
-            split(directory, &self.duty, OrganizerId(agent), lanes, lane, rng).map(Some)
+            split(directory, &self.duty, lanes, lane, rng).map(Some)
         }))
     }
 

@@ -75,14 +75,16 @@ fn a_seat_that_is_sent_a_wrong_value_sends_nothing_that_depends_on_it() {
 fn wrong_columns_from_a_helper_never_reach_a_page() {
     let committee = Committee::new(&[1; 3], 1, 4);
     let load = committee.load(&mut rng(1), |_, _| Some(0));
-    let offers = committee.offers(&load, &mut rng(2));
+    let mut offers = committee.offers(&load, &mut rng(2));
+    // So that the spare helper's piece is needed too.
+    offers[2][1] = None;
     for liar in 1..4 {
         let run = committee.run_altered(&offers, [1, 2, 3, 4], &mut rng(3), |from, _, message| {
-            if let (true, Message::Columns(all)) = (from == liar, message) {
-                all[0].1 = vec![1; WIDTH].into();
+            if let (true, Message::Pieces(all)) = (from == liar, message) {
+                all[0].1 = vec![1; WIDTH / 2].into();
             }
         });
-        assert_eq!(run.pages, None);
+        assert_eq!((run.pages, run.aborted), (None, [true; 4]));
     }
 }
 
@@ -123,7 +125,7 @@ fn a_seat_that_floods_another_stops_the_round() {
     let committee = Committee::new(&[1], 1, 4);
     let run = committee.run_altered(&[], [1, 2, 3, 4], &mut rng(1), |from, _, message| {
         if from == 2 {
-            *message = Message::Columns(vec![(OrganizerId(0), Bytes::new()); 10_000]);
+            *message = Message::Pieces(vec![(OrganizerId(0), Bytes::new()); 10_000]);
         }
     });
     assert_eq!(run.aborted, [true; 4]);

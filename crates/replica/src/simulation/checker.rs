@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_protocol::{
-    CertifiedPage, CertifiedReceipt, ColumnHash, Directories, Hash, PageNumber, RelayId, Repair,
+    CertifiedPage, CertifiedReceipt, Directories, Hash, PageHashes, PageNumber, RelayId, Repair,
     Round, Shard,
 };
 
@@ -139,7 +139,7 @@ impl Checker {
             .ok_or("unknown directory")?;
         let head = page.verify(directory).or(Err("page not certified"))?;
         signed.verify(directory).or(Err("receipt not certified"))?;
-        let columns: Vec<_> = page.page.columns().map(ColumnHash::of).collect();
+        let columns = PageHashes::of(receipt.key, page.page.columns());
         if (receipt.number, receipt.round, &receipt.buckets[0])
             != (header.number, header.round, &columns)
             || header.number != certified.number

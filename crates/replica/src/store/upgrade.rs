@@ -74,7 +74,7 @@ struct OldReceipt<Seated> {
     round: Round,
     previous_round: Round,
     directory: u32,
-    buckets: Vec<Vec<ColumnHash>>,
+    buckets: Vec<Vec<[u8; 16]>>,
     seats: Seated,
     certificate: Certificate,
 }
@@ -156,13 +156,15 @@ pub(super) fn update(version: u8, body: &[u8]) -> Option<Update> {
 /// signatures hold.
 pub(super) fn receipt(format: &[u8], old: &[u8]) -> Option<Bytes> {
     fn upgrade(old: OldReceipt<impl Optional<Seats>>) -> Bytes {
+        let plain = |hashes: Vec<[u8; 16]>| hashes.into_iter().map(ColumnHash).collect();
         let receipt = Receipt {
             shard: old.shard,
             number: old.number,
             round: old.round,
             previous_round: old.previous_round,
             directory: old.directory,
-            buckets: old.buckets,
+            buckets: old.buckets.into_iter().map(plain).collect(),
+            key: None,
             seats: old.seats.get(),
             absent: None,
         };

@@ -277,6 +277,7 @@ impl Bench {
         let receipt = |shard| Receipt {
             seats: None,
             absent: None,
+            key: None,
             shard,
             number: PageNumber(number as u64),
             round: self.round,

@@ -237,23 +237,19 @@ impl Attacker<'_> {
         let key = (Shard(self.target.bucket as u16), round);
         let is_held = |other: usize| (other + SEATS - seat) % SEATS < self.seats_held;
         let arrivals = self.arrivals.get(&key).map_or(&[][..], Vec::as_slice);
-        let mut offers: BTreeMap<usize, Known> = BTreeMap::new();
-        for arrival in arrivals {
-            let share = arrival.seated().filter(|(seat, _)| is_held(*seat));
-            offers.entry(arrival.agent).or_default().0.extend(share);
-        }
+        let known = |agent: usize| {
+            let hers = arrivals.iter().filter(|it| it.agent == agent);
+            (agent, Known::of(hers.filter_map(Arrival::seated), is_held))
+        };
+        let mut offers = BTreeMap::from_iter(arrivals.iter().map(|it| known(it.agent)));
         let is_ignored =
             |one: &&Arrival| one.ignored && one.seated().is_some_and(|it| it.0 == seat);
         for arrival in arrivals.iter().filter(is_ignored) {
             offers.remove(&arrival.agent);
         }
         if let Some((_, shares)) = self.probes.get(&key) {
-            let held = shares
-                .iter()
-                .cloned()
-                .enumerate()
-                .filter(|(seat, _)| is_held(*seat));
-            offers.insert(HER_ORGANIZER + 1, Known(held.collect()));
+            let known = Known::of(shares.iter().cloned().enumerate(), is_held);
+            offers.insert(HER_ORGANIZER + 1, known);
         }
         offers
     }

@@ -340,7 +340,7 @@ impl Impostors {
     }
 
     fn real_columns(&self, arrivals: &[Arrival]) -> Vec<Vec<u8>> {
-        let known = Known(arrivals.iter().filter_map(Arrival::seated).collect());
+        let known = Known::of(arrivals.iter().filter_map(Arrival::seated), |_| true);
         let lanes = known.lanes(1, self.federation.directory.settings.column_bytes.into());
         let real = lanes
             .into_iter()
@@ -382,6 +382,7 @@ impl Impostors {
                     .map(|column| ColumnHash::of(column))
                     .collect(),
             ],
+            key: None,
             seats: Some(duty.seats),
             absent: None,
         }

@@ -70,9 +70,8 @@ pub async fn play(
 /// A sound offer of one lane, with this column in each of the shard's buckets.
 pub fn shares(federation: &Local, duty: &Duty, class: Class, column: &[u8]) -> [Share; SEATS] {
     let directory = &federation.directory;
-    let me = directory.organizers.last().expect("she is listed").id;
     let lane = |_, _| Some((class, column));
-    let offers = split(directory, duty, me, 1, lane, &mut rand::rng());
+    let offers = split(directory, duty, 1, lane, &mut rand::rng());
     offers.each_ref().map(Share::of)
 }
 
@@ -99,8 +98,8 @@ pub fn garbage(federation: &Local, duty: &Duty) -> [Option<Share>; SEATS] {
         3 => offer[seat..].fill(None),
         // The columns are not the ones that she vouched for.
         4 => all
-            .filter_map(|one| one.columns.as_mut())
-            .for_each(|bytes| *bytes = random_column(federation).into()),
+            .zip(&other)
+            .for_each(|(one, other)| one.piece = other.piece.clone()),
         // More lanes than she has, and no bytes for them.
         _ => all.skip(seat).for_each(|one| one.lanes = u16::MAX),
     }

@@ -7,20 +7,24 @@ use ctr::cipher::StreamCipher;
 use lantern_protocol::committee::{SEATS, stream};
 use serde::{Deserialize, Serialize};
 
-/// In part 0, a salt and a hash come before the classes.
-const CLASSES_AT: usize = 16 + 32;
+/// In part 0, a salt and the hashes of the other helpers' pieces come before the classes.
+const CLASSES_AT: usize = 16 + 2 * 32;
 
 /// Seat `i` gets only the hash of part `i`. Parts 1 to 3 are seeds.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Share {
     pub lanes: u16,
     pub parts: [Bytes; SEATS],
-    pub columns: Option<Bytes>,
+    /// For the helpers in turn: each half of the columns' share 0, and their XOR.
+    pub piece: Bytes,
 }
 
-/// One offer, as far as the seats that hold these shares can unmask it. By seat.
-#[derive(Clone, Default)]
-pub struct Known(pub BTreeMap<usize, Share>);
+/// One offer, as far as the seats that hold these shares can unmask it.
+pub struct Known {
+    /// By seat.
+    shares: BTreeMap<usize, Share>,
+    pieces: BTreeMap<usize, Bytes>,
+}
 
 impl Share {
     pub fn of(offer: &lantern_committee::Offer) -> Self {
@@ -37,18 +41,33 @@ fn convert<T: serde::de::DeserializeOwned>(from: &impl Serialize) -> T {
 }
 
 impl Known {
+    /// From every seat's share. Helpers pass on their pieces, so one of them has all.
+    pub fn of(all: impl Iterator<Item = (usize, Share)>, is_held: impl Fn(usize) -> bool) -> Self {
+        let mut shares = BTreeMap::from_iter(all);
+        let seen = shares.iter().filter(|_| (1..SEATS).any(&is_held));
+        let pieces = seen.map(|(seat, it)| (*seat, it.piece.clone())).collect();
+        shares.retain(|seat, _| is_held(*seat));
+        Self { shares, pieces }
+    }
+
     /// Each lane's class and column, with every mask taken off that can be. One seat always lacks
     /// a mask, and two never do.
     pub fn lanes(&self, buckets: usize, column_bytes: usize) -> Vec<(u8, Vec<u8>)> {
         let part = |part: usize| {
-            let mut holders = self.0.iter().filter(|(seat, _)| **seat != part);
+            let mut holders = self.shares.iter().filter(|(seat, _)| **seat != part);
             holders.next().map(|(_, share)| &share.parts[part])
         };
-        let lanes = self.0.values().next().map_or(0, |share| share.lanes);
+        let lanes = self.shares.values().next().map_or(0, |share| share.lanes);
         let count = buckets * usize::from(lanes);
         let mut classes = part(0).map_or(vec![0; count], |part| part[CLASSES_AT..].to_vec());
-        let bulk = self.0.values().find_map(|share| share.columns.as_deref());
-        let mut columns = bulk.map_or(vec![0; count * column_bytes], Vec::from);
+        let piece = |helper: usize| self.pieces.get(&helper);
+        let half = |own: usize| match (piece(own), piece(3 - own).zip(piece(3))) {
+            (Some(piece), _) => piece.to_vec(),
+            (_, Some((one, both))) => one.iter().zip(both).map(|(a, b)| a ^ b).collect(),
+            _ => vec![0; (count * column_bytes).div_ceil(2)],
+        };
+        let mut columns = [half(1), half(2)].concat();
+        columns.truncate(count * column_bytes);
         for seed in (1..SEATS).filter_map(|nth| part(nth)?.first_chunk()) {
             stream(seed, 0).apply_keystream(&mut classes);
             stream(seed, 1).apply_keystream(&mut columns);
