@@ -17,6 +17,7 @@ pub(crate) fn usual_bytes_per_s(stream_bytes_per_s: f64) -> f64 {
 pub struct Allowance {
     pub network: Network,
     paid_off_at_us: u64,
+    heads_in_a_row: u32,
 }
 
 impl Allowance {
@@ -24,7 +25,15 @@ impl Allowance {
         Self {
             network,
             paid_off_at_us: 0,
+            heads_in_a_row: 0,
         }
+    }
+
+    /// Notes a request. Returns whether the connection only asks for heads, as it does for a phone that
+    /// has its feed elsewhere. A relay that is nearly out of connections gives its place to another.
+    pub fn only_watches(&mut self, is_head: bool) -> bool {
+        self.heads_in_a_row = u32::from(is_head) * self.heads_in_a_row.saturating_add(1);
+        self.heads_in_a_row > 1
     }
 
     /// The class in which an answer waits.

@@ -3,11 +3,12 @@
 //! A phone gets a shared result only for the very bytes that it received, against the same signed
 //! directory, so it accepts exactly what it would by itself.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, Changes, Directories, Hash, PageNumber, SignedDirectory,
+    Bucket, Certificate, CertifiedPage, Changes, Directories, Hash, PageNumber, Shard,
+    SignedDirectory, Word,
 };
 use parking_lot::Mutex;
 
@@ -16,6 +17,7 @@ use crate::error::Trouble;
 
 /// A lying relay could otherwise send the same page under any number of certificates.
 const MAX_CERTIFICATES: usize = 32;
+const MAX_WORDS: usize = 16;
 
 /// Verified pages and directories. Clones share them, across threads too.
 #[derive(Clone)]
@@ -29,6 +31,8 @@ struct Known {
     swept_pages: usize,
     /// By the version before, and the answer that led on from it.
     directories: HashMap<(Hash, Vec<u8>), SignedDirectory>,
+    /// The latest that have passed, each with the directory that it passed against.
+    words: HashMap<Shard, VecDeque<(Hash, Word)>>,
 }
 
 impl Pool {
@@ -71,6 +75,25 @@ impl Pool {
         }
         (known.pages).insert(key, (verified.downgrade(), vec![certificate]));
         Ok(verified)
+    }
+
+    /// Whether it verifies.
+    pub(crate) fn word(&self, directories: &Directories, shard: Shard, word: &Word) -> bool {
+        let Some(known) = &self.0 else {
+            return word.verifies(directories, shard);
+        };
+        let checked = (directories.at_time(word.clock_ms).id(), *word);
+        if (known.lock().words.get(&shard)).is_some_and(|passed| passed.contains(&checked)) {
+            return true;
+        }
+        let verifies = word.verifies(directories, shard);
+        if verifies {
+            let mut known = known.lock();
+            let passed = known.words.entry(shard).or_default();
+            passed.truncate(MAX_WORDS - 1);
+            passed.push_front(checked);
+        }
+        verifies
     }
 
     /// From its changes, or from its whole file.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 
-use crate::Settings;
+use crate::{RelayId, Settings, Signature, Word};
 
 /// The pages of each bucket that every relay keeps in memory. A record's text may lie 128 pages
 /// before it, and the rest is for a phone that was briefly away.
@@ -39,6 +39,8 @@ pub enum Signal {
     Tick { next: u64 },
     /// The relay has more phones than others. It goes on until the phone hangs up.
     Move,
+    /// It follows a tick, with those of the rest of a majority.
+    Word(Word),
 }
 
 /// The longest that a relay which hears from the shard leaves a feed without a frame.
@@ -63,6 +65,7 @@ impl Signal {
     const START: u8 = 0x80;
     const TICK: u8 = 0x81;
     const MOVE: u8 = 0x82;
+    const WORD: u8 = 0x83;
 
     /// The length of the signal that starts with this byte. `None` for a page.
     pub fn framed_bytes(first: u8) -> Option<usize> {
@@ -70,6 +73,7 @@ impl Signal {
             Self::START => Some(17),
             Self::TICK => Some(9),
             Self::MOVE => Some(1),
+            Self::WORD => Some(83),
             _ => None,
         }
     }
@@ -79,9 +83,14 @@ impl Signal {
             Self::Start { first, next } => (Self::START, &[first, next]),
             Self::Tick { next } => (Self::TICK, &[next]),
             Self::Move => (Self::MOVE, &[]),
+            Self::Word(word) => (Self::WORD, &[word.next, word.clock_ms]),
         };
         let mut frame = vec![kind];
         numbers.iter().for_each(|number| frame.put_u64(*number));
+        if let Self::Word(word) = self {
+            frame.put_u16(word.replica.0);
+            frame.put_slice(&word.signature.0);
+        }
         frame
     }
 
@@ -98,6 +107,12 @@ impl Signal {
             Self::TICK => Self::Tick {
                 next: frame.get_u64(),
             },
+            Self::WORD => Self::Word(Word {
+                next: frame.get_u64(),
+                clock_ms: frame.get_u64(),
+                replica: RelayId(frame.get_u16()),
+                signature: Signature(frame.try_into().ok()?),
+            }),
             _ => Self::Move,
         })
     }

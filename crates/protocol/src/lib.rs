@@ -30,6 +30,7 @@ mod release;
 mod repair;
 mod settings;
 pub mod sizing;
+mod word;
 
 pub use abridged::Changes;
 pub use budget::Budget;
@@ -44,3 +45,4 @@ pub use receipt::{CertifiedReceipt, ColumnHash, PageHashes, Receipt, ReceiptKey}
 pub use release::{MalformedRelease, Release};
 pub use repair::Repair;
 pub use settings::{RecordFormat, Selection, Settings};
+pub use word::Word;

@@ -1,6 +1,6 @@
 //! The thread that drives the relay's [`Follower`], so that verifying pages never delays a round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Weak};
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use lantern_feed::Follower;
 use lantern_feed::follower::{Message, Output};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{PageNumber, RelayId, Round, Shard};
+use lantern_protocol::{Identity, PageNumber, RelayId, Round, Shard, Word};
 use lantern_serve::Server;
 use parking_lot::RwLock;
 
@@ -36,6 +36,7 @@ pub struct Following {
 struct Found {
     current: BTreeSet<Shard>,
     forked: Vec<Shard>,
+    words: BTreeMap<Shard, Vec<Word>>,
 }
 
 enum Input {
@@ -49,6 +50,7 @@ pub struct Inputs(Receiver<Input>, Arc<RwLock<Found>>);
 #[derive(Clone)]
 pub struct Handles {
     pub me: RelayId,
+    pub identity: Arc<Identity>,
     pub versions: Versions,
     pub peers: Peers,
     /// Weak, so that stopping the relay ends the phones' streams.
@@ -76,6 +78,15 @@ impl Following {
         self.found.read().current.contains(&shard)
     }
 
+    pub fn words(&self, shard: Shard) -> Vec<Word> {
+        self.found
+            .read()
+            .words
+            .get(&shard)
+            .cloned()
+            .unwrap_or_default()
+    }
+
     pub fn current_shards(&self) -> usize {
         self.found.read().current.len()
     }
@@ -86,11 +97,11 @@ impl Following {
 }
 
 impl Inputs {
-    /// `next_held` says where the relay's replica of a shard ends.
+    /// `next_held` says where the relay's replica of a shard ends, and whether it is current.
     pub fn start(
         self,
         handles: Handles,
-        next_held: impl Fn(Shard) -> Option<u64> + Send + 'static,
+        next_held: impl Fn(Shard) -> Option<(u64, bool)> + Send + 'static,
     ) -> io::Result<()> {
         let ((reads, queue), readers) = (mpsc::sync_channel(READ_QUEUE), handles.clone());
         let named = |name: &str| thread::Builder::new().name(name.into());
@@ -103,17 +114,22 @@ impl Inputs {
         self,
         handles: &Handles,
         reads: &SyncSender<Read>,
-        next_held: impl Fn(Shard) -> Option<u64>,
+        next_held: impl Fn(Shard) -> Option<(u64, bool)>,
     ) -> Option<()> {
         let mut follower = Follower::new(handles.me, handles.versions.get());
         loop {
-            let wake_ms = follower.handle_time(&next_held, now_ms());
+            let wake_ms = follower.handle_time(|it| Some(next_held(it)?.0), now_ms());
+            let next_current =
+                |it| next_held(it).and_then(|(next, is_current)| is_current.then_some(next));
+            let word_ms = follower.vouch(&handles.identity, next_current, now_ms());
+            let wake_ms = wake_ms.min(word_ms.unwrap_or(wake_ms));
             while let Some(output) = follower.poll() {
                 handles.carry_out(output, reads)?;
             }
             let shards = handles.versions.get().latest().settings.all_shards();
             let now = now_ms();
             *self.1.write() = Found {
+                words: (shards.clone().map(|it| (it, follower.words(it, now)))).collect(),
                 current: shards.filter(|it| follower.is_current(*it, now)).collect(),
                 forked: follower.forked().collect(),
             };

@@ -141,12 +141,15 @@ impl Relay {
     fn follow(&self, inputs: following::Inputs, server: &Arc<Server>) -> std::io::Result<()> {
         let handles = following::Handles {
             me: self.entry.id,
+            identity: self.identity.clone(),
             versions: self.versions.clone(),
             peers: self.peers.clone(),
             server: Arc::downgrade(server),
         };
         let shards = self.shards.clone();
-        inputs.start(handles, move |shard| shards.next_page(shard))
+        inputs.start(handles, move |shard| {
+            Some((shards.next_page(shard)?, shards.get(shard)?.is_current()))
+        })
     }
 
     fn monitor(&self) -> Arc<Monitor> {

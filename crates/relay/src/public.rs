@@ -61,6 +61,11 @@ impl Source for Public {
             || holder(self, bucket).is_ok_and(|held| held.is_current())
     }
 
+    fn words(&self, bucket: Bucket) -> Vec<lantern_protocol::Word> {
+        let shard = self.versions.get().latest().settings.shard_of(bucket);
+        shard.map_or(Vec::new(), |shard| self.monitor.following.words(shard))
+    }
+
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {
         let held = holder(self, bucket).or(Err(io::ErrorKind::NotFound))?;
         let page = held.replica.archive().page(bucket, number);

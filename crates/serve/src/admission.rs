@@ -41,6 +41,10 @@ impl Admission {
         self.open.load(Relaxed)
     }
 
+    pub fn is_nearly_full(&self) -> bool {
+        self.open() > self.limit - self.limit / 8
+    }
+
     /// Only one task may call this.
     pub fn admit(self: &Arc<Self>, address: IpAddr) -> Option<Place> {
         let network = self.key.hash_one(network_of(address)) as usize % COUNTS;

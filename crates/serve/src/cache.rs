@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_feed::route::Held;
 use lantern_feed::{Pages, Recent, Refusal};
-use lantern_protocol::{Bucket, Changes, PageNumber};
+use lantern_protocol::{Bucket, Changes, PageNumber, Word};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -33,6 +33,10 @@ impl Pages for PageCache {
 
     fn is_current(&self, bucket: Bucket) -> bool {
         self.source.is_current(bucket)
+    }
+
+    fn words(&self, bucket: Bucket) -> Vec<Word> {
+        self.source.words(bucket)
     }
 }
 

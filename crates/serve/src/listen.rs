@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request};
@@ -130,7 +131,7 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
     let waited_ms = accepted.elapsed().as_millis() as u64;
     let mut stream = timeout(HANDSHAKE_LIMIT, listener.tls.accept(socket)).await??;
     let allowance = Mutex::new(Allowance::new(place.network()));
-    let takeover = exchange(&mut stream, &listener.routes, &allowance).await;
+    let takeover = exchange(&mut stream, &listener, &allowance).await;
     let (bucket, subscription) = match takeover {
         Some(Answer::Feed(bucket, mut request)) => {
             let directories = shared.cache.source.directories();
@@ -193,12 +194,12 @@ fn stream_head() -> String {
 /// Answers requests until the connection ends, or one of them wants the socket for itself.
 async fn exchange(
     stream: &mut Stream,
-    routes: &Routes,
+    listener: &Listener,
     allowance: &Mutex<Allowance>,
 ) -> Option<Answer> {
     let (wants_socket, mut socket_wanted) = mpsc::channel(1);
     let service = service_fn(|request| async {
-        match paced_answer(routes, request, &mut *allowance.lock().await).await {
+        match paced_answer(listener, request, &mut *allowance.lock().await).await {
             Answer::Response(response, _) => Ok::<_, Infallible>(response),
             takeover => {
                 // hyper is dropped below, before it has written a response.
@@ -214,10 +215,19 @@ async fn exchange(
 }
 
 async fn paced_answer(
-    routes: &Routes,
+    listener: &Listener,
     request: Request<Incoming>,
     allowance: &mut Allowance,
 ) -> Answer {
+    let routes = &listener.routes;
+    if allowance.only_watches(request.uri().path().ends_with("/head"))
+        && listener.admission.is_nearly_full()
+    {
+        routes.shared.count_shed();
+        let mut response = refusing(&Refusal::Overloaded, true);
+        (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+        return Answer::Response(response, Class::Newest);
+    }
     let (shared, is_head) = (&routes.shared, request.method() == Method::HEAD);
     let (response, class) = match routes.answer(request).await {
         Answer::Response(response, class) => (response, class),

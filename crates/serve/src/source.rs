@@ -30,6 +30,10 @@ pub trait Source: Send + Sync + 'static {
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable>;
     /// Whether the relay is in touch with the bucket's shard, so that new pages will come. Must not block.
     fn is_current(&self, bucket: Bucket) -> bool;
+    /// Its replicas' words that the bucket's shard has no newer page. Must not block.
+    fn words(&self, _: Bucket) -> Vec<lantern_protocol::Word> {
+        Vec::new()
+    }
     /// One certified page in its wire form. May block.
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes>;
 }

@@ -42,6 +42,10 @@ pub enum Case {
     Mixed,
     /// Every relay has three quarters of the processor time that serving takes.
     Starved,
+    /// For a minute, one round in eight has a page, and serving has 0.4 of a core.
+    Crawl,
+    /// One relay hides pages behind ticks and forged words.
+    Liar,
     /// A sixth of the relays have half of it.
     SomeStarved,
 }
@@ -56,6 +60,8 @@ impl Case {
             surge: (SURGE_MS, LIST_COLUMNS),
             rests_until_ms: None,
             lost_round_share: 0.0,
+            crawl: 0..0,
+            has_liar: self == Self::Liar,
             outages: Vec::new(),
             absence: None,
             is_mixed: self == Self::Mixed,
@@ -73,7 +79,7 @@ impl Case {
         let silent =
             |of_48: u16| outage(spared(&world, (of_48 * size.relays / 48).max(1)), OUTAGE_MS);
         match self {
-            Self::Healthy | Self::Uneven => {}
+            Self::Healthy | Self::Uneven | Self::Liar => {}
             Self::LostRounds => it.lost_round_share = 0.05,
             Self::FiveSilent | Self::Mixed => it.outages.push(silent(5)),
             Self::Budget => {
@@ -97,6 +103,9 @@ impl Case {
             Self::AllRestart => it.outages.push(outage((0..size.relays).collect(), 5000)),
             Self::GreedyStreams => it.greed = Some((Greed::Streams, 500)),
             Self::GreedyPulls => it.greed = Some((Greed::Pulls, 500)),
+            Self::Crawl => {
+                (it.crawl, it.starved) = (SURGE_MS..SURGE_MS + 60_000, Some((size.relays, 0.4)))
+            }
             Self::Starved => it.starved = Some((size.relays, 0.26)),
             Self::SomeStarved => it.starved = Some((size.relays / 6, 0.18)),
         }

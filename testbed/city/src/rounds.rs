@@ -82,7 +82,8 @@ impl<'a> Rounds<'a> {
             .voters(shard, now_ms.saturating_sub(FAILOVER_MS))
             .next();
         let has_leader = world.voters(shard, now_ms).any(|it| Some(it) == leader);
-        let is_lost = self.rng.random_bool(scenario.lost_round_share);
+        let crawls = scenario.crawl.contains(&now_ms) && skips(12, round.0 + u64::from(shard.0));
+        let is_lost = self.rng.random_bool(scenario.lost_round_share) || crawls;
         if is_lost || !has_leader || !world.has_majority(shard, now_ms) {
             self.counts.lost += counted;
             return None;

@@ -35,6 +35,10 @@ pub struct Scenario {
     pub rests_until_ms: Option<u64>,
     /// Of the rounds that no fault explains.
     pub lost_round_share: f64,
+    /// When slow rounds leave only one page in eight.
+    pub crawl: Range<u64>,
+    /// From the surge on, relay 0 hides new pages, ticks, and signs every replica's word itself.
+    pub has_liar: bool,
     pub outages: Vec<Outage>,
     /// When a third of the phones are away.
     pub absence: Option<Range<u64>>,
@@ -71,6 +75,8 @@ pub enum Part {
     Following,
     /// Ticks never reach a phone.
     Ticks,
+    /// Replicas give no word that a quiet shard has no newer page.
+    Words,
     /// A phone that lacks over five pages is refused while a second of backlog waits.
     Queueing,
     /// A feed sends its pages in order.

@@ -191,3 +191,17 @@ fn a_federation_that_is_short_of_processor_time_slows_down_and_does_not_stop() {
     assert!(pages.percentile_ms(99) < 7000);
     assert!(play(Case::Starved, &[Part::Skipping], 130).all().late > 10_000);
 }
+
+#[test]
+fn rounds_that_crawl_make_no_phone_dial() {
+    let outcome = play(Case::Crawl, &[], 150);
+    assert!(outcome.all().late == 0 && has_recovered(&outcome));
+    assert!(outcome.handshakes() < u64::from(SMALL.phones) / 5);
+    assert!(!has_recovered(&play(Case::Crawl, &[Part::Words], 150)));
+}
+
+#[test]
+fn forged_words_hide_no_page() {
+    let outcome = play(Case::Liar, &[], 90);
+    assert!(outcome.all().late == 0 && outcome.all().online.over(4000) > 100);
+}

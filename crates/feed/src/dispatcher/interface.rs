@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_protocol::{Bucket, Settings};
+use lantern_protocol::{Bucket, Settings, Word};
 
 /// The pages in the relay's memory.
 pub trait Pages {
@@ -11,6 +11,10 @@ pub trait Pages {
     fn page(&self, bucket: Bucket, number: u64) -> Option<Bytes>;
     /// Whether the relay is in touch with the bucket's shard, so that new pages will come.
     fn is_current(&self, bucket: Bucket) -> bool;
+    /// From [`crate::Follower::words`].
+    fn words(&self, _: Bucket) -> Vec<Word> {
+        Vec::new()
+    }
 }
 
 /// Whoever waits to send an answer of its own.

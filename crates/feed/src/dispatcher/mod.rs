@@ -47,6 +47,7 @@ pub struct Dispatcher<W> {
     /// What one stream takes at the full pace.
     stream_bytes_per_s: f64,
     tick_after_us: u64,
+    majority: usize,
     measured_at_us: u64,
     measured_bytes: u64,
     forgiven_at_us: u64,
@@ -89,6 +90,7 @@ impl<W: Waiter> Dispatcher<W> {
             streams_begun: 0,
             stream_bytes_per_s: 0.0,
             tick_after_us: 0,
+            majority: 0,
             measured_at_us: now_us,
             measured_bytes: 0,
             forgiven_at_us: now_us,
@@ -240,7 +242,7 @@ impl<W: Waiter> Dispatcher<W> {
             if pages.is_current(bucket) {
                 self.tick(
                     bucket,
-                    now_us + 1000 * conditions.settings.page_gap_ms(),
+                    now_us + 1000 * u64::from(conditions.settings.round_ms),
                     now_us,
                 );
             }
@@ -298,6 +300,7 @@ impl<W: Waiter> Dispatcher<W> {
 
     fn follow(&mut self, conditions: &Conditions) {
         self.uplink.kbit = conditions.uplink_kbit;
+        self.majority = conditions.settings.majority();
         self.stream_bytes_per_s = egress::stream_bytes_per_s(conditions.settings);
         self.tick_after_us = 1000 * feed::tick_after_ms(conditions.settings);
     }
@@ -411,7 +414,7 @@ impl<W: Waiter> Dispatcher<W> {
             self.handle_closed(id);
             return Some(Output::End(id));
         }
-        let (signals, page) = stream.take(part, pages);
+        let (signals, page) = stream.take(part, pages, self.majority);
         self.requeue(id, pages, now_us);
         let bytes = signals.len() + page.len();
         (bytes > 0).then(|| {

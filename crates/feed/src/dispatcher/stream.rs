@@ -112,7 +112,7 @@ impl Stream {
     }
 
     /// The signals and the page to write now. Either may be empty.
-    pub fn take(&mut self, part: Part, pages: &impl Pages) -> (Vec<u8>, Bytes) {
+    pub fn take(&mut self, part: Part, pages: &impl Pages, majority: usize) -> (Vec<u8>, Bytes) {
         if let (Part::Backlog, Some(feed)) = (part, &mut self.feed) {
             let number = feed.backlog.iter_mut().find_map(Range::next_back);
             let page = number.and_then(|number| pages.page(self.bucket, number));
@@ -125,6 +125,10 @@ impl Stream {
             if std::mem::take(&mut feed.tick_due) && page.is_none() {
                 let next = pages.held(self.bucket).end;
                 signals.push(Signal::Tick { next });
+                let mut words = pages.words(self.bucket);
+                words.retain(|word| word.next <= next);
+                words.sort_by_key(|word| std::cmp::Reverse(word.clock_ms));
+                signals.extend(words.into_iter().take(majority).map(Signal::Word));
             }
             if feed.moving == Moving::ToBeAsked {
                 feed.moving = Moving::Asked;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_protocol::{RelayId, Shard};
+use lantern_protocol::{RelayId, Shard, Word};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub enum Message {
     Pages(Vec<Bytes>),
     /// From a follower. They are sent newest first, and those that the replica lacks are left out.
     Want(Range<u64>),
+    /// From a replica of a quiet shard, to every other relay.
+    Word(Word),
 }
 
 #[derive(Debug, PartialEq)]

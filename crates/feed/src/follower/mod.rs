@@ -12,17 +12,19 @@ mod message;
 mod span;
 #[cfg(test)]
 mod tests;
+mod words;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::{Directories, Directory, RelayId, Round, Shard, feed};
+use lantern_protocol::{Directories, Directory, Identity, RelayId, Round, Shard, Word, feed};
 
 use followed::{Followed, MAX_WANTED, Step};
 pub use message::{Message, Output};
 use span::Verified;
+use words::Words;
 
 /// A replica that certifies a page this many rounds late is catching up, and only says its number.
 const FRESH_ROUNDS: u64 = 3;
@@ -35,6 +37,7 @@ pub struct Follower {
     directories: Arc<Directories>,
     followed: BTreeMap<Shard, Followed>,
     held: BTreeMap<Shard, Held>,
+    words: Words,
     outputs: VecDeque<Output>,
 }
 
@@ -53,6 +56,7 @@ impl Follower {
             directories,
             followed: BTreeMap::new(),
             held: BTreeMap::new(),
+            words: Words::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -116,6 +120,9 @@ impl Follower {
         let is_news = replicas.contains(&from) && !replicas.contains(&self.me);
         match message {
             Message::Want(numbers) => self.handle_want(from, shard, numbers, now_ms),
+            Message::Word(word) if word.replica == from => {
+                self.words.add(&directories, shard, word)
+            }
             Message::Has { next } if is_news => {
                 self.followed
                     .entry(shard)
@@ -157,6 +164,41 @@ impl Follower {
             wake_ms = wake_ms.min(followed.handle_time(&mut step).unwrap_or(wake_ms));
         }
         wake_ms
+    }
+
+    /// Gives this relay's word for its quiet shards. `next_current` is where its replica ends, if that
+    /// is in touch with the shard. Call it with [`Self::handle_time`]. Returns when to call again.
+    pub fn vouch(
+        &mut self,
+        identity: &Identity,
+        next_current: impl Fn(Shard) -> Option<u64>,
+        now_ms: u64,
+    ) -> Option<u64> {
+        let directory = self.directories.at_time(now_ms);
+        for shard in directory.shards_held_by(self.me) {
+            if let Some(next) = next_current(shard)
+                && self
+                    .words
+                    .is_due((shard, next), &directory.settings, now_ms)
+            {
+                let word = Word::sign(
+                    (self.me, identity),
+                    (&self.directories, shard),
+                    next,
+                    now_ms,
+                );
+                self.words.add(&self.directories, shard, word);
+                let others = directory.relays.iter().filter(|it| it.id != self.me);
+                (self.outputs)
+                    .extend(others.map(|it| Output::Send(it.id, shard, Message::Word(word))));
+            }
+        }
+        self.words.next_due_ms(now_ms)
+    }
+
+    /// The replicas' words that still last, if they are a majority's.
+    pub fn words(&self, shard: Shard, now_ms: u64) -> Vec<Word> {
+        (self.words).of(shard, &self.directories.at_time(now_ms).settings, now_ms)
     }
 
     pub fn poll(&mut self) -> Option<Output> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use lantern_feed::route::Held;
 use lantern_feed::{Pages, Recent, Refusal, Unavailable};
-use lantern_protocol::{Bucket, RelayId, Shard};
+use lantern_protocol::{Bucket, RelayId, Shard, Word};
 
 use crate::world::World;
 
@@ -18,6 +18,7 @@ pub struct Memory<'a> {
     /// Where each replica ends, once it has recovered.
     pub archived: BTreeMap<Shard, u64>,
     pub current: BTreeSet<Shard>,
+    pub words: BTreeMap<Shard, Vec<Word>>,
 }
 
 impl<'a> Memory<'a> {
@@ -28,6 +29,7 @@ impl<'a> Memory<'a> {
             recent: vec![Recent::default(); world.settings().buckets.into()],
             archived: BTreeMap::new(),
             current: BTreeSet::new(),
+            words: BTreeMap::new(),
         }
     }
 
@@ -59,6 +61,11 @@ impl Pages for Memory<'_> {
 
     fn page(&self, bucket: Bucket, number: u64) -> Option<Bytes> {
         self.recent[usize::from(bucket.0)].get(number).cloned()
+    }
+
+    fn words(&self, bucket: Bucket) -> Vec<Word> {
+        let words = self.words.get(&self.world.shard_of(bucket));
+        words.cloned().unwrap_or_default()
     }
 
     fn is_current(&self, bucket: Bucket) -> bool {

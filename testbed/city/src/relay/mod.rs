@@ -11,7 +11,7 @@ use bytes::Bytes;
 use lantern_feed::follower::{Message, Output};
 use lantern_feed::{Conditions, Follower, Load, Pages, load};
 use lantern_protocol::feed::RECENT_PAGES;
-use lantern_protocol::{RelayId, Shard, egress};
+use lantern_protocol::{RelayId, Shard, Word, egress};
 
 use crate::outcome::Sample;
 use crate::packet::{Packet, Post, ToRelay};
@@ -97,6 +97,20 @@ impl<'a> Relay<'a> {
             archived.extend(held.map(|shard| (shard, world.next_page(shard))));
         }
         (self.follower).handle_time(|shard| archived.get(&shard).copied(), BEGINS_MS + now_ms);
+        if !world.scenario.lacks(Part::Words) {
+            let (memory, identity) = (
+                &self.serving.memory,
+                &world.local.relays[usize::from(self.me.0)],
+            );
+            let next = |it| {
+                memory
+                    .archived
+                    .get(&it)
+                    .copied()
+                    .filter(|_| memory.current.contains(&it))
+            };
+            self.follower.vouch(identity, next, BEGINS_MS + now_ms);
+        }
         while let Some(output) = self.follower.poll() {
             self.carry_out(output, now_ms, post);
         }
@@ -132,6 +146,11 @@ impl<'a> Relay<'a> {
         self.serving.reset_all(now_ms, post);
     }
 
+    fn lies(&self, now_ms: u64) -> bool {
+        let scenario = &self.world.scenario;
+        scenario.has_liar && self.me.0 == 0 && now_ms >= scenario.surge.0
+    }
+
     fn review(&mut self, now_ms: u64) {
         let (world, own) = (self.world, self.serving.dispatcher.load());
         self.peers
@@ -141,6 +160,7 @@ impl<'a> Relay<'a> {
         let weighed = |(id, load)| Some((load, directory.weight(directory.relay(id)?)));
         let live = Vec::from_iter(loads.chain([(self.me, own)]).filter_map(weighed));
         self.carried_percent = load::carried_percent(&live);
+        let lies = self.lies(now_ms);
         let memory = &mut self.serving.memory;
         let is_current = |shard: &Shard| {
             let times = [now_ms, now_ms.saturating_sub(RECOVERY_MS)];
@@ -149,6 +169,27 @@ impl<'a> Relay<'a> {
                 || memory.archived.contains_key(shard) && has_leader
         };
         memory.current = world.settings().all_shards().filter(is_current).collect();
+        let words = |shard| (shard, self.follower.words(shard, BEGINS_MS + now_ms));
+        memory.words = world.settings().all_shards().map(words).collect();
+        for shard in world.settings().all_shards().filter(|_| lies) {
+            let bucket = world
+                .settings()
+                .buckets_of(shard)
+                .next()
+                .expect("a shard has a bucket");
+            let (place, next) = ((&*world.directories, shard), memory.held(bucket).end);
+            let forge = |id: &RelayId| {
+                Word::sign(
+                    (*id, &world.local.relays[0]),
+                    place,
+                    next,
+                    BEGINS_MS + now_ms,
+                )
+            };
+            memory
+                .words
+                .insert(shard, directory.replicas(shard).iter().map(forge).collect());
+        }
         let conditions = Conditions {
             settings: world.settings(),
             uplink_kbit: Some(world.uplink_kbit(self.me)),
@@ -190,6 +231,9 @@ impl<'a> Relay<'a> {
     }
 
     fn publish(&mut self, shard: Shard, number: u64, pages: Vec<Bytes>, now_ms: u64) {
+        if self.lies(now_ms) {
+            return;
+        }
         for (bucket, page) in self.world.settings().buckets_of(shard).zip(pages) {
             self.serving.memory.recent[usize::from(bucket.0)].insert(number, page);
             if self.serving.memory.held(bucket).end == number + 1 {

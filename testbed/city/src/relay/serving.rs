@@ -339,7 +339,7 @@ impl<'a> Serving<'a> {
     }
 
     fn write(&mut self, id: StreamId, signals: Vec<u8>, page: Bytes, now_ms: u64, post: &mut Post) {
-        let is_tick = matches!(Signal::decode(&signals), Some(Signal::Tick { .. }));
+        let is_tick = signals.starts_with(&Signal::Tick { next: 0 }.encode()[..1]);
         if !(is_tick && self.world.scenario.lacks(Part::Ticks)) {
             self.processor.writer_us -= WRITE_US;
             let wire_bytes = egress::with_packets(signals.len() + page.len());

@@ -12,7 +12,7 @@ use rand::RngExt;
 use super::backoff::Backoff;
 use super::feed::Feed;
 use super::held::Held;
-use super::patience::Patience;
+use super::patience::{Patience, says_full};
 use crate::error::Trouble;
 use crate::line::Line;
 use crate::options::Reads;
@@ -95,7 +95,15 @@ impl Feeds {
         })
     }
 
+    /// Whether a feed still brings pages or ticks.
+    pub fn is_one_alive(&self, reading: &Reading) -> bool {
+        (self.answered()).any(|feed| reading.now_ms() < self.silent_ms(feed, reading))
+    }
+
     pub fn fail(&mut self, reading: &mut Reading, feed: Feed, trouble: Trouble) {
+        if feed.next.is_none() && says_full(feed.line(), &trouble) && self.is_one_alive(reading) {
+            self.tour.note_try(reading);
+        }
         self.failures.note_try(reading);
         leave(reading, feed, trouble);
     }

@@ -6,7 +6,7 @@
 //! | --- | --- | --- |
 //! | [`feeds`] | Any relay, for new pages and the recent backlog | Always |
 //! | [`pull`] | A replica, for the rest of the backlog | No feed owes it |
-//! | [`watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue |
+//! | [`watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue, and they have not [`vouched`] that there is none |
 
 mod backoff;
 mod feed;
@@ -14,6 +14,7 @@ mod feeds;
 mod held;
 mod patience;
 mod pull;
+mod vouched;
 mod watch;
 
 use std::ops::Range;
@@ -33,6 +34,7 @@ use feed::{Feed, NEW_FEED_MS};
 use feeds::Feeds;
 pub(super) use held::Held;
 use pull::Pull;
+use vouched::Vouched;
 use watch::Watch;
 
 /// What a phone that has just woken gives its first answer. It may be one of a great many.
@@ -56,6 +58,7 @@ struct Whole<'a> {
     held: &'a mut Held,
     pull: Pull,
     watch: Watch,
+    vouched: Vouched,
     /// No page counts as late before this.
     grace_ms: u64,
     /// A source whose answers suggest that the shard was repaired or has moved.
@@ -73,6 +76,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         held,
         pull: Pull::default(),
         watch: Watch::new(),
+        vouched: Vouched::default(),
         grace_ms: reading.now_ms() + WAKING_MS,
         suggests_directory: None,
         looks: LOOKS,
@@ -174,6 +178,10 @@ impl Whole<'_> {
                     self.feeds.ticked(reading, &feed);
                     Ok(())
                 }
+                Ok(Fed::Signal(Signal::Word(word))) => {
+                    self.vouched.add(word);
+                    Ok(())
+                }
                 Ok(Fed::Signal(Signal::Move)) => {
                     reading.order.put_last(feed.source);
                     self.feeds.must_move = true;
@@ -267,6 +275,7 @@ impl Whole<'_> {
         );
         let late_ms =
             (due_ms(reading) + self.feeds.patience.late_ms(is_sending)).max(self.grace_ms);
+        let late_ms = self.vouched.put_off(reading, top, late_ms);
         let is_late = reading.clock.has_come(late_ms) && !self.feeds.are_connecting(reading);
         if is_late && is_sending && !std::mem::replace(&mut self.feeds.must_move, true) {
             self.feeds.patience.left_slow_feed();
@@ -277,7 +286,7 @@ impl Whole<'_> {
             self.feeds.patience.is_link_thin(),
         );
         if !is_thin && (must_ask || (is_late && self.watch.is_on())) {
-            self.watch.run(reading);
+            self.watch.run(reading, self.feeds.is_one_alive(reading));
             self.suggests_directory = self.suggests_directory.or(self.watch.behind(top));
             let is_new = |feed: &Feed| {
                 feed.line().heard_ms > 0 && !reading.clock.has_come(feed.opened_ms + WITNESS_MS)

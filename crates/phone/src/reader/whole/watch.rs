@@ -3,6 +3,7 @@
 //! Any saved page is on one of any majority, so ticks cannot hide it for long. The connections are
 //! kept and carry only heads, so a stalled shard costs its replicas no more than a few small answers.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::task::Poll;
 
@@ -10,6 +11,7 @@ use rand::RngExt;
 use serde::Deserialize;
 
 use super::backoff::Backoff;
+use super::patience::says_full;
 use crate::error::Trouble;
 use crate::line::Line;
 use crate::reader::lines::timed_out;
@@ -20,6 +22,8 @@ const ASK_EVERY_MS: Range<u64> = 1500..2500;
 /// A replica that has not answered in this time no longer counts, and another is asked too.
 const ANSWER_MS: u64 = 1200;
 const GIVE_UP_MS: u64 = 6000;
+/// How long a phone whose own feed works leaves a replica alone that is out of connections.
+const FULL_MS: Range<u64> = 20_000..60_000;
 const DIALS: Backoff = Backoff::new(5, 1000, 5000);
 /// When a stall ends, the phone's own feed gets this long to bring the page. Otherwise every phone
 /// whose question fell in that moment would move to a replica.
@@ -31,6 +35,7 @@ pub(super) struct Watch {
     witnesses: Vec<Witness>,
     /// One that has been taken for a feed is not replaced before this.
     pause_ms: u64,
+    full_until_ms: HashMap<Source, u64>,
 }
 
 struct Witness {
@@ -56,6 +61,7 @@ impl Watch {
             dials: DIALS,
             witnesses: Vec::new(),
             pause_ms: 0,
+            full_until_ms: HashMap::new(),
         }
     }
 
@@ -64,7 +70,7 @@ impl Watch {
     }
 
     /// Takes the answers, and keeps a majority asked.
-    pub fn run(&mut self, reading: &mut Reading) {
+    pub fn run(&mut self, reading: &mut Reading, has_feed: bool) {
         for mut witness in std::mem::take(&mut self.witnesses) {
             match witness.listen(reading) {
                 Ok(())
@@ -81,6 +87,12 @@ impl Watch {
                 }
                 Ok(()) => self.witnesses.push(witness),
                 Err(trouble) => {
+                    let is_turned_away =
+                        witness.said.is_none() || matches!(trouble, Trouble::Busy(_));
+                    if is_turned_away && says_full(&witness.line, &trouble) {
+                        let until_ms = reading.now_ms() + reading.rng.random_range(FULL_MS);
+                        self.full_until_ms.insert(witness.source, until_ms);
+                    }
                     reading.lines.put_back(witness.source, witness.line);
                     reading.blame(witness.source, trouble);
                 }
@@ -94,7 +106,12 @@ impl Watch {
             < majority(reading)
             && reading.clock.has_come(self.pause_ms.max(self.dials.at_ms))
         {
-            let is_free = |source| self.witnesses.iter().all(|it| it.source != source);
+            self.full_until_ms
+                .retain(|_, until_ms| has_feed && reading.now_ms() < *until_ms);
+            let is_free = |source| {
+                !self.full_until_ms.contains_key(&source)
+                    && self.witnesses.iter().all(|it| it.source != source)
+            };
             let best =
                 (reading.order).best(reading.now_ms(), |it| it.is_replica && is_free(it.source));
             let Some((source, _)) = best.filter(|(_, at_ms)| reading.clock.has_come(*at_ms)) else {
