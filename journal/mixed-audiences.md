@@ -52,6 +52,11 @@ One run each of `SLICE=8 benches/targets.sh`, with a dev build on 8 cores, and p
 
 A second text is a second column wherever it has a reader, whatever the keys. An earlier run of `two-groups` gave 33.1 s, while another replay overloaded the machine, and is left out.
 
+## Corrections
+
+A cohort's record used to stand for its whole bucket when counting who may have an alert. With two texts in two columns, that sent a correction to readers of one that never went.
+Its token now names a reader of its text, and only those who were queued in a cohort are doubted.
+
 ## What the random lives found
 
 They gained mixes, languages in three spellings, changes of language, and texts on edits and corrections. Four planted faults were each caught within 72 lives: a renamed group let in, a cohort

@@ -131,8 +131,14 @@ pub(crate) struct Queue {
 }
 
 impl Notification {
-    /// In place of a person: a cohort's record. Once that is saved, some may have seen the alert.
-    pub const COHORT: u32 = u32::MAX;
+    /// With these bits, it stands for a record of a cohort that gets the same text as the person in the
+    /// rest. Once that is saved, some may have seen the alert.
+    const COHORT: u32 = 0b11 << 30;
+
+    /// For a cohort's record, someone in its bucket who gets the same text.
+    pub fn cohort_of(self) -> Option<u32> {
+        (self.person >= Self::COHORT).then_some(self.person & !Self::COHORT)
+    }
 }
 
 impl Recipients {
@@ -161,13 +167,13 @@ impl Recipients {
         source: &S,
     ) -> Result<(), S::Error> {
         let (cohorts, members) = (std::mem::take(&mut self.cohorts), &mut self.members);
-        while let Some(&Notification { alert, .. }) = members.front()
+        while let Some(&Notification { alert, person }) = members.front()
             && (text.as_ref())
                 .is_none_or(|it| packer.queued_following(it, priority) < FOLLOWING_RECORDS)
         {
             // An alert that has ended gives no batch, and so no cohort's record either.
             for batch in source.next(members)? {
-                let person = Notification::COHORT;
+                let person = person | Notification::COHORT;
                 let token = Notification { alert, person }.into();
                 for (key, count) in cohorts.iter().filter(|_| text.is_none()) {
                     packer.push_cohort(&batch.alert, priority, token, key, *count);

@@ -60,7 +60,7 @@ pub struct Sender {
 }
 
 /// Someone who may see an alert that is not saved for her. The bucket says where a
-/// [cohort](Notification::COHORT) is.
+/// [cohort](Notification::cohort_of) is.
 pub type Glimpse = (Bucket, Notification);
 
 /// One table's signing, which may run on any thread.
@@ -294,9 +294,7 @@ impl Sender {
                 has_left_her_out,
             };
             table.handle_receipt(&page, &mut saved);
-            let cohorts = saved[first..]
-                .iter()
-                .filter(|it| it.person == Notification::COHORT);
+            let cohorts = saved[first..].iter().filter(|it| it.cohort_of().is_some());
             let requeued = table
                 .queue
                 .packer

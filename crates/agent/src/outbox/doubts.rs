@@ -4,10 +4,11 @@
 //! crash it has everyone. It is written generously, and memory knows better: when the alert ends,
 //! or the agent stops, it is narrowed to those whose offers were published or are unanswered.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use lantern_sending::{Glimpse, Notification};
+use lantern_protocol::Bucket;
+use lantern_sending::Glimpse;
 use roaring::RoaringBitmap;
 
 use super::stored::Stored;
@@ -28,6 +29,8 @@ pub struct Doubts {
     lasting: HashMap<u32, RoaringBitmap>,
     /// The alerts for which that is everyone. A mailing has too many for an entry each.
     wholly_lasting: RoaringBitmap,
+    /// For each alert, those who have been queued in a cohort since the start.
+    keyed: HashMap<u32, RoaringBitmap>,
     /// The open alerts that have been written ahead since the start.
     written_ahead: RoaringBitmap,
     /// Alerts that have ended and may have offers unanswered, and the count of receipts at their end.
@@ -51,6 +54,12 @@ impl Doubts {
     pub fn handle_lasting(&mut self, number: u32, people: &RoaringBitmap) {
         if !people.is_empty() {
             *self.lasting.entry(number).or_default() |= people;
+        }
+    }
+
+    pub fn handle_cohorts(&mut self, number: u32, members: RoaringBitmap) {
+        if !members.is_empty() {
+            *self.keyed.entry(number).or_default() |= members;
         }
     }
 
@@ -94,6 +103,7 @@ impl Doubts {
     fn forget(&mut self, number: u32) {
         self.settling.remove(&number);
         self.lasting.remove(&number);
+        self.keyed.remove(&number);
         self.wholly_lasting.remove(number);
     }
 }
@@ -108,7 +118,7 @@ impl Outbox {
         drafted: Vec<Glimpse>,
     ) -> Result<(), Error> {
         let mut is_wider = false;
-        for (number, [mut people, cohorts]) in by_alert(drafted) {
+        for (number, (mut people, cohorts)) in by_alert(drafted) {
             if !self.has(store, number)? {
                 continue;
             }
@@ -208,8 +218,8 @@ impl Outbox {
         Ok(!is_final)
     }
 
-    /// By alert, those for whom it is unsaved. A cohort stands for its bucket, since one column has
-    /// room for all of a bucket's cohorts.
+    /// By alert, those for whom it is unsaved. A cohort stands for all the cohorts of its bucket and
+    /// its text, since one column has room for them.
     fn people(
         &mut self,
         store: &Store,
@@ -217,17 +227,30 @@ impl Outbox {
         glimpses: Vec<Glimpse>,
     ) -> Result<BTreeMap<u32, RoaringBitmap>, Error> {
         let mut found = BTreeMap::new();
-        for (number, [people, buckets]) in by_alert(glimpses) {
+        for (number, (people, cohorts)) in by_alert(glimpses) {
             if !self.has(store, number)? {
                 continue;
             }
-            let unsaved = &self.get(store, number)?.unsaved;
+            let keyed = (self
+                .doubts
+                .keyed
+                .get(&number)
+                .filter(|_| !cohorts.is_empty()))
+            .cloned();
+            let Stored {
+                unsaved, readers, ..
+            } = self.get(store, number)?;
+            let places = cohorts.iter().map(|it| (it.0, readers.text_of(it.1)));
+            let places = BTreeSet::from_iter(places);
             let is_there = |it: &u32| {
-                roster
-                    .bucket(*it)
-                    .is_some_and(|it| buckets.contains(it.0.into()))
+                (roster.bucket(*it)).is_some_and(|at| places.contains(&(at, readers.text_of(*it))))
             };
-            let all = unsaved.iter().take_while(|_| !buckets.is_empty());
+            let keyed = keyed.map(|it| it & unsaved);
+            let all = keyed
+                .as_ref()
+                .unwrap_or(unsaved)
+                .iter()
+                .take_while(|_| !places.is_empty());
             found.insert(
                 number,
                 RoaringBitmap::from_iter(all.filter(is_there)) | (people & unsaved),
@@ -237,14 +260,14 @@ impl Outbox {
     }
 }
 
-/// For each alert, the people, and the buckets of the cohorts.
-fn by_alert(glimpses: Vec<Glimpse>) -> BTreeMap<u32, [RoaringBitmap; 2]> {
-    let mut named = BTreeMap::<u32, [RoaringBitmap; 2]>::new();
-    for (bucket, Notification { alert, person }) in glimpses {
-        let [people, buckets] = named.entry(alert).or_default();
-        match person {
-            Notification::COHORT => buckets.insert(bucket.0.into()),
-            person => people.insert(person),
+/// For each alert, the people, and for each cohort someone with its bucket and its text.
+fn by_alert(glimpses: Vec<Glimpse>) -> BTreeMap<u32, (RoaringBitmap, BTreeSet<(Bucket, u32)>)> {
+    let mut named = BTreeMap::<u32, (RoaringBitmap, BTreeSet<_>)>::new();
+    for (bucket, it) in glimpses {
+        let (people, cohorts) = named.entry(it.alert).or_default();
+        match it.cohort_of() {
+            Some(person) => cohorts.insert((bucket, person)),
+            None => people.insert(it.person),
         };
     }
     named

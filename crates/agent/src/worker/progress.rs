@@ -169,7 +169,7 @@ impl Worker {
             .note_lasting(&self.store, &self.roster, unsure)?;
         let mut saved = std::mem::take(&mut self.dispatch.saved);
         saved.sort_unstable();
-        let kind = |it: &Notification| (it.alert, it.person == Notification::COHORT);
+        let kind = |it: &Notification| (it.alert, it.cohort_of().is_some());
         for run in saved.chunk_by(|a, b| kind(a) == kind(b)) {
             match kind(&run[0]) {
                 (number, _) if number & KEY != 0 => {

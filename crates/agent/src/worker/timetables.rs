@@ -17,6 +17,11 @@ impl Worker {
             Some(timetables) => timetables,
             None => self.book(number, alert, &buckets, alert.send_ms)?,
         };
+        let members = buckets
+            .values()
+            .flat_map(|it| it.values())
+            .flat_map(|it| &it.members);
+        (self.outbox.doubts).handle_cohorts(number, members.map(|it| it.person).collect());
         for (bucket, texts) in buckets {
             (self.dispatch.sender).enqueue(
                 (alert.id, alert.priority()),

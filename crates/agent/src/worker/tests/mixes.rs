@@ -1,5 +1,7 @@
 //! One alert to several groups, less some people, with a text for each language.
 
+use rand::distr::{Alphanumeric, SampleString};
+
 use super::steps::*;
 use super::*;
 use crate::{Concern, Filter, Mix, Person, State, Tally, Texts, Variant};
@@ -223,6 +225,31 @@ fn a_name_that_leads_to_nobody_is_refused_with_its_cause() {
             .refusal(translated(first, &[("Spanish", "b")]))
             .contains("already used")
     );
+}
+
+#[test]
+fn a_correction_goes_to_no_reader_of_a_text_that_never_went() {
+    let mut bench = bench(true);
+    // Each takes a column.
+    let [hello, hola] = [(); 2].map(|()| Alphanumeric.sample_string(&mut bench.rng, 150));
+    let alert = bench.sent(translated(to_all(&hello), &[("Spanish", &hola)]));
+    let mut lanes = 0;
+    bench.round(|_| {
+        lanes += 1;
+        lanes == 1
+    });
+    bench.worker().cancel(alert).unwrap();
+    bench.drain();
+    let had_it = Vec::from_iter((0..PEOPLE).map(|id| bench.shown(id)));
+    assert!(had_it.iter().sum::<usize>() > 9);
+    bench.sent(translated(
+        correction(alert, "sorry"),
+        &[("Spanish", "perdón")],
+    ));
+    bench.drain();
+    for (id, had_it) in had_it.into_iter().enumerate() {
+        assert_eq!(bench.shown(id), 2 * had_it, "{id}");
+    }
 }
 
 #[test]
