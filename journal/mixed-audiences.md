@@ -49,6 +49,8 @@ One run each of `SLICE=8 benches/targets.sh`, with a dev build on 8 cores, and p
 | `groups` | 8.4 s | 25.9 s | 1 | 56 s | 305 s |
 | `two-groups` | 8.6 s | 27.9 s | 1.08 | 57 s | 318 s |
 | `languages`, 30% in the second | 9.4 s | 42.1 s | 1.63 | 68 s | 653 s |
+| `two-groups-cold`, with no keys | 18.9 s | 52.4 s | 2.02 | 52 s | |
+| `languages-cold` | 22.1 s | 65.9 s | 2.55 | 66 s | |
 
 A second text is a second column wherever it has a reader, whatever the keys. An earlier run of `two-groups` gave 33.1 s, while another replay overloaded the machine, and is left out.
 
