@@ -39,17 +39,7 @@ for who in "${!cases[@]}"; do
     done
 done
 
-new_host hub
-# A bridge with no address of its own would change it when a port leaves.
-inside hub ip link add street up address 02:00:00:00:00:01 type bridge
-inside hub ip address add 10.1.0.1/16 dev street
-hosts=$(for relay in $(seq 0 47); do echo "10.1.0.1:$((7000 + relay)):$((8000 + relay))"; done)
-"$lantern" replay prepare "$scratch/load" --stage "$scratch/stage" --cold --buckets 256 \
-    --phones 0 --bystanders 0 --hosts "$(paste -sd, <<<"$hosts")"
-for relay in $(seq 0 47); do
-    "$lantern" relay found --dir "$scratch/stage/relay-$relay" >/dev/null
-    inside hub setsid -f "$lantern" relay run --dir "$scratch/stage/relay-$relay" >/dev/null 2>&1
-done
+found_relays "$lantern" "$scratch"
 
 # lose WHO CONDITION: drops the packets that meet it, as they arrive at either end of her link.
 lose() {

@@ -53,16 +53,20 @@ pub struct AgentTraffic {
 /// What a shard's round costs an agent beside her columns and the receipt's hashes: seeds, invites,
 /// the certificate, acknowledgements and packets' headers. journal/traffic.md itemizes them.
 const COMMITTEE_ROUND: AgentTraffic = AgentTraffic {
-    up: 1560.0,
-    down: 910.0,
+    up: 1315.0,
+    down: 855.0,
 };
 const ROTA_ROUND: AgentTraffic = AgentTraffic {
-    up: 350.0,
-    down: 550.0,
+    up: 340.0,
+    down: 565.0,
 };
-/// Longer offers take more packets, each with a header and part of an acknowledgement.
-const UP_PER_BYTE: f64 = 1.044;
-const DOWN_PER_BYTE_UP: f64 = 0.0;
+/// Eight a round, however many shards there are.
+const STAMPS: AgentTraffic = AgentTraffic {
+    up: 770.0,
+    down: 450.0,
+};
+/// Longer offers take more packets, each with its headers.
+const UP_PER_BYTE: f64 = 1.045;
 const MONTH_S: f64 = 30.0 * 86_400.0;
 
 impl AgentTraffic {
@@ -96,8 +100,8 @@ impl AgentTraffic {
         let hashes = buckets * PageHashes::wire_bytes(selection, settings.pace) as f64;
         let rounds_per_s = 1000.0 / f64::from(settings.round_ms);
         Self {
-            up: rounds_per_s * (shards * round.up + offered * UP_PER_BYTE),
-            down: rounds_per_s * (shards * round.down + hashes + offered * DOWN_PER_BYTE_UP),
+            up: rounds_per_s * (shards * round.up + offered * UP_PER_BYTE + STAMPS.up),
+            down: rounds_per_s * (shards * round.down + hashes + STAMPS.down),
         }
     }
 }
@@ -115,4 +119,30 @@ impl std::fmt::Display for AgentTraffic {
 pub fn figure(value: f64) -> String {
     let decimals = (2.0 - value.log10().floor()).clamp(0.0, 4.0) as usize;
     format!("{value:.decimals$}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The figures are those of `benches/agent-traffic.sh`.
+    #[test]
+    fn an_agents_traffic_is_within_a_twentieth_of_what_was_measured() {
+        for (pace, column_bytes, lanes, up, down) in [
+            (20, 224, 2, 122_617.0, 38_777.0),
+            (20, 224, 6, 302_449.0, 38_911.0),
+            (22, 204, 2, 111_791.0, 40_361.0),
+            (22, 204, 6, 279_768.0, 40_749.0),
+        ] {
+            let settings = Settings {
+                pace,
+                column_bytes,
+                ..Settings::sized_for(48, 600_000)
+            };
+            let said = AgentTraffic::with_committee(&settings, lanes);
+            for ratio in [said.up / up, said.down / down] {
+                assert!((0.95..1.05).contains(&ratio), "{said:?}");
+            }
+        }
+    }
 }
