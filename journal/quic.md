@@ -64,7 +64,9 @@ Bulk is told from a burst by its lack of rests, and not by its messages' size, s
 | | Rounds lost | The slowest of 25 lone alerts | p99 | A relay's cores | Agents' cores |
 | --- | --- | --- | --- | --- | --- |
 | Release 0.3.0 | 0 of 186 | 2.74 s | 51.5 s | 0.192 | 0.94 |
-| QUIC, with followers and timetables | 0 of 185 | 2.71 s | 52.6 s | 0.301 | 1.52 |
+| With followers and timetables, before QUIC | 0 of 186 | 2.62 s | 52.3 s | 0.210 | 1.16 |
+| With QUIC too | 0 of 185 | 2.71 s | 52.6 s | 0.301 | 1.52 |
+| The same again | 0 of 191 | 2.71 s | 52.7 s | 0.305 | 1.54 |
 
 The profile is flat. Of the agents' time, a third is the kernel's, 13% quinn's, 8% the links' own and 7% the allocator's. A shard's round is ten messages and ten acknowledgements for each agent, so fewer messages would gain most.
 quinn will not delay an acknowledgement past a round trip, so they cannot wait for the next offer. Another allocator and link-time optimization were not tried.

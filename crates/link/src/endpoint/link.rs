@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::io::InspectReader;
 
 use super::Endpoint;
 use super::links::{Entry, Key};
@@ -37,6 +38,7 @@ const STREAM_OVERHEAD_BYTES: usize = 74;
 const STREAM_PACKET_BYTES: usize = 1448;
 
 type Stream = TlsStream<TcpStream>;
+type Watcher = Box<dyn FnMut(&[u8]) + Send + Sync>;
 
 pub struct Link {
     /// The key that the other end proved.
@@ -55,7 +57,7 @@ pub struct Sender {
 /// Dropping it ends the link. Keep reading it: it also answers the peer's knocks.
 pub struct Receiver {
     link: Sender,
-    frames: FramedRead<ReadHalf<Stream>, LengthDelimitedCodec>,
+    frames: FramedRead<InspectReader<ReadHalf<Stream>, Watcher>, LengthDelimitedCodec>,
 }
 
 /// Whether a link ended because the peer took a newer one with the same key.
@@ -78,6 +80,11 @@ impl Link {
         };
         let (reader, writer) = tokio::io::split(stream);
         tokio::spawn(sender.clone().write_stream(writer));
+        let watched = sender.clone();
+        let watcher: Watcher = Box::new(move |_| {
+            watched.inspect(|entry| entry.session.handle_heard(Instant::now()));
+        });
+        let reader = InspectReader::new(reader, watcher);
         let mut receiver = Receiver {
             link: sender.clone(),
             frames: FramedRead::with_capacity(reader, LengthDelimitedCodec::new(), 256),

@@ -46,6 +46,7 @@ pub struct Attempts {
     ticket: Option<Ticket>,
     /// When the acceptor will send a ticket, or the dialler use one.
     due: Option<Instant>,
+    dialled_at: Option<Instant>,
     has_failed: bool,
     pause: Duration,
 }
@@ -57,6 +58,7 @@ impl Attempts {
             side,
             ticket: None,
             due: None,
+            dialled_at: None,
             has_failed: false,
             pause: FIRST_PAUSE,
         }
@@ -74,7 +76,10 @@ impl Attempts {
 
     pub fn handle_ticket(&mut self, now: Instant, ticket: Ticket, uplink: &Uplink) {
         if let Side::Dialler(Some(_)) = self.side {
-            (self.ticket, self.due) = (Some(ticket), Some(uplink.book_handshake(now)));
+            self.ticket = Some(ticket);
+            // However many tickets a relay sends, it gets no more handshakes than an honest one.
+            let earliest = self.dialled_at.map_or(now, |at| at + FIRST_PAUSE / 2);
+            (self.due).get_or_insert_with(|| uplink.book_handshake(now).max(earliest));
         }
     }
 
@@ -91,6 +96,7 @@ impl Attempts {
             return None;
         };
         self.due.take_if(|due| *due <= now)?;
+        self.dialled_at = Some(now);
         let (window, transport) = self.configure(link);
         let made = port.connect(now, self.link, (address, self.ticket.take()?), transport)?;
         Some(Quic::new(now, made, window, self.has_failed))

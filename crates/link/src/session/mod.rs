@@ -161,6 +161,11 @@ impl Session {
         }
     }
 
+    /// Part of a frame has come over TCP, so the peer lives, however long the whole takes.
+    pub fn handle_heard(&mut self, now: Instant) {
+        self.health.handle_heard(now);
+    }
+
     /// Give it frames only while it has no message to be read.
     pub fn handle_tcp(&mut self, now: Instant, port: Option<&mut Port>, frame: TcpFrame) {
         self.health.handle_heard(now);

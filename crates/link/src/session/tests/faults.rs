@@ -152,3 +152,16 @@ fn an_idle_link_lives_through_hours_and_their_changes_of_key() {
         assert!(quic.began == began && quic.keyed_at > keyed_at);
     }
 }
+
+#[test]
+fn a_flood_of_tickets_gets_a_handshake_every_two_seconds() {
+    let mut path = Path::new(0, Traffic::Agent, wide_area(0.0));
+    let mut handshakes = std::collections::BTreeSet::new();
+    for number in 0..200 {
+        let (end, ticket) = (&mut path.ends[0], TcpFrame::Ticket([number; 16]));
+        (end.session).handle_tcp(path.now, Some(&mut end.port), ticket);
+        path.run_ms(50);
+        handshakes.extend(path.ends[0].session.quic.as_ref().map(|it| it.began));
+    }
+    assert!((4..=6).contains(&handshakes.len()), "{}", handshakes.len());
+}
