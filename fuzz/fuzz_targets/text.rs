@@ -10,7 +10,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((coding, bytes)) = data.split_first() else {
         return;
     };
-    if let Some(plain) = text::decompress(coding % 4, bytes) {
+    if let Some(plain) = text::decompress(coding % 5, bytes) {
         let format = [RecordFormat::Short, RecordFormat::Bundled][plain.len() % 2];
         let (coding, coded) = text::compress(&plain, format);
         assert_eq!(text::decompress(coding, &coded), Some(plain));
