@@ -8,13 +8,12 @@ use std::str::FromStr;
 use std::sync::LazyLock;
 
 use data_encoding::{BASE32_NOPAD, BASE64URL_NOPAD, Encoding};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::code_body::{VERSION, body};
 use crate::symmetric::hash;
 use crate::{Error, Invitation, Leave, Reply};
 
-const VERSION: u8 = 1;
 const INVITATION_PREFIX: &str = "lantern:invitation:";
 const REPLY_PREFIX: &str = "lantern:reply:";
 const LEAVE_PREFIX: &str = "lantern:leave:";
@@ -100,10 +99,6 @@ fn parse<T: DeserializeOwned>(fields: &[u8]) -> Result<T, Error> {
         Ok((code, [])) => Ok(code),
         _ => Err(Error::DamagedCode),
     }
-}
-
-pub(crate) fn body(code: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(code, vec![VERSION]).expect("a code holds only integers and arrays")
 }
 
 fn checksum(body: &[u8]) -> [u8; 4] {

@@ -4,28 +4,30 @@ use std::fmt;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_protocol::RecordFormat;
+use serde::{Deserialize, Serialize};
 
 use crate::cohort::{HeldKey, HeldKeys};
 use crate::open::{self, Holder};
 use crate::opened::Opened;
 use crate::pair::Day;
 use crate::pending::{LOOKBACK_PAGES, MAX_PENDING, Pending};
-use crate::unvouched::{Bundle, Unvouched};
+use crate::unvouched::Bundle;
 use crate::want::{PartOdds, Want};
-use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle, long};
+use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle};
 
 mod stored;
 
+use stored::Stored;
+
 /// Holds the pair, cohorts' keys and the records that wait for their text. Store it together with
 /// the cursor.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(transparent)]
 pub struct Contact {
-    pair: Pair,
-    cohorts: HeldKeys,
-    pending: Vec<Pending>,
-    unvouched: Unvouched,
-    pub(crate) long: long::Waiting,
+    pub(crate) stored: Stored,
+    #[serde(skip)]
     keys: Option<Keys>,
+    #[serde(skip)]
     opened: Opened,
 }
 
@@ -40,43 +42,44 @@ struct Keys {
 impl Contact {
     pub fn new(pair: Pair) -> Self {
         Self {
-            pair,
-            cohorts: HeldKeys::default(),
-            pending: Vec::new(),
-            unvouched: Unvouched::default(),
-            long: long::Waiting::default(),
+            stored: Stored::new(pair),
             keys: None,
             opened: Opened::default(),
         }
     }
 
     pub fn pair(&self) -> &Pair {
-        &self.pair
+        &self.stored.pair
     }
 
     /// How many of her own records wait for their text or their voucher.
     pub fn pending(&self) -> usize {
-        self.long.0.len()
-            + self.unvouched.len()
-            + self.pending.iter().filter(|it| !it.of_cohort).count()
+        self.stored.long.0.len()
+            + self.stored.unvouched.len()
+            + self
+                .stored
+                .pending
+                .iter()
+                .filter(|it| !it.of_cohort)
+                .count()
     }
 
     /// How many cohorts' keys she holds.
     pub fn audience_keys(&self) -> usize {
-        self.cohorts.iter().len()
+        self.stored.cohorts.iter().len()
     }
 
     /// Erases old keys, and records that have waited past the end of the day after their own. Pass
     /// the time of the page at the cursor: see [`Pair::forget_before`].
     pub fn forget_before(&mut self, time_ms: u64) {
         let today = Day::at(time_ms);
-        self.pair.forget_before(time_ms);
-        self.cohorts.forget_before(time_ms);
-        self.pending.retain(|it| it.day.patience() >= today);
-        self.long.0.retain(|it| it.day.patience() >= today);
-        self.unvouched.forget_before(today);
+        self.stored.pair.forget_before(time_ms);
+        self.stored.cohorts.forget_before(time_ms);
+        self.stored.pending.retain(|it| it.day.patience() >= today);
+        self.stored.long.0.retain(|it| it.day.patience() >= today);
+        self.stored.unvouched.forget_before(today);
         self.keys.take_if(|keys| keys.day < today);
-        self.opened.forget_before(self.pair.ratchet.day);
+        self.opened.forget_before(self.stored.pair.ratchet.day);
     }
 
     /// Returns the notifications that `page` completes.
@@ -97,8 +100,8 @@ impl Contact {
         let window = std::iter::once(page).chain(earlier);
         let Some(keys) = Self::keys(
             &mut self.keys,
-            &mut self.pair,
-            &self.cohorts,
+            &mut self.stored.pair,
+            &self.stored.cohorts,
             member,
             device,
             page.time_ms(),
@@ -113,7 +116,10 @@ impl Contact {
         if !page.is_short() {
             let note =
                 |column: &[u8], slot| self.opened.note(page.layout, column, slot, day, number);
-            return self.long.scan(&keys.holders[0], device, day, window, note);
+            return self
+                .stored
+                .long
+                .scan(&keys.holders[0], device, day, window, note);
         }
         let (mut found, mut bundles) = (Vec::new(), Vec::new());
         for (holder, column, slot) in matches {
@@ -130,14 +136,14 @@ impl Contact {
                 bundles.extend(claimed.map(|(it, salt)| Bundle::new(it, *salt, slot, day, number)));
             }
         }
-        for pending in &mut self.pending {
+        for pending in &mut self.stored.pending {
             if pending.advance(device, page) {
                 pending.search(device, window.clone());
             }
         }
         for (vouched, of_cohort) in found {
             if let Some(key) = HeldKey::read(&vouched, day, number).filter(|_| !of_cohort) {
-                self.cohorts.add(key);
+                self.stored.cohorts.add(key);
                 self.keys = None;
             } else {
                 let mut pending = Pending::new(vouched, of_cohort, day, number);
@@ -157,16 +163,16 @@ impl Contact {
         page: &Columns,
         window: impl Iterator<Item = &'a Columns> + Clone,
     ) {
-        let mut whole = self.unvouched.take_vouched(device, page);
+        let mut whole = self.stored.unvouched.take_vouched(device, page);
         for bundle in new {
             match window.clone().find_map(|page| bundle.vouched(device, page)) {
                 Some(vouched) => whole.push((bundle, vouched)),
-                None => self.unvouched.hold(bundle),
+                None => self.stored.unvouched.hold(bundle),
             }
         }
         for (bundle, vouched) in whole {
             self.opened.note_bundle(&bundle);
-            self.unvouched.drop_rivals(&bundle);
+            self.stored.unvouched.drop_rivals(&bundle);
             // `page` may hold a late copy of the voucher, from which the text would seem out of reach.
             let mut pending = Pending::new(vouched, false, bundle.day, bundle.first_page);
             pending.search(device, window.clone());
@@ -176,25 +182,26 @@ impl Contact {
 
     fn hold(&mut self, pending: Pending) {
         match self
+            .stored
             .pending
             .iter_mut()
             .find(|held| held.pseudonym == pending.pseudonym)
         {
             Some(held) if pending.key().is_none() => *held = pending,
             Some(held) => held.first_page = held.first_page.min(pending.first_page),
-            None => self.pending.push(pending),
+            None => self.stored.pending.push(pending),
         }
     }
 
     fn finish(&mut self, time_ms: u64) -> Vec<Verified> {
-        let finished = self.pending.extract_if(.., |it| it.key().is_none());
+        let finished = self.stored.pending.extract_if(.., |it| it.key().is_none());
         let verified = finished.filter_map(|it| it.finish(time_ms)).collect();
-        while self.pending.len() > MAX_PENDING {
-            let spare = self.pending.iter().position(|it| it.of_cohort);
-            self.pending.remove(spare.unwrap_or(0));
+        while self.stored.pending.len() > MAX_PENDING {
+            let spare = self.stored.pending.iter().position(|it| it.of_cohort);
+            self.stored.pending.remove(spare.unwrap_or(0));
         }
-        if self.pending.is_empty() {
-            self.pending = Vec::new();
+        if self.stored.pending.is_empty() {
+            self.stored.pending = Vec::new();
         }
         verified
     }
@@ -209,8 +216,8 @@ impl Contact {
     ) -> Vec<(usize, Want)> {
         let keys = Self::keys(
             &mut self.keys,
-            &mut self.pair,
-            &self.cohorts,
+            &mut self.stored.pair,
+            &self.stored.cohorts,
             member,
             device,
             page.time_ms,
@@ -234,11 +241,14 @@ impl Contact {
             );
         }
         if !is_short {
-            wants.extend(self.long.wants(page));
+            wants.extend(self.stored.long.wants(page));
             return wants;
         }
-        wants.extend((self.unvouched.wants(page)).map(|index| (index, Want::Part(PartOdds::Sure))));
+        wants.extend(
+            (self.stored.unvouched.wants(page)).map(|index| (index, Want::Part(PartOdds::Sure))),
+        );
         let waiting = self
+            .stored
             .pending
             .iter()
             .filter(|held| page.number >= held.first_page);

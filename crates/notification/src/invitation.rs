@@ -11,7 +11,7 @@ use lantern_protocol::OrganizerId;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::code::body;
+use crate::code_body::body;
 use crate::member::{agree, public_key};
 use crate::pair::Day;
 use crate::symmetric::{Secret, hash};

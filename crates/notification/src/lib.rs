@@ -11,8 +11,10 @@
 mod alert;
 mod bundle;
 mod code;
+mod code_body;
 mod cohort;
 mod contact;
+mod delivery;
 mod draft;
 mod error;
 mod fields;

@@ -8,6 +8,7 @@ use rand::CryptoRng;
 
 use crate::alert::{Alert, AlertId};
 use crate::cohort::{CohortKey, KEY_MESSAGE_BYTES};
+use crate::delivery::Delivery;
 use crate::draft::{Draft, DraftId, Priority, Role};
 use crate::fields::Fields;
 use crate::group::{Group, Load, Recipient, SavedAt};
@@ -15,7 +16,7 @@ use crate::layout::{Layout, WIDTHS};
 use crate::pair::{Day, Pair, Ratchet};
 use crate::proof::COHORT_MEMBERS;
 use crate::room::Room;
-use crate::seal::{self, Named, Plan};
+use crate::seal::{self, Named};
 use crate::segment::Shape;
 
 /// How many of the next alerts are tried for what is left of a column.
@@ -23,14 +24,6 @@ const CANDIDATES: usize = 8;
 
 /// Within a role, groups are drafted by priority, and then in order of arrival.
 type Rank = (Priority, u64);
-
-/// One column's worth of a cohort's members, who are to get its key.
-struct Delivery {
-    id: AlertId,
-    key: CohortKey,
-    position: u8,
-    members: Vec<(u64, Ratchet)>,
-}
 
 /// What a draft holds.
 enum Contents {
@@ -321,12 +314,7 @@ impl Packer {
                     self.refile(rank);
                 }
             }
-            Some((_, Contents::Key(delivery))) => saved.extend(
-                delivery
-                    .members
-                    .iter()
-                    .map(|(token, _)| (delivery.id, *token)),
-            ),
+            Some((_, Contents::Key(delivery))) => saved.extend(delivery.tokens()),
             None => {}
         }
         saved
@@ -463,30 +451,13 @@ impl Packer {
     }
 
     fn seal(&self, contents: &Contents, day: Day, rng: &mut impl CryptoRng) -> (Vec<u8>, Named) {
-        let message;
-        let plans = match contents {
-            Contents::Alerts(loads) => {
-                let device = self.device.as_ref().as_ref();
-                Vec::from_iter(
-                    loads
-                        .iter()
-                        .map(|(rank, load)| self.groups[rank].plan(load, day, device)),
-                )
-            }
-            Contents::Key(delivery) => {
-                message = delivery.key.message(day, delivery.position);
-                let records = delivery
-                    .members
-                    .iter()
-                    .map(|(_, it)| (it.key(day), &[][..]));
-                vec![Plan::Signed {
-                    records: records.collect(),
-                    cohorts: 0,
-                    link: None,
-                    data: &message,
-                }]
-            }
+        let loads = match contents {
+            Contents::Alerts(loads) => loads.iter(),
+            Contents::Key(delivery) => return delivery.seal(&self.device, self.layout, day, rng),
         };
+        let device = self.device.as_ref().as_ref();
+        let plans =
+            Vec::from_iter(loads.map(|(rank, load)| self.groups[rank].plan(load, day, device)));
         seal::column(&self.device, &plans, self.layout, rng)
     }
 

@@ -1,4 +1,4 @@
-//! How a [`Contact`] is stored, for postcard, whose bytes do not describe themselves.
+//! What a contact keeps across a restart, and how that is stored, for postcard, whose bytes do not describe themselves.
 //!
 //! Releases up to 0.2.0 stored the pair and a list of waiting records in format 1. That list's length
 //! was never above [`MAX_PENDING`], so a larger number in its place names a later form.
@@ -8,13 +8,37 @@ use std::fmt;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::Contact;
-use crate::pending::MAX_PENDING;
+use crate::cohort::HeldKeys;
+use crate::long;
+use crate::pair::Pair;
+use crate::pending::{MAX_PENDING, Pending};
+use crate::unvouched::Unvouched;
 
 const WITH_COHORTS: usize = MAX_PENDING + 1;
 const WITH_BUNDLES: usize = MAX_PENDING + 2;
 
-impl Serialize for Contact {
+#[derive(Clone)]
+pub(crate) struct Stored {
+    pub pair: Pair,
+    pub cohorts: HeldKeys,
+    pub pending: Vec<Pending>,
+    pub unvouched: Unvouched,
+    pub long: long::Waiting,
+}
+
+impl Stored {
+    pub fn new(pair: Pair) -> Self {
+        Self {
+            pair,
+            cohorts: HeldKeys::default(),
+            pending: Vec::new(),
+            unvouched: Unvouched::default(),
+            long: long::Waiting::default(),
+        }
+    }
+}
+
+impl Serialize for Stored {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (
             &self.pair,
@@ -28,7 +52,7 @@ impl Serialize for Contact {
     }
 }
 
-impl<'de> Deserialize<'de> for Contact {
+impl<'de> Deserialize<'de> for Stored {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_tuple(2 + MAX_PENDING, Fields)
     }
@@ -37,14 +61,14 @@ impl<'de> Deserialize<'de> for Contact {
 struct Fields;
 
 impl<'de> Visitor<'de> for Fields {
-    type Value = Contact;
+    type Value = Stored;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a contact")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Contact, A::Error> {
-        let mut contact = Contact::new(next(&mut fields)?);
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Stored, A::Error> {
+        let mut contact = Stored::new(next(&mut fields)?);
         match next(&mut fields)? {
             count @ ..=MAX_PENDING => {
                 for _ in 0..count {

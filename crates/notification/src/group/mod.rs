@@ -10,6 +10,7 @@
 
 mod bundles;
 mod load;
+mod tails;
 
 use ed25519_dalek::VerifyingKey;
 use rand::CryptoRng;
@@ -21,12 +22,12 @@ use crate::pair::Day;
 use crate::pending::LOOKBACK_PAGES;
 use crate::room::{self, Packing, Room};
 use crate::seal::{Named, Plan};
-use crate::segment::{Name, Shape, Tail};
-use crate::symmetric::Secret;
+use crate::segment::{Name, Shape};
 use bundles::Bundles;
 use load::Queue::{self, Cohorts, Following, FollowingVouchers, Showing, ShowingVouchers};
 pub(crate) use load::{Load, Recipient, SavedAt};
 use load::{Queues, Textless};
+use tails::Tails;
 
 /// Splitting a message costs 36 bytes, so a gap is left empty unless it can take more than that.
 const MIN_SPLIT_BYTES: usize = 48;
@@ -50,20 +51,6 @@ struct Head {
     shows: bool,
 }
 
-struct Cut {
-    tail: Tail,
-    state: CutState,
-    /// The latest page that is known to hold it.
-    saved_at: Option<SavedAt>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CutState {
-    Queued,
-    Drafted,
-    Resting,
-}
-
 pub(crate) struct Group {
     pub alert: Alert,
     layout: Layout,
@@ -71,9 +58,7 @@ pub(crate) struct Group {
     /// This much of the message is in no tail.
     head_bytes: usize,
     head: Option<Head>,
-    /// The tails, last first, and the name of the first.
-    cuts: Vec<Cut>,
-    tails: Option<Name>,
+    tails: Tails,
     queues: Queues,
     bundles: Bundles,
     textless: Vec<Textless>,
@@ -98,8 +83,7 @@ impl Group {
             layout,
             bundles: Bundles::default(),
             head: None,
-            cuts: Vec::new(),
-            tails: None,
+            tails: Tails::default(),
             queues: Default::default(),
             textless: Vec::new(),
             loads_out: 0,
@@ -118,7 +102,7 @@ impl Group {
 
     /// That of what it would draft next, if anything.
     pub fn role(&self) -> Option<Role> {
-        let has_tail = self.queued_cuts().next().is_some();
+        let has_tail = self.tails.queued().next().is_some();
         if self.cancelled || (self.queued() == 0 && !has_tail) {
             None
         } else if self.queues.count(SHOWING) > 0 || (has_tail && self.unshown > 0) {
@@ -150,7 +134,7 @@ impl Group {
                 .packing
                 .further_columns(self.packing.followers(), shared, own),
         };
-        rest + self.queued_cuts().count()
+        rest + self.tails.queued().count()
     }
 
     /// How many shared and own records are queued that show the alert, or else that follow.
@@ -162,12 +146,6 @@ impl Group {
         (self.queues.count(shared), self.queues.count(&[own]))
     }
 
-    /// In the order in which a reader needs them.
-    fn queued_cuts(&self) -> impl Iterator<Item = usize> {
-        let queued = |&index: &usize| self.cuts[index].state == CutState::Queued;
-        (0..self.cuts.len()).rev().filter(queued)
-    }
-
     fn needs_head(&self) -> bool {
         self.head.is_none() && self.head_bytes > 0
     }
@@ -175,7 +153,7 @@ impl Group {
     fn head_shape(&self) -> Shape {
         let whole = self.packing.whole(self.head_bytes);
         Shape {
-            linked: self.tails.is_some(),
+            linked: self.tails.link.is_some(),
             extra: whole.extra || self.queues.count(SHARED) > 0,
             ..whole
         }
@@ -195,15 +173,19 @@ impl Group {
         if self.queues.count(SHOWING) > 0 && self.head.as_ref().is_some_and(is_behind) {
             self.drop_head();
         }
-        if self.cuts.is_empty() && self.head.is_none() {
+        if self.tails.count() == 0 && self.head.is_none() {
             self.cut(*room, may_split, rng);
         }
-        let load = self.load_tail(room).or_else(|| self.load_records(room))?;
+        let load = self
+            .tails
+            .load(room)
+            .map(Load::Tail)
+            .or_else(|| self.load_records(room))?;
         self.loads_out += 1;
         Some(load)
     }
 
-    /// Cuts what no head can hold into tails, from the end, since each names the next.
+    /// Cuts what no head can hold into tails, from the end.
     fn cut(&mut self, room: Room, may_split: bool, rng: &mut impl CryptoRng) {
         let whole = self.head_shape();
         // With more recipients, some would need a third column, which light reads pay for.
@@ -219,30 +201,9 @@ impl Group {
         }
         for bytes in room::cuts(whole, gap_bytes, self.layout) {
             self.head_bytes -= bytes;
-            let tail = Tail {
-                linked: self.tails.is_some(),
-                link: self.tails.take().unwrap_or_else(|| Secret::generate(rng)),
-                data: self.alert.message(self.layout)[self.head_bytes..][..bytes].to_vec(),
-            };
-            self.tails = Some(tail.name());
-            self.cuts.push(Cut {
-                tail,
-                state: CutState::Queued,
-                saved_at: None,
-            });
+            let data = &self.alert.message(self.layout)[self.head_bytes..][..bytes];
+            self.tails.prepend(data, rng);
         }
-    }
-
-    fn load_tail(&mut self, room: &mut Room) -> Option<Load> {
-        let free = room.findable()?;
-        let bytes = |index: usize| self.cuts[index].tail.data.len();
-        let fitting = self
-            .queued_cuts()
-            .filter(|&index| bytes(index) <= free.tail_bytes());
-        let index = fitting.min_by_key(|&index| free.tail_bytes() - bytes(index))?;
-        *room = free.after(Shape::tail(bytes(index)), 0);
-        self.cuts[index].state = CutState::Drafted;
-        Some(Load::Tail(index))
     }
 
     fn load_records(&mut self, room: &mut Room) -> Option<Load> {
@@ -314,11 +275,6 @@ impl Group {
     pub fn worth(&self, load: &Load, role: Role) -> f32 {
         let records = load.records();
         let shows = records.iter().map(Recipient::shows).sum();
-        let unsaved_tails = self
-            .cuts
-            .iter()
-            .filter(|cut| cut.state != CutState::Resting)
-            .count();
         let brings = match (role, load) {
             (Role::Show, Load::Tail(_) | Load::Head { .. }) => self.unshown,
             (Role::Show, _) => shows,
@@ -334,7 +290,7 @@ impl Group {
                 })
                 .sum(),
         };
-        brings as f32 / (1 + unsaved_tails) as f32
+        brings as f32 / (1 + self.tails.unsaved()) as f32
     }
 
     pub fn plan<'a>(&'a self, load: &'a Load, day: Day, device: &VerifyingKey) -> Plan<'a> {
@@ -347,22 +303,18 @@ impl Group {
         };
         let records = load.records().iter().map(record).collect();
         let (link, data) = match load {
-            Load::Tail(index) => {
-                let key = self.tails.as_ref().expect("a tail has been cut");
-                return Plan::Tail {
-                    key,
-                    tail: &self.cuts[*index].tail,
-                };
-            }
+            Load::Tail(index) => return self.tails.plan(*index),
             Load::Bundle { .. } => {
                 let message = self.alert.message(self.layout);
                 return Plan::Bundle { records, message };
             }
             Load::Head { .. } => (
-                self.tails.clone(),
+                self.tails.link.clone(),
                 &self.alert.message(self.layout)[..self.head_bytes],
             ),
-            Load::Follower { head, .. } => (head.clone().or_else(|| self.tails.clone()), &[][..]),
+            Load::Follower { head, .. } => {
+                (head.clone().or_else(|| self.tails.link.clone()), &[][..])
+            }
         };
         Plan::Signed {
             cohorts: load.records().iter().filter(|it| !it.is_own()).count(),
@@ -464,7 +416,7 @@ impl Group {
         self.unname(&mut load);
         self.requeued_published.truncate(earlier);
         match load {
-            Load::Tail(index) => self.cuts[index].state = CutState::Queued,
+            Load::Tail(index) => self.tails.handle_missed(index),
             Load::Head { records, .. } | Load::Follower { records, .. } => self.requeue(records),
             Load::Bundle { records, bundle } => {
                 self.bundles.handle_missed(bundle);
@@ -478,11 +430,7 @@ impl Group {
     pub fn saved(&mut self, load: Load, at: SavedAt) -> Vec<u64> {
         self.loads_out -= 1;
         match load {
-            Load::Tail(index) => {
-                let cut = &mut self.cuts[index];
-                cut.state = CutState::Resting;
-                cut.saved_at = cut.saved_at.max(Some(at));
-            }
+            Load::Tail(index) => self.tails.handle_saved(index, at),
             Load::Head { records, name, .. } => {
                 if let Some(head) = self
                     .head
@@ -496,7 +444,7 @@ impl Group {
             Load::Follower { records, head } => self.signed_saved(records, head, at),
             Load::Bundle { records, bundle } => self.bundles.handle_saved(bundle, records, at),
         }
-        for whole in self.bundles.take_whole(self.cuts.len()) {
+        for whole in self.bundles.take_whole(self.tails.count()) {
             match whole {
                 Ok(records) => self.textless.push(records),
                 Err(records) => self.requeue_published(records),
@@ -530,13 +478,12 @@ impl Group {
                 records,
                 day: at.day,
                 head,
-                lacking: self.cuts.len(),
+                lacking: self.tails.count(),
                 reached: at.page,
             }));
     }
 
-    /// Takes the readers of `records` as far as the saved segments go, and queues again any tail that
-    /// they can no longer look back to. Returns whether they can still reach the end.
+    /// As [`Tails::follow`], but first through the head, if they lack that.
     fn follow_links(&mut self, records: &mut Textless, head_is_old: &mut bool) -> bool {
         if let Some(name) = &records.head {
             let Some(head) = self.head.as_ref().filter(|head| head.name == *name) else {
@@ -552,21 +499,6 @@ impl Group {
             }
             (records.head, records.reached) = (None, records.reached.max(at.page));
         }
-        let mut saved = self.cuts.iter().filter_map(|cut| cut.saved_at);
-        if saved.any(|at| at.day > records.day.patience()) {
-            return false;
-        }
-        for (index, cut) in self.cuts[..records.lacking].iter_mut().enumerate().rev() {
-            let reach = records.reached.saturating_sub(LOOKBACK_PAGES);
-            match cut.saved_at.filter(|at| at.page >= reach) {
-                Some(at) if index + 1 == records.lacking => {
-                    records.lacking = index;
-                    records.reached = records.reached.max(at.page);
-                }
-                None if cut.state == CutState::Resting => cut.state = CutState::Queued,
-                _ => {}
-            }
-        }
-        true
+        self.tails.follow(records)
     }
 }

@@ -1,7 +1,7 @@
 //! Reads record format 1, in which a record holds its pseudonym. Older pages are in it.
 
 mod blinding;
-pub(crate) mod layout;
+mod layout;
 pub(crate) mod open;
 mod part;
 pub(crate) mod pending;

@@ -10,8 +10,7 @@ mod rans;
 
 use lantern_protocol::RecordFormat;
 
-/// The longest text, in bytes of UTF-8.
-pub const MAX_TEXT_BYTES: usize = 4096;
+pub use rans::MAX_TEXT_BYTES;
 
 const PLAIN: u8 = 0;
 /// Only older pages have it.

@@ -3,7 +3,8 @@
 //! Every symbol makes the state larger, so a decoder that is back at the first state has finished:
 //! there is no length and no end marker.
 
-use super::MAX_TEXT_BYTES;
+/// The longest text, in bytes of UTF-8. Decoding stops there.
+pub const MAX_TEXT_BYTES: usize = 4096;
 
 /// How likely each byte is to come next. Each is below [`TOTAL`], and they add up to no more.
 pub(super) type Frequencies = [u32; 256];

@@ -1,0 +1,115 @@
+//! The parts of a message that its head has no room for, and how far readers can follow them.
+
+use rand::CryptoRng;
+
+use super::load::{SavedAt, Textless};
+use crate::pending::LOOKBACK_PAGES;
+use crate::room::Room;
+use crate::seal::Plan;
+use crate::segment::{Name, Shape, Tail};
+use crate::symmetric::Secret;
+
+#[derive(Default)]
+pub(super) struct Tails {
+    /// Last first.
+    cuts: Vec<Cut>,
+    /// The name of the first.
+    pub link: Option<Name>,
+}
+
+struct Cut {
+    tail: Tail,
+    state: CutState,
+    /// The latest page that is known to hold it.
+    saved_at: Option<SavedAt>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CutState {
+    Queued,
+    Drafted,
+    Resting,
+}
+
+impl Tails {
+    pub fn count(&self) -> usize {
+        self.cuts.len()
+    }
+
+    /// In the order in which a reader needs them.
+    pub fn queued(&self) -> impl Iterator<Item = usize> {
+        let queued = |&index: &usize| self.cuts[index].state == CutState::Queued;
+        (0..self.cuts.len()).rev().filter(queued)
+    }
+
+    pub fn unsaved(&self) -> usize {
+        let is_unsaved = |cut: &&Cut| cut.state != CutState::Resting;
+        self.cuts.iter().filter(is_unsaved).count()
+    }
+
+    /// Puts `data` before all the others, since each names the next.
+    pub fn prepend(&mut self, data: &[u8], rng: &mut impl CryptoRng) {
+        let tail = Tail {
+            linked: self.link.is_some(),
+            link: self.link.take().unwrap_or_else(|| Secret::generate(rng)),
+            data: data.to_vec(),
+        };
+        self.link = Some(tail.name());
+        self.cuts.push(Cut {
+            tail,
+            state: CutState::Queued,
+            saved_at: None,
+        });
+    }
+
+    /// Drafts the queued tail that fills most of `room`.
+    pub fn load(&mut self, room: &mut Room) -> Option<usize> {
+        let free = room.findable()?;
+        let bytes = |index: usize| self.cuts[index].tail.data.len();
+        let fitting = self
+            .queued()
+            .filter(|&index| bytes(index) <= free.tail_bytes());
+        let index = fitting.min_by_key(|&index| free.tail_bytes() - bytes(index))?;
+        *room = free.after(Shape::tail(bytes(index)), 0);
+        self.cuts[index].state = CutState::Drafted;
+        Some(index)
+    }
+
+    pub fn plan(&self, index: usize) -> Plan<'_> {
+        Plan::Tail {
+            key: self.link.as_ref().expect("a tail has been cut"),
+            tail: &self.cuts[index].tail,
+        }
+    }
+
+    pub fn handle_missed(&mut self, index: usize) {
+        self.cuts[index].state = CutState::Queued;
+    }
+
+    pub fn handle_saved(&mut self, index: usize, at: SavedAt) {
+        let cut = &mut self.cuts[index];
+        cut.state = CutState::Resting;
+        cut.saved_at = cut.saved_at.max(Some(at));
+    }
+
+    /// Takes the readers of `records` as far as the saved tails go, and queues again any that they can
+    /// no longer look back to. Returns whether they can still reach the end.
+    pub fn follow(&mut self, records: &mut Textless) -> bool {
+        let mut saved = self.cuts.iter().filter_map(|cut| cut.saved_at);
+        if saved.any(|at| at.day > records.day.patience()) {
+            return false;
+        }
+        for (index, cut) in self.cuts[..records.lacking].iter_mut().enumerate().rev() {
+            let reach = records.reached.saturating_sub(LOOKBACK_PAGES);
+            match cut.saved_at.filter(|at| at.page >= reach) {
+                Some(at) if index + 1 == records.lacking => {
+                    records.lacking = index;
+                    records.reached = records.reached.max(at.page);
+                }
+                None if cut.state == CutState::Resting => cut.state = CutState::Queued,
+                _ => {}
+            }
+        }
+        true
+    }
+}
