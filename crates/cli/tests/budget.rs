@@ -52,6 +52,8 @@ impl Federation {
     fn start(budget: Budget) -> Self {
         let mut plan = Plan::small(2);
         let settings = &mut plan.settings;
+        // The claims below are worked out for these columns.
+        settings.set_columns(lantern_protocol::RecordFormat::Short, 224);
         (settings.round_ms, settings.pace, settings.budget) = (400, FULL_PACE, Some(budget));
         plan.relays = RELAYS;
         plan.lanes.fill(FULL_PACE);

@@ -26,7 +26,7 @@ const SCHEDULED: &str = "Scheduled before the upgrade";
 
 /// A release's files, and today's processes on them.
 struct Stores {
-    /// The release is older than 0.3.0, so its federation needs `fed upgrade`.
+    /// The release is older than 0.3.0, so its agents hold their alerts until `fed upgrade`.
     has_long_records: bool,
     family: Family,
     ports: Vec<ReservedPort>,
@@ -267,17 +267,17 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let again = format!("org --dir {agent} send --json --all --kind vote --key vote");
     let again = command(&stores.root, &again).arg("Vote on Friday").output();
     assert!(printed(again.unwrap()).contains(r#""repeat":true"#));
-    let asks_to_upgrade = stores.run("fed show").contains("lantern fed upgrade");
-    assert_eq!(asks_to_upgrade, stores.has_long_records);
-    if stores.has_long_records {
-        let changes = stores.run("fed upgrade --in 2");
-        assert!(
-            changes.contains("record_format") && !changes.contains("is now"),
-            "{changes}"
-        );
-    } else {
+    let shown = stores.run("fed show");
+    assert!(shown.contains("lantern fed upgrade"));
+    assert_eq!(shown.contains("agents hold"), stores.has_long_records);
+    if !stores.has_long_records {
         stores.run("fed recover recovery.key --in 2");
     }
+    let changes = stores.run("fed upgrade --in 2");
+    assert!(
+        changes.contains("record_format") && !changes.contains("is now"),
+        "{changes}"
+    );
     stores.run("fed publish");
     stores.run("org --dir ben send --wait --all Blocked");
     within(PATIENCE, saved).expect(SCHEDULED);

@@ -11,16 +11,23 @@ const OLDEST_READER: Release = Release(0, 3, 0);
 
 /// `is_upgrade` means that the administrator has asked to leave the old releases behind.
 pub fn check(survey: &Survey, is_upgrade: bool) -> Result<Vec<Doubt>, Error> {
+    // An upgrade names this series' record format, which no earlier one knows.
+    let Release(major, minor, _) = Release::this();
+    let oldest = if is_upgrade {
+        Release(major, minor, 0)
+    } else {
+        OLDEST_READER
+    };
     let is_old = |relay: &RelayId| {
         let release = survey
             .answer(*relay)
             .map(|it| it.report.release.parse::<Release>());
-        release.is_some_and(|it| it.is_ok_and(|it| it < OLDEST_READER))
+        release.is_some_and(|it| it.is_ok_and(|it| it < oldest))
     };
     let old = Vec::from_iter(survey.answers.keys().copied().filter(is_old));
     // A few get only a question, so that no relay can stop a revocation by what it claims to be.
     if !old.is_empty() && old.len() == survey.answered().count() {
-        return Err(Error::OldRelays(OLDEST_READER));
+        return Err(Error::OldRelays(oldest));
     }
     let mut doubts = Vec::from_iter((!old.is_empty()).then_some(Doubt::OldRelays(old)));
     let latest = survey.directories.latest();

@@ -8,6 +8,10 @@ use crate::segment::{Commitment, MAX_DATA_BYTES, Shape};
 /// The slots that a segment's marker and header take.
 const FINDABLE_SLOTS: usize = 2;
 
+/// With more bundles than this to come, the head goes before them, so that a long list starts to
+/// arrive in its first round.
+const BUNDLES_BEFORE_HEAD: usize = 3;
+
 /// What is still free in a column that is being planned.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Room {
@@ -163,6 +167,12 @@ impl Packing {
         self.has_bundles && own > 0 && shared < next && pays
     }
 
+    /// Whether the head goes now, whatever [`wants_bundle`](Self::wants_bundle) says.
+    pub fn opens_with_head(self, shared: usize, own: usize) -> bool {
+        let is_long = own > BUNDLES_BEFORE_HEAD * self.bundled() + self.followers();
+        !self.bundles_all() && shared == 0 && is_long
+    }
+
     /// The columns that a message and its records take when they share none with another alert.
     pub fn columns(self, whole: Shape, shared: usize, own: usize) -> usize {
         if shared + own == 0 {
@@ -181,6 +191,10 @@ impl Packing {
                 let beside = room.after(tail, 0).records(head).min(shared + own);
                 let (shared, own) = self.without(beside, shared, own);
                 cuts.len() + self.further_columns(self.followers(), shared, own)
+            }
+            _ if self.opens_with_head(shared, own) => {
+                let own = own.saturating_sub(empty.records(head));
+                cuts.len() + 1 + self.further_columns(self.followers(), 0, own)
             }
             _ => cuts.len() + self.further_columns(empty.records(head), shared, own),
         }

@@ -5,9 +5,8 @@
 use crate::committee::{MIN_COLUMNS, most_lanes};
 use crate::{CertifiedPage, RecordFormat, Selection, Settings, egress};
 
-/// The record of new federations, and of those that upgrade. Format 3 takes a seventh off a surge's
-/// wait, and is to be the default once its review has passed: see journal/bundles.md.
-pub const FORMAT: RecordFormat = RecordFormat::Short;
+/// The record of new federations, and of those that upgrade.
+pub const FORMAT: RecordFormat = RecordFormat::Bundled;
 /// The senders that a surge is sized for.
 const PEAK_SENDERS: f64 = 300.0;
 pub const DEFAULT_UPLINK_MBIT: u32 = 1000;
@@ -51,7 +50,7 @@ const fn costs(format: RecordFormat) -> Costs {
             recipient_bytes: 20.0,
             alert_bytes: 420.0,
             lone_alert_bytes: 402,
-            peak_ms: 69_000.0,
+            peak_ms: 75_000.0,
         },
     }
 }
@@ -236,8 +235,9 @@ mod tests {
             settings.pace += 1;
             assert!(uplink_filled(&settings, 48).unwrap() > UPLINK_SHARE);
         }
-        let page = egress::with_tls(CertifiedPage::wire_bytes(&city(1000), city(1000).pace));
-        assert!((2340..=2350).contains(&(page / 2)), "{page}");
+        let page = CertifiedPage::wire_bytes(&city(1000), city(1000).pace);
+        let page = egress::with_tls(page - crate::page::CONTEXT_BYTES);
+        assert!((2320..=2350).contains(&(page / 2)), "{page}");
         assert_eq!(city(10_000).pace, pace(&city(10_000)));
         assert_eq!(city(1).pace, MIN_COLUMNS);
     }
@@ -258,6 +258,18 @@ mod tests {
             );
             assert!(short.pace >= MIN_COLUMNS && usable_lanes(&short, 1) <= MIN_COLUMNS / 2);
         }
+    }
+
+    #[test]
+    fn a_city_of_format_2_upgrades_to_what_a_new_one_has() {
+        let mut old = Settings {
+            pace: 20,
+            ..city(1000)
+        };
+        old.set_columns(RecordFormat::Short, 224);
+        old.shorten_records();
+        assert_eq!(old, city(1000));
+        assert_eq!((old.pace, most_lanes(old.pace)), (22, 6));
     }
 
     #[test]

@@ -67,7 +67,7 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Move a federation of release 0.2.0 to the new records. Upgrade phones, relays and agents first.
+    /// Move a federation of an earlier release to the current records. Upgrade phones, relays and agents first.
     Upgrade {
         #[command(flatten)]
         fit: Fit,

@@ -15,6 +15,9 @@ pub(super) struct Bundles {
 
 #[derive(Default)]
 struct Progress {
+    tokens: Vec<u64>,
+    /// A voucher for it has been in a draft, so its members may come to see the alert.
+    is_signed: bool,
     /// Each freshly salted copy has a voucher of its own, and any of them may be the one published.
     copies: usize,
     /// Where each voucher is saved, and the head that its segment links to.
@@ -23,9 +26,16 @@ struct Progress {
 }
 
 impl Bundles {
-    pub fn begin(&mut self) -> u64 {
+    pub fn begin(&mut self, records: &[Recipient]) -> u64 {
         self.serial += 1;
-        self.open.insert(self.serial, Progress::default());
+        let tokens = records.iter().filter_map(Recipient::token).collect();
+        self.open.insert(
+            self.serial,
+            Progress {
+                tokens,
+                ..Progress::default()
+            },
+        );
         self.serial
     }
 
@@ -49,9 +59,14 @@ impl Bundles {
         (self.open.entry(bundle)).and_modify(|it| it.vouchers.push((at, head)));
     }
 
-    pub fn published(&self) -> impl Iterator<Item = &Recipient> {
-        let published = self.open.values().filter_map(|it| it.published.as_ref());
-        published.flat_map(|(records, _)| records)
+    pub fn handle_signed(&mut self, bundle: u64) {
+        self.open.entry(bundle).and_modify(|it| it.is_signed = true);
+    }
+
+    /// The tokens of the members whose vouchers have been signed.
+    pub fn vouched_for(&self) -> impl Iterator<Item = u64> {
+        let signed = self.open.values().filter(|it| it.is_signed);
+        signed.flat_map(|it| it.tokens.iter().copied())
     }
 
     /// The records of each bundle that is saved with all its vouchers. They are an error if a reader

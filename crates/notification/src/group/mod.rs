@@ -213,9 +213,11 @@ impl Group {
             false => group.head_shape().follower(),
         };
         let (shared, own) = self.pressing(self.queues.count(SHOWING) > 0);
-        if self
-            .packing
-            .wants_bundle(self.packing.vouchers(shape(self)), shared, own)
+        let opens = is_head && self.packing.opens_with_head(shared, own);
+        if !opens
+            && self
+                .packing
+                .wants_bundle(self.packing.vouchers(shape(self)), shared, own)
         {
             return self.load_bundle(room);
         }
@@ -235,6 +237,8 @@ impl Group {
         let count = Some(free.records(shape).min(queued)).filter(|count| *count > 0)?;
         *room = free.after(shape, count);
         let records = self.queues.take(queues, count);
+        (records.iter().filter_map(Recipient::bundle))
+            .for_each(|it| self.bundles.handle_signed(it));
         let head = self.head.as_ref().map(|head| head.name.clone());
         Some(match is_head {
             true => Load::Head {
@@ -249,10 +253,9 @@ impl Group {
     fn load_bundle(&mut self, room: &mut Room) -> Option<Load> {
         (*room == Room::new(self.layout)).then_some(())?;
         *room = Room::NONE;
-        Some(Load::Bundle {
-            records: (self.queues).take(&[Showing, Following], self.packing.bundled()),
-            bundle: self.bundles.begin(),
-        })
+        let records = (self.queues).take(&[Showing, Following], self.packing.bundled());
+        let bundle = self.bundles.begin(&records);
+        Some(Load::Bundle { records, bundle })
     }
 
     /// A cohort's record gains nothing if its members' own would fit in the same segment.
@@ -390,15 +393,12 @@ impl Group {
     }
 
     /// The tokens of those who may see the alert once `load` is published: its own records, and any
-    /// that are published and lack their text.
+    /// that are published and lack their text. A bundle's count from when its voucher is signed.
     pub fn could_show<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = u64> {
         let textless = self.textless.iter().flat_map(|it| &it.records);
-        let records = load
-            .records()
-            .iter()
-            .chain(textless)
-            .chain(self.bundles.published());
-        (records.filter_map(Recipient::token)).chain(self.requeued_published.iter().copied())
+        let signed = (load.records().iter()).filter(|_| !matches!(load, Load::Bundle { .. }));
+        let tokens = signed.chain(textless).filter_map(Recipient::token);
+        (tokens.chain(self.bundles.vouched_for())).chain(self.requeued_published.iter().copied())
     }
 
     fn requeue(&mut self, records: Vec<Recipient>) {

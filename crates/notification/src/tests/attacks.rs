@@ -217,6 +217,14 @@ fn fellow_recipient_cannot_put_anything_under_the_victims_record() {
             }
         },
     ];
+    only_the_true_one_shows(world, true_one, &changes);
+}
+
+pub(super) fn only_the_true_one_shows(
+    mut world: World,
+    true_one: Opened,
+    changes: &[fn(&mut Opened)],
+) {
     for change in changes {
         let mut forged = true_one.clone();
         change(&mut forged);

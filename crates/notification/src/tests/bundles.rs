@@ -321,3 +321,18 @@ fn a_long_list_takes_a_column_for_over_ten_members_unless_it_is_express() {
         assert_eq!(world.draft_all().len(), columns);
     }
 }
+
+#[test]
+fn a_long_list_starts_to_arrive_at_once_and_a_bundle_could_show_only_once_its_voucher_is_signed() {
+    let mut world = World::of(13, 60, bundled(WIDTH));
+    world.push(&content(1, "At six"), Priority::Bulk, 0..60);
+    let [head, bundle] = [(); 2].map(|()| world.draft().unwrap());
+    let first = world.save(head).len();
+    assert!(first > 0 && world.shown() == first);
+    assert_eq!(world.packer.could_show(bundle.id).count(), 0);
+    let voucher = world.draft_all().pop().unwrap();
+    for draft in [bundle, voucher] {
+        let tokens = HashSet::<_>::from_iter(world.packer.could_show(draft.id));
+        assert!((first..first + BUNDLED).all(|it| tokens.contains(&(it as u64))));
+    }
+}

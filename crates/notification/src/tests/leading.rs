@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::attacks::{Opened, day_key, opened};
+use super::attacks::{Opened, day_key, only_the_true_one_shows, opened};
 use super::*;
 use crate::proof::{Lead, Statement};
 use crate::seal::Plan;
@@ -29,14 +29,7 @@ fn a_fellow_recipient_can_change_nothing_in_it() {
             it.pads.pop();
         },
     ];
-    for change in changes {
-        let mut forged = true_one.clone();
-        change(&mut forged);
-        world.publish(forged.column());
-    }
-    assert_eq!((world.shown(), world.members[1].contact.pending()), (0, 0));
-    world.publish(true_one.column());
-    assert_eq!(world.shown(), 2);
+    only_the_true_one_shows(world, true_one, &changes);
 }
 
 /// The forger holds the victim's pair secret. In slot 0 her pad is the name, so he masks it all again.

@@ -95,7 +95,7 @@ fn example(layout: Layout) -> Value {
         Priority::Bulk,
         crowd,
     );
-    // She is in slot 0 of one bundle, and in slot 11 of one whose voucher is not in the head.
+    // She is in slot 0 of one bundle, and further on in one whose voucher is not in the head.
     let bundles = [(10, 0), (11, 107)]
         .into_iter()
         .filter(|_| layout.has_bundles());

@@ -13,7 +13,8 @@ fn settle(bench: &mut Bench) {
 fn a_cancelled_alert_is_corrected_for_exactly_those_who_got_it() {
     let mut bench = Bench::new(1200);
     let wrong = bench.sent(to_all("wrong"));
-    bench.round(|_| true);
+    // The fourth offer has the vouchers for the bundles before it.
+    (0..3).for_each(|_| bench.round(|_| true));
     let under_way = bench.offer(|_| true);
     assert!(bench.worker().cancel(wrong).unwrap().unsure);
     let right = bench.sent(correction(wrong, "right"));

@@ -66,8 +66,8 @@ fn a_long_express_alert_gets_through_with_no_bulk_signing() {
     bench.send(to("7", &text)).unwrap();
     bench.round(|_| false);
     bench.worker().cancel(bulk).unwrap();
-    // It takes 12 columns.
-    (0..12 / LANES).for_each(|_| bench.round(|_| true));
+    // It takes 14 columns.
+    (0..14_u16.div_ceil(LANES)).for_each(|_| bench.round(|_| true));
     assert_eq!(bench.texts("7"), [text]);
 }
 

@@ -50,6 +50,17 @@ impl Bench {
         panic!("the keys are not delivered");
     }
 
+    /// By a version that took effect so many rounds ago.
+    fn change_settings(&mut self, ago: u64, settings: Settings) {
+        let latest = self.worker().listing.directories.latest().clone();
+        let mut next = latest.successor(Round(settings.round_at(now_ms()).0 - ago));
+        next.settings = settings;
+        self.local.directory = next.sign(&self.local.federation).unwrap();
+        let next = self.local.directory.clone();
+        self.worker().hear(Notice::Directory(next));
+        self.work();
+    }
+
     /// How many phones have `draft` after one round.
     fn shown_at_once(&mut self, draft: Draft) -> usize {
         let text = draft.text.clone();
@@ -96,7 +107,7 @@ fn everyone_and_a_standing_group_see_an_alert_in_one_round_and_are_saved_by_thei
 fn a_cohorts_record_by_itself_shows_an_alert_and_saves_nobody() {
     let mut bench = with_keys();
     // It leaves room for one record beside it.
-    let text = Alphanumeric.sample_string(&mut bench.rng, 180);
+    let text = Alphanumeric.sample_string(&mut bench.rng, 160);
     let alert = bench.send(to_all(&text)).unwrap().alert;
     let mut lanes = 0;
     bench.round(|_| {
@@ -172,7 +183,9 @@ fn keys_take_the_last_class_give_way_to_alerts_and_are_not_used_before_they_are_
     assert_eq!(classes, [Class::LAST; 12]);
     bench.send(to_all("first")).unwrap();
     bench.round(|lane| lane.class < Class::LAST);
-    assert!((WITHOUT_KEYS - 12..=WITHOUT_KEYS).contains(&bench.phones_with("first")));
+    assert!((4..=WITHOUT_KEYS).contains(&bench.phones_with("first")));
+    (0..3).for_each(|_| bench.round(|lane| lane.class < Class::LAST));
+    assert_eq!(bench.phones_with("first"), PEOPLE);
     assert_eq!(bench.status().audience_keys.cohorts, 0);
     bench.drain();
     assert_eq!(bench.phones_with("first"), PEOPLE);
@@ -261,17 +274,9 @@ fn a_merged_text_shares_its_template_and_never_goes_by_a_cohort() {
 fn alerts_wait_while_the_federation_has_long_records() {
     let mut bench = Bench::new(3);
     let short = bench.local.directory.settings.clone();
-    let change = |bench: &mut Bench, ago: u64, settings: Settings| {
-        let latest = bench.worker().listing.directories.latest().clone();
-        let mut next = latest.successor(Round(settings.round_at(now_ms()).0 - ago));
-        next.settings = settings;
-        let next = next.sign(&bench.local.federation).unwrap();
-        bench.worker().hear(Notice::Directory(next));
-        bench.work();
-    };
     let mut long = short.clone();
     long.set_columns(RecordFormat::Long, 402);
-    change(&mut bench, 1, long);
+    bench.change_settings(1, long);
     bench.send(to_all("held")).unwrap();
     bench.work();
     assert!(
@@ -284,7 +289,30 @@ fn alerts_wait_while_the_federation_has_long_records() {
                 .is_none()
     );
     assert_eq!(bench.status().problems[0].kind, Concern::LongRecords);
-    change(&mut bench, 0, short);
+    bench.change_settings(0, short);
     bench.drain();
     assert_eq!(bench.phones_with("held"), 3);
+}
+
+#[test]
+fn an_upgrade_from_format_2_loses_no_queued_alert_and_no_audience_key() {
+    let mut bench = with_groups();
+    let current = bench.local.directory.settings.clone();
+    let mut old = current.clone();
+    old.set_columns(RecordFormat::Short, 224);
+    bench.change_settings(1, old);
+    bench.settle_keys();
+    let most = Draft {
+        to: Audience::People((0..PEOPLE).step_by(2).map(|it| it.to_string()).collect()),
+        ..to_all("under way")
+    };
+    let alert = bench.send(most).unwrap().alert;
+    bench.round(|_| true);
+    assert!((1..PEOPLE / 2).contains(&bench.phones_with("under way")));
+    bench.change_settings(0, current);
+    bench.drain();
+    assert_eq!(bench.phones_with("under way"), PEOPLE / 2);
+    assert_eq!(bench.worker().alert(alert).unwrap().state, State::Saved);
+    assert_eq!(bench.status().audience_keys.delivering, 0);
+    assert_eq!(bench.shown_at_once(to_all("by the old keys")), PEOPLE);
 }

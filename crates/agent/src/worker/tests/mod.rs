@@ -236,7 +236,7 @@ impl Bench {
         self.work();
         self.round = self.round.next();
         let (settings, round) = (self.local.directory.settings.clone(), self.round);
-        let mut pages = vec![Vec::new(); 4];
+        let (mut pages, directory) = (vec![Vec::new(); 4], self.local.directory.version);
         for shard in settings.all_shards() {
             let (offer, handoff) = ((shard, round, None), self.worker().dispatch.handoff.clone());
             let plan = handoff.take(offer, LANES.into(), settings.column_bytes);
@@ -254,7 +254,7 @@ impl Bench {
                 .hear(Notice::Offered(lantern_round::Task::Rota {
                     shard,
                     round,
-                    directory: 1,
+                    directory,
                     lanes: LANES,
                 }));
         }
@@ -274,6 +274,7 @@ impl Bench {
                 .map(ColumnHash::of)
                 .collect()
         };
+        let directory = self.local.directory.version;
         let receipt = |shard| Receipt {
             seats: None,
             absent: None,
@@ -282,7 +283,7 @@ impl Bench {
             number: PageNumber(number as u64),
             round: self.round,
             previous_round: Round(0),
-            directory: 1,
+            directory,
             buckets: settings.buckets_of(shard).map(hashes).collect(),
         };
         let receipts = settings.all_shards().map(receipt).collect();
