@@ -103,3 +103,21 @@ fn pipelined_requests_do_not_stop_the_streams() {
         expect_page(&mut phone, number);
     }
 }
+
+#[test]
+fn a_relay_that_is_nearly_out_of_connections_closes_one_that_only_watches() {
+    for (connections, status) in [(1, " 503 "), (100, " 200 ")] {
+        let limits = Limits {
+            connections,
+            ..Limits::default()
+        };
+        let fixture = Fixture::start(BYTES, limits);
+        let request = b"HEAD /v1/buckets/3/head HTTP/1.1\r\n\r\n";
+        let mut watcher = send(&fixture, request);
+        assert!(head(&mut watcher).contains(" 200 "));
+        watcher.get_mut().write_all(request).unwrap();
+        let second = head(&mut watcher);
+        assert!(second.contains(status), "{second}");
+        assert_eq!(second.contains("connection: close"), connections == 1);
+    }
+}

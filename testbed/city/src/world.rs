@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_protocol::founding::{self, Local};
-use lantern_protocol::{Bucket, Budget, Directories, Directory, RelayId, Round, Settings, Shard};
+use lantern_protocol::{
+    Bucket, Budget, Directories, Directory, RelayId, Round, Settings, Shard, sizing,
+};
 use parking_lot::RwLock;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -20,8 +22,6 @@ pub const SETTLED_MS: u64 = 20_000;
 pub const PROMISED_MS: u64 = 10_000;
 /// From a relay's start until its replicas have recovered.
 pub const RECOVERY_MS: u64 = 3000;
-/// What `fed found` fits to those uplinks.
-const PACE: u16 = 20;
 const UPLINK_KBIT: f64 = 1e6;
 /// What a real relay sends to its followers, which does not shrink with the phones.
 const FOLLOWERS_KBIT: f64 = 4800.0;
@@ -55,7 +55,7 @@ impl World {
         let size = scenario.size;
         let mut settings = Settings::sized_for(size.relays, 600_000);
         (settings.buckets, settings.shards) = (size.buckets, size.buckets.min(size.relays));
-        settings.pace = scenario.pace.unwrap_or(PACE);
+        settings.pace = scenario.pace.unwrap_or_else(usual_pace);
         settings.budget = scenario.rests_until_ms.map(|_| Budget::new(1000));
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); size.relays.into()];
         let mut rng = StdRng::seed_from_u64(size.seed);
@@ -133,6 +133,16 @@ impl World {
     pub fn rng(&self, purpose: u64, party: u16) -> StdRng {
         StdRng::seed_from_u64(self.scenario.size.seed << 24 | purpose << 16 | u64::from(party))
     }
+}
+
+/// What `fed found` fits to the real city's uplinks.
+fn usual_pace() -> u16 {
+    let city = Settings {
+        uplink_mbit: Some(sizing::DEFAULT_UPLINK_MBIT),
+        members: Some(2_000_000),
+        ..Settings::sized_for(48, 600_000)
+    };
+    sizing::fitting_pace(&city, 48, city.pace)
 }
 
 fn uplink_kbit(scenario: &Scenario, relay: RelayId) -> u64 {
