@@ -105,6 +105,7 @@ and their p99 was 50.5 and 50.2 s against 50.7. They would also leave backlog 10
 | --- | --- | --- | --- |
 | Four silent for 35 s | 82 s | 2.9; 5.8 | 0 |
 | One silent, mixed reads | 75 s | Streams 0.9; 2.7. Polls 3.1; 4.8. Light 10.1; 10.5. Dozing 69; 73 | 2 |
+| A client with 300 connections to each relay; 6% of rounds had no page, for a cause not found | 62 s | 1.5; 3.1 | 0 |
 | A third back from 340 s away, and then the surge | 45 s | 5.6; 12.0 | 4 |
 | A third return at the peak, and one is silent | 79 s | 68; 84 | 915 |
 | All down for 5 s | 61 s | 17; 38 | 211 |

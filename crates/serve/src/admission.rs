@@ -42,7 +42,7 @@ impl Admission {
     }
 
     pub fn is_nearly_full(&self) -> bool {
-        self.open() > self.limit - self.limit / 8
+        self.open() >= self.limit - self.limit / 8
     }
 
     /// Only one task may call this.
