@@ -59,7 +59,8 @@ Only 22 columns meet all four. 204 and not 205 keeps the uplink's spare sixth, a
 nothing new: it is a cohort's record, for a cohort that lasts one column. With no proof to name, the first member's pad can be the secret, so she needs no record. Eleven fit with 16-byte records, which is 9.8 a column
 with the vouchers and, by arithmetic, 81 s for one sender. **The twelfth cost a byte of the secret, which has 120 bits.** The other ways to find those three bytes were tags of 14 bits, which match by chance four times as often, and a 5-byte salt.
 
-Bundles are drafted before their voucher. At first a long list therefore showed nobody anything for up to nine columns, which the agent's tests caught. Now its head goes first, with members' own records, and the rest arrive 96 at a time. Express alerts use none, since each standby copy would need a voucher.
+Bundles are drafted before their voucher. At first a long list therefore showed nobody anything for up to nine columns, which the agent's tests caught. Now its head goes first, with members' own records, and the rest arrive 96 at a time.
+`lantern check` then caught the same in merged texts, where only 34 of 75 alerts saved anyone within a trial's three rounds. A long merged list's head now follows its first bundle. Express alerts use none, since each standby copy would need a voucher.
 
 **Leading segments.** A proof is 32 bytes and 16 of hash. Format 2 hides the 16 in the records. Here they are a hash of the commitment, whose first half is the salt, and the first record goes: 8 bytes off every head. We added it last, when lists
 stood at 45.9 and no change of order moved them by more than 0.3 s. A byte off each alert is worth 0.2 s.

@@ -169,8 +169,10 @@ impl Packing {
 
     /// Whether the head goes now, whatever [`wants_bundle`](Self::wants_bundle) says.
     pub fn opens_with_head(self, shared: usize, own: usize) -> bool {
-        let is_long = own > BUNDLES_BEFORE_HEAD * self.bundled() + self.followers();
-        !self.bundles_all() && shared == 0 && is_long
+        let is_long =
+            own + shared * self.bundled() > BUNDLES_BEFORE_HEAD * self.bundled() + self.followers();
+        // A merged text's head has only vouchers, so it waits for the first.
+        shared == usize::from(self.bundles_all()) && is_long
     }
 
     /// The columns that a message and its records take when they share none with another alert.
@@ -192,7 +194,7 @@ impl Packing {
                 let (shared, own) = self.without(beside, shared, own);
                 cuts.len() + self.further_columns(self.followers(), shared, own)
             }
-            _ if self.opens_with_head(shared, own) => {
+            _ if !self.bundles_all() && self.opens_with_head(shared, own) => {
                 let own = own.saturating_sub(empty.records(head));
                 cuts.len() + 1 + self.further_columns(self.followers(), 0, own)
             }

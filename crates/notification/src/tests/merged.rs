@@ -126,3 +126,18 @@ fn fields_cannot_blow_a_text_up_past_the_limit() {
     assert!(fields::fill(&[0xf5; 3], &fields).is_none());
     assert!(fields::fill(&[0xf6], &fields).is_none());
 }
+
+#[test]
+fn a_long_list_starts_to_arrive_within_two_columns() {
+    for layout in layouts() {
+        let mut world = World::of(5, 40, layout);
+        push(&mut world, &TEMPLATE);
+        for _ in 0..2 {
+            let draft = world.draft().unwrap();
+            world.save(draft);
+        }
+        assert!(world.shown() > 0);
+        world.drain();
+        assert_eq!(world.shown(), 40);
+    }
+}
