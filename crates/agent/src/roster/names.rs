@@ -22,7 +22,9 @@ pub(super) fn id_key(id: &str) -> String {
 /// Equal for values of a field that differ as names of groups may, in accents, or in a number's
 /// leading zeros. Empty for a blank.
 pub fn value_key(value: &str) -> String {
-    let key = group_key(&search_key(value));
+    // Writers leave these out, in Latin, Greek, Cyrillic, Hebrew and Arabic. Other scripts spell with their marks.
+    let is_accent = |it: char| is_combining_mark(it) && it < '\u{700}';
+    let key = group_key(&without(is_accent, value));
     key.parse().map_or(key, |number: u64| number.to_string())
 }
 
@@ -34,8 +36,12 @@ pub(super) fn look_different(old: &str, new: &str) -> bool {
 
 /// A text without its accents either, for finding one within another.
 pub fn search_key(text: &str) -> String {
+    without(is_combining_mark, text)
+}
+
+fn without(is_accent: impl Fn(char) -> bool, text: &str) -> String {
     let mut key = String::with_capacity(text.len());
-    for letter in folded(text).chars().filter(|it| !is_combining_mark(*it)) {
+    for letter in folded(text).chars().filter(|it| !is_accent(*it)) {
         // Unicode takes no stroke or ligature apart.
         match letter {
             'æ' => key.push_str("ae"),
@@ -84,6 +90,18 @@ mod tests {
             assert_eq!(group_key(one), group_key(other));
         }
         assert_ne!(group_key("Peña"), group_key("Pena"));
+    }
+
+    #[test]
+    fn values_may_differ_in_accents_but_not_in_marks_that_spell() {
+        for (one, other) in [("Español", " ESPANOL."), ("الإنجليزية", "الانجليزية")]
+        {
+            assert_eq!(value_key(one), value_key(other));
+        }
+        for (one, other) in [("पुरी", "पारा"), ("ガス", "カス"), ("ดี", "ดู")]
+        {
+            assert_ne!(value_key(one), value_key(other));
+        }
     }
 
     #[test]
