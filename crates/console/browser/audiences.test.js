@@ -121,7 +121,8 @@ step("narrowing says which other values it leaves out", async () => {
   await write("Several", "Hace falta un intérprete.");
   await pick("everyone", "Include");
   await page.locator("#mix-field").selectOption("Language");
-  await page.locator("#mix-value").selectOption("Spanish");
+  await page.locator("#mix-value").selectOption("English");
+  await page.locator("#mix-value").pressSequentially("Spa");
   await button("Narrow").click();
   await see("Goes to 2 people");
   await see(/Left out by .*Español/);

@@ -32,8 +32,9 @@ export async function offerValues(field, menu, taken) {
   const all = name ? await get(`fields/${encodeURIComponent(name)}`) : [];
   if (name !== field.value) return;
   const free = all.filter((it) => !taken.includes(it.value));
+  // A label that began with an isolating mark could not be reached by typing its first letters.
   offer(
     menu,
-    free.map((it) => [it.value, counted(it)]),
+    free.map(({ value, people }) => [value, `${value || "blank"}\u200e (${number(people)})`]),
   );
 }
