@@ -82,7 +82,8 @@ export const showStatus = coalesced(outage, async () => {
     .catch((problem) => showProblems([{ kind: "silent", text: problem.message }], "none"));
   if (!status) return;
   say($("bdi", "organizer"), status.organizer?.name ?? "Lantern");
-  const needs = status.organizer && `Day and night, whether or not you send, Lantern uses ${status.organizer.needs}.`;
+  const needs =
+    status.organizer && `Day and night, whether or not you send, Lantern uses ${status.organizer.needs}.`;
   say($("p", "needs"), needs ?? "The federation does not list this computer.");
   say($("bdi", "federation"), status.federation);
   showProblems(status.problems, status.sending);
