@@ -174,8 +174,8 @@ impl Rounds {
             }
             Body::Committee(message) => {
                 if let Some(sitting) = self.sittings.get_mut(&key) {
-                    if sitting.is_found_crawling(from, now_ms) {
-                        self.throttle.note_crawling();
+                    if let Some(leader) = sitting.find_crawling(from, now_ms) {
+                        self.throttle.note_crawling(leader);
                     }
                     sitting.handle_peer(from, message);
                 } else if let Some(Promise { early, .. }) = self.promises.get_mut(&key)

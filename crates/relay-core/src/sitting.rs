@@ -118,12 +118,16 @@ impl Sitting {
         }
     }
 
-    /// Whether a message from `from` is the first to show that the committee is late and yet at work.
-    pub fn is_found_crawling(&mut self, from: RelayId, now_ms: u64) -> bool {
-        let has_seat = matches!(&self.work, Work::Seat(it) if it.duty().seats.0.contains(&from));
-        has_seat
+    /// The committee's leader, if a message from `from` is the first to show that it is late and yet at work.
+    pub fn find_crawling(&mut self, from: RelayId, now_ms: u64) -> Option<RelayId> {
+        let Work::Seat(seat) = &self.work else {
+            return None;
+        };
+        let seats = seat.duty().seats;
+        let is_found = seats.0.contains(&from)
             && now_ms > self.schedule.crawl_ms
-            && !std::mem::replace(&mut self.is_crawling, true)
+            && !std::mem::replace(&mut self.is_crawling, true);
+        is_found.then(|| seats.leader())
     }
 
     /// The round has another committee too.

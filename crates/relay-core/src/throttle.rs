@@ -5,6 +5,7 @@
 //! skip rounds while most of those crawl. One that has lost a seat stands still, and does not count.
 //! journal/full-pages.md has the measurements.
 
+use lantern_protocol::RelayId;
 use lantern_protocol::planted::Flaw;
 
 /// Above 100, so that one hiccup skips nothing.
@@ -23,6 +24,8 @@ pub(crate) struct Throttle {
     quick: u32,
     slow: u32,
     crawling: u32,
+    /// Who led the last committee that crawled.
+    last_crawler: Option<RelayId>,
 }
 
 impl Default for Throttle {
@@ -33,6 +36,7 @@ impl Default for Throttle {
             quick: 0,
             slow: 0,
             crawling: 0,
+            last_crawler: None,
         }
     }
 }
@@ -43,8 +47,10 @@ impl Throttle {
         self.slow += u32::from(!is_quick);
     }
 
-    pub fn note_crawling(&mut self) {
-        self.crawling += 1;
+    /// A run under one leader counts once. A helper that holds its messages is passed over, but a
+    /// leader is not, and its committees could be most of this relay's.
+    pub fn note_crawling(&mut self, leader: RelayId) {
+        self.crawling += u32::from(self.last_crawler.replace(leader) != Some(leader));
     }
 
     /// `period` is the number of the present round.
