@@ -74,6 +74,12 @@ fn an_organizer_at_her_limit_holds_the_pace_at_no_more_than_her_lanes() {
         let paces = paces(directory, [Some(limit); 100]);
         assert_eq!(paces.iter().max(), Some(&lanes.max(4)));
     }
+    // The most lanes count only at the full pace.
+    let full = directory.settings.pace;
+    let most = lantern_protocol::committee::most_lanes(full);
+    let limit = Terms::of(directory).unwrap().share_limit(most) as i64;
+    let paces = paces(directory, [Some(limit); 100]);
+    assert_eq!(paces.iter().max(), Some(&full));
 }
 
 #[test]

@@ -160,3 +160,17 @@ fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down
     world.publish(17, 3 * ROUND_MS)?;
     world.settle()
 }
+
+/// With no flaw planted it is passed over meanwhile, which may cost rounds but must not stop the shard.
+#[test]
+fn a_leader_that_hears_late_of_a_directory_does_not_stop_a_shard_with_two_replicas_down() -> Outcome
+{
+    let mut world = running(1);
+    (3..5).for_each(|index| world.kill(index));
+    world.replace(4, 0);
+    (1..3).for_each(|index| world.spread_directories(index));
+    world.run_for(20_000)?;
+    world.spread_directories(0);
+    world.publish(17, 10 * ROUND_MS)?;
+    world.settle()
+}
