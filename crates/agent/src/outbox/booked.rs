@@ -21,7 +21,7 @@ pub(super) struct Entry(AlertId, Timetables);
 struct Queues {
     bookings: Bookings,
     /// When the organizer last set all her alerts going: by an upgrade from a release that had no
-    /// timetables, or by reviewing a restore. No timetable is older.
+    /// timetables, by reviewing a restore, or by having this device listed. No timetable is older.
     since_ms: u64,
 }
 
@@ -54,6 +54,12 @@ impl Booked {
     pub fn start_afresh(&mut self, now_ms: u64) {
         (self.queues.bookings, self.queues.since_ms) = (Bookings::default(), now_ms);
         self.is_changed = true;
+    }
+
+    pub fn start_no_earlier(&mut self, since_ms: u64) {
+        if self.queues.since_ms < since_ms {
+            self.start_afresh(since_ms);
+        }
     }
 
     /// `None` if the alert has none yet, or they are damaged.

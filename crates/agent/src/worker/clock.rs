@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use lantern_sending::Now;
+use lantern_sending::{CLOCK_TOLERANCE_MS, Now};
 use rustix::time::{ClockId, clock_gettime};
 
 /// More than a receipt's age when it arrives, together with the error that a clock may have.
@@ -64,6 +64,13 @@ impl Clock {
     pub fn now_ms(&self) -> u64 {
         let latest = |booted_ms: u64| booted_ms.saturating_add(self.now.steady_ms + SLACK_MS);
         (self.wall_ms()).min(self.booted_ms.map_or(u64::MAX, latest))
+    }
+
+    /// How far this machine's clock is behind certified receipts, if by too much for the agent to offer.
+    pub fn lag_ms(&self) -> u64 {
+        let certified_ms = (self.booted_ms).map(|it| it.saturating_add(self.now.steady_ms));
+        let lag_ms = certified_ms.and_then(|it| it.checked_sub(self.wall_ms()));
+        lag_ms.filter(|ms| *ms > CLOCK_TOLERANCE_MS).unwrap_or(0)
     }
 
     /// By this machine alone.

@@ -63,6 +63,13 @@ impl Listing {
         versions.find_map(|version| version.organizer_with_key(&self.key))
     }
 
+    /// When this device joined the directory, if it has by now.
+    pub fn joined_ms(&self, now_ms: u64) -> Option<u64> {
+        let mut versions = self.directories.iter();
+        let first = versions.find(|it| it.organizer_with_key(&self.key).is_some())?;
+        Some(first.settings.round_start_ms(first.activation)).filter(|ms| *ms <= now_ms)
+    }
+
     /// When this device next joins or leaves the directory.
     pub fn next_change_ms(&self, now_ms: u64) -> Option<u64> {
         let mut versions = self.directories.current_and_coming(now_ms);

@@ -298,9 +298,10 @@ impl Worker {
         self.follow_stamps()?;
         let in_force = self.listing.directories.at_time(self.clock.wall_ms());
         let outdated = in_force.version != self.dispatch.sender.directory().version;
+        let was_unlisted = self.dispatch.sender.lanes() == 0;
         if self.must_requeue()
             || ((outdated || has_new_directory) && self.dispatch.paused != self.must_pause())
-            || (outdated && !self.dispatch.sender.adopt(in_force))
+            || (outdated && (was_unlisted || !self.dispatch.sender.adopt(in_force)))
         {
             self.requeue()?;
         }

@@ -1,7 +1,7 @@
 //! Giving an alert its timetables, and with them to the sender.
 //!
 //! An alert is booked once, from its send time. Restarts, resends and repairs find what it was given.
-//! Only the organizer can start it afresh.
+//! Only the organizer can start it afresh, or the administrator by listing her new device.
 
 use lantern_notification::AlertId;
 use lantern_sending::{Opening, Timetables};
@@ -13,7 +13,11 @@ use crate::{AlertStatus, Error, State, sending};
 impl Worker {
     pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
         let buckets = self.recipients(number, alert);
-        let timetables = match self.outbox.booked.find(&self.store, (number, alert.id))? {
+        // Time before the directory listed this device is no stall of any relay's.
+        let joined_ms = self.listing.joined_ms(self.clock.wall_ms()).unwrap_or(0);
+        self.outbox.booked.start_no_earlier(joined_ms);
+        let found = self.outbox.booked.find(&self.store, (number, alert.id))?;
+        let timetables = match found.filter(|it| it.send_ms >= joined_ms) {
             Some(timetables) => timetables,
             None => self.book(number, alert, &buckets, alert.send_ms)?,
         };
@@ -110,10 +114,12 @@ impl Worker {
         let lanes = self.listing.entry(now_ms).map_or(1, |entry| entry.lanes);
         // No agent could send before the federation had short records.
         let usable_ms = self.listing.short_records_ms().unwrap_or(0);
+        // Once a slow clock is set, the alert must not seem to have waited all that time.
+        let lag_ms = self.clock.lag_ms();
         let times = (
-            send_ms.max(usable_ms.min(now_ms)),
+            send_ms.max(usable_ms.min(now_ms)) + lag_ms,
             opening(alert, send_ms),
-            now_ms,
+            now_ms + lag_ms,
         );
         let booked = &mut self.outbox.booked;
         Ok(booked.book((number, alert.id), (directory, lanes), times, needs))
