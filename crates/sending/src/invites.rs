@@ -1,6 +1,6 @@
 //! Which invites the agent answers, and when. Nothing here can see the outbox.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::committee::DutyError;
 use lantern_protocol::planted::Flaw;
@@ -17,6 +17,8 @@ pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
 /// One of two helpers is honest, and has invited every agent alike. On one relay's word, an agent
 /// could be drawn away from the committee that all the others offer to.
 const HELPERS_NEEDED: usize = 2;
+/// No lease reaches this far past a round that is running, whatever errors of the clock are tolerated.
+const FALSE_ROUND_MS: u64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -28,6 +30,8 @@ pub enum Rejection {
     Repeated,
     #[error("the round is far from this machine's clock")]
     Untimely,
+    #[error("the round is far from this machine's clock, and no other relay's is")]
+    Misdated,
     #[error("the directory does not list this device")]
     NotListed,
 }
@@ -36,6 +40,8 @@ pub struct Invites {
     key: PublicKey,
     shards: Vec<ShardState>,
     pending: BTreeMap<(Shard, Round), Vec<Pending>>,
+    /// The relays that have named rounds far from her clock since she last answered one.
+    untimely: BTreeSet<RelayId>,
 }
 
 #[derive(Clone)]
@@ -82,6 +88,7 @@ impl Invites {
             key,
             shards: vec![state; shards.into()],
             pending: BTreeMap::new(),
+            untimely: BTreeSet::new(),
         }
     }
 
@@ -107,10 +114,17 @@ impl Invites {
         let offer_ms = directory.offer_time_ms(shard, round);
         let round_ms = u64::from(directory.settings.round_ms);
         if offer_ms.abs_diff(now_ms) > CLOCK_TOLERANCE_MS + round_ms {
-            return Err(Rejection::Untimely);
+            // Her clock would be blamed for all that is wrong, so one relay's word is not enough.
+            self.untimely.insert(from);
+            let is_sure =
+                self.untimely.len() >= HELPERS_NEEDED || directory.selection() == Selection::Rota;
+            return Err(match is_sure {
+                true => Rejection::Untimely,
+                false => Rejection::Misdated,
+            });
         }
         // The third helper's invite may well come after the offer.
-        if round <= state.answered {
+        if state.has_answered(round, directory) {
             return Ok(());
         }
         let rivals = self
@@ -193,7 +207,8 @@ impl Invites {
                 .extract_if(.., |_, rivals| rivals.iter().any(is_due));
             let ((shard, round), rivals) = due.next()?;
             let state = &mut self.shards[usize::from(shard.0)];
-            if let Some(chosen) = state.choose(round, rivals) {
+            if let Some(chosen) = state.choose(round, rivals, directory) {
+                self.untimely.clear();
                 let directory = directories.at(round);
                 let Some(entry) = directory.organizer_with_key(&self.key) else {
                     continue;
@@ -221,9 +236,21 @@ impl Invites {
 }
 
 impl ShardState {
+    /// A round that is far past this one was taken while her clock and a relay's were both ahead. To
+    /// wait for it would silence her for as long as they were wrong by.
+    fn has_answered(&self, round: Round, directory: &Directory) -> bool {
+        let reach = FALSE_ROUND_MS / u64::from(directory.settings.round_ms) + 2;
+        (self.answered.0.checked_sub(round.0)).is_some_and(|ahead| ahead <= reach)
+    }
+
     /// All agents that have heard the same choose the same.
-    fn choose(&mut self, round: Round, rivals: Vec<Pending>) -> Option<Pending> {
-        (round > self.answered).then_some(())?;
+    fn choose(
+        &mut self,
+        round: Round,
+        rivals: Vec<Pending>,
+        directory: &Directory,
+    ) -> Option<Pending> {
+        (!self.has_answered(round, directory)).then_some(())?;
         let has_credit = |leader| self.credit.allows(leader, round);
         let fit = |it: &Pending| it.due_ms().is_some() && it.leader().is_none_or(has_credit);
         let preference = |it: &Pending| (it.leader() != self.leader, it.task);

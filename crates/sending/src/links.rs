@@ -343,6 +343,7 @@ impl Links {
 
     fn release(&mut self, Made { task, frames, .. }: Made, transport: &impl Transport, now: Now) {
         let (shard, round, relays) = (task.shard(), task.round(), frames.len());
+        self.first_lease = self.first_lease.min(round);
         (self.lanes).handle_offer(shard, round, frames.iter().map(|(relay, _)| *relay));
         let size = |(_, it): &(RelayId, ToRelay)| serialized_size(it).expect("sized parts");
         let (bytes, largest) = (frames.iter().map(size))

@@ -15,6 +15,8 @@ const CANDIDATES: usize = 8;
 /// More than one draft takes, so that a packer never runs out, and forgets a text, while more follow.
 const FED_COLUMNS: usize = 3;
 const FOLLOWING_RECORDS: usize = 32;
+/// A key's tries are minutes apart, so one lost round would otherwise be reported for as long.
+const HELD_KEY_OFFERS: u16 = 4;
 /// Tries are worked out for the coming round, and for the next in case no invite comes.
 pub(crate) const PLANNED_ROUNDS: usize = 2;
 
@@ -82,8 +84,9 @@ struct Job {
     tries: Tries,
     /// In each of the planned rounds.
     planned: [u16; PLANNED_ROUNDS],
-    /// The first round that it was offered in since it last competed for a published page.
-    unanswered: Option<Round>,
+    /// The first round that it was offered in since it last competed for a published page, and how
+    /// many columns it has offered since.
+    unanswered: Option<(Round, u16)>,
     /// A page has a column of it.
     has_begun: bool,
 }
@@ -385,7 +388,10 @@ impl Queue {
 
     pub fn handle_offer(&mut self, alerts: &[AlertId], round: Round) {
         for id in alerts {
-            (self.jobs.get_mut(id)).map(|it| it.unanswered.get_or_insert(round));
+            if let Some(job) = self.jobs.get_mut(id) {
+                let (_, offers) = job.unanswered.get_or_insert((round, 0));
+                *offers = offers.saturating_add(1);
+            }
         }
     }
 
@@ -401,9 +407,19 @@ impl Queue {
         let is_overdue = move |it: &Job| {
             let is_idle = self.round.is_some() && it.tries.last_due() < due && it.planned[0] == 0;
             matches!(it.backlog, Backlog::Alert { .. })
-                && (is_idle || it.unanswered.is_some_and(|round| round <= lost))
+                && (is_idle || it.unanswered.is_some_and(|(round, _)| round <= lost))
         };
         (self.jobs.iter()).filter_map(move |(id, it)| is_overdue(it).then_some(*id))
+    }
+
+    /// How many keys have lost several offers running.
+    pub fn held_keys(&self) -> usize {
+        let keys = self
+            .jobs
+            .values()
+            .filter(|it| matches!(it.backlog, Backlog::Key(_)));
+        let offers = keys.filter_map(|it| Some(it.unanswered?.1));
+        offers.filter(|it| *it >= HELD_KEY_OFFERS).count()
     }
 
     fn has_try(&self, id: AlertId, spent: &Spent) -> bool {

@@ -225,6 +225,11 @@ impl Sender {
         tables.flat_map(|it| it.queue.overdue(lost, due)).collect()
     }
 
+    /// How many columns of keys the relays keep losing. One would do as a probe as well as an alert.
+    pub fn held_keys(&self) -> usize {
+        self.tables.iter().map(|it| it.queue.held_keys()).sum()
+    }
+
     fn queue_for(&mut self, bucket: Bucket, priority: Priority) -> &mut Queue {
         let need = self.needs.entry(bucket).or_insert(priority);
         *need = priority.min(*need);

@@ -83,6 +83,9 @@ pub struct ShardTraffic {
     /// Whether each of the last pages left her out, the latest first.
     #[serde(skip)]
     left_out: VecDeque<bool>,
+    /// Whether each of the last pages came after half an outage, likewise.
+    #[serde(skip)]
+    belated: VecDeque<bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -121,7 +124,7 @@ impl ShardTraffic {
     }
 
     fn is_left_out(&self) -> bool {
-        self.left_out.iter().filter(|it| **it).count() >= RUN
+        is_run(&self.left_out)
     }
 
     /// The latest reason, if many recent offers were refused.
@@ -171,9 +174,21 @@ impl Traffic {
         let is_left_out = left_out_ms.is_some_and(had_links);
         self.pages_left_out += u64::from(is_left_out);
         let shard = &mut self.shards[usize::from(shard.0)];
-        shard.receipt_ms = Some(now_ms);
-        shard.left_out.truncate(REMEMBERED - 1);
-        shard.left_out.push_front(is_left_out);
+        let last_ms = shard.receipt_ms.replace(now_ms);
+        let is_belated = last_ms.is_some_and(|it| now_ms > it + self.longest_gap_ms / 2);
+        for (last, is_so) in [
+            (&mut shard.left_out, is_left_out),
+            (&mut shard.belated, is_belated),
+        ] {
+            last.truncate(REMEMBERED - 1);
+            last.push_front(is_so);
+        }
+    }
+
+    /// The shards that keep leaving out several rounds running, and yet have not stalled. A leader can
+    /// do that and keep its post.
+    pub fn slow_shards(&self, now_ms: u64) -> Option<Vec<Shard>> {
+        self.shards_where(|it| is_run(&it.belated) && self.is_recent(it.receipt_ms, now_ms))
     }
 
     fn is_recent(&self, time_ms: Option<u64>, now_ms: u64) -> bool {
@@ -243,6 +258,10 @@ pub fn outage_ms(directory: &Directory) -> u64 {
 pub(crate) fn leaves_out(receipt: &Receipt, directories: &Directories, key: &PublicKey) -> bool {
     let named = directories.named(receipt.directory, receipt.round).ok();
     named.and_then(|it| receipt.counted(it, it.organizer_with_key(key)?.id)) == Some(false)
+}
+
+fn is_run(last: &VecDeque<bool>) -> bool {
+    last.iter().filter(|it| **it).count() >= RUN
 }
 
 pub(crate) fn count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K) {

@@ -163,7 +163,8 @@ fn only_a_helper_of_a_lawful_committee_can_invite() {
             }),
             DutyError::WrongDirectory.into(),
         ),
-        (far.seats.0[1], Task::Committee(far), Rejection::Untimely),
+        (far.seats.0[1], Task::Committee(far), Rejection::Misdated),
+        (far.seats.0[2], Task::Committee(far), Rejection::Untimely),
     ] {
         assert_eq!(relays.invite(agent, from, task, 0), Err(rejection));
     }

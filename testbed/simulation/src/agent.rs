@@ -217,6 +217,11 @@ impl Agent {
         (self.links.shared().traffic.lock()).troubles(self.now(now_ms).unix_ms)
     }
 
+    /// The shards that her status would call slow.
+    pub fn slow_shards(&self, now_ms: u64) -> Option<Vec<Shard>> {
+        (self.links.shared().traffic.lock()).slow_shards(self.now(now_ms).unix_ms)
+    }
+
     /// How many alerts her status would call overdue.
     pub fn overdue(&self, now_ms: u64) -> usize {
         self.sender.overdue(self.now(now_ms).unix_ms).len()

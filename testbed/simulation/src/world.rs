@@ -8,8 +8,8 @@ use lantern_fake_network::{Network, Weather};
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Page, PageNumber, RelayId, Repair, Round, Selection,
-    Settings, Shard,
+    Bucket, CertifiedPage, Directories, Directory, Page, PageNumber, RelayId, Repair, Round,
+    Selection, Settings, Shard,
 };
 use lantern_relay_core::Input;
 use lantern_round::ToAgent;
@@ -38,6 +38,8 @@ pub struct Plan {
     /// Of each organizer.
     pub members: usize,
     pub weather: Weather,
+    /// A relay that leads every shard that it holds, as an altered one can.
+    pub usurper: Option<RelayId>,
 }
 
 pub struct World {
@@ -68,6 +70,7 @@ impl Default for Plan {
             lanes: vec![2, 2, 3, 2],
             members: 24,
             weather: Weather::LOSSY,
+            usurper: None,
         }
     }
 }
@@ -84,7 +87,13 @@ impl World {
         };
         let addresses =
             Vec::from_iter((0..plan.relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
-        let keys = founding::local(settings, &addresses, &plan.lanes, rng).expect("a sound plan");
+        let mut keys =
+            founding::local(settings, &addresses, &plan.lanes, rng).expect("a sound plan");
+        let mut directory = Directory::clone(&keys.directory);
+        for replicas in &mut directory.shards {
+            replicas.sort_by_key(|it| Some(*it) != plan.usurper);
+        }
+        keys.directory = directory.sign(&keys.federation).expect("the same plan");
         let directories = Arc::new(Directories::new(keys.directory.clone()).expect("version 1"));
         let relays = (0..keys.relays.len())
             .map(|it| Relay::new(&keys, directories.clone(), it, START_MS, rng));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use finding::{Concern, Finding};
 pub use lantern_sending::{Outage, ShardTraffic, Traffic};
-pub(crate) use traffic::{link_problems, stopped_shards};
+pub(crate) use traffic::{link_problems, slow_shards, stopped_shards};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {

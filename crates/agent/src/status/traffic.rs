@@ -53,6 +53,14 @@ pub(crate) fn link_problems(traffic: &Traffic, now_ms: u64) -> Vec<Finding> {
     traffic.troubles(now_ms).into_iter().map(word).collect()
 }
 
+pub(crate) fn slow_shards(traffic: &Traffic, now_ms: u64) -> Option<Finding> {
+    let which = name_shards(&traffic.slow_shards(now_ms)?, traffic.shards.len());
+    let text = format!(
+        "The relays are not running even half the rounds for {which} take longer. If that lasts, tell the administrator."
+    );
+    Some(Finding::new(Concern::SlowShards, text))
+}
+
 /// The shards to which nothing is going, where others may be well.
 pub(crate) fn stopped_shards(traffic: &Traffic, now_ms: u64) -> Vec<Shard> {
     let shards = (0..).map(Shard).zip(&traffic.shards);

@@ -9,7 +9,7 @@ use super::Worker;
 use crate::outbox::Stored;
 use crate::roster::rows::Entry;
 use crate::sending::budget;
-use crate::status::{BackupStatus, Concern, Finding, link_problems, stopped_shards};
+use crate::status::{BackupStatus, Concern, Finding, link_problems, slow_shards, stopped_shards};
 use crate::store::unless_damaged;
 use crate::{Audience, Error, Organizer, Refusal, Sending, Status, Traffic};
 
@@ -221,8 +221,14 @@ impl Worker {
             );
             Finding::new(Concern::Overdue, text)
         });
+        let held_keys = (self.dispatch.sender.held_keys() > 0).then(|| {
+            let text = "The relays keep losing audience keys. A relay can do that on purpose, to learn when you send. If there has been no outage, tell the administrator.";
+            Finding::new(Concern::HeldKeys, text)
+        });
         let all = [
+            slow_shards(traffic, self.clock.wall_ms()),
             overdue,
+            held_keys,
             thin,
             handover,
             held,

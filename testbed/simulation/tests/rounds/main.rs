@@ -10,6 +10,7 @@ mod strain;
 mod timetables;
 mod timing;
 mod twins;
+mod unreported;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 

@@ -95,3 +95,50 @@ fn only_an_ordinary_alert_for_a_round_time_is_spread_and_its_estimate_says_so() 
     });
     assert_eq!(estimates, [32_000, 4000, 4000]);
 }
+
+#[test]
+fn the_wait_for_a_new_device_to_be_listed_does_not_slow_its_alerts() {
+    let mut bench = Bench::with_selection(400, Selection::Committee);
+    let id = bench.send(to_all("Meeting")).unwrap().alert;
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    (bench.worker, bench.dir) = (None, restore::restored(&backup, Some(&device)).unwrap());
+    bench.restart();
+    let decisions = crate::Decisions {
+        other_alerts: Some(crate::AlertDecision::Send),
+        ..Default::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    let first = bench.local.directory.clone();
+    let mut next = first.successor(first.settings.round_at(now_ms() + HOUR_MS));
+    next.organizers[0].card = device.card();
+    bench.publish_directory(next);
+    let worker = bench.worker();
+    worker.clock.advance(HOUR_MS);
+    worker.work().unwrap();
+    let status = worker.alert(id).unwrap();
+    assert!(!status.slowed && wait_ms(&status, worker.clock.wall_ms()) < 20_000);
+}
+
+#[test]
+fn an_alert_that_is_sent_by_a_slow_clock_is_new_when_the_clock_is_set() {
+    let mut bench = Bench::with_selection(400, Selection::Committee);
+    let true_ms = now_ms() + 24 * HOUR_MS;
+    bench.worker().clock.handle_receipt(true_ms);
+    let id = bench.send(to_all("Meeting")).unwrap().alert;
+    assert!(timetables(&mut bench, id).send_ms.abs_diff(true_ms) < 60_000);
+}
+
+/// A key to a relay's operator would otherwise be a probe of the organizer's lanes, for ever.
+#[test]
+fn keys_that_the_relays_keep_losing_are_reported() {
+    let mut bench = Bench::new(20);
+    bench.options.key_delay = Some(Duration::ZERO);
+    bench.restart();
+    bench.worker().plan_cohorts().unwrap();
+    bench.round(|_| false);
+    assert!(bench.warning(Concern::HeldKeys).is_none());
+    (0..8).for_each(|_| _ = bench.round(|_| false));
+    assert!(bench.warning(Concern::HeldKeys).is_some());
+    bench.settle_keys();
+    assert!(bench.warning(Concern::HeldKeys).is_none());
+}

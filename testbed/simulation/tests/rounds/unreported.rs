@@ -1,0 +1,181 @@
+//! What one relay may do without anyone being told: breaks 13 and on of journal/full-pages-review.md.
+
+use lantern_fake_network::Flights;
+use lantern_protocol::committee::Duty;
+use lantern_protocol::{Bucket, SignedDirectory};
+use lantern_relay_core::{Body, Output, ToPeer};
+use lantern_round::{Invite, Task, ToAgent};
+use lantern_sending::Trouble;
+use lantern_simulation::{Alteration, Frame};
+
+use super::altered::{Deciding, Sending, one_shard};
+use super::review::{follower, relays};
+use super::*;
+
+/// In place of a true invite, agent 0 gets one to a round that is far away.
+fn misdate(to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
+    if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
+        (to, &mut frame)
+        && let Task::Committee(Duty { round, .. }) = task
+    {
+        round.0 += 1000;
+    }
+    vec![(to, frame)]
+}
+
+/// The other relays' dropped invites stand for whatever keeps her out.
+#[test]
+fn break_13_one_relay_cannot_have_an_agent_blame_her_own_clock() {
+    let mut world = one_shard(4);
+    world.run(20 * ROUND_MS);
+    for relay in relays(&world) {
+        let dropping = Sending(|to, frame| match (to, &frame) {
+            (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(_))) => Vec::new(),
+            _ => vec![(to, frame)],
+        });
+        world.alter(relay, dropping);
+    }
+    world.alter(follower(&world), Sending(misdate));
+    world.run(10 * ROUND_MS);
+    let troubles = world.agents[0].troubles(world.now_ms);
+    assert_eq!(troubles, [Trouble::LeftOut(vec![Shard(0)])]);
+}
+
+#[test]
+fn an_agent_whose_clock_is_wrong_says_so() {
+    let mut world = one_shard(4);
+    world.set_clock(Party::Agent(0), 60_000);
+    world.run(2 * ROUND_MS);
+    assert_eq!(world.agents[0].troubles(world.now_ms), [Trouble::Clock]);
+}
+
+/// It is slow only in the shards that it leads, where nobody can pass it over.
+struct Dawdling(SignedDirectory, Vec<Shard>, u64, Flights<Output>);
+
+impl Alteration for Dawdling {
+    fn decide(&mut self, output: Output) -> Vec<Output> {
+        if let Output::Peer(_, ToPeer { shard, round, body }) = &output
+            && matches!(body, Body::Committee(_))
+            && self.1.contains(shard)
+            && let offer_ms = self.0.offer_time_ms(*shard, *round)
+            && self.2 >= offer_ms
+        {
+            self.3.push(offer_ms + 5 * ROUND_MS / 4, output);
+            return Vec::new();
+        }
+        vec![output]
+    }
+
+    fn act(&mut self, now_ms: u64) -> Vec<Output> {
+        self.2 = now_ms;
+        self.3.take(now_ms, |_| true)
+    }
+
+    fn receive(&mut self, _: Party, mut frame: Frame) -> Option<Frame> {
+        if let Frame::Round(ToPeer {
+            body: Body::Ready(ready),
+            ..
+        }) = &mut frame
+        {
+            ready.skips = false;
+        }
+        Some(frame)
+    }
+}
+
+/// A replica can take the lead of all five shards that it holds. Here it is their first replica.
+#[test]
+fn break_14_a_leader_that_makes_its_rounds_crawl_slows_no_other_shard() {
+    for relays in [6, 8] {
+        let plan = Plan {
+            relays,
+            shards: relays,
+            buckets: relays,
+            pace: 4,
+            lanes: vec![2; 2],
+            members: relays.into(),
+            usurper: Some(RelayId(0)),
+            ..Plan::default()
+        };
+        let mut world = running(&plan, 1);
+        let directory = world.keys.directory.clone();
+        let held = Vec::from_iter(directory.shards_held_by(RelayId(0)));
+        let dawdling = Dawdling(directory.clone(), held.clone(), 0, Flights::default());
+        world.alter(RelayId(0), dawdling);
+        world.run(20 * ROUND_MS);
+        let pages = |world: &World, shard: u16| world.logs[&Bucket(shard)].len();
+        let others = Vec::from_iter((0..relays).filter(|it| !held.contains(&Shard(*it))));
+        let before = Vec::from_iter(others.iter().map(|it| pages(&world, *it)));
+        world.run(32 * ROUND_MS);
+        let made = (others.iter().zip(before)).map(|(it, before)| pages(&world, *it) - before);
+        let made = Vec::from_iter(made);
+        assert!(made.iter().all(|it| *it >= 31), "{made:?}");
+    }
+}
+
+/// It seats few committees, so no offer is lost, and no gap is long enough for a stall.
+#[test]
+fn break_15_a_leader_that_runs_one_round_in_four_is_reported() {
+    for (period, is_reported) in [(2, false), (3, true), (4, true)] {
+        let mut world = one_shard(5);
+        let idling = Deciding(move |output| match &output {
+            Output::Peer(_, ToPeer { round, body, .. })
+                if matches!(body, Body::Probe { .. }) && round.0 % period != 0 =>
+            {
+                Vec::new()
+            }
+            _ => vec![output],
+        });
+        world.alter(first_leader(&world), idling);
+        world.run(15 * ROUND_MS);
+        for _ in 0..20 {
+            let slow = world.agents[0].slow_shards(world.now_ms);
+            assert_eq!(slow, is_reported.then_some(vec![Shard(0)]));
+            world.run(ROUND_MS);
+        }
+        assert_eq!(world.leader(Shard(0)), Some(first_leader(&world)));
+    }
+}
+
+/// While her clock is a day ahead, one relay invites her to a round of that day.
+#[test]
+fn break_16_a_round_that_was_taken_by_a_wrong_clock_does_not_silence_her() {
+    const DAY_MS: u64 = 86_400_000;
+    for (selection, restarts) in [
+        (Selection::Committee, true),
+        (Selection::Rota, true),
+        (Selection::Rota, false),
+    ] {
+        let plan = Plan {
+            shards: 1,
+            selection,
+            ..Plan::default()
+        };
+        let mut world = running(&plan, 6);
+
+        let postdating = Sending(move |to, mut frame| {
+            if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
+                (to, &mut frame)
+            {
+                let (Task::Committee(Duty { round, .. }) | Task::Rota { round, .. }) = task;
+                round.0 += DAY_MS / ROUND_MS;
+            }
+            vec![(to, frame)]
+        });
+        let liar = if selection == Selection::Rota {
+            first_leader(&world)
+        } else {
+            follower(&world)
+        };
+        world.alter(liar, postdating);
+        world.set_clock(Party::Agent(0), DAY_MS as i64);
+        world.run(8 * ROUND_MS);
+        world.alter(liar, Sending(|to, frame| vec![(to, frame)]));
+        world.set_clock(Party::Agent(0), 0);
+        if restarts {
+            world.crash(Party::Agent(0), ROUND_MS);
+        }
+        world.run(2 * ROUND_MS);
+        assert!(lone_wait_ms(&mut world, 0) <= 3 * ROUND_MS, "{selection:?}");
+    }
+}
