@@ -1,7 +1,8 @@
 # No relay can fill a page, or choose who competes for it
 
 This is the relays' half of the change. [timetables.md](timetables.md) has the agents'. All figures are from `testbed/simulation`, which runs the
-product's cores under a seeded clock. A language model wrote the attacks and the defences, and nobody else has yet tried to break them.
+product's cores under a seeded clock. A language model wrote the attacks and the defences, and
+[another tried to break them](full-pages-review.md).
 
 ## The problem
 
@@ -76,8 +77,8 @@ not. A round's work comes a second and a half after it is admitted, so an empty 
 | Frames a second | The most that could be published | With the throttle | Without |
 | --- | --- | --- | --- |
 | 150 | 100% | 100%, no new leaders in a minute | |
-| 80 | 73% | 51%, 5 | |
-| 40 | 36% | 21%, 12 | 2%, 40 |
+| 80 | 73% | 47%, 5 | |
+| 40 | 36% | 22%, 11 | 2%, 40 |
 
 Real processes agree. In a replay with 12 relays and 150 agents on an 8-core machine, the relays were confined for 70 s to as many cores as gave them under two fifths of what they had been
 using. In the first minute release 0.3.0 published 1% of its rounds. A development build with the throttle published 30%, and 5% when it had one fifth. That is one run each, before the recovery below was at its present speed.
@@ -90,6 +91,7 @@ while all committees are quick brings the full pace back within 14 s in the simu
 
 The throttle gave a liar something new, which I found by attacking it. In a federation of five, a helper that held its messages until T + 1¼R failed no round, so was never passed
 over, and made the others skip five rounds in six. A committee that crawls now counts against its helpers as a failure does, and the other shards then publish every round.
+A leader could do the same, which [the review](full-pages-review.md) found and mended.
 
 ## The twins
 
