@@ -137,7 +137,7 @@ fn keys_that_the_relays_keep_losing_are_reported() {
     bench.worker().plan_cohorts().unwrap();
     bench.round(|_| false);
     assert!(bench.warning(Concern::HeldKeys).is_none());
-    (0..8).for_each(|_| _ = bench.round(|_| false));
+    (0..8).for_each(|_| bench.round(|_| false));
     assert!(bench.warning(Concern::HeldKeys).is_some());
     bench.settle_keys();
     assert!(bench.warning(Concern::HeldKeys).is_none());
