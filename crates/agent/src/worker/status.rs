@@ -217,7 +217,7 @@ impl Worker {
         let overdue = self.dispatch.sender.overdue(self.clock.wall_ms()).len();
         let overdue = (overdue > 0).then(|| {
             let text = format!(
-                "Alerts that the relays have not published in time, and that are now tried less and less often: {overdue}. The list of sent alerts says when each will go, and can renew it. If there has been no outage, tell the administrator."
+                "Alerts, and notices to phones, that the relays have not published in time, and that are now tried less and less often: {overdue}. The list of sent alerts says when each alert will go, and can renew it. If there has been no outage, tell the administrator."
             );
             Finding::new(Concern::Overdue, text)
         });
