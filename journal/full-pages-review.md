@@ -60,3 +60,5 @@ alerts for the hour being scheduled in the agent and not urgent. Programs that s
   So her alerts had one try in four minutes. A real organizer who waits hours for the administrator would see the same. A device's timetables now start no earlier than its listing.
 
 The same kind of fault would slow an alert that was sent while the clock was far behind. Its send time is now corrected by the receipts. They can only bring it up to the true time.
+
+With these changes the same seed passes in 333 s, in one run on an idle machine. The first cause is a race that a run may miss, so its test is the simulation's.
