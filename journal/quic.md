@@ -8,7 +8,7 @@ Release 0.3.0's links ran a datagram protocol of our own ([links.md](links.md)).
 | --- | --- | --- | --- |
 | What bulk leaves a CUBIC flow | 10% | 35 to 79% | `benches/sharing.sh` |
 | Blind acknowledgements aim a relay at any address | 14.6 KB became 22 MB | At most three times what was sent | `an_address_that_does_not_answer_…` |
-| The costliest short datagram | 221 µs | See docs/links.md | `cargo bench --bench hostile` |
+| The costliest short datagram | 221 µs | 0.7 µs | `cargo bench --bench hostile` |
 | Half of UDP lost, TCP sound | An urgent alert waited over 25 s | No message waits 1.5 s | `with_half_of_udp_lost_…`, 30 seeds |
 | The MTU shrinks | 11.5 s to move to TCP | Under 1 s | `when_the_mtu_shrinks_…` |
 | A hung agent | Kept for ever | Dropped in 10 s | `a_hung_peer_is_dropped_…` |
@@ -67,8 +67,26 @@ Bulk is told from a burst by its lack of rests, and not by its messages' size, s
 | With followers and timetables, before QUIC | 0 of 186 | 2.62 s | 52.3 s | 0.210 | 1.16 |
 | With QUIC too | 0 of 185 | 2.71 s | 52.6 s | 0.301 | 1.52 |
 | The same again | 0 of 191 | 2.71 s | 52.7 s | 0.305 | 1.54 |
+| Parity serialized in one piece, and a cheaper hash for links | 0 of 185 | 2.72 s | 52.6 s | 0.271 | 1.36 |
+| The same, with mimalloc preloaded | 0 of 191 | 2.73 s | 52.6 s | 0.299 | 1.42 |
 
 The profile is flat. Of the agents' time, a third is the kernel's, 13% quinn's, 8% the links' own and 7% the allocator's. A shard's round is ten messages and ten acknowledgements for each agent, so fewer messages would gain most.
-quinn will not delay an acknowledgement past a round trip, so they cannot wait for the next offer. Another allocator and link-time optimization were not tried.
+quinn will not delay an acknowledgement past a round trip, so they cannot wait for the next offer. mimalloc gained nothing, and link-time optimization was not tried.
+The agents' gain in the fifth row is more than its two changes explain by the profile, so take cores to be good to a tenth.
+
+One thread for all of an agent's links would save wake-ups, and was left: an acknowledgement would then wait for the making of an offer, and show how long that took.
 
 In IP bytes a one-packet message costs 68 more than its length, as before, and its acknowledgement 57 against 73.
+
+## What is left: 1 Mbit/s with 3% loss
+
+`LOSS_PERCENT=3 SECONDS_TO_RUN=85 benches/thin-link.sh` on 32 idle cores, with two lanes of 224-byte columns. Every organizer saved all 41 alerts, and the target of 6 s is missed.
+
+| Trouble | The slowest alert sent once she is back, for each organizer |
+| --- | --- |
+| None | 7.8, 8.2, 11.5 s; the medians were 3.2 to 3.3 s |
+| An outage of 30 s | 6.7, 11.3, 14.1 s |
+| Asleep for 30 s | 4.8 s |
+
+One lane takes about 0.8 Mbit/s up and two take 1.3. Her uplink was full, and dropping up to 180 packets a second, for 10 to 30 s at a time. So we suspect that a try of the second lane
+lasts too long, where without random loss it ended at once ([thin-links.md](thin-links.md)). The old protocol was not run with this loss, so QUIC may be the cause. Neither was an outage of an hour, which `PAUSE_S` allows.

@@ -65,4 +65,4 @@ sends nothing and always lies holds no receipt for a round. While the link is cr
 
 ## What is left
 
-An agent starts with all her lanes and halves them every 8 s, so with 6 lanes on 1 Mbit/s she needs about 45 s to settle. The runs' alerts start after that. Random loss and delay on the thin link were not tried.
+An agent starts with all her lanes and halves them every 8 s, so with 6 lanes on 1 Mbit/s she needs about 45 s to settle. The runs' alerts start after that. Delay on the thin link was not tried, and [quic.md](quic.md) has random loss.
