@@ -68,4 +68,3 @@ The patience for backlog by itself, in the city's simulation (`third-returns --b
   ask for that page first without naming it.
 - On a link below the rate of pages, the cursor stays at the first gap, and skipped pages wait for a better link. Before, every page came, ever later.
 - A stall of every shard at once makes four connections for each phone.
-- A light reader that meets a tag matched by chance and a silent replica within one alert takes three ticks and 2 s, up to about 11.5 s.

@@ -68,11 +68,11 @@ pub struct Light {
 }
 
 impl Default for Light {
-    /// Three ticks fit in the promised 10 s: a record, its text, and a tag that matched by chance or
-    /// a replica that failed.
+    /// Three ticks and a failed replica fit in the promised 10 s: a record, its text, and a tag that
+    /// matched by chance.
     fn default() -> Self {
         Self {
-            tick: Duration::from_secs(3),
+            tick: Duration::from_millis(2500),
             columns: 1,
             doze: false,
         }

@@ -29,12 +29,12 @@ struct Args {
     #[arg(long, default_value_t = 20)]
     pace: usize,
     /// Pages that a query covers.
-    #[arg(long, default_value_t = 156)]
+    #[arg(long, default_value_t = 152)]
     reach: u64,
     /// Fetched in each tick.
     #[arg(long, default_value_t = 1)]
     columns: u8,
-    #[arg(long, default_value_t = 3.0)]
+    #[arg(long, default_value_t = 2.5)]
     tick_s: f64,
     #[arg(long, default_value_t = 2000)]
     connections: usize,

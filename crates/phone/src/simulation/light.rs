@@ -1,6 +1,5 @@
 //! Light reads: what they deliver, and what each replica sees of them.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lantern_notification::{Alert, CohortKey, Content, Priority};
@@ -10,12 +9,12 @@ use rand::RngExt;
 
 use super::faults::{Fault, Spell};
 use super::network::Request;
-use super::schedules::{FAULTS, Schedule};
+use super::schedules::Schedule;
 use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
 use super::{Trial, at};
 use crate::{AlertId, Event, Kind, Light, Reads};
 
-fn light_trial(world: &World, seed: u64) -> Trial {
+pub(super) fn light_trial(world: &World, seed: u64) -> Trial {
     Trial {
         reads: Reads::Light(Light::default()),
         ..Trial::new(world, seed)
@@ -44,12 +43,12 @@ fn waits_ms(world: &World, trial: &Trial) -> Vec<u64> {
     waits_ms
 }
 
-fn longest_wait_ms(world: &World, trial: &Trial) -> u64 {
+pub(super) fn longest_wait_ms(world: &World, trial: &Trial) -> u64 {
     waits_ms(world, trial).pop().unwrap()
 }
 
 /// Forty alerts, each for the member and so many others, with pauses between.
-fn ordinary_alerts(others: usize) -> World {
+pub(super) fn ordinary_alerts(others: usize) -> World {
     let mut world = World::new(1, |settings| settings.pace = 20);
     for _ in 0..40 {
         world.send_after(others, ORDINARY);
@@ -73,27 +72,6 @@ fn an_alert_to_many_is_shown_in_time_however_many_columns_it_fills() {
     let mut trial = light_trial(&world, 0);
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     assert!(longest_wait_ms(&world, &trial) <= 10_000);
-}
-
-#[test]
-fn an_alert_to_many_is_shown_within_ten_seconds_however_and_whenever_a_replica_fails() {
-    let world = ordinary_alerts(64);
-    let replicas = world.local.directory.replicas(SHARD);
-    for (seed, fault) in (0..).zip(FAULTS) {
-        let mut trial = light_trial(&world, seed);
-        for page in BTreeSet::from_iter(world.sent.values().map(|sent| sent.page.unwrap())) {
-            let saved_ms = world.pages[page].saved_ms;
-            let from_ms = saved_ms - 1 + trial.rng.random_range(0..6000);
-            trial.spells.push(Spell {
-                relay: replicas[page % replicas.len()],
-                during: from_ms..saved_ms + 12_000,
-                fault,
-            });
-        }
-        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-        let wait_ms = longest_wait_ms(&world, &trial);
-        assert!(wait_ms <= 10_000, "{fault:?}: {wait_ms} ms");
-    }
 }
 
 /// An opener puts false copies of the member's column before it in its page, and fills the next

@@ -23,7 +23,7 @@ use crate::error::Trouble;
 pub const ROUND_TRIP_MS: u64 = 60;
 const RESPONSE_HEAD_BYTES: usize = 150;
 /// What a source gives its partner.
-const PARTNER_MS: u64 = 1600;
+const PARTNER_MS: u64 = 1200;
 
 pub struct Replicas {
     pub pages: Vec<Published>,

@@ -140,6 +140,19 @@ impl World {
         self.push(others, content)
     }
 
+    /// It has the member's tag, and nothing that opens. Call it while no alert waits.
+    pub fn column_that_matches_by_chance(&mut self) -> Vec<u8> {
+        let (id, time_ms) = (self.send(1), self.now_ms());
+        self.sent.remove(&id);
+        let draft = self.packer.draft(time_ms, &mut self.rng).unwrap();
+        self.packer
+            .saved(draft.id, self.pages.len() as u64, time_ms);
+        let mut column = draft.column.to_vec();
+        let digest_bytes = usize::from(self.local.directory.settings.digest_bytes);
+        self.rng.fill_bytes(&mut column[digest_bytes..]);
+        column
+    }
+
     /// Another person's enrolment on the same phone.
     pub fn enrol_again(&mut self) -> Pair {
         let device = SigningKey::from_bytes(self.local.organizers[0].seed()).verifying_key();

@@ -21,7 +21,7 @@ use super::sums::WAIT_LIMIT;
 use crate::shared::Shared;
 
 /// Lets the partner wait for a page, and still leaves the phone time to hear whose fault it was.
-const ANSWER_LIMIT: Duration = WAIT_LIMIT.saturating_add(Duration::from_millis(600));
+const ANSWER_LIMIT: Duration = WAIT_LIMIT.saturating_add(Duration::from_millis(200));
 /// A link that owes answers and is silent for this long is made anew.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 /// Fetches gather for this long, so that they share a packet and a system call.

@@ -16,7 +16,7 @@ use super::batches::Batches;
 use super::kept::{Kept, Pages};
 use crate::shared::Shared;
 
-/// For a backlog's thread, or a page that the other replica had first. A phone allows 2 s in all.
+/// For a backlog's thread, or a page that the other replica had first. A phone allows 1.5 s in all.
 pub(super) const WAIT_LIMIT: Duration = Duration::from_secs(1);
 /// Leaves blocking threads for whole pages and for recent ones.
 const BACKLOG_THREADS: usize = 2;

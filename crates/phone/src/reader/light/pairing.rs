@@ -12,6 +12,8 @@ use crate::transport::{Request, Source, parse_reply};
 
 /// What a replica gets for an answer.
 pub(super) const ANSWER_MS: u64 = 2000;
+/// The same within a tick. With a change of replica, it is what three ticks leave of the promised 10 s.
+const TICK_ANSWER_MS: u64 = 1500;
 /// A ticket lasts two hours. Phones that started together must not all renew together.
 const VISIT_MS: Range<u64> = 3_600_000..7_000_000;
 
@@ -81,7 +83,10 @@ impl Reading {
     }
 
     pub(super) async fn ask(&mut self, source: Source, ask: &Ask) -> Result<Reply, Trouble> {
-        self.allow(ANSWER_MS);
+        self.allow(match ask {
+            Ask::Meet => ANSWER_MS,
+            _ => TICK_ANSWER_MS,
+        });
         (self.lines).send(&self.directories, source, Request::Light(self.bucket, ask));
         parse_reply(&self.lines.body(Reply::MAX_BYTES).await?)
     }

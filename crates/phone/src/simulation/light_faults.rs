@@ -1,0 +1,49 @@
+//! Light reads keep the promised 10 s while a replica fails.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+
+use super::faults::Spell;
+use super::light::{light_trial, longest_wait_ms, ordinary_alerts};
+use super::schedules::FAULTS;
+use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
+
+/// For each alert one replica fails, at any time in the `within_ms` after it was saved.
+fn assert_in_time_under_every_fault(world: &World, within_ms: u64) {
+    let replicas = world.local.directory.replicas(SHARD);
+    for (seed, fault) in (0..).zip(FAULTS.repeat(4)) {
+        let mut trial = light_trial(world, seed);
+        for page in BTreeSet::from_iter(world.sent.values().map(|sent| sent.page.unwrap())) {
+            let saved_ms = world.pages[page].saved_ms;
+            let from_ms = saved_ms - 1 + trial.rng.random_range(0..within_ms);
+            trial.spells.push(Spell {
+                relay: replicas[page % replicas.len()],
+                during: from_ms..saved_ms + 12_000,
+                fault,
+            });
+        }
+        trial.run(world, BEGINS_MS..world.now_ms(), 0);
+        let wait_ms = longest_wait_ms(world, &trial);
+        assert!(wait_ms <= 10_000, "{fault:?}, seed {seed}: {wait_ms} ms");
+    }
+}
+
+#[test]
+fn an_alert_to_many_is_shown_within_ten_seconds_however_and_whenever_a_replica_fails() {
+    assert_in_time_under_every_fault(&ordinary_alerts(64), 6000);
+}
+
+/// It then takes three fetches in a row. About one alert in 300 does, for each enrolment.
+#[test]
+fn so_is_one_whose_page_also_has_a_tag_that_matches_by_chance() {
+    let mut world = World::new(1, |settings| settings.pace = 20);
+    for _ in 0..40 {
+        let matching = world.column_that_matches_by_chance();
+        world.send_after(64, ORDINARY);
+        world.publish_altered(|body| body[..matching.len()].copy_from_slice(&matching));
+        let pages = world.rng.random_range(10..20);
+        world.publish(pages);
+    }
+    assert_in_time_under_every_fault(&world, 9000);
+}
