@@ -38,7 +38,7 @@ pub(super) fn corrections(seeds: [u128; 2], columns: usize, chosen: usize) -> Ve
             |side: usize| differ[1 - kept] & !1 | (differ[side] & 1 ^ u128::from(side == kept));
         words.extend(word(0).to_le_bytes());
         right_bits |= (word(1) as u64 & 1) << level;
-        nodes = step(&nodes, kept, word(kept)).collect();
+        nodes = step(&nodes, kept, word(kept), &mut Vec::new()).collect();
     }
     let leaf = difference(&nodes, LEAF) ^ 1 << (chosen % LEAF_COLUMNS);
     words.extend(leaf.to_le_bytes());
@@ -51,14 +51,20 @@ pub(super) fn subset(seed: u128, is_second: bool, corrections: &[u8], columns: u
     let levels = levels(columns);
     let (words, right_bits) = corrections.split_at((levels + 1) * WORD_BYTES);
     let word = |index: usize| u128::from_le_bytes(words.as_chunks().0[index]);
-    let mut nodes = vec![root(seed, is_second)];
+    let room = columns.div_ceil(LEAF_COLUMNS) + 1;
+    let [mut nodes, mut children] = [(); 2].map(|()| Vec::with_capacity(room));
+    let [mut lefts, mut rights] = [(); 2].map(|()| Vec::with_capacity(room));
+    nodes.push(root(seed, is_second));
     for level in 0..levels {
         let right = word(level) & !1 | u128::from(right_bits[level / 8] >> (level % 8) & 1);
-        let (lefts, rights) = (step(&nodes, 0, word(level)), step(&nodes, 1, right));
-        nodes = Vec::from_iter(lefts.zip(rights).map(<[Node; 2]>::from)).into_flattened();
-        nodes.truncate(columns.div_ceil(LEAF_COLUMNS << (levels - 1 - level)));
+        let pairs =
+            step(&nodes, 0, word(level), &mut lefts).zip(step(&nodes, 1, right, &mut rights));
+        children.clear();
+        pairs.for_each(|(left, right)| children.extend([left, right]));
+        children.truncate(columns.div_ceil(LEAF_COLUMNS << (levels - 1 - level)));
+        std::mem::swap(&mut nodes, &mut children);
     }
-    let leaves = step(&nodes, LEAF, word(levels)).map(u128::to_le_bytes);
+    let leaves = step(&nodes, LEAF, word(levels), &mut lefts).map(u128::to_le_bytes);
     let mut bits = Vec::from_iter(leaves).into_flattened();
     bits.truncate(columns.div_ceil(8));
     bits
@@ -73,19 +79,25 @@ fn root(seed: u128, is_second: bool) -> Node {
 }
 
 /// One child or the leaf of each node. AES under a fixed key is made one-way by adding its input
-/// (Matyas, Meyer and Oseas).
-fn step(nodes: &[Node], cipher: usize, correction: u128) -> impl Iterator<Item = u128> + use<> {
-    let mut blocks = Vec::from_iter(nodes.iter().map(|node| (node & !1).to_le_bytes().into()));
-    CIPHERS[cipher].encrypt_blocks(&mut blocks);
-    let finish = |(node, block): (&Node, aes::Block)| {
-        u128::from_le_bytes(block.into()) ^ (node & !1) ^ (correction & (node & 1).wrapping_neg())
+/// (Matyas, Meyer and Oseas). `blocks` is room to work in, which spares a replica an allocation a level.
+fn step(
+    nodes: &[Node],
+    cipher: usize,
+    correction: u128,
+    blocks: &mut Vec<aes::Block>,
+) -> impl Iterator<Item = u128> {
+    blocks.clear();
+    blocks.extend((nodes.iter()).map(|node| aes::Block::from((node & !1).to_le_bytes())));
+    CIPHERS[cipher].encrypt_blocks(blocks);
+    let finish = move |(node, block): (&Node, &aes::Block)| {
+        u128::from_le_bytes(block.0) ^ (node & !1) ^ (correction & (node & 1).wrapping_neg())
     };
-    Vec::from_iter(nodes.iter().zip(blocks).map(finish)).into_iter()
+    nodes.iter().zip(blocks.iter()).map(finish)
 }
 
 /// What the two replicas' nodes give before any correction, added up.
 fn difference(nodes: &[Node], cipher: usize) -> u128 {
-    step(nodes, cipher, 0).fold(0, |sum, each| sum ^ each)
+    step(nodes, cipher, 0, &mut Vec::new()).fold(0, |sum, each| sum ^ each)
 }
 
 #[cfg(test)]
