@@ -44,7 +44,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let _ = (Ask::length(data), Reply::decode(data));
     let [share, _] = Share::both(Key([0; 16]), Key([1; 16]), 0);
     let query = match Ask::decode(data) {
-        Ok(Ask::Fetch(_, fetch)) => Query::private(fetch, share),
+        Ok(Ask::Fetch(_, fetch) | Ask::FetchAndFollow(fetch, _)) => Query::private(fetch, share),
         Ok(Ask::Pass(pass)) => Query::private(pass.fetch, share),
         Ok(Ask::Read(read)) => read.query(),
         Ok(Ask::Follow(follow)) => {

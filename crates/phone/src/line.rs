@@ -48,7 +48,7 @@ impl<C: Connection + ?Sized> Line<C> {
 
     /// Whether the last answer has ended, and the server will take this request.
     pub fn takes(&self, request: Request<'_>) -> bool {
-        let fits = !self.is_light || matches!(request, Request::Light(..));
+        let fits = !self.is_light || request.is_light();
         fits && self.has_ended && !self.has_failed && !self.connection.is_closing()
     }
 
@@ -59,7 +59,7 @@ impl<C: Connection + ?Sized> Line<C> {
     pub fn send(&mut self, request: Request<'_>, now_ms: u64) {
         (self.asked_ms, self.is_within_item) = (now_ms, false);
         (self.body, self.refusal, self.has_ended) = (Vec::new(), None, false);
-        self.is_light = matches!(request, Request::Light(..));
+        self.is_light = request.is_light();
         self.connection.send(request);
     }
 

@@ -21,6 +21,8 @@ const MAX_COLUMNS: u64 = 16;
 const BACKLOG_PAGES_PER_FETCH: u64 = 8;
 /// What four TLS records and the frames' fields add to a tick.
 const FRAMING_BYTES: usize = 4 * 22 + 28;
+/// What it saves when the source pushes the digests, as it does but around a certificate.
+const PUSH_SAVES_BYTES: usize = 27;
 
 /// How a phone reads.
 #[derive(Clone, Debug, Default)]
@@ -98,7 +100,8 @@ impl Light {
         let fetch = light::corrections_bytes(reach * usize::from(pace))
             + light::block_bytes(settings, pace);
         let tick = usize::from(self.fetches(pages as u64, settings.round_ms.into())) * fetch
-            + FRAMING_BYTES;
+            + FRAMING_BYTES
+            - usize::from(!self.doze) * PUSH_SAVES_BYTES;
         let bytes = pages * page as f64
             + certificates * certificate as f64
             + f64::from(ticks) * tick as f64;

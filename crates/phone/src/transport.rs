@@ -66,6 +66,8 @@ pub enum Request<'a> {
     /// A light reader's frame, after which the connection carries only those. The answer is the
     /// reply without its length.
     Light(Bucket, &'a Ask),
+    /// Sends nothing. The answer is the digests that an [`Ask::FetchAndFollow`] asked for.
+    Pushed,
 }
 
 /// An answer is perhaps a refusal, then any bytes, and then its end.
@@ -74,6 +76,12 @@ pub enum Piece {
     Refused(Trouble),
     Bytes(Bytes),
     End,
+}
+
+impl Request<'_> {
+    pub(crate) fn is_light(self) -> bool {
+        matches!(self, Self::Light(..) | Self::Pushed)
+    }
 }
 
 impl Head {

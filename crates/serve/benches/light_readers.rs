@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use archive::{Archive, Reader};
 use clap::Parser;
 use lantern_protocol::Bucket;
-use lantern_protocol::light::{Ask, Follow};
+use lantern_protocol::light::Reply;
 use lantern_serve::Limits;
 use rand::RngExt;
 
@@ -26,7 +26,7 @@ const TICKS: u32 = 8;
 
 #[derive(Parser)]
 struct Args {
-    #[arg(long, default_value_t = 20)]
+    #[arg(long, default_value_t = 22)]
     pace: usize,
     /// Pages that a query covers.
     #[arg(long, default_value_t = 152)]
@@ -36,7 +36,7 @@ struct Args {
     columns: u8,
     #[arg(long, default_value_t = 2.5)]
     tick_s: f64,
-    #[arg(long, default_value_t = 2000)]
+    #[arg(long, default_value_t = 3500)]
     connections: usize,
     /// Cargo passes this.
     #[arg(long, hide = true)]
@@ -45,7 +45,8 @@ struct Args {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let (archive, _servers) = Archive::serve(BUCKETS, args.reach, args.pace, Limits::default())?;
+    let pages = args.reach + (args.tick_s / 2.0).ceil() as u64;
+    let (archive, _servers) = Archive::serve(BUCKETS, pages, args.pace, Limits::default())?;
     let connect = |index| archive.reader(0, 0, Bucket(index as u16 % BUCKETS));
     let mut clients = (0..args.connections)
         .map(connect)
@@ -53,7 +54,8 @@ fn main() -> Result<()> {
     for reader in &mut clients {
         reader.client.head(reader.bucket)?;
     }
-    tick(&mut clients[0], &archive, &args)?;
+    // Opens the link to the partner.
+    archive.fetch(&mut clients[0], &[0])?;
     let gap = Duration::from_secs_f64(args.tick_s / PHONES);
     for pass in 0..4 {
         let (before_s, began) = (server_cpu_s()?, Instant::now());
@@ -72,9 +74,12 @@ fn main() -> Result<()> {
                 .into_iter()
                 .try_for_each(|thread| thread.join().expect("no client panics"))
         })?;
+        // A source pushes digests a little before the connection's next fetch.
+        let after_ms = (gap * connections).as_millis() as u16 * 9 / 10;
+        (clients.iter_mut()).for_each(|reader| reader.push_after_ms = Some(after_ms));
         let ticks = f64::from(TICKS * connections);
         let tick_s = (server_cpu_s()? - before_s) / ticks;
-        // The first pass prepares the pages.
+        // The first pass introduces the readers and prepares the pages.
         if pass > 0 {
             println!(
                 "{:.0} ticks a second, {:.0} µs each: {:.2} cores for {PHONES} phones",
@@ -88,16 +93,14 @@ fn main() -> Result<()> {
 }
 
 fn tick(reader: &mut Reader, archive: &Archive, args: &Args) -> Result<()> {
-    let follow = Follow {
-        from: args.reach - (args.tick_s / 2.0).ceil() as u64,
-        pages: 32,
-        check: false,
-    };
-    reader.client.ask(reader.bucket, &Ask::Follow(follow))?;
     let random = |_| rand::rng().random_range(0..args.reach as usize * args.pace);
     let chosen: Vec<usize> = (0..args.columns).map(random).collect();
-    let refusal = archive.fetch(reader, &chosen)?;
+    let refusal = archive.fetch_before(args.reach as usize, reader, &chosen)?;
     ensure!(refusal.is_none(), "{refusal:?}");
+    if reader.push_after_ms.is_some() {
+        let reply = reader.client.pushed()?;
+        ensure!(matches!(reply, Reply::Digests { .. }), "{reply:?}");
+    }
     Ok(())
 }
 

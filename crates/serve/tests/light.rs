@@ -4,10 +4,13 @@ mod archive;
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use archive::Archive;
 use lantern_phone::Trouble;
-use lantern_protocol::light::{Ask, Digests, Fetch, Follow, Introduction, Read, Reply, Ticket};
+use lantern_protocol::light::{
+    Ask, Digests, Fetch, Follow, Frame, Introduction, Read, Reply, Ticket,
+};
 use lantern_protocol::{Bucket, RelayId};
 use lantern_serve::{Limits, Server};
 
@@ -45,6 +48,32 @@ fn many_readers_fetch_through_one_link_each_way() {
         servers.each_ref().map(|server| server.stats().connections),
         [21, 21]
     );
+}
+
+#[test]
+fn a_source_pushes_the_digests_after_a_fetchs_last_page_no_sooner_than_asked() {
+    let (archive, _servers) = serve();
+    let mut reader = archive.reader(0, 1, BUCKET).unwrap();
+    assert!(archive.fetch(&mut reader, &[0]).unwrap().is_none());
+    reader.push_after_ms = Some(400);
+    for end in [8, 10] {
+        let began = Instant::now();
+        assert!(
+            archive
+                .fetch_before(end, &mut reader, &[5])
+                .unwrap()
+                .is_none()
+        );
+        let pushed = reader.client.pushed().unwrap();
+        assert!(began.elapsed().as_millis() >= 400);
+        let follow = Follow {
+            from: end as u64,
+            check: false,
+            ..FOLLOW
+        };
+        let asked = reader.client.ask(BUCKET, &Ask::Follow(follow)).unwrap();
+        assert_eq!(pushed.frame(), asked.frame());
+    }
 }
 
 #[test]

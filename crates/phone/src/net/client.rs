@@ -81,6 +81,11 @@ impl Client {
         parse_reply(&self.exchange(Request::Light(bucket, ask), Reply::MAX_BYTES)?)
     }
 
+    /// Waits for the digests that an [`Ask::FetchAndFollow`] asked for.
+    pub fn pushed(&mut self) -> Result<Reply, Trouble> {
+        parse_reply(&self.exchange(Request::Pushed, Reply::MAX_BYTES)?)
+    }
+
     fn request(&mut self, request: Request<'_>) -> Result<Bytes, ClientError> {
         let trouble = match self.exchange(request, SignedDirectory::MAX_BYTES) {
             Ok(answer) => return Ok(answer.into()),

@@ -62,6 +62,10 @@ impl Http {
                 self.expects = Expects::FrameLength;
                 ask.frame()
             }
+            Request::Pushed => {
+                self.expects = Expects::FrameLength;
+                Vec::new()
+            }
             Request::Light(bucket, ask) => {
                 self.frame = Some(ask.frame());
                 let target = target(&format!("/v1/buckets/{bucket}/light"));

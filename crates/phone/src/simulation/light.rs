@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lantern_notification::{Alert, CohortKey, Content, Priority};
-use lantern_protocol::light::{Ask, Fetch};
+use lantern_protocol::light::Ask;
 use lantern_protocol::{PageNumber, RelayEntry};
 use rand::RngExt;
 
@@ -72,6 +72,15 @@ fn an_alert_to_many_is_shown_in_time_however_many_columns_it_fills() {
     let mut trial = light_trial(&world, 0);
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     assert!(longest_wait_ms(&world, &trial) <= 10_000);
+}
+
+#[test]
+fn a_phone_that_keeps_up_asks_for_digests_only_around_a_certificate() {
+    let (_, trial) = burst(&[], 500);
+    let follows = |it: &&Request| matches!(it.ask, Some(Ask::Follow(_)));
+    assert!(trial.requests.iter().filter(follows).count() < trial.requests.len() / 12);
+    // It starts before the first page, which costs it a visit.
+    assert!((trial.link.dials.iter()).all(|(at_ms, _)| *at_ms < BEGINS_MS + 5000));
 }
 
 /// An opener puts false copies of the member's column before it in its page, and fills the next
@@ -244,18 +253,12 @@ fn after_a_long_absence_the_newest_alert_comes_first() {
 /// of those differ.
 fn changed_queries(one: &Trial, other: &Trial) -> usize {
     assert_eq!(one.requests.len(), other.requests.len());
-    let blanked = |ask: &Option<Ask>| match ask.clone() {
-        Some(Ask::Fetch(introduction, fetch)) => {
-            let corrections = vec![0; fetch.corrections.len()].into();
-            Some(Ask::Fetch(
-                introduction,
-                Fetch {
-                    corrections,
-                    ..fetch
-                },
-            ))
+    let blanked = |ask: &Option<Ask>| {
+        let mut ask = ask.clone();
+        if let Some(Ask::Fetch(_, fetch) | Ask::FetchAndFollow(fetch, _)) = &mut ask {
+            fetch.corrections = vec![0; fetch.corrections.len()].into();
         }
-        other => other,
+        ask
     };
     let changed = |(one, other): &(&Request, &Request)| {
         assert_eq!(

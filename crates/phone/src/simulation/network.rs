@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::light::{Ask, Introduction, Prepared};
+use lantern_protocol::light::{Ask, Follow, Introduction, Prepared};
 use lantern_protocol::{RelayEntry, RelayId};
 
 use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
@@ -67,6 +67,8 @@ struct Wire {
     asked: Option<(u64, String, Option<Ask>)>,
     answer: Answer,
     introduction: Option<Introduction>,
+    /// What the relay will push, and when it would have had to be asked for.
+    owed: Option<(Follow, u64)>,
     /// When the segment that is crossing the link will have come.
     segment_ms: Option<u64>,
     received_bytes: u64,
@@ -83,6 +85,7 @@ impl Network for Simulated {
             asked: None,
             answer: Answer::new(),
             introduction: None,
+            owed: None,
             segment_ms: None,
             received_bytes: 0,
         })
@@ -119,12 +122,28 @@ impl Drop for Wire {
 
 impl Connection for Wire {
     fn send(&mut self, request: transport::Request<'_>) {
+        let wires = &mut *self.wires.0.borrow_mut();
+        if let Some((follow, at_ms)) = self.owed.take() {
+            assert!(
+                matches!(request, transport::Request::Pushed),
+                "a relay that owes digests reads nothing"
+            );
+            let at_ms = wires
+                .now_ms
+                .max(at_ms + ROUND_TRIP_MS + wires.link.detour_ms);
+            wires.has_come(at_ms);
+            self.asked = Some((at_ms, String::new(), Some(Ask::Follow(follow))));
+            return;
+        }
         let (path, ask) = match request {
             transport::Request::Get(path) => (path.to_owned(), None),
             transport::Request::Light(_, ask) => (String::new(), Some(ask.clone())),
             transport::Request::Post(..) => panic!("a phone posts nothing"),
+            transport::Request::Pushed => panic!("no digests were asked for"),
         };
-        let wires = &mut *self.wires.0.borrow_mut();
+        if let Some(Ask::FetchAndFollow(fetch, after_ms)) = &ask {
+            self.owed = Some((Follow::after(fetch), wires.now_ms + u64::from(*after_ms)));
+        }
         wires.requests.push(Request {
             at_ms: wires.now_ms,
             relay: self.relay,

@@ -383,6 +383,7 @@ impl Replicas {
                     }),
                 }
             }
+            Ask::FetchAndFollow(fetch, _) => self.reply(relay, &Ask::Fetch(None, fetch))?,
             Ask::Read(read) => Reply::Sums(self.sums(relay, read.query())?),
             Ask::Meet => {
                 let secret = self.rng.random();

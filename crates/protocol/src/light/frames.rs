@@ -1,6 +1,6 @@
 //! The frames that a light reader and a replica exchange on an upgraded connection.
 //!
-//! A tick has four of them, and HTTP's headers would be larger than all four.
+//! A tick has three or four of them, and HTTP's headers would be larger than all together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::fetch::{Fetch, Key};
 use super::prepared::Prepared;
 use super::query::{MAX_QUERY_BYTES, Query};
-use super::run::{BareRun, Run};
+use super::run::{BareRun, MAX_RUN_PAGES, Run};
 use crate::{Bucket, RelayId, Settings};
 
 /// The protocol's name in HTTP's `Upgrade` header.
@@ -31,6 +31,9 @@ pub enum Ask {
     Meet,
     /// From a source to a partner. Such a connection carries nothing else, and many at a time.
     Pass(Pass),
+    /// So many milliseconds after this came, and if it got its sums, the source also answers
+    /// [`Follow::after`] the fetch. The connection must have had an introduction.
+    FetchAndFollow(Fetch, u16),
 }
 
 /// Asks for the next digests.
@@ -151,6 +154,15 @@ impl Frame for Reply {
 }
 
 impl Follow {
+    /// For one run, from the page after the fetch's last.
+    pub fn after(fetch: &Fetch) -> Self {
+        Self {
+            from: fetch.first.saturating_add(fetch.pages.into()),
+            pages: MAX_RUN_PAGES as u16,
+            check: false,
+        }
+    }
+
     /// The pages that the answer needs from a replica whose next page is `next`: the new ones, and
     /// the one before if they may come bare. `None` if the numbers are out of range.
     pub fn span(&self, next: u64) -> Option<Range<u64>> {

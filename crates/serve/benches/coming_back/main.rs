@@ -24,7 +24,7 @@ struct Args {
     hours: f64,
     #[arg(long)]
     light: bool,
-    #[arg(long, default_value_t = 20)]
+    #[arg(long, default_value_t = 22)]
     pace: u16,
     /// Phones that come back at once. The first is stored on disk.
     #[arg(long, default_value_t = 1)]

@@ -1,6 +1,7 @@
 //! One light reader's frames, on a connection that has left HTTP.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_feed::{Allowance, Refusal};
@@ -9,7 +10,7 @@ use lantern_protocol::light::{
     Ask, Fetch, Follow, Frame, Introduction, Pass, Query, Reply, Share, UPGRADE,
 };
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::server::TlsStream;
 
 use super::frames::{IDLE_LIMIT, MAX_ASK_BYTES, receive, refused, send};
@@ -30,13 +31,27 @@ pub(crate) async fn converse(
         format!("{head}\r\nupgrade: {UPGRADE}\r\n\r\n").as_bytes(),
     )
     .await?;
-    let mut introduction = None;
+    let (mut introduction, mut owed) = (None, None);
     let refusal = loop {
-        let reply = match timeout(IDLE_LIMIT, receive(stream, MAX_ASK_BYTES)).await? {
+        let ask = match owed.take() {
+            Some((follow, due)) => {
+                sleep_until(due).await;
+                Ok(Ask::Follow(follow))
+            }
+            None => timeout(IDLE_LIMIT, receive(stream, MAX_ASK_BYTES)).await?,
+        };
+        let reply = match ask {
             Ok(Ask::Follow(follow)) => digests(light, bucket, follow).await,
             Ok(Ask::Fetch(new, fetch)) => {
                 introduction = new.or(introduction);
                 both_sums(light, bucket, introduction.as_mut(), fetch).await
+            }
+            Ok(Ask::FetchAndFollow(fetch, after_ms)) => {
+                let due = Instant::now() + Duration::from_millis(after_ms.into());
+                let follow = Follow::after(&fetch);
+                let reply = both_sums(light, bucket, introduction.as_mut(), fetch).await;
+                owed = matches!(reply, Ok(Reply::Sums(_))).then_some((follow, due));
+                reply
             }
             Ok(Ask::Read(read)) => (light.sums.answer(bucket, read.query()).await).map(Reply::Sums),
             Ok(Ask::Meet) => {

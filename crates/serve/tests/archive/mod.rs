@@ -31,6 +31,8 @@ pub struct Reader {
     keys: [Key; 2],
     counter: u64,
     pub introduction: Option<Introduction>,
+    /// Has the source push digests so long after each fetch but the first.
+    pub push_after_ms: Option<u16>,
 }
 
 impl Archive {
@@ -95,17 +97,31 @@ impl Archive {
             keys: [introduction.key, key],
             counter: 0,
             introduction: Some(introduction),
+            push_after_ms: None,
         })
     }
 
     /// Fetches columns from all the pages, and checks them. Returns the reply if it has no sums.
     pub fn fetch(&self, reader: &mut Reader, chosen: &[usize]) -> Result<Option<Reply>> {
-        let pages = &self.pages[usize::from(reader.bucket.0)];
+        self.fetch_before(self.heads[0].len(), reader, chosen)
+    }
+
+    /// The same from the pages before `end`.
+    pub fn fetch_before(
+        &self,
+        end: usize,
+        reader: &mut Reader,
+        chosen: &[usize],
+    ) -> Result<Option<Reply>> {
+        let pages = &self.pages[usize::from(reader.bucket.0)][..end];
         let shares = Share::both(reader.keys[0], reader.keys[1], reader.counter);
         reader.counter += 1;
         let columns = pages.len() * pages[0].page.columns().len();
         let fetch = Fetch::new(shares, 0, pages.len() as u16, columns, chosen);
-        let ask = Ask::Fetch(reader.introduction.take(), fetch.clone());
+        let ask = match (reader.introduction.take(), reader.push_after_ms) {
+            (None, Some(after_ms)) => Ask::FetchAndFollow(fetch.clone(), after_ms),
+            (introduction, _) => Ask::Fetch(introduction, fetch.clone()),
+        };
         let mut blocks = match reader.client.ask(reader.bucket, &ask)? {
             Reply::Sums(sums) => Vec::from(sums),
             other => return Ok(Some(other)),

@@ -105,13 +105,14 @@ impl Reading {
     ) -> Result<Vec<(Source, Trouble)>, Trouble> {
         let mut in_a_row = light.ticks_in_a_row();
         while self.now_ms() < pairing.ends_ms && !self.clock.has_new_network.get() {
-            let plan = self.plan(light, head, progress);
+            let mut plan = self.plan(light, head, progress);
             let (reach, began_ms) = (&mut progress.reach[plan.track as usize], self.now_ms());
             progress.step_pages = (plan.pages / 2).max(MAX_RUN_PAGES);
             let followed = self.follow(&plan, reach, pairing).await?;
             let (took_ms, pages) = (self.now_ms() - began_ms, followed.new.len() as u64);
-            if !followed.more {
-                self.announce((plan.from.next.0 + pages).max(head.next));
+            match followed.more {
+                true => plan.next_ms = None,
+                false => self.announce((plan.from.next.0 + pages).max(head.next)),
             }
             if let Err(Blame(blamed)) = self.finish_tick(&plan, reach, pairing, followed.new).await
             {
@@ -141,6 +142,8 @@ impl Reading {
                 in_a_row = light.ticks_in_a_row();
             }
         }
+        // The source may still push digests, which the next visit would take for its answer.
+        self.lines.hang_up(None);
         Ok(Vec::new())
     }
 
@@ -203,6 +206,7 @@ impl Reading {
             from,
             pages: progress.step_pages,
             light,
+            next_ms: (progress.next_tick_ms).filter(|_| !far_behind && !light.doze),
         }
     }
 

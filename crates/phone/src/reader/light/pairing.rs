@@ -25,6 +25,8 @@ pub(super) struct Pairing {
     counter: u64,
     /// Whether the present connection to the source has had the introduction.
     pub introduced: bool,
+    /// Whether the source will send the next tick's digests unasked.
+    pub will_push: bool,
     pub ends_ms: u64,
 }
 
@@ -78,16 +80,26 @@ impl Reading {
             keys: [Key(self.rng.random()), key],
             counter: 0,
             introduced: false,
+            will_push: false,
             ends_ms: self.now_ms() + self.rng.random_range(VISIT_MS),
         })
     }
 
     pub(super) async fn ask(&mut self, source: Source, ask: &Ask) -> Result<Reply, Trouble> {
-        self.allow(match ask {
-            Ask::Meet => ANSWER_MS,
+        self.exchange(source, Request::Light(self.bucket, ask))
+            .await
+    }
+
+    pub(super) async fn exchange(
+        &mut self,
+        source: Source,
+        request: Request<'_>,
+    ) -> Result<Reply, Trouble> {
+        self.allow(match request {
+            Request::Light(_, Ask::Meet) => ANSWER_MS,
             _ => TICK_ANSWER_MS,
         });
-        (self.lines).send(&self.directories, source, Request::Light(self.bucket, ask));
+        (self.lines).send(&self.directories, source, request);
         parse_reply(&self.lines.body(Reply::MAX_BYTES).await?)
     }
 }

@@ -53,8 +53,9 @@ impl Reach {
         self.latest.into_iter().fold(new, usize::max) as u64
     }
 
-    pub fn needs_check(&self) -> bool {
-        let bare_pages = |since: u64| since.max(self.bare_pages as u64);
+    /// Whether a certificate is due, or would be after so many more pages without.
+    pub fn needs_check(&self, more_pages: usize) -> bool {
+        let bare_pages = |since: u64| since.max(self.bare_pages as u64) + more_pages as u64;
         (self.since_check).is_none_or(|since| bare_pages(since) >= BARE_PAGES)
     }
 

@@ -12,7 +12,7 @@ use crate::error::Trouble;
 use crate::options::Light;
 use crate::reader::visit::Reading;
 use crate::report::{Report, Track};
-use crate::transport::Source;
+use crate::transport::{Request, Source};
 
 /// What the keeper gets to go through new digests. A tick's take it well under a millisecond.
 const THINK_MS: u64 = 100;
@@ -23,6 +23,8 @@ pub(super) struct Plan {
     pub from: Cursor,
     pub pages: u64,
     pub light: Light,
+    /// When the next tick begins, unless one has to follow this at once or waits for a push.
+    pub next_ms: Option<u64>,
 }
 
 /// What the source sent.
@@ -57,17 +59,22 @@ impl Reading {
         reach: &Reach,
         pairing: &mut Pairing,
     ) -> Result<Followed, Trouble> {
-        let before = reach.digests.last().filter(|_| !reach.needs_check());
+        let before = reach.digests.last().filter(|_| !reach.needs_check(0));
         let follow = Follow {
             from: plan.from.next.0,
             pages: plan.pages as u16,
             check: before.is_none(),
         };
+        let ask = Ask::Follow(follow);
+        let request = match std::mem::take(&mut pairing.will_push) {
+            true => Request::Pushed,
+            false => Request::Light(self.bucket, &ask),
+        };
         let Reply::Digests {
             digests,
             more,
             current,
-        } = self.ask(self.source, &Ask::Follow(follow)).await?
+        } = self.exchange(self.source, request).await?
         else {
             return Err(Trouble::Malformed);
         };
@@ -136,7 +143,17 @@ impl Reading {
         let round_ms = self.directories.latest().settings.round_ms.into();
         let fetches = |pages| plan.light.fetches(pages, round_ms);
         let chosen = self.choose(track, &span, fetches(reach.most_pages(new_pages)));
-        let mut columns = self.fetch_privately(&span, &chosen, pairing).await?;
+        let owed_ticks = match fetches(new_pages as u64) > plan.light.columns {
+            true => STEPS - 1,
+            false => reach.owed_ticks.saturating_sub(1),
+        };
+        // The source can push the next digests if the phone will have nothing else to ask before them.
+        let is_plain =
+            owed_ticks == 0 && repeats.is_empty() && !reach.needs_check(new_pages.max(1));
+        let push_ms = plan.next_ms.filter(|_| is_plain);
+        let mut columns = self
+            .fetch_privately(&span, &chosen, push_ms, pairing)
+            .await?;
         for chosen in repeats.chunks(MAX_QUERY_COLUMNS) {
             let fetched = self.fetch_openly(&span, chosen).await;
             columns.extend(fetched.map_err(|why| Blame::one(self.source, why))?);
@@ -151,10 +168,7 @@ impl Reading {
             columns,
             pages: first..last.header.number.next(),
         });
-        reach.owed_ticks = match fetches(new_pages as u64) > plan.light.columns {
-            true => STEPS - 1,
-            false => reach.owed_ticks.saturating_sub(1),
-        };
+        reach.owed_ticks = owed_ticks;
         reach.advance(pages, new_pages, plan.light.back_pages(round_ms));
         Ok(())
     }
@@ -173,6 +187,7 @@ impl Reading {
         &mut self,
         span: &Span<'_>,
         chosen: &[usize],
+        push_ms: Option<u64>,
         pairing: &mut Pairing,
     ) -> Result<Columns, Blame> {
         let (source, partner) = (self.source, Source::Relay(pairing.partner));
@@ -184,10 +199,13 @@ impl Reading {
             span.columns.len(),
             chosen,
         );
-        let mut blocks = match self
-            .ask(source, &Ask::Fetch(introduction, fetch.clone()))
-            .await
-        {
+        let after_ms = push_ms.and_then(|ms| ms.saturating_sub(self.now_ms()).try_into().ok());
+        let ask = match (introduction, after_ms) {
+            (None, Some(after_ms)) => Ask::FetchAndFollow(fetch.clone(), after_ms),
+            _ => Ask::Fetch(introduction, fetch.clone()),
+        };
+        pairing.will_push = matches!(ask, Ask::FetchAndFollow(..));
+        let mut blocks = match self.ask(source, &ask).await {
             Ok(Reply::Sums(sums)) => Vec::from(sums),
             Ok(Reply::PartnerRefused(refused)) => return Err(Blame::one(partner, refused.into())),
             other => {
