@@ -16,7 +16,7 @@ use lantern_protocol::{
 /// What an archive keeps for each round of a shard, beside pages, hashes and signatures.
 const ROUND_RECORD_BYTES: usize = 64;
 const DOZE: Duration = Duration::from_secs(60);
-const DAY_S: f64 = 86_400.0;
+pub const DAY_S: f64 = 86_400.0;
 /// A few new members take a fitted uplink past its share, and that needs no warning.
 const TOO_FULL: f64 = 0.87;
 

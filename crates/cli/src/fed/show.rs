@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use lantern_federation::{Folder, Network, Survey, ids, sync};
-use lantern_protocol::{Directory, RelayId, sizing};
+use lantern_phone::Light;
+use lantern_protocol::{Directory, RelayId, Settings, sizing};
 
 use super::http::Http;
 use super::{cost, describe};
@@ -43,7 +44,7 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     }
     match timeline[0].settings.record_format {
         lantern_protocol::RecordFormat::Long => println!("\n{UPGRADE_NOTICE}"),
-        format if format < sizing::FORMAT => println!("\n{UPGRADE_OFFER}"),
+        format if format < sizing::FORMAT => offer_upgrade(&timeline[0].settings),
         _ => {}
     }
     if let Some(stale) = sync::staleness(&held, directories) {
@@ -52,6 +53,17 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
         println!("\nNo relay was heard. This is what the folder holds, published or not.");
     }
     Ok(())
+}
+
+/// Whole reads cost the same afterwards, but digests grow.
+fn offer_upgrade(settings: &Settings) {
+    let mut next = settings.clone();
+    next.shorten_records();
+    let bytes_per_s = Light::default().wire_bytes_per_s(&next, next.pace, next.round_ms.into());
+    let day_mb = bytes_per_s * cost::DAY_S / 1e6;
+    println!(
+        "\n{UPGRADE_OFFER} Light reads would then take {day_mb:.1} MB a day at the full pace."
+    );
 }
 
 /// With each key, for comparing with what its owner reads out.

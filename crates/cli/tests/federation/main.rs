@@ -5,6 +5,7 @@ mod folders;
 mod growth;
 mod mistakes;
 mod organizers;
+mod prices;
 mod relays;
 mod repair;
 mod status;
