@@ -61,9 +61,12 @@ rows=(
     "light           | $groups | --reads light"
     "light-lists     | citywide --probes 100 | --cold --reads light"
     "light-five-dead | $groups --kill 5 | --reads light"
+    "light-silent    | citywide --probes 300 $silent | --cold --reads light"
+    "light-silent-groups | $groups $silent | --reads light"
     "doze            | $groups | --reads light-doze --fit-mbit 400"
     "doze-lists      | citywide --probes 100 | --cold --reads light-doze --fit-mbit 400"
     "budget          | $groups | --epsilon 1"
+    "budget-lists    | citywide --probes 100 | --cold --epsilon 1"
     "budget-quiet    | day --over 600 --notifications 700 --probes 60 --probes-over 600 | --cold --epsilon 1"
 )
 
