@@ -51,6 +51,8 @@ Her columns would be signed afresh, so none would come twice. Release 0.3.0 had 
 The figure is true of that day, which is over four times as busy as the design's. The margin is thin: its fullest round held 14 columns, where 15 would count. It also rests on
 alerts for the hour being scheduled in the agent and not urgent. Programs that send on the hour get 14%.
 
+The default page has since grown to 22 columns, which leaves room for 16. Seed 7100's days then give 0, and 0.033% for stalls of an hour where 20 columns gave 0.41%. Seed 7200's give 0.022%.
+
 ## Two faults of the clock
 
 `lantern check faults --seed 1` took 650 s and failed. The waits had two causes, and neither was the fault that came last.
