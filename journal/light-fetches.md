@@ -34,7 +34,7 @@ We took 3 s. Other ways to spend the same bytes, on paper:
 | One exchange a tick, with digests in the fetch's answer | Saves 11% of a tick, and adds a whole tick to every alert |
 | Two fetches back to back every 6 s | Fewer exchanges, but a match by chance then costs 6 s |
 | Three every 7 s | No cheaper for the relay, and no room for a failure |
-| The source pushes digests | Saves 25 bytes and perhaps a sixth of the relay's time. The next thing to try |
+| The source pushes digests | Saves 25 bytes and perhaps a sixth of the relay's time. [Built later](light-tick.md) |
 
 20 MB a day is out of reach: digests alone take 23.
 

@@ -70,8 +70,8 @@ pub struct Light {
 }
 
 impl Default for Light {
-    /// Three ticks and a failed replica fit in the promised 10 s: a record, its text, and a tag that
-    /// matched by chance.
+    /// Three ticks and a failed replica fit in the promised 10 s: a record, its text, and a bundle's
+    /// voucher or a tag that matched by chance. journal/light-tick.md has what that costs.
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(2500),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use lantern_protocol::{RecordFormat, sizing};
 use rand::RngExt;
 
 use super::faults::Spell;
@@ -45,5 +46,29 @@ fn so_is_one_whose_page_also_has_a_tag_that_matches_by_chance() {
         let pages = world.rng.random_range(10..20);
         world.publish(pages);
     }
+    assert_in_time_under_every_fault(&world, 9000);
+}
+
+/// Its three fetches are her bundle, the voucher and the text.
+#[test]
+fn so_is_one_to_a_list_long_enough_for_bundles() {
+    let mut world = World::new(1, |settings| {
+        settings.set_columns(
+            RecordFormat::Bundled,
+            sizing::column_bytes(RecordFormat::Bundled),
+        );
+        settings.pace = 22;
+    });
+    for _ in 0..40 {
+        world.send_after(150, ORDINARY);
+        let pages = world.rng.random_range(10..20);
+        world.publish(pages);
+    }
+    let mut calm = light_trial(&world, 0);
+    calm.run(&world, BEGINS_MS..world.now_ms(), 0);
+    assert!(
+        longest_wait_ms(&world, &calm) > 6000,
+        "none took three fetches"
+    );
     assert_in_time_under_every_fault(&world, 9000);
 }
