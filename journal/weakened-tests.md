@@ -38,5 +38,5 @@ between an eighth and a half of the rounds are skipped, and all 600 notification
 
 ## Exports that are not the project's: no longer silent
 
-The check of real exports passed when ../shared/cases was missing. It is now listed as ignored, and fails when it is asked for without them. The same
+The check of real exports passed when their folder, which is outside the repository, was missing. It is now listed as ignored, and fails when it is asked for without them. The same
 checks always run on the project's own fixtures.
