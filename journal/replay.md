@@ -59,7 +59,7 @@ crowded machine, and the two causes were not told apart.
 
 A part of the phones does not know what was saved. A whole reader is done when it passes the last round, but a light reader
 passes no pages, so it waited until it had shown all that the workload sent it, or for 16 fetches with nothing new. One refused
-or pending notification therefore cost 159 s in silence, and a run on separate machines was stopped by hand and lost.
+or pending notification therefore cost 159 s in silence, and a run on separate machines was interrupted and lost.
 
 Sweeping the bucket's pages would give the exact number owed, but a part watches only its own share of the buckets. A shorter
 patience would call a slow phone's alert missing. The phone already says whether it is current, which vouches for everything

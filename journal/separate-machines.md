@@ -22,7 +22,7 @@ Four sites 30 to 80 ms apart, with the agents on 5 more machines and 102,000 liv
 - Five power cuts cost 11 rounds of 2,040 (p99 69.8 s), so the fallback gatherer did its job.
 - The run at ε = 1 **failed** "ends saved or refused", with 4,182 pending, and we suspected the pace. All were in one shard: the five relays we had
   picked included three of its replicas. It came back by itself, and was draining at the full pace when the run's fixed 105 s ended.
-- A run with light reads was stopped by hand while phones were still fetching, and left no record. A smaller one lost half of its record in collection;
+- A run with light reads was interrupted while phones were still fetching, and left no record. A smaller one lost half of its record in collection;
   the other half had a p99 of 192 s, with half of its notifications past the 10 s.
   Since then a part logs what it waits for, and writes its record even when it is stopped.
 

@@ -46,7 +46,7 @@ archive has a committee's pages. None has a repaired shard or a retired relay ei
 
 ## Old and new processes together
 
-This needs the old binary, so it was tried by hand, and `lantern check --upgrade-from` repeats the relays' part. Eight
+This needs the old binary, so it was tried outside the suite, and `lantern check --upgrade-from` repeats the relays' part. Eight
 relays were upgraded one at a time and one was rolled back, with an old and a new agent, and old and new phones reading
 whole, dozing and light. Both releases signed changes of pace, and the new one of budget, on the way. Every phone ended
 with every alert once. Two things wait, and lose nothing: a new light reader until two of its replicas are upgraded,
