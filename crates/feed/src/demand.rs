@@ -73,12 +73,11 @@ impl Demand {
         });
         let shared = (asked.len() > OTHERS).then(|| asked.select_nth_unstable(OTHERS).1.0.0);
         let most = (most as u64).max(shared.unwrap_or(0));
-        let counted = asked
-            .iter()
-            .map(|(bytes_per_s, wait)| (*wait, most.min(bytes_per_s.0)));
-        let bytes_per_s = counted.clone().map(|(_, counted)| counted).sum();
-        let waits = counted
-            .filter_map(|(wait, counted)| Some((wait?, counted + 1)))
+        let asked = (asked.into_iter()).map(|(Reverse(bytes_per_s), wait)| (bytes_per_s, wait));
+        let bytes_per_s = asked.clone().map(|(asked, _)| asked.min(most)).sum();
+        // One that asks for more than it counts for may be waiting only behind itself.
+        let waits = (asked.filter(|(asked, _)| *asked <= most))
+            .filter_map(|(asked, wait)| Some((wait?, asked + 1)))
             .collect();
         let kbit = |bytes_per_s: u64| (bytes_per_s / 125).try_into().unwrap_or(u32::MAX);
         Load {

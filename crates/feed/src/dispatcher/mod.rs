@@ -194,7 +194,7 @@ impl<W: Waiter> Dispatcher<W> {
     pub fn handle_writable(&mut self, id: StreamId, pages: &impl Pages, now_us: u64) {
         self.streams
             .entry(id)
-            .and_modify(|stream| stream.is_blocked = false);
+            .and_modify(|stream| (stream.is_blocked, stream.ready_us) = (false, now_us));
         self.requeue(id, pages, now_us);
     }
 
@@ -295,7 +295,7 @@ impl<W: Waiter> Dispatcher<W> {
         let newer = (pages.held(stream.bucket).end.checked_sub(stream.next)?).checked_sub(1)?;
         let published_us = &self.audiences.get(&stream.bucket)?.published_us;
         let at_us = published_us.get(newer as usize).or(published_us.back())?;
-        Some(stream.began_us.max(*at_us))
+        Some(stream.ready_us.max(*at_us))
     }
 
     fn follow(&mut self, conditions: &Conditions) {
@@ -306,7 +306,7 @@ impl<W: Waiter> Dispatcher<W> {
     }
 
     fn begin(&mut self, mut stream: Stream, pages: &impl Pages, now_us: u64) -> StreamId {
-        stream.began_us = now_us;
+        stream.ready_us = now_us;
         self.streams_begun += 1;
         let id = StreamId(self.streams_begun);
         self.demand.add_streams(stream.network, 1);

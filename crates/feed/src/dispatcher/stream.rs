@@ -20,7 +20,8 @@ pub(super) enum Part {
 pub(super) struct Stream {
     pub bucket: Bucket,
     pub network: Network,
-    pub began_us: u64,
+    /// Since when the phone has been able to take pages. Any wait before that was its own.
+    pub ready_us: u64,
     /// The page to send next in order.
     pub next: u64,
     /// Pages from this one on go without their context.
@@ -61,7 +62,7 @@ impl Stream {
         Self {
             bucket,
             network,
-            began_us: 0,
+            ready_us: 0,
             next,
             chained_from,
             feed: None,

@@ -54,22 +54,21 @@ impl Pages for Memory {
 }
 
 impl Relay {
-    /// Its link is a gigabit's share for this many phones, and it has published pages up to 200.
+    /// This many phones take 83% of its link, as in the city, and it has published pages up to 200.
     fn new(phones: u64) -> Self {
-        let settings = Settings {
-            pace: 20,
-            ..Settings::sized_for(48, 600_000)
-        };
+        let settings = Settings::sized_for(48, 600_000);
+        let uplink_kbit =
+            (phones as f64 * egress::stream_bytes_per_s(&settings) / 125.0 / 0.827) as u64;
         let conditions = Conditions {
             settings: &settings,
-            uplink_kbit: Some(24 * phones),
+            uplink_kbit: Some(uplink_kbit),
             surplus: 0.0,
         };
         let mut relay = Self {
             dispatcher: Dispatcher::new(&conditions, 0),
             memory: Memory(Recent::default(), true),
             settings,
-            uplink_kbit: 24 * phones,
+            uplink_kbit,
             surplus: 0.0,
             now_us: 0,
             frames: HashMap::new(),
@@ -80,7 +79,7 @@ impl Relay {
     }
 
     fn page_bytes(&self) -> usize {
-        lantern_protocol::CertifiedPage::wire_bytes(&self.settings, 20)
+        lantern_protocol::CertifiedPage::wire_bytes(&self.settings, self.settings.pace)
     }
 
     fn publish(&mut self) {
@@ -230,6 +229,47 @@ fn one_client_with_hundreds_of_feeds_and_pulls_slows_neither_others_nor_the_pace
     assert_eq!(relay.dispatcher.load().carried_percent(), 100);
 }
 
+/// Its own wait would be the median, since it outweighs the few others.
+#[test]
+fn one_client_that_fills_the_link_of_a_quiet_relay_does_not_lower_the_pace() {
+    let mut relay = Relay::new(300);
+    (0..900).for_each(|_| _ = relay.feed(0, 200, 1, 0..0));
+    let phones = Vec::from_iter((1..=5).map(|it| relay.feed(it, 200, 1, 0..0)));
+    for _ in 0..10 {
+        relay.run_rounds(1);
+        assert_eq!(relay.dispatcher.load().carried_percent(), 100);
+    }
+    assert!(relay.longest_wait_us(&phones).unwrap() < SECOND);
+}
+
+#[test]
+fn the_time_that_a_phone_does_not_read_is_not_the_relays_lag() {
+    let mut relay = Relay::new(1000);
+    let slow = relay.feed(0, 200, 1, 0..0);
+    relay.run(SECOND);
+    relay.dispatcher.handle_blocked(slow);
+    relay.run_rounds(4);
+    (relay.dispatcher).handle_writable(slow, &relay.memory, relay.now_us);
+    relay.run(SECOND);
+    assert!(relay.take(slow).contains(&Frame::Chained(203)));
+    assert!(relay.dispatcher.load().lag_ms < 100);
+}
+
+#[test]
+fn an_idle_link_saves_up_no_burst() {
+    let mut relay = Relay::new(1000);
+    let phones = Vec::from_iter((0..1000).map(|it| relay.feed(it, 200, 1, 0..0)));
+    relay.memory.1 = false;
+    relay.run(60 * SECOND);
+    relay.frames.clear();
+    relay.publish();
+    relay.run(2000);
+    assert!((10..15).contains(&relay.frames.len()));
+    relay.run(2 * SECOND);
+    let last_us = phones.iter().map(|id| relay.frames[id][0].0).max();
+    assert_eq!((last_us.unwrap() - 60 * SECOND) / 100_000, 16);
+}
+
 #[test]
 fn too_many_phones_lower_what_is_carried_and_some_are_asked_to_move_but_still_served() {
     let mut relay = Relay::new(100);
@@ -252,6 +292,7 @@ fn too_many_phones_lower_what_is_carried_and_some_are_asked_to_move_but_still_se
 fn pages_wait_for_the_mesh_but_not_for_a_flood_of_it() {
     for (mesh_bytes, least_us, most_us) in [(300, 80_000, 100_000), (300_000, 800_000, SECOND)] {
         let mut relay = Relay::new(1000);
+        relay.uplink_kbit = 24_000;
         relay.run(SECOND);
         (0..1000).for_each(|_| relay.dispatcher.handle_mesh(mesh_bytes, SECOND));
         let allowance = &mut Allowance::new(Network(0));
