@@ -61,6 +61,14 @@ an estimate of the mesh leaves.
 The pace follows a relay's **fill**, which is worked out from the number of streams at the full pace, and not from what was sent. So it does not move when rounds are skipped, and cannot oscillate.
 Lag lowers the pace only past 3 s. At 0.7 s, as before, the handshakes of a returning third would have lowered it: they put 0.8 s on every link.
 
+A review found three ways to inflate the load, and each now has a test:
+
+| Fault | Why the city's simulation missed it | Now |
+| --- | --- | --- |
+| A phone that stopped reading and went on counted its pause as the relay's lag. Where its network outweighed the others, the relay carried half | Its greedy client reads | Lag counts from when the socket took bytes again |
+| A client that filled the link of a quiet relay waited behind itself, and that wait was the median | The others outweigh a thirty-second of a full link | A network over its cap has no say in the lag |
+| A closed feed was noticed only at the next page or tick. With a shard out of reach, touring phones would have left every place taken, and counted in the fill | It is a matter of sockets | Each bucket is searched at least every 4 s |
+
 ## What no queue can do
 
 A record may lie up to 128 pages after its text. If a phone comes back between the two, the alert is saved while she is online, and still waits for the backlog page with its text,

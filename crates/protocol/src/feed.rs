@@ -35,7 +35,7 @@ pub struct Request {
 pub enum Signal {
     /// The first frame. The relay sends no page before `first`, and `next` is still to come.
     Start { first: u64, next: u64 },
-    /// A page is overdue. The relay hears from a replica, and has every page before `next`.
+    /// A page is overdue. The relay is in touch with the shard, and has every page before `next`.
     Tick { next: u64 },
     /// The relay has more phones than others. It goes on until the phone hangs up.
     Move,

@@ -1,7 +1,8 @@
 //! One thread that drives the dispatcher, and writes what it says to every phone that streams.
 //!
 //! These sockets are in no poller and have no task. A stream never reads, so a phone that has gone
-//! is noticed at its bucket's next page, and one whose socket is full is tried again on a timer.
+//! is noticed at its bucket's next page, or on a timer if none comes. One whose socket is full is tried
+//! again on a timer too.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, IoSlice, Write};
@@ -22,6 +23,8 @@ use crate::admission::Place;
 use crate::shared::Shared;
 
 const REVIEW_US: u64 = 100_000;
+/// While a shard is stalled its phones tour the relays, and the feeds that they leave would take every place.
+const QUIET_US: u64 = 4_000_000;
 /// Shorter waits are put off until they add up.
 const SHORTEST_SLEEP_US: u64 = 2000;
 /// Writes for each time that the dispatcher is locked.
@@ -66,6 +69,8 @@ struct Worker {
     subscribers: HashMap<StreamId, Box<Subscriber>>,
     /// Those whose sockets were full.
     blocked: HashSet<StreamId>,
+    /// When each bucket was last searched for closed ones.
+    searched_us: HashMap<Bucket, u64>,
 }
 
 impl Fanout {
@@ -76,6 +81,7 @@ impl Fanout {
             shared: shared.clone(),
             subscribers: HashMap::new(),
             blocked: HashSet::new(),
+            searched_us: HashMap::new(),
         };
         let is_stopping = stopping.clone();
         let thread = std::thread::Builder::new()
@@ -160,6 +166,7 @@ impl Worker {
                     }
                 };
                 self.subscribers.insert(id, subscriber);
+                self.searched_us.entry(bucket).or_insert(now_us);
             }
             Work::Published(bucket) => dispatcher.handle_page(bucket, pages, now_us),
             Work::Forget(bucket) => dispatcher.handle_void(bucket),
@@ -175,6 +182,11 @@ impl Worker {
                     .dispatcher()
                     .handle_writable(id, pages, uplink.now_us());
             }
+        }
+        let now_us = uplink.now_us();
+        let quiet = (self.searched_us.iter()).filter(|(_, at_us)| **at_us + QUIET_US <= now_us);
+        for bucket in Vec::from_iter(quiet.map(|(bucket, _)| *bucket)) {
+            self.drop_closed(bucket);
         }
         shared.review();
     }
@@ -221,6 +233,7 @@ impl Worker {
     /// A write notices a closed stream only after a page has gone out on it. When many phones
     /// reconnect together, a full uplink has no room for those pages.
     fn drop_closed(&mut self, bucket: Bucket) {
+        self.searched_us.insert(bucket, self.shared.uplink.now_us());
         let ids: Vec<_> = self.shared.uplink.dispatcher().streams(bucket).collect();
         let socket = |id| PollFd::new(&self.subscribers[id].socket, PollFlags::RDHUP);
         let mut sockets: Vec<_> = ids.iter().map(socket).collect();

@@ -241,6 +241,21 @@ fn on_a_thin_uplink_a_run_of_pages_holds_streams_up_only_briefly() {
 }
 
 #[test]
+fn a_feed_that_is_closed_while_its_shard_is_out_of_reach_gives_up_its_place() {
+    let fixture = with_pages(1);
+    fixture.pages.behind.store(true, SeqCst);
+    let mut client = ask(&fixture, "/v1/buckets/3/feed?from=1");
+    assert!(head(&mut client).contains(" 200 "));
+    client.read_exact(&mut [0; 17]).unwrap();
+    drop(client);
+    let is_freed = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        fixture.server.stats().connections == 0
+    };
+    assert!((0..200).any(is_freed));
+}
+
+#[test]
 fn no_page_is_spent_on_a_closed_stream_when_the_uplink_is_limited() {
     let limits = Limits {
         uplink_bits_per_s: Some(1_000_000_000),
