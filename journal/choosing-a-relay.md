@@ -22,7 +22,9 @@ made 10,000 handshakes a second. It read the newest pages of a backlog twice, an
 ## Wrong guesses
 
 - **That a relay which sends no backlog for 4 s is withholding it.** On a full link a phone's share is a page every 3 to 5 s, and none while the others' first pages go out. On separate machines, 16,000
-  phones that returned made 35,000 more dials in 15 s, and the backlog hardly moved. A feed now gets 30 to 60 s. A liar gains that long, once, and only for pages from the phone's absence.
+  phones that returned made 35,000 more dials in 15 s, and the backlog hardly moved. A feed now gets 30 to 60 s. A liar gains that long, once.
+- **That this patience covers only pages from the phone's absence.** A feed may start at any page, so a liar could tick through two new pages, start with the third and owe the two as backlog.
+  After a failover they came 53 s late. An honest feed that skips starts with the fifth newest page, which is 8 s old, so one that starts with a page under 6 s old is no longer waited for. They now come within 6 s.
 - **That a feed begins with a new page.** After a move it may begin with backlog. The phone took that for the newest page, and called the next one a lie. 2,800 schedules passed,
   because changing relay heals it. The schedules now fail a phone that accuses an honest relay.
 - **That a phone with a backlog should not drift.** A relay that returned then stayed at two thirds of its share, while the phones that most needed its room waited on full ones.
@@ -66,5 +68,6 @@ The patience for backlog by itself, in the city's simulation (`third-returns --b
 
 - **An alert whose text was saved while the phone was away waits for the backlog**, even if its record is new. A list's text goes out once, and its records follow for tens of seconds. The phone cannot
   ask for that page first without naming it.
+- A phone that returns with a backlog asks for only the newest page or two, so a liar can still add a few pages from after the return to the backlog that it withholds.
 - On a link below the rate of pages, the cursor stays at the first gap, and skipped pages wait for a better link. Before, every page came, ever later.
 - A stall of every shard at once makes four connections for each phone.

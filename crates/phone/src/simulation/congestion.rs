@@ -37,6 +37,9 @@ fn on_a_full_link_a_phone_lags_and_wastes_little() {
                 pages_read(&trial)
             );
             assert!(wasted < 0.1, "{percent}% after {away_ms} ms");
+            if percent >= 100 && away_ms == 0 {
+                assert_eq!(trial.state.next_page().unwrap().0, pages_read(&trial));
+            }
             assert!(
                 pages_read(&trial) >= (percent.min(100) * (400_000 - away_ms) / 200_000) * 9 / 10
             );

@@ -291,6 +291,23 @@ fn a_phone_leaves_a_relay_that_withholds_its_backlog_within_a_minute() {
 }
 
 #[test]
+fn a_relay_cannot_pass_new_pages_off_as_backlog() {
+    let world = city(60);
+    for seed in 0..20 {
+        let own = first_choice(&world, seed);
+        let pause = (Fault::Paused, 20_000 + 100 * seed..u64::MAX);
+        let mut control = trial_with(&world, seed, [own], pause);
+        run_to_the_end(&mut control, &world);
+        let second = control.link.dials[1].1;
+        let mut trial = trial_with(&world, seed, [second], (Fault::Leaps, 0..u64::MAX));
+        trial.spells.extend(control.spells);
+        run_to_the_end(&mut trial, &world);
+        let wait_ms = longest_wait_ms(&world, &trial);
+        assert!(wait_ms < 6000, "seed {seed}: {wait_ms} ms");
+    }
+}
+
+#[test]
 fn lag_that_builds_up_on_every_relay_makes_no_phone_dial() {
     let mut world = city(30);
     for (page, lag_ms) in world.pages[10..]

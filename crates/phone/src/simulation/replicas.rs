@@ -149,6 +149,8 @@ impl Replicas {
         let (now_ms, held, claimed) = (self.at_ms, self.held(relay), self.claimed(relay));
         let first = claimed.start.max(held.end.saturating_sub(RECENT_PAGES));
         let start = (held.end.saturating_sub(asked.newest).max(first)).max(asked.from.unwrap_or(0));
+        let leaps = self.fault(relay, now_ms) == Some(Fault::Leaps);
+        let start = start + 2 * u64::from(leaps);
         self.signal(
             relay,
             now_ms,
@@ -158,7 +160,7 @@ impl Replicas {
             },
         );
         self.push_pages(relay, start..held.end, 0);
-        if self.fault(relay, now_ms) != Some(Fault::WithholdsBacklog) {
+        if !leaps && self.fault(relay, now_ms) != Some(Fault::WithholdsBacklog) {
             let skipped = asked.from.unwrap_or(start)..start;
             let backlog = skipped.rev().chain(asked.back.clone().rev());
             for page in backlog
@@ -176,6 +178,9 @@ impl Replicas {
                 .clamp(last_ms, last_ms + tick_ms);
             let fault = self.fault(relay, at_ms);
             if self.arrival_ms(relay, next) <= at_ms {
+                if leaps && next < start {
+                    self.signal(relay, at_ms, Signal::Tick { next });
+                }
                 let skip = if next > start { CONTEXT_BYTES } else { 0 };
                 self.push_pages(relay, next.max(start)..next + 1, skip);
                 next += 1;

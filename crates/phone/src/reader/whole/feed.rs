@@ -153,6 +153,20 @@ impl Feed {
         Poll::Ready(Ok(fed))
     }
 
+    /// Call it before [`Self::note`]. A feed that skips pages starts with the oldest of the newest that it
+    /// was asked for. One that skips to a later page has made backlog of new pages, and is not waited for.
+    pub fn check_start(&mut self, reading: &Reading, header: &Header) {
+        let has_skipped =
+            self.highest.is_none() && self.asked.from.is_some_and(|from| from < header.number.0);
+        let least_age_ms =
+            self.asked.newest.saturating_sub(2) * u64::from(reading.settings().round_ms);
+        let now_ms = reading.timetable.federation_ms(reading.now_ms());
+        let age_ms = reading.schedule(header).age_ms(now_ms).max(0) as u64;
+        if has_skipped && age_ms < least_age_ms {
+            self.first = self.first.max(header.number.0);
+        }
+    }
+
     /// New pages must come in order, and the backlog in reverse. For a new page that follows another
     /// from the round before, returns the time between them.
     pub fn note(&mut self, page: &VerifiedPage, now_ms: u64) -> Result<Option<u64>, Trouble> {

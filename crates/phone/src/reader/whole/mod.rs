@@ -221,6 +221,7 @@ impl Whole<'_> {
         } else {
             began_ms
         };
+        feed.check_start(reading, &header);
         if let Some(waited_ms) = feed.note(&page, came_ms)? {
             (self.feeds.patience)
                 .saw_lag(waited_ms.saturating_sub(reading.settings().page_gap_ms()));
