@@ -140,8 +140,7 @@ fn a_shard_without_a_majority_keeps_its_pages_readable_and_recovers() {
 #[test]
 fn when_all_relays_restart_phones_are_soon_back() {
     let outcome = play(Case::AllRestart, &[], 160);
-    // Their handshakes take the processors 10 s, so the last few break promise 1: journal/city-simulation.md.
-    assert!(outcome.all().late < u64::from(SMALL.phones) / 100 && has_recovered(&outcome));
+    assert!(outcome.all().late == 0 && has_recovered(&outcome));
     assert!(outcome.handshakes() >= u64::from(SMALL.phones));
 }
 

@@ -106,6 +106,10 @@ impl Lines {
         }
     }
 
+    pub fn has_spare(&self, source: Source) -> bool {
+        self.spares.iter().any(|(to, ..)| *to == source)
+    }
+
     pub fn close_old_spares(&mut self) {
         (self.spares).retain(|(.., until_ms)| !self.clock.has_come(*until_ms));
     }

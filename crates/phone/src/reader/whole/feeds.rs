@@ -17,6 +17,7 @@ use crate::error::Trouble;
 use crate::line::Line;
 use crate::options::Reads;
 use crate::reader::lines::timed_out;
+use crate::reader::order::Listed;
 use crate::reader::visit::Reading;
 use crate::transport::Source;
 
@@ -47,6 +48,8 @@ pub(super) struct Feeds {
     failures: Backoff,
     /// Since the last new page.
     tour: Backoff,
+    /// Being asked again on a connection that was kept. That costs little, so it holds up no dial.
+    retried: Vec<Source>,
     woke_ms: u64,
     drift_ms: u64,
     /// The feed is to be replaced, though it works.
@@ -63,6 +66,7 @@ impl Feeds {
             patience: Patience::default(),
             failures: FAILURES,
             tour: TOUR,
+            retried: Vec::new(),
             woke_ms: reading.now_ms(),
             drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
             must_move: false,
@@ -104,7 +108,9 @@ impl Feeds {
         if feed.next.is_none() && says_full(feed.line(), &trouble) && self.is_one_alive(reading) {
             self.tour.note_try(reading);
         }
-        self.failures.note_try(reading);
+        if !self.is_retry(&feed) {
+            self.failures.note_try(reading);
+        }
         leave(reading, feed, trouble);
     }
 
@@ -201,8 +207,9 @@ impl Feeds {
             let feed = self.open.remove(index);
             self.fail(reading, feed, timed_out());
         }
+        self.retry_if_due(reading, held);
         let is_hope = |feed: &&Feed| !must_tour || feed.next.is_none() || feed.is_new(reading);
-        let hopes = self.open.iter().filter(is_hope);
+        let hopes = (self.open.iter().filter(is_hope)).filter(|feed| !self.is_retry(feed));
         let silent_ms = hopes
             .map(|feed| self.silent_ms(feed, reading))
             .max()
@@ -218,6 +225,25 @@ impl Feeds {
         } else if self.must_move && self.has_stuck_successor(reading) {
             self.dial_next(reading, held, true);
         }
+    }
+
+    /// A relay that has just started refuses until it has caught up. When all have, handshakes are
+    /// scarce, so a phone without a feed goes back to the one that it has already made.
+    fn retry_if_due(&mut self, reading: &mut Reading, held: &Held) {
+        let is_open = |source| self.open.iter().any(|feed| feed.source == source);
+        self.retried.retain(|source| is_open(*source));
+        let is_kept = |it: Listed| reading.lines.has_spare(it.source) && !is_open(it.source);
+        if self.answered().next().is_none()
+            && let Some((source, at_ms)) = reading.order.best(reading.now_ms(), is_kept)
+            && reading.clock.has_come(at_ms)
+        {
+            self.retried.push(source);
+            self.dial(reading, held, (source, None));
+        }
+    }
+
+    fn is_retry(&self, feed: &Feed) -> bool {
+        feed.next.is_none() && self.retried.contains(&feed.source)
     }
 
     fn has_stuck_successor(&self, reading: &Reading) -> bool {
@@ -259,7 +285,7 @@ impl Feeds {
             None if is_successor => self.must_move = dials > 0,
             None => {
                 let oldest_dial = self.open.iter().position(|feed| feed.next.is_none());
-                let index = oldest_dial.filter(|_| dials == MAX_DIALS).unwrap_or(0);
+                let index = oldest_dial.filter(|_| dials >= MAX_DIALS).unwrap_or(0);
                 // With one source there is no other to try, so it keeps all the time that it may need.
                 if self.open[index].next.is_some() || dials > 1 {
                     let feed = self.open.remove(index);
