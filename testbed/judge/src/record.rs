@@ -34,11 +34,9 @@ pub struct Record {
     pub replicas: Vec<Vec<usize>>,
     /// The versions of the directory with ε above 0, under which the pace moves.
     pub budgeted: BTreeSet<u32>,
-    /// Whether the relays were told their uplinks, and so may publish fewer columns.
-    pub shaped: bool,
     pub sends: Vec<Send>,
     pub shown: Vec<Shown>,
-    /// Pages that the replicas served while the run went on.
+    /// Pages that replicas and followers served while the run went on.
     pub served: Vec<Page>,
     /// Where the replicas said that their logs ended, while the run went on.
     pub heads: Vec<Head>,

@@ -21,9 +21,6 @@ pub struct Facts {
     pub live_phones: Option<usize>,
     pub phone_sleep_ms: u64,
     pub alarms: Vec<String>,
-    /// Whether relays had more phones than their uplinks carry, and so lowered the pace.
-    #[serde(skip)]
-    pub shaped: bool,
 }
 
 #[derive(Deserialize)]
@@ -76,7 +73,6 @@ pub fn judge(workload: &Workload, result: &Path, facts: Facts) -> Result<Run> {
     let mut record = Record {
         replicas: facts.replicas.unwrap_or_else(|| replicas(&logs)),
         budgeted: versions.filter(|_| facts.epsilon > 0.0).collect(),
-        shaped: facts.shaped,
         phone_sleep_ms: facts.phone_sleep_ms,
         alarms: Some(facts.alarms),
         outages: outages(workload),

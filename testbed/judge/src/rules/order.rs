@@ -1,6 +1,6 @@
-//! Promise 2: one order for each bucket, on every replica and for all time.
+//! Promise 2: one order for each bucket, on every relay and for all time.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::{Finding, Rule};
 use crate::record::{Node, OutageKind, Page, Record};
@@ -52,6 +52,7 @@ pub fn judge(record: &Record) -> Vec<Finding> {
         detected,
         calm,
         caught_up(record),
+        followed(record),
     ];
     if !record.logs.is_empty() {
         findings.extend(whole_logs(record));
@@ -94,6 +95,36 @@ fn caught_up(record: &Record) -> Finding {
     finding
 }
 
+/// Any relay serves any bucket. What a follower serves is held to the rules for every page.
+fn followed(record: &Record) -> Finding {
+    let mut finding = Finding::new(Rule::Followed);
+    let mut ends: BTreeMap<usize, HashMap<usize, usize>> = BTreeMap::new();
+    for page in &record.served {
+        let end = ends.entry(page.bucket).or_default().entry(page.relay);
+        let end = end.or_default();
+        *end = (*end).max(page.number as usize + 1);
+    }
+    let out = out_at_the_end(record);
+    let mut relays: BTreeSet<usize> = record.replicas.iter().flatten().copied().collect();
+    relays.retain(|&relay| !out.contains(&Node::Relay(relay)));
+    for (bucket, ends) in ends {
+        let newest = ends.values().copied().max().unwrap_or(0);
+        let follows = |relay: &&usize| !record.replicas[bucket].contains(relay);
+        for relay in relays.iter().filter(follows) {
+            let end = ends.get(relay).copied().unwrap_or(0);
+            finding.case(end + PULL_SKEW_PAGES >= newest, || {
+                format!("relay {relay} served bucket {bucket} up to page {end} of {newest}")
+            });
+        }
+    }
+    finding
+}
+
+fn out_at_the_end(record: &Record) -> Vec<Node> {
+    let lasting = (record.outages.iter()).filter(|outage| outage.to_ms == u64::MAX);
+    lasting.flat_map(|outage| outage.nodes.clone()).collect()
+}
+
 fn whole_logs(record: &Record) -> [Finding; 3] {
     let mut logs: BTreeMap<(usize, usize), Vec<&Page>> = BTreeMap::new();
     for page in &record.logs {
@@ -125,11 +156,7 @@ fn whole_logs(record: &Record) -> [Finding; 3] {
         });
     }
     let mut whole = Finding::new(Rule::Whole);
-    let lasting = record
-        .outages
-        .iter()
-        .filter(|outage| outage.to_ms == u64::MAX);
-    let out: Vec<Node> = lasting.flat_map(|outage| outage.nodes.clone()).collect();
+    let out = out_at_the_end(record);
     for (bucket, replicas) in record.replicas.iter().enumerate() {
         for &relay in replicas
             .iter()

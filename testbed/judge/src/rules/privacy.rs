@@ -43,17 +43,17 @@ pub fn judge(record: &Record) -> Vec<Finding> {
     findings
 }
 
-/// A new directory may set another pace. A budget or a full uplink moves it, for all of a shard's
-/// buckets at once.
+/// A new directory may set another pace. A budget moves it, for all of a shard's buckets at once.
+/// A full uplink never does.
 fn page_sizes(record: &Record) -> Finding {
-    let scope = match record.shaped || !record.budgeted.is_empty() {
+    let scope = match !record.budgeted.is_empty() {
         true => "in each shard and round if the pace moves",
         false => "whatever the load",
     };
     let mut finding = Finding::new(Rule::PageSizes).noting(scope);
     let mut sizes = BTreeMap::new();
     for page in &record.logs {
-        let moves = record.shaped || record.budgeted.contains(&page.directory);
+        let moves = record.budgeted.contains(&page.directory);
         let peers = moves.then(|| (&record.replicas[page.bucket], page.round));
         let size = *sizes.entry((page.directory, peers)).or_insert(page.bytes);
         finding.case(page.bytes == size, || {

@@ -118,6 +118,30 @@ fn loss_doubling_and_lateness_break_the_first_promise() {
 }
 
 #[test]
+fn a_follower_must_serve_the_replicas_newest_pages() {
+    let serving = |number: usize, sha256| {
+        broken(|record| {
+            let page = |relay, bucket, like: usize| Page {
+                relay,
+                bucket,
+                ..record.logs[like].clone()
+            };
+            let followed = Page {
+                sha256,
+                ..page(5, 0, number)
+            };
+            let other_log = page(5, 1, 0);
+            record.replicas.push(vec![5]);
+            record.served.push(followed);
+            record.logs.push(other_log);
+        })
+    };
+    assert_eq!(serving(19, [19; 32]), []);
+    assert_eq!(serving(19, [0; 32]), [Promise::Order]);
+    assert_eq!(serving(1, [1; 32]), [Promise::Order]);
+}
+
+#[test]
 fn a_dozing_phone_has_one_sleep_longer() {
     let shown_at = |at_ms| broken(|r| (r.phone_sleep_ms, r.shown[0].at_ms) = (60_000, Some(at_ms)));
     assert_eq!(

@@ -45,7 +45,7 @@ pub struct Args {
     /// How each page's columns are chosen.
     #[arg(long, default_value = "committee", value_parser = ["committee", "rota"])]
     selection: String,
-    /// Tell the relays this uplink, and with --lossy hold them to it. With --replay: they were told one, so pages may be shorter.
+    /// Tell the relays this uplink, and with --lossy hold them to it.
     #[arg(long, value_name = "MBIT_PER_S")]
     uplink_mbit: Option<f64>,
     /// An earlier build with the same round and formats. Meshes start on it, and each restart upgrades a process.
@@ -63,10 +63,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let report = match args.replay.as_deref() {
         Some([workload, result]) => {
-            let facts = Facts {
-                shaped: args.uplink_mbit.is_some(),
-                ..Facts::read(result)?
-            };
+            let facts = Facts::read(result)?;
             let runs = vec![replay::judge(&Workload::read(workload)?, result, facts)?];
             Report { runs }
         }

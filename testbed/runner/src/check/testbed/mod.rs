@@ -114,7 +114,6 @@ impl Testbed {
         let history = History::new(Directories::new(directory.clone())?);
         let record = Record {
             replicas: history.published(1).context("no directory")?.replicas,
-            shaped: options.uplink_mbit.is_some(),
             budgeted: (options.epsilon > 0.0).then_some(1).into_iter().collect(),
             ..Record::default()
         };

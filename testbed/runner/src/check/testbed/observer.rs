@@ -1,4 +1,4 @@
-//! Asks the replicas for their pages as any client may, and checks each with the checker's own code.
+//! Asks the relays for their pages as any client may, and checks each with the checker's own code.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lantern_protocol::PublicKey;
 use reqwest::blocking::Client;
+use serde::Deserialize;
 
 use super::History;
 use crate::http::client;
@@ -16,11 +17,15 @@ use lantern_judge::page::Page;
 use lantern_judge::record::{self, Head, Record, Sha256};
 
 const POLL: Duration = Duration::from_millis(150);
+/// Followers are read in one poll of this many, which keeps the load on a thin uplink low.
+const FOLLOWER_POLLS: usize = 8;
 
 /// One relay's public interface.
 pub struct Replica {
     pub relay: usize,
     pub buckets: Vec<usize>,
+    /// The other buckets, of which it serves only the newest pages.
+    followed: Vec<usize>,
     url: String,
     key: PublicKey,
     client: Client,
@@ -32,6 +37,16 @@ pub struct Replica {
 pub struct Position {
     next: u64,
     head: Sha256,
+    /// The page before `next` was not read. The judge compares the next one's head with the replicas'.
+    midway: bool,
+}
+
+/// What a relay says of its log of one bucket.
+#[derive(Deserialize)]
+struct Extent {
+    first: u64,
+    next: u64,
+    current: bool,
 }
 
 impl Replica {
@@ -39,9 +54,11 @@ impl Replica {
         let entry = history.relay_on(relay);
         let published = history.published(1).context("no directory")?;
         let holds = |&bucket: &usize| published.replicas[bucket].contains(&relay);
+        let (buckets, followed) = (0..published.replicas.len()).partition(holds);
         Ok(Self {
             relay,
-            buckets: (0..published.replicas.len()).filter(holds).collect(),
+            buckets,
+            followed,
             url: format!("https://{}/v1/buckets", entry.public_address),
             key: entry.card.signing,
             client: client(Some(entry.card.signing))?,
@@ -51,20 +68,31 @@ impl Replica {
 
     /// The number of the bucket's next page, if the replica vouches for it.
     pub fn head(&self, bucket: usize) -> Result<u64> {
-        let (next, current) = self.end(bucket)?;
+        let Extent { next, current, .. } = self.extent(bucket)?;
         ensure!(current, "the replica says that it is not current");
         Ok(next)
     }
 
-    /// The number of the bucket's next page here, and whether the replica says that it is current.
-    fn end(&self, bucket: usize) -> Result<(u64, bool)> {
+    fn extent(&self, bucket: usize) -> Result<Extent> {
         let response = self
             .client
             .get(format!("{}/{bucket}/head", self.url))
             .send()?;
-        let head: serde_json::Value = response.error_for_status()?.json()?;
-        let next = head["next"].as_u64().context("a head has no `next`")?;
-        Ok((next, head["current"] == true))
+        Ok(response.error_for_status()?.json()?)
+    }
+
+    /// Reads a follower's pages on from `position`, or from the oldest that it still has.
+    fn pull_followed(
+        &self,
+        bucket: usize,
+        position: &mut Position,
+        pages: &mut Vec<record::Page>,
+    ) -> Result<()> {
+        let Extent { first, next, .. } = self.extent(bucket)?;
+        if position.next < first {
+            (position.next, position.midway) = (first, true);
+        }
+        self.pull(bucket, position, next, |page, _| pages.push(page))
     }
 
     /// Reads on from `position` to page `end`, and hands over each page with its bytes.
@@ -86,7 +114,7 @@ impl Replica {
                 let head = published.as_ref().map(|p| page.head(p)).unwrap_or_default();
                 let certified = published.is_some_and(|p| page.is_certified(&p, &head));
                 let asked_for = (page.bucket, page.number) == (bucket, position.next);
-                let chained = asked_for && page.previous == position.head;
+                let chained = asked_for && (position.midway || page.previous == position.head);
                 let seen = record::Page {
                     relay: self.relay,
                     bucket,
@@ -101,6 +129,7 @@ impl Replica {
                 *position = Position {
                     next: position.next + 1,
                     head,
+                    midway: false,
                 };
                 if rest.is_empty() {
                     break;
@@ -111,7 +140,7 @@ impl Replica {
     }
 }
 
-/// Follows every replica of every bucket while a run goes on.
+/// Reads every bucket from every relay while a run goes on.
 pub struct Observer {
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<(Vec<Head>, Vec<record::Page>)>>,
@@ -150,13 +179,13 @@ fn follow(mut replica: Replica, stop: &AtomicBool) -> (Vec<Head>, Vec<record::Pa
     let (mut heads, mut pages) = (Vec::new(), Vec::new());
     let mut positions: HashMap<usize, Position> = HashMap::new();
     let mut rereads: HashMap<usize, Position> = HashMap::new();
-    while !stop.load(Relaxed) {
+    for poll in (0..).take_while(|_| !stop.load(Relaxed)) {
         if replica.history.relay_on(replica.relay).card.signing != replica.key {
             replica = Replica::new(&replica.history, replica.relay).unwrap_or(replica);
         }
         for &bucket in &replica.buckets {
             let asked_ms = crate::time::now_ms();
-            let Ok((next, current)) = replica.end(bucket) else {
+            let Ok(Extent { next, current, .. }) = replica.extent(bucket) else {
                 rereads.insert(bucket, Position::default());
                 continue;
             };
@@ -176,6 +205,13 @@ fn follow(mut replica: Replica, stop: &AtomicBool) -> (Vec<Head>, Vec<record::Pa
                     rereads.remove(&bucket);
                 }
             }
+        }
+        // One failure ends the pass, so that a relay that hangs costs one timeout.
+        if poll % FOLLOWER_POLLS == 0 {
+            let _ = replica.followed.iter().try_for_each(|&bucket| {
+                let position = positions.entry(bucket).or_default();
+                replica.pull_followed(bucket, position, &mut pages)
+            });
         }
         thread::sleep(POLL);
     }

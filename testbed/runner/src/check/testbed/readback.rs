@@ -54,7 +54,7 @@ impl Testbed {
         let mut longest: Vec<Vec<Vec<u8>>> = vec![Vec::new(); self.record.replicas.len()];
         let mut census = Census::default();
         // A relay on a thin uplink asks a greedy reader to come back.
-        let timeout = if self.record.shaped {
+        let timeout = if self.options.uplink_mbit.is_some() {
             TIMEOUT
         } else {
             LAST_PULL

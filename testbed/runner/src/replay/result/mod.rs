@@ -109,7 +109,6 @@ impl<'a> Evidence<'a> {
             live_phones: Some(members.filter(|member| member.live).count()),
             alarms: (self.received.iter().flat_map(|part| part.alarms.clone())).collect(),
             phone_sleep_ms: self.stage.shared.sleep().as_millis() as u64,
-            shaped: false,
         }
     }
 
