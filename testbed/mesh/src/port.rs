@@ -4,7 +4,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 /// Below the ports that the kernel gives to whoever asks for any, so no UDP socket lands on ours.
 const PORTS: Range<u16> = 10_000..32_000;
@@ -29,7 +29,8 @@ impl ReservedPort {
         let everywhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
         socket.bind(&everywhere.into())?;
-        UdpSocket::bind(everywhere)?;
+        // A program that another thread is starting holds this probe for a moment after we drop it.
+        SockRef::from(&UdpSocket::bind(everywhere)?).set_reuse_address(true)?;
         socket.set_reuse_address(true)?;
         Ok(Self {
             address: (Ipv4Addr::LOCALHOST, port).into(),
@@ -51,5 +52,20 @@ mod tests {
         assert!(TcpStream::connect(port.address).is_err());
         let _listener = TcpListener::bind(port.address).unwrap();
         assert!(TcpStream::connect(port.address).is_ok());
+    }
+
+    #[test]
+    fn a_reserved_port_takes_datagrams_at_once_while_other_threads_start_programs() {
+        let starter = std::thread::spawn(|| {
+            for _ in 0..200 {
+                std::process::Command::new("true").status().unwrap();
+            }
+        });
+        while !starter.is_finished() {
+            let port = ReservedPort::new().unwrap();
+            let socket = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+            socket.set_reuse_address(true).unwrap();
+            socket.bind(&port.address.into()).unwrap();
+        }
     }
 }
