@@ -1,7 +1,7 @@
 //! Measuring what phones ask of the link to stay level, so that no one client can inflate it.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::load::Load;
 use crate::queue::Network;
@@ -11,6 +11,8 @@ use crate::uplink::Uplink;
 /// take more while there is room. Either way, it takes six networks to fill the spare sixth of a link.
 const NETWORK_AT_MOST: f64 = 1.0 / 32.0;
 const OTHERS: usize = 5;
+/// A greedy network asks for over this many times what it counts for. Large ones differ a little by chance.
+const GREEDY_TIMES: u64 = 2;
 /// Rates are averaged over about this time: two rounds, since the mesh's traffic comes in lumps.
 const MEMORY_S: f64 = 4.0;
 
@@ -18,12 +20,15 @@ const MEMORY_S: f64 = 4.0;
 pub(crate) struct Demand {
     networks: HashMap<Network, Asked>,
     mesh: Rate,
+    /// What one network counted for at most, when last measured.
+    most_bytes_per_s: u64,
 }
 
 #[derive(Default)]
 struct Asked {
     streams: u32,
     pulls: Rate,
+    bytes_per_s: u64,
     /// Of anything in the newest class, since the last measurement.
     longest_wait_us: Option<u64>,
 }
@@ -68,18 +73,19 @@ impl Demand {
         self.networks.retain(|_, network| {
             let streams = f64::from(network.streams) * stream_bytes_per_s;
             let bytes_per_s = (streams + network.pulls.update(elapsed_s)) as u64;
+            network.bytes_per_s = bytes_per_s;
             asked.push((Reverse(bytes_per_s), network.longest_wait_us.take()));
             bytes_per_s > 0
         });
         let shared = (asked.len() > OTHERS).then(|| asked.select_nth_unstable(OTHERS).1.0.0);
         let most = (most as u64).max(shared.unwrap_or(0));
+        self.most_bytes_per_s = most;
         let asked = (asked.into_iter()).map(|(Reverse(bytes_per_s), wait)| (bytes_per_s, wait));
         let bytes_per_s = asked.clone().map(|(asked, _)| asked.min(most)).sum();
         // One that asks for more than it counts for may be waiting only behind itself.
         let waits = (asked.filter(|(asked, _)| *asked <= most))
             .filter_map(|(asked, wait)| Some((wait?, asked + 1)))
             .collect();
-        let kbit = |bytes_per_s: u64| (bytes_per_s / 125).try_into().unwrap_or(u32::MAX);
         Load {
             uplink_kbit: uplink.kbit.map(|link| link.try_into().unwrap_or(u32::MAX)),
             mesh_kbit: kbit(self.mesh.update(elapsed_s) as u64),
@@ -87,4 +93,26 @@ impl Demand {
             lag_ms: (crate::load::quantile(waits, 0.5).unwrap_or(0) / 1000) as u32,
         }
     }
+
+    /// The networks that ask for far more than they count for, if the link cannot carry all that is asked.
+    /// While it can, they may be a carrier's phones, whose new pages matter more than anyone's backlog.
+    pub fn greedy(&self, load: Load) -> HashSet<Network> {
+        let phones_kbit = kbit(self.networks.values().map(|it| it.bytes_per_s).sum());
+        if (Load {
+            phones_kbit,
+            ..load
+        })
+        .fill()
+            <= 1.0
+        {
+            return HashSet::new();
+        }
+        let most = self.most_bytes_per_s.saturating_mul(GREEDY_TIMES);
+        let greedy = self.networks.iter().filter(|(_, it)| it.bytes_per_s > most);
+        greedy.map(|(network, _)| *network).collect()
+    }
+}
+
+fn kbit(bytes_per_s: u64) -> u32 {
+    (bytes_per_s / 125).try_into().unwrap_or(u32::MAX)
 }

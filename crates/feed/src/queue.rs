@@ -8,7 +8,7 @@
 //! coming. So the newest class's virtual time also moves with the clock, and networks that take no more
 //! than a phone does are served in order of arrival.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use lantern_protocol::feed::{MAX_NEWEST, RECENT_PAGES};
 
@@ -30,7 +30,11 @@ pub enum Class {
 
 /// The virtual time that a byte of each class takes. When all are waiting, handshakes get a fifth of the
 /// link. Backlog keeps a little, so that no number of streams can stop it.
-const BYTE_COSTS: [u64; 4] = [3, 12, 124, 372];
+const BYTE_COSTS: [u64; 6] = [3, 12, 124, 372, 124, 3720];
+/// Where the newest pages of [`Queue::greedy`] networks wait, level with others' backlog, and where
+/// their own backlog does.
+const GREEDY_NEWEST: usize = 4;
+const GREEDY_BACKLOG: usize = 5;
 
 /// A handshake takes about 32 times a page's processor time for each byte. At this cost, they get a
 /// sixteenth of a processor that is short.
@@ -48,6 +52,8 @@ pub(crate) struct Queue<T> {
     pub handshakes_out: usize,
     /// Whether the processor, and not the link, keeps pages waiting.
     pub is_processor_short: bool,
+    /// Networks that would take all the room that the newest class leaves.
+    pub greedy: HashSet<Network>,
 }
 
 struct Flows<T> {
@@ -86,13 +92,18 @@ impl<T> Default for Queue<T> {
             arrivals: 0,
             handshakes_out: 0,
             is_processor_short: false,
+            greedy: HashSet::new(),
         }
     }
 }
 
 impl<T> Queue<T> {
     pub fn push(&mut self, class: Class, network: Network, bytes: usize, item: T) {
-        let flows = &mut self.classes[class as usize];
+        let flows = &mut self.classes[match (class, self.greedy.contains(&network)) {
+            (Class::Newest, true) => GREEDY_NEWEST,
+            (Class::Recent | Class::Old, true) => GREEDY_BACKLOG,
+            _ => class as usize,
+        }];
         if flows.waiting.is_empty() {
             flows.class_start = flows.class_start.max(self.now);
         }

@@ -458,6 +458,7 @@ impl<W: Waiter> Dispatcher<W> {
 
     fn measure(&mut self, pages: &impl Pages, elapsed_s: f64) {
         self.load = (self.demand).measure(&self.uplink, self.stream_bytes_per_s, elapsed_s);
+        self.queue.greedy = self.demand.greedy(self.load);
         let sent = self.counts.wire_bytes
             - std::mem::replace(&mut self.measured_bytes, self.counts.wire_bytes);
         let is_link_full =

@@ -270,6 +270,38 @@ fn an_idle_link_saves_up_no_burst() {
     assert_eq!((last_us.unwrap() - 60 * SECOND) / 100_000, 16);
 }
 
+/// The longest wait of the first large network's phones, and the pages of backlog that a hundred
+/// others get in 20 rounds, on a link for 300.
+fn beside_large_networks(sizes: &[u32]) -> (Option<u64>, u64) {
+    let mut relay = Relay::new(300);
+    let networks = (100..)
+        .zip(sizes)
+        .flat_map(|(it, size)| (0..*size).map(move |_| it));
+    let phones = Vec::from_iter(networks.map(|it| relay.feed(it, 200, 1, 0..0)));
+    (0..100).for_each(|it| _ = relay.feed(it, 100, 1, 0..0));
+    relay.run_rounds(20);
+    let pages = relay.dispatcher.counts().backlog_bytes / relay.page_bytes() as u64;
+    (relay.longest_wait_us(&phones[..sizes[0] as usize]), pages)
+}
+
+#[test]
+fn a_network_that_overfills_the_link_leaves_half_of_the_spare_room_to_backlog() {
+    let (alone, beside) = (
+        beside_large_networks(&[0]).1,
+        beside_large_networks(&[600]).1,
+    );
+    assert!(100 * beside > 40 * alone, "{beside} of {alone}");
+}
+
+#[test]
+fn large_networks_stay_ahead_of_backlog_if_they_fit_or_are_six() {
+    for sizes in [&[200][..], &[70, 70, 60]] {
+        assert!(beside_large_networks(sizes).0.unwrap() < 3 * SECOND);
+    }
+    // These overfill the link, so backlog has only its thirty-second of 360 pages a round.
+    assert!(beside_large_networks(&[60, 55, 50, 50, 45, 40]).1 < 20 * 360 / 28);
+}
+
 #[test]
 fn too_many_phones_lower_what_is_carried_and_some_are_asked_to_move_but_still_served() {
     let mut relay = Relay::new(100);
