@@ -185,8 +185,7 @@ fn phones_leave_relays_that_are_short_of_processor_time() {
 fn a_federation_that_is_short_of_processor_time_slows_down_and_does_not_stop() {
     let outcome = play(Case::Starved, &[], 160);
     let pages = outcome.all().online;
-    // Under a page in a thousand breaks promise 1 here: journal/city-simulation.md.
-    assert!(outcome.rounds.skipped > 0 && 1000 * outcome.all().late < pages.count());
+    assert!(outcome.rounds.skipped > 0 && outcome.all().late == 0);
     assert!(pages.percentile_ms(99) < 7000);
     assert!(play(Case::Starved, &[Part::Skipping], 130).all().late > 10_000);
 }

@@ -100,6 +100,12 @@ impl Feed {
         }
     }
 
+    /// How many pages before `top` it would send again. One that is to bring a backlog counts none.
+    pub fn repeats(&self, top: u64) -> u64 {
+        let from = self.asked.from.filter(|_| self.asked.back.is_empty());
+        from.map_or(0, |from| top.saturating_sub(from))
+    }
+
     /// Whether it has yet to have the time to show its pages.
     pub fn is_new(&self, reading: &Reading) -> bool {
         self.highest.is_none() && !reading.clock.has_come(self.started_ms + NEW_FEED_MS)

@@ -119,8 +119,11 @@ impl Feeds {
         let next = feed.next.unwrap_or(0);
         (self.patience)
             .saw_handshake(reading.now_ms() - feed.opened_ms.max(feed.line().excused_ms));
+        // The old feed went on during a slow handshake, and is now nearer the newest page than this one.
+        let is_outrun =
+            feed.repeats(top) > next.saturating_sub(top).max(1) && self.is_one_alive(reading);
         // It may be about to get the newest page.
-        if feed.is_successor && next.saturating_add(1) < top {
+        if feed.is_successor && (next.saturating_add(1) < top || is_outrun) {
             self.fail(reading, feed, Trouble::Stale);
             return None;
         } else if feed.is_successor {
