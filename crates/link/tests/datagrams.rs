@@ -131,6 +131,18 @@ async fn the_end_of_an_idle_link_is_noticed_with_its_cause() {
 }
 
 #[tokio::test]
+async fn a_peer_with_nothing_to_say_is_alive_and_one_that_hangs_is_not() {
+    let (relay, _unread) = Relay::start(false);
+    let (mut near, mut far) = relay.link().await;
+    tokio::select! {
+        _ = near.receiver.receive::<()>() => panic!("it answers knocks"),
+        _ = timeout(Duration::from_secs(6), far.receiver.receive::<()>()) => {}
+    }
+    let cause = near.receiver.receive::<()>().await.unwrap_err();
+    assert_eq!(cause.to_string(), "the peer has stopped answering");
+}
+
+#[tokio::test]
 async fn a_link_that_ends_is_dialled_again() {
     let ((relay, _), dialler, never) = (Relay::start(true), dialler(), Notify::new());
     let (heard, mut numbers) = mpsc::unbounded_channel();

@@ -234,7 +234,7 @@ fn no_count_or_length_in_a_trailer_makes_a_reader_panic() {
 }
 
 #[test]
-pub(super) fn false_bundles_before_and_after_push_out_no_true_one_and_are_dropped_later() {
+fn false_bundles_before_and_after_push_out_no_true_one_and_are_dropped_later() {
     let (mut world, sent, bundle, head) = drafted(8);
     world.members.truncate(2);
     let flood = false_bundles(&world, &bundle.column, 2 * MAX_PENDING + 1);

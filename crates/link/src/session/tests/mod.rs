@@ -18,7 +18,7 @@ fn lengths(path: &Path) -> Vec<usize> {
 
 #[test]
 fn every_message_arrives_once_and_in_its_order_whatever_the_path_does() {
-    for seed in 0..40 {
+    for seed in 0..60 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let traffic = [Traffic::Agent, Traffic::Relay][seed as usize % 2];
         let mut path = Path::new(seed, traffic, wide_area(0.0));
@@ -41,8 +41,8 @@ fn every_message_arrives_once_and_in_its_order_whatever_the_path_does() {
             path.run_ms(rng.random_range(0..200));
             path.ends[1].reading |= step % 15 == 0;
         }
-        (path.conditions, path.ends[1].reading) = (wide_area(0.0), true);
-        path.run_ms(300_000);
+        (path.conditions.loss, path.ends[1].reading) = (0.01, true);
+        path.run_ms(60_000);
         let mut got: [Vec<Vec<u8>>; 3] = Default::default();
         for (_, message) in std::mem::take(&mut path.ends[1].delivered) {
             got[usize::from(message[0])].push(message);
@@ -51,6 +51,8 @@ fn every_message_arrives_once_and_in_its_order_whatever_the_path_does() {
         got[0].sort();
         assert!(got == sent, "seed {seed}");
         assert_eq!(path.ends[0].session.stats().queued_bytes, 0, "seed {seed}");
+        path.conditions = wide_area(0.0);
+        path.run_ms(300_000);
         assert_eq!(path.over_udp(), [true; 2], "seed {seed}");
     }
 }
@@ -90,7 +92,7 @@ fn a_lost_tail_costs_little_more_than_a_round_trip() {
     (0..20).for_each(|_| _ = path.time_ms(200));
     path.lose(&[0]);
     let took_ms = path.time_ms(200);
-    assert!(took_ms <= 30 + 80, "{took_ms}");
+    assert!(took_ms <= 30 + 75, "{took_ms}");
 }
 
 #[test]
@@ -102,6 +104,10 @@ fn parity_spares_relays_the_round_trip() {
             assert_eq!(path.time_ms(length), 30, "{length} {lost}");
         }
     }
+    // One packet of each of three blocks. Pacing adds a millisecond.
+    let mut path = Path::new(0, Traffic::Relay, wide_area(0.0));
+    path.lose(&[8, 16, 24]);
+    assert_eq!(path.time_ms(25_000), 31);
 }
 
 #[test]
@@ -118,7 +124,7 @@ fn the_window_outlasts_idleness_and_random_loss() {
     let mut path = Path::new(0, Traffic::Relay, wide_area(0.01));
     let mut times: Vec<u128> = (0..100).map(|_| path.time_ms(180_000)).collect();
     times.sort();
-    assert!(times[79] < 70 && times[98] < 200, "{times:?}");
+    assert!(times[84] < 60 && times[98] < 120, "{times:?}");
 }
 
 #[test]
@@ -157,11 +163,13 @@ fn a_reader_that_stalls_holds_a_bounded_number_of_bytes_at_each_end() {
     let mut path = Path::new(0, Traffic::Agent, wide_area(0.0));
     path.ends[1].reading = false;
     let mut taken = 0;
-    for _ in 0..200 {
-        (0..5).for_each(|_| taken += usize::from(path.push(Order::Any, vec![0; 10_000])));
+    for _ in 0..1000 {
+        taken += usize::from(path.push(Order::Any, vec![0; 10_000]));
         path.run_ms(20);
     }
+    // The sender's queue, quinn's receive window and the reader's queue hold 1 MiB each.
     assert!(taken * 10_000 <= (3 << 20) + 20_000, "{taken}");
+    assert!(path.over_udp()[0]);
     assert!((path.ends[0].session).push(path.now, Room::Backlog, Order::Any, Bytes::new()));
     path.ends[1].reading = true;
     path.run_ms(10_000);
