@@ -47,7 +47,11 @@ pub struct LaneLimit {
 impl LaneLimit {
     /// The most lanes to offer in `round`, of the `listed`.
     pub fn lanes(&mut self, round: Round, listed: u16) -> u16 {
-        if std::mem::replace(&mut self.window, round.0 / WINDOW_ROUNDS) < self.window {
+        // Shards' rounds overlap, so the last window's offers are no news. Earlier ones mean that a
+        // clock has been set back.
+        let window = round.0 / WINDOW_ROUNDS;
+        if window > self.window || window + 1 < self.window {
+            self.window = window;
             self.judge(listed);
         } else if self.is_trying && (self.is_troubled() || self.queued > self.queue_bound) {
             self.end_try(listed);
@@ -202,6 +206,27 @@ mod tests {
             }
             assert_eq!(run(limit, 200..300, |_| 0).last(), Some(&8));
         }
+    }
+
+    #[test]
+    fn shards_whose_rounds_overlap_are_judged_over_whole_windows() {
+        let limit = &mut LaneLimit::default();
+        for (round, shard) in (1..40).flat_map(|round| (0..48).map(move |shard| (round, shard))) {
+            // The second and fourth offers are still those of the round before.
+            let round = Round(round - u64::from([1, 3].contains(&shard)));
+            assert_eq!(limit.lanes(round, 8), 8);
+            limit.handle_offer(Shard(shard), round, (0..4).map(RelayId));
+            if shard == 0 {
+                (0..4).for_each(|it| limit.handle_late(RelayId(it), Shard(shard), round));
+            }
+        }
+    }
+
+    #[test]
+    fn windows_go_on_after_a_clock_is_set_back() {
+        let limit = &mut LaneLimit::default();
+        run(limit, 1000..1016, |_| 4);
+        assert_eq!(run(limit, 0..100, |_| 0).last(), Some(&8));
     }
 
     #[test]
