@@ -37,6 +37,8 @@ use scripts::FAULTS;
 
 /// The faults are dealt out to this many meshes.
 const FAULT_MESHES: usize = 4;
+/// These look for leaks of milliseconds, which the other scenarios' load would hide. They run last.
+const TIMED: [&str; 2] = ["privacy", "control-leaky"];
 
 type Play = dyn Fn(&Options, &Path) -> Result<Record> + Send;
 
@@ -214,7 +216,16 @@ pub fn check(options: &Options, only: &[String], folder: &Path) -> Result<Report
     for wanted in only {
         chosen.extend(select(options, wanted)?);
     }
-    let (queue, runs) = (Mutex::new(chosen.into_iter()), Mutex::new(Vec::new()));
+    let is_timed = |scenario: &Scenario| TIMED.contains(&scenario.name.as_str());
+    let (timed, others) = chosen.into_iter().partition(is_timed);
+    let mut runs = play_all(options, others, folder);
+    runs.extend(play_all(options, timed, folder));
+    runs.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(Report { runs })
+}
+
+fn play_all(options: &Options, scenarios: Vec<Scenario>, folder: &Path) -> Vec<Run> {
+    let (queue, runs) = (Mutex::new(scenarios.into_iter()), Mutex::new(Vec::new()));
     let next = || queue.lock().next();
     thread::scope(|scope| {
         for _ in 0..options.jobs {
@@ -226,9 +237,7 @@ pub fn check(options: &Options, only: &[String], folder: &Path) -> Result<Report
             });
         }
     });
-    let mut runs = runs.into_inner();
-    runs.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(Report { runs })
+    runs.into_inner()
 }
 
 fn play(options: &Options, scenario: Scenario, folder: &Path) -> Run {
