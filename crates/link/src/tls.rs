@@ -199,3 +199,36 @@ impl ClientCertVerifier for Pin {
 
     handshake_signatures!();
 }
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConnection, Connection, ServerConnection};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_gives_no_session_ticket_even_to_a_client_that_takes_them() {
+        let relay = Identity::generate(&mut rand::rng());
+        let mut willing = Arc::unwrap_or_clone(anonymous_client(relay.card().signing));
+        willing.resumption = Resumption::default();
+        let client = ClientConnection::new(willing.into(), server_name()).unwrap();
+        let server = ServerConnection::new(Credentials::new(&relay).public_server()).unwrap();
+        let mut ends: [Connection; 2] = [client.into(), server.into()];
+        while ends.iter().any(|end| end.wants_write()) {
+            let mut flight = Vec::new();
+            ends[0].write_tls(&mut flight).unwrap();
+            let mut unread = &flight[..];
+            while !unread.is_empty() {
+                ends[1].read_tls(&mut unread).unwrap();
+                ends[1].process_new_packets().unwrap();
+            }
+            ends.swap(0, 1);
+        }
+        for end in ends {
+            assert!(!end.is_handshaking());
+            if let Connection::Client(client) = end {
+                assert_eq!(client.tls13_tickets_received(), 0);
+            }
+        }
+    }
+}
