@@ -78,15 +78,29 @@ One thread for all of an agent's links would save wake-ups, and was left: an ack
 
 In IP bytes a one-packet message costs 68 more than its length, as before, and its acknowledgement 57 against 73.
 
-## What is left: 1 Mbit/s with 3% loss
+## 1 Mbit/s with 3% loss
 
-`LOSS_PERCENT=3 SECONDS_TO_RUN=85 benches/thin-link.sh` on 32 idle cores, with two lanes of 224-byte columns. Every organizer saved all 41 alerts, and the target of 6 s is missed.
+`LOSS_PERCENT=3 benches/thin-link.sh`, with two lanes, development builds and a crowded machine. Every organizer in every run saved all 41 alerts. The target is 6 s for
+the slowest that she sends once she is back, and each figure below is one organizer's. The third to sixth rows shared a run, and each other row is a run of its own.
 
-| Trouble | The slowest alert sent once she is back, for each organizer |
-| --- | --- |
-| None | 7.8, 8.2, 11.5 s; the medians were 3.2 to 3.3 s |
-| An outage of 30 s | 6.7, 11.3, 14.1 s |
-| Asleep for 30 s | 4.8 s |
+| | No trouble | An outage of 30 s | Asleep for 30 s |
+| --- | --- | --- | --- |
+| Offers of 1.25 Mbit/s | 7.8, 8.2, 11.5 | 6.7, 11.3, 14.1 | 4.8 |
+| Offers of 0.9 Mbit/s | 4.6, 4.6 | 4.6, 7.9 | 7.2 |
+| Whole windows | 4.5 | 9.1, 13.2, 13.4 | 5.5 |
+| Whole windows, and handshakes 150 ms apart | 4.3 | 5.5, 6.5, 10.6 | 7.8 |
+| Whole windows, and halving at one late offer in 32 while receipts are late | 4.0 | 3.6, 3.7, 7.0 | 6.4 |
+| All three | 3.7 | 3.9, 4.4, 4.7 | 4.1 |
+| **All three, at one in 8** | 3.4, 3.4, 3.6 | Eight, from 2.8 to 4.1 | 3.1, 3.1, 3.9, 4.5 |
 
-One lane takes about 0.8 Mbit/s up and two take 1.3. Her uplink was full, and dropping up to 180 packets a second, for 10 to 30 s at a time. So we suspect that a try of the second lane
-lasts too long, where without random loss it ended at once ([thin-links.md](thin-links.md)). The old protocol was not run with this loss, so QUIC may be the cause. Neither was an outage of an hour, which `PAUSE_S` allows.
+We suspected that a try of the second lane lasted too long. A trace of each window showed three other causes.
+
+- **Windows were not whole.** Shards' rounds overlap, and an offer of the round before set the window back. It was then judged up to five more times, on 2 to 13 offers.
+  So a try could pass on three offers, and two late ones could halve the lanes of any agent. That halving by chance had hidden the next fault, which is why mending this alone made things worse.
+- **A full link did not count as thin.** With headers and repeats, two lanes just fill 1 Mbit/s. A third of her offers were late, but half of the complaints came in the next window and were not counted, so the share stayed under a quarter.
+  They count now, and an eighth is enough, but only while receipts are late too. One relay cannot feign that. One in 8 was chosen over one in 32 so that a busy city loses lanes less readily.
+- **Handshakes 20 ms apart took the whole link**, just as she came back to it.
+
+A rule that counted QUIC's lost packets never fired. On the full link most links reported none, probably because they had moved to TCP.
+
+Not run: an outage of an hour, a thin link with delay, and the whole city under the new rule.

@@ -11,6 +11,9 @@ use lantern_protocol::{RelayId, Round, Shard};
 const WINDOW_ROUNDS: u64 = 4;
 /// The link is too thin if more than one offer in this many is late.
 const LATE_SHARE: usize = 4;
+/// Or one in this many, while receipts are late too. A link that is only just too thin is full all
+/// the time, and yet most offers get through.
+const CROWDED_LATE_SHARE: usize = 8;
 /// An offer that sat in a queue is called late only when it arrives, so it is kept for this many windows.
 const KEPT_WINDOWS: u64 = 4;
 /// A try ends once the links hold this share of a round's offers more than before it. Relays complain
@@ -42,6 +45,8 @@ pub struct LaneLimit {
     is_trying: bool,
     /// The offers of a try that failed are still queued, and make later ones late.
     is_draining: bool,
+    /// The last window halved the lanes, so what is overdue from it has been answered.
+    was_thin: bool,
 }
 
 impl LaneLimit {
@@ -104,7 +109,7 @@ impl LaneLimit {
         self.queued = self.queued.max((all - most) / offer_bytes.max(1));
     }
 
-    /// Many replicas' receipts are late together. That takes no lanes, but none come back meanwhile.
+    /// Many replicas' receipts are late together. That alone takes no lanes, but none come back meanwhile.
     pub fn handle_crowded(&mut self) {
         self.was_crowded = true;
     }
@@ -122,7 +127,10 @@ impl LaneLimit {
     }
 
     fn judge(&mut self, listed: u16) {
-        let is_thin = self.late * LATE_SHARE > self.made;
+        let overdue = if self.was_thin { 0 } else { self.overdue };
+        let is_full = self.was_crowded && (self.late + overdue) * CROWDED_LATE_SHARE > self.made;
+        let is_thin = is_full || self.late * LATE_SHARE > self.made;
+        self.was_thin = is_thin;
         // A want of complaints means nothing if no offer went, or no complaint could come.
         let is_calm = self.made > 0 && !self.was_crowded && !self.is_troubled();
         let each_round = self.made / WINDOW_ROUNDS as usize;
@@ -219,6 +227,24 @@ mod tests {
             if shard == 0 {
                 (0..4).for_each(|it| limit.handle_late(RelayId(it), Shard(shard), round));
             }
+        }
+    }
+
+    #[test]
+    fn complaints_that_come_a_window_late_halve_the_lanes_once_if_receipts_are_late_too() {
+        for (is_crowded, fewest) in [(false, 8), (true, 4)] {
+            let (limit, mut lanes) = (&mut LaneLimit::default(), Vec::new());
+            for round in 0..40 {
+                lanes.extend(run(limit, round..round + 1, |_| 0));
+                let earlier = round.checked_sub(WINDOW_ROUNDS);
+                if let Some(earlier) = earlier.filter(|it| lanes[*it as usize] > 4) {
+                    (0..4).for_each(|it| limit.handle_late(RelayId(it), Shard(0), Round(earlier)));
+                }
+                if is_crowded {
+                    limit.handle_crowded();
+                }
+            }
+            assert_eq!(lanes.iter().min(), Some(&fewest));
         }
     }
 

@@ -20,8 +20,9 @@ const BURST_BYTES: usize = 2 << 20;
 const REST: Duration = Duration::from_millis(20);
 /// What a link may begin of bulk while another waits.
 const TURN_BYTES: usize = 256 << 10;
-/// QUIC's handshakes are about 2.5 KB each way, and 48 at once would overflow a thin link's queue.
-const HANDSHAKE_GAP: Duration = Duration::from_millis(20);
+/// QUIC's handshakes are about 2.5 KB each way, so this holds them to about 0.13 Mbit/s. An agent that
+/// is back from an outage makes 48, while TCP carries her offers on the same thin link.
+const HANDSHAKE_GAP: Duration = Duration::from_millis(150);
 
 /// Each has its own allowance, so a replica's catching up leaves a committee's messages theirs.
 #[derive(Clone, Copy)]
