@@ -92,6 +92,7 @@ the slowest that she sends once she is back, and each figure below is one organi
 | Whole windows, and halving at one late offer in 32 while receipts are late | 4.0 | 3.6, 3.7, 7.0 | 6.4 |
 | All three | 3.7 | 3.9, 4.4, 4.7 | 4.1 |
 | **All three, at one in 8** | 3.4, 3.4, 3.6 | Eight, from 2.8 to 4.1 | 3.1, 3.1, 3.9, 4.5 |
+| The same again | 3.5, 3.9 | 3.6, 3.9, 4.4, 4.4 | 3.2, 4.6 |
 
 We suspected that a try of the second lane lasted too long. A trace of each window showed three other causes.
 
@@ -102,5 +103,7 @@ We suspected that a try of the second lane lasted too long. A trace of each wind
 - **Handshakes 20 ms apart took the whole link**, just as she came back to it.
 
 A rule that counted QUIC's lost packets never fired. On the full link most links reported none, probably because they had moved to TCP.
+
+With six lanes the slowest took 3.3 and 4.4 s on 1 Mbit/s, and 3.0 and **10.0 s** on 2 Mbit/s, with the outage and without. That last was not traced.
 
 Not run: an outage of an hour, a thin link with delay, and the whole city under the new rule.
