@@ -76,6 +76,25 @@ That is what asking them would say, at 249 bytes a tick. A phone relies on it un
 The simulation has the phones' half of the loop. Its rounds do not slow down under their load. For stalls that words do not cover, a relay with seven eighths of its connections taken closes those that
 only ask for heads, and a phone whose feed works leaves such a replica alone for 20 to 60 s. A relay that lies can hide a page from its phones for that long, if the replicas are full too.
 
+## Restarts, short processors and greedy clients
+
+Traces of the late phones gave each cause. The results above are from before these cures. Late pages are for four seeds of 12 relays and 2,400 phones, and then one of 48 and 24,000.
+
+| Case | Cause | Cure | Late before | After |
+| --- | --- | --- | --- | --- |
+| All down for 5 s | Handshakes are scarce for 15 s. A phone that had made one was refused by a relay still catching up, put that relay last, and queued for another | A phone without a feed asks again on the kept connection | 2 to 7; 59 | 0; **3** |
+| Every processor short | A request is written at the dial. After a handshake of 6 s, the new feed began with three pages that the old one had brought meanwhile, at up to 3 s each | The phone keeps a feed that has outrun its successor | 0 to 26; 17 | 0; 0 |
+
+We had suspected back-off, followers without older pages, and first pages going as backlog. The traces showed none of them.
+A retry counts as no failure and holds up no dial, or one relay that always refuses could keep a phone from all others.
+
+Asking no replica for its head until a feed has answered cured nothing alone (2 to 6 late). With the retry it left 1 late at 48 relays, and cut a relay's most connections from 3,553 to 1,560.
+We left it out, because a phone that every follower refuses would find the replicas only by touring. Closing all other dials at the first answer gained nothing.
+
+A greedy network's new pages now share the spare room equally with others' backlog. In the dispatcher's test, beside 600 feeds from one network on a link for 300, a hundred phones get
+2,245 pages of backlog in 20 rounds and not 171. Alone they get 5,063. We did not demote every network that is over its counted share: a carrier with a fifth of the link would then get too little for its new pages
+whenever others had backlog. So it applies only while the link cannot carry all that is asked, and to networks at twice what they count for, since five of six large ones are always a little over.
+
 ## What each part gains
 
 `--without PART` undoes a part in the simulation's shell, which only approximates a design that never had it. Hedging was undone by waiting 3 s, and not 1 and 0.7, in a patched reader.
@@ -115,7 +134,8 @@ Nor did we find why the last row is worse than simulated. One crowded thread mad
 
 ## Not solved
 
-- **A greedy client takes the spare room from backlog**, since its feeds are in the newest class. With `--greedy 300 --reads mixed`, over 500 phones were still behind 100 s after the surge. A carrier's shared
-  address looks the same, and its phones' new pages matter more than others' backlog.
-- After a restart of all relays a phone makes 3.6 handshakes, and the last few phones break promise 1. So do a few while every processor is short.
+- **A greedy client that asks for just the spare room still takes it from backlog.** A carrier's shared address looks the same, and its phones' new pages matter more than others' backlog.
+  With `--greedy 300 --reads mixed`, over 500 phones were still behind 100 s after the surge. That was not run again after the cure above, and greedy pulls were not measured beside backlog.
+- After a restart of all relays a phone makes 3.2 handshakes, and at 48 relays 3 pages of 1.7 million are late. The retry is unproved on real processes: the one run with it, on a crowded machine,
+  began before everyone was ready and was stopped unfinished four minutes later, for a cause not found.
 - Phones that poll get no words.
