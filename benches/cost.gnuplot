@@ -1,17 +1,29 @@
-# Draws the choices of docs/performance.md, beside those of journal/figures-of-0.2.0.md.
+# Draws the choices of docs/performance.md, beside those of releases 0.3.0 and 0.2.0.
 #
 #     gnuplot benches/cost.gnuplot > docs/images/cost.png
 $lists << END
-201 51 "Default"
-38 54 "Light"
-75 145 "400 Mbit/s"
-11 185 "400 Mbit/s, dozing"
-19 57 "ε = 1"
+201 45 "Default"
+47 47 "Light"
+78 123 "400 Mbit/s"
+17.6 52 "ε = 1"
 END
 $groups << END
-201 25 "Default"
-38 28 "Light"
-75 73 "400 Mbit/s"
+201 23 "Default"
+47 24 "Light"
+78 72 "400 Mbit/s"
+14 191 "400 Mbit/s, dozing"
+END
+$last_lists << END
+201 51
+38 54
+75 145
+11 185
+19 57
+END
+$last_groups << END
+201 25
+38 28
+75 73
 END
 $old << END
 238 65 "Default"
@@ -29,4 +41,6 @@ set xlabel "A phone's data on a quiet day, MB"
 set ylabel "Citywide p99, seconds"
 plot $lists using 1:2:3 with labels left offset 1,0 point pt 7 lc "#1d4e73" title "Lists", \
      $groups using 1:2:3 with labels left offset 1,0 point pt 5 lc "#c77700" title "Standing groups", \
-     $old using 1:2:3 with labels left offset 1,0 tc "#777777" point pt 6 lc "#777777" title "Release 0.2.0"
+     $last_lists with points pt 6 lc "#1d4e73" title "Release 0.3.0, lists", \
+     $last_groups with points pt 4 lc "#c77700" title "Release 0.3.0, standing groups", \
+     $old using 1:2:3 with labels left offset 1,0 tc "#777777" point pt 8 lc "#777777" title "Release 0.2.0"

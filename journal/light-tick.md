@@ -24,6 +24,28 @@ Still late:
 - **Four fetches.** A bundle and a match by chance, which comes once in 200 ticks for each enrolment, take up to 10.3 s, and about 12 s if a replica also fails.
 - The simulation gives a handshake no round trips. At 60 ms they add about 0.45 s to a change of replica, so the very worst order takes about 10.1 s.
 
+## Measured
+
+Slices on 8 quiet cores, with two of the 8 relays silent for 35 s, by the rows `light-silent` and `light-silent-groups` with `DEAD=2`. Every answer was right.
+
+| Load | Live phones | Their p99 | Late, of those sent one alert | The longest from saved to shown, for those |
+| --- | --- | --- | --- | --- |
+| Standing groups | 1,000 | 27.4 s | None | At most 6.5 s |
+| Lists, three runs | 2,000 | 51.4, 50.3, 51.8 s | 4, 1 and 1 of about 1,885 | 12.2, 10.2, 11.0 s |
+| Lists, format 2 | 2,000 | 58.8 s | 0 of 1,883 | 8.4 s |
+
+So **with format 3 the promise is missed for one in a thousand**. Those waits fit four fetches, but the record does not say what each phone fetched. Members with 7 to 13 alerts waited up to 16 s.
+A tick of 1.9 s would hold four fetches and a failure, for 51 MB. A voucher that always shared its text's column would do it for nothing.
+
+| Cost | `fed show` | Replayed |
+| --- | --- | --- |
+| Light reads, 10 minutes, MB a day | 46.6 | 46.3 |
+| Dozing at `--fit-mbit 400`, 24 minutes | 14.1 | 13.9 |
+| Whole reads at ε = 1, with 256 buckets and 1,700 notifications in 24 minutes | 17.6 | 17.1 |
+| A relay's pages on disk in those three, GB a day | 2.15; 0.901; 3.08 | 2.15; 0.895; 3.03 |
+
+No formula changed for dozing or a budget. The [earlier gaps](fitting-the-pace.md) came with runs of 5 to 12 minutes, and closed in longer ones.
+
 ## Where the bytes go
 
 By the formula that `fed show` uses, at the default pace:
