@@ -128,6 +128,17 @@ pub const FAULTS: &[Fault] = &[
     fault("kill-agents", |aim| {
         down(aim.in_commit(), aim.agents.clone(), 1_000)
     }),
+    fault("pause-agents", |aim| {
+        paused(aim.in_commit(), aim.agents.clone())
+    }),
+    fault("cut-agents", |aim| {
+        let agents = Side {
+            clients: true,
+            ..side(aim.agents.clone())
+        };
+        cut(aim.in_commit(), agents)
+    }),
+    fault("late-receipts", late_receipts),
     fault("phones-in-mid-page", phones_in_mid_page),
     fault("phones-away", |aim| paused(0, aim.phones.clone())),
     fault("rolling-restart", rolling_restart),
@@ -225,6 +236,23 @@ fn flapping(aim: &mut Aim) -> Script {
         at_ms += aim.rng.random_range(200..2_000);
         script.push((at_ms, Heal(side)));
         at_ms += aim.rng.random_range(100..1_000);
+    }
+    script
+}
+
+/// Agents hear nothing for a round or two at a time, so they plan and offer with receipts outstanding.
+fn late_receipts(aim: &mut Aim) -> Script {
+    let deaf = Side {
+        outward: false,
+        clients: true,
+        ..side(aim.agents.clone())
+    };
+    let (mut script, mut at_ms) = (Vec::new(), aim.in_commit());
+    while at_ms < HOLD_MS {
+        script.push((at_ms, Cut(deaf.clone())));
+        at_ms += aim.rng.random_range(aim.round_ms / 2..2 * aim.round_ms);
+        script.push((at_ms, Heal(deaf.clone())));
+        at_ms += aim.rng.random_range(aim.round_ms / 4..aim.round_ms);
     }
     script
 }
