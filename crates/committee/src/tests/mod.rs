@@ -41,13 +41,17 @@ fn rng(seed: u64) -> StdRng {
 
 impl Committee {
     fn new(lanes: &[u16], buckets: u16, columns: u16) -> Self {
+        let usual = Settings::sized_for(7, 1000);
         let settings = Settings {
             buckets,
             shards: 1,
             pace: columns,
             column_bytes: WIDTH as u16,
-            digest_bytes: 14,
-            ..Settings::sized_for(7, 1000)
+            digest_bytes: lantern_protocol::sizing::digest_bytes_of(
+                usual.record_format,
+                WIDTH as u16,
+            ),
+            ..usual
         };
         let addresses = Vec::from_iter((0..7).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
         let keys = founding::local(settings, &addresses, lanes, &mut rng(0)).unwrap();
