@@ -27,7 +27,7 @@ fn a_mesh_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caught()
     assert!(passed, "{report}");
     assert_eq!(report.matches(": HELD").count(), 6, "{report}");
     for rule in [
-        "a page is the same on every replica",
+        "a page is the same on every relay",
         "what is shown was sent",
     ] {
         assert!(
