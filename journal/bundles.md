@@ -160,3 +160,27 @@ In use each key also waits its secret time, so 99% are out after about 20 minute
 
 A phone kept two keys for each audience and 32 in all, and dropped the oldest. With 20 groups that had each been renewed, that was the live key for everyone. It now drops a key that a newer one of its audience outdates, before any
 other. A member of more than 32 audiences of one organizer still loses the oldest, and sees those alerts by her own record.
+
+## A bundle that was saved and never shown
+
+In a replay on 48 relays with overloaded agents, 12 of 1,200,600 notifications were reported saved and never shown. They were the first 12 of a list's 30 in one bucket: one bundle.
+
+**The cause.** A reader spends a bundle on the first voucher that she verifies, and then waits for the head that it links to. The packer counted only the vouchers that receipts reported. But a draft that is taken back can
+be published all the same: the links may take it from the handoff while its table is being refilled, its receipt may be skipped, or a relay that saw it may publish it. So:
+
+1. A voucher goes in a follower that links to a head.
+2. That head is lost, or only a freshly salted copy of it is published. The follower is taken back, and yet is published.
+3. The voucher is signed again, in or under a new head, and is saved. The packer reports the bundle, while its members wait for the first head.
+
+A member's own record is safe from this, since each one that she opens waits by itself. The replay's pages were not kept, so we did not see these steps in them, nor which way the follower got out. Played to a packer, they show 18 of 30, as it did.
+
+**How we found it.** We suspected the count of vouchers, which is sound: each is in one draft at a time. The older property test never published a draft that it called missed. The one in
+crates/notification/src/tests/fates.rs does, and gives each copy of each column its own fate. With one receipt in twenty lost, it first failed after some hundreds of seeds. With more lost, and stray copies published late, it fails at the eleventh.
+
+| Fix | |
+| --- | --- |
+| **A bundle depends on every head that a voucher of it was ever signed with.** If that head is given up, or there are two, its members go in a new bundle | Chosen. It holds whatever is published, and for every reader that follows the docs. It costs a column for each such bundle, only after a head is given up |
+| Readers keep a bundle until its text is whole, and follow every voucher | Saves that column, but changes what every reader stores and what a light reader fetches |
+| Empty the handoff before taking a draft back | Closes one of the three ways, and loses offers while tables are signed |
+
+**The rule:** whatever has been signed may be published. A miss says only that nothing may count on it.

@@ -20,8 +20,11 @@ struct Progress {
     is_signed: bool,
     /// Each freshly salted copy has a voucher of its own, and any of them may be the one published.
     copies: usize,
-    /// Where each voucher is saved, and the head that its segment links to.
-    vouchers: Vec<(SavedAt, Option<Name>)>,
+    /// Where each voucher is saved.
+    vouchers: Vec<SavedAt>,
+    /// Each head that a voucher has been signed with a link to. A reader follows only the first voucher
+    /// that she finds, and that may be from a draft that was taken back.
+    heads: Vec<Name>,
     published: Option<(Vec<Recipient>, SavedAt)>,
 }
 
@@ -55,12 +58,16 @@ impl Bundles {
         (self.open.entry(bundle)).and_modify(|it| it.published = Some((records, at)));
     }
 
-    pub fn handle_voucher(&mut self, bundle: u64, at: SavedAt, head: Option<Name>) {
-        (self.open.entry(bundle)).and_modify(|it| it.vouchers.push((at, head)));
+    pub fn handle_voucher(&mut self, bundle: u64, at: SavedAt) {
+        (self.open.entry(bundle)).and_modify(|it| it.vouchers.push(at));
     }
 
-    pub fn handle_signed(&mut self, bundle: u64) {
-        self.open.entry(bundle).and_modify(|it| it.is_signed = true);
+    pub fn handle_signed(&mut self, bundle: u64, head: Option<&Name>) {
+        if let Some(it) = self.open.get_mut(&bundle) {
+            it.is_signed = true;
+            let new = head.filter(|head| !it.heads.contains(head));
+            it.heads.extend(new.cloned());
+        }
     }
 
     /// The tokens of the members whose vouchers have been signed.
@@ -79,22 +86,21 @@ impl Bundles {
             _,
             Progress {
                 vouchers,
+                mut heads,
                 published,
                 ..
             },
         )| {
             let (records, at) = published?;
-            let head = vouchers.iter().find_map(|(_, head)| head.clone());
+            let head = heads.pop();
             let near = at.page.saturating_sub(LOOKBACK_PAGES)..=at.page + VOUCHER_PAGES;
-            let is_found = |(voucher, its_head): &(SavedAt, Option<Name>)| {
-                near.contains(&voucher.page)
-                    && voucher.day <= at.day.patience()
-                    && (its_head.is_none() || *its_head == head)
+            let is_found = |voucher: &SavedAt| {
+                near.contains(&voucher.page) && voucher.day <= at.day.patience()
             };
-            if !vouchers.iter().all(is_found) {
+            if !heads.is_empty() || !vouchers.iter().all(is_found) {
                 return Some(Err(records));
             }
-            let pages = vouchers.iter().map(|(voucher, _)| voucher.page);
+            let pages = vouchers.iter().map(|voucher| voucher.page);
             Some(Ok(Textless {
                 records,
                 day: at.day,

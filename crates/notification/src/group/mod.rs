@@ -237,9 +237,9 @@ impl Group {
         let count = Some(free.records(shape).min(queued)).filter(|count| *count > 0)?;
         *room = free.after(shape, count);
         let records = self.queues.take(queues, count);
-        (records.iter().filter_map(Recipient::bundle))
-            .for_each(|it| self.bundles.handle_signed(it));
         let head = self.head.as_ref().map(|head| head.name.clone());
+        (records.iter().filter_map(Recipient::bundle))
+            .for_each(|it| self.bundles.handle_signed(it, head.as_ref()));
         Some(match is_head {
             true => Load::Head {
                 records,
@@ -470,7 +470,7 @@ impl Group {
 
     fn signed_saved(&mut self, mut records: Vec<Recipient>, head: Option<Name>, at: SavedAt) {
         for bundle in records.iter().filter_map(Recipient::bundle) {
-            self.bundles.handle_voucher(bundle, at, head.clone());
+            self.bundles.handle_voucher(bundle, at);
         }
         records.retain(|it| it.bundle().is_none());
         self.textless
