@@ -1,4 +1,4 @@
-# shellcheck shell=bash
+#!/usr/bin/env bash
 # Hosts in network namespaces, plugged into bridges in the one called "hub". On exit their processes
 # are killed, and they and the caller's $scratch are removed.
 

@@ -61,7 +61,9 @@ class Model:
             chance = 1 / 256
             for context in reversed(self.before(text, at)):
                 if seen := own.get(context) or self.base.get(context):
-                    chance = (max(seen[byte] - 7 / 8, 0) + 7 / 8 * len(seen) * chance) / seen.total()
+                    chance = (
+                        max(seen[byte] - 7 / 8, 0) + 7 / 8 * len(seen) * chance
+                    ) / seen.total()
             total -= math.log2(chance * 255 / 256 + 2**-16) / 8
             self.learn(own, text, at, 2)
         return total
