@@ -10,7 +10,7 @@ clean_up() {
         ip netns pids "$space" | xargs -r kill -KILL
         ip netns delete "$space"
     done
-    rm -rf "$scratch"
+    rm -rf "${scratch:?}"
 }
 trap clean_up EXIT
 
