@@ -40,7 +40,9 @@ The smaller runs have 1,500.
 | Before and after that mend | Starved agents, on purpose | Lists | | | 24 of 200,099 lost before, and none after. Two more runs after it reached their time limit and gave no verdict |
 | With bundles mended | 12; 48,000; 1,500 | Whole, light and dozing readers mixed | No verdict | | 100 phones on one machine were still behind when the relays stopped |
 
-## On one machine we got slower
+## On one machine we got slower with loss
+
+With no loss, three alternating runs took 44.5 to 44.9 s against 50.9, for 1.66 times the processor time.
 
 The whole city with `--lossy` on one 32-core machine, alternating with 0.3.0, just before bundles were mended:
 
@@ -49,8 +51,8 @@ The whole city with `--lossy` on one 32-core machine, alternating with 0.3.0, ju
 | 0.3.0 | 52.2, 51.8, 52.3 | None | None |
 | Ours | 110.1, 101.0, 102.6 | 21 to 24% | 60, 48, 72 |
 
-We took 2.2 times the processor time. On a slice, QUIC alone had cost the agents 17% and a relay 29% ([quic.md](quic.md)), and we had not run the whole city on one machine since. The machine fills, offers are late, and rounds are lost.
-We did not find how much of the rest is the links and how much the larger committee's work. It is the first thing to profile.
+We took 2.2 times the processor time. On a slice, QUIC alone had cost the agents 17% and a relay 29% ([quic.md](quic.md)), and we had not run the whole city on one machine since. We averaged 24 of the 32 cores against 19, and the simulated network delivered 36% of packets over 10 ms late against 5 to 8%. We infer that the machine fills, so that offers are late and rounds are lost, but did not prove it.
+Nor did we find how much of the rest is the links and how much the larger committee's work. It is the first thing to profile.
 
 ## A loss that only overload showed
 
