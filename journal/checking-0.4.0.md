@@ -98,7 +98,7 @@ Its reads of replicas were as stale: page 116 to 118 of logs that ended at 132 t
 | A budget, five silent | 600,300 | Held. The slowest took 8.4 s |
 | One sender; 12 relays; uneven uplinks | 600,100; 150,100; 150,100 | Held |
 | 24 relays | 150,100 | Nothing lost or late. **49,625 pending** at the end, 49,503 of them from one machine of agents that had 11 to 17% idle even before the surge |
-| The three surges again, with 590,984 phones' records | 1,800,900 | One machine of phones was lost, so the judge calls 29,916 missing and 20 logs empty. They are its four buckets; in the other 252 nothing was lost. **94,312 late**, all on phones that had been away. On the others, none of 1,178,691 took over 4.8 s |
+| The three surges again, with 590,984 phones' records | 1,800,900 | One machine of phones was lost, so the judge calls 29,916 missing and 20 logs empty. The missing belong to 9,910 members with no alert on record at all, which fits that machine's 10,016 phones, and it read those logs. Every other member got all of hers. **94,312 late**, all on phones that had been away. On the others, none of 1,178,691 took over 4.8 s |
 
 Of the 96,330, 92,904 were saved while the phone was away, and came up to 83 s after its return. The other 3,426 were saved after it. For 3,283 of those the alert had begun to appear in the bucket during the absence.
 For the last 143 it began within 5 s of the return. Their texts may have been in earlier pages, or their phones may have queued for a handshake; the record cannot say. In the last run 4,947 that were saved after the return were late, and 241 of those began after it. So promise 1, as first written, does not hold for a crowd that returns.
