@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Real phones poll one relay of the demo through a stock nginx, with its cache off and then on.
+# Real phones poll one relay of the demo through a plain nginx, with its cache off and then on.
 #
 #     benches/cache.sh LANTERN [PHONES]
 #

@@ -2,7 +2,7 @@
 # The CPU and memory that serving takes as a relay's phones grow. Needs 20,000 open files.
 #
 # First each phone gets a 6,000-byte page every 2 s. Then 17,000 phones get pages faster, to make up
-# the page rate of a full share (41,667 phones) and of a double one.
+# the page rate of a full load (41,667 phones) and of a double one.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

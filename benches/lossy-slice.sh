@@ -13,7 +13,7 @@ trap 'rm -r "$workload"' EXIT
 
 "$lantern" workload citywide --members 250000 --probes 25 --out "$workload"
 "$testbed" lossy -- "$lantern" replay "$workload" --out "$result" --relays 6 --shards 6 --buckets 32 \
-    --peak 75000 --phones 200 --bystanders 1000 --duration 60 --patience 10 "$@"
+    --peak 75000 --phones 200 --bystanders 1000 --duration 60 --idle-timeout 10 "$@"
 python3 - "$result/summary.json" <<'PYTHON'
 import json, sys
 

@@ -1,6 +1,6 @@
 //! One noisy sum between two relays and two agents, in which chosen messages are altered.
 //!
-//! Random bytes never name the right turn or pass a range proof, so most edits are masks over an
+//! Random bytes never name the right attempt or pass a range proof, so most edits are masks over an
 //! honest message. Invitations, shares, checks, parts and sums all pass through them.
 #![no_main]
 

@@ -19,7 +19,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 /// No version comes after this one, so only a pong answers.
 const PING: Call = Call::Ping {
     release: lantern_protocol::Release(0, 4, 0),
@@ -121,7 +121,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             peer.send(kind, Bytes::copy_from_slice(frame)).await;
             peer.ping().await;
         };
-        let answered = RUNTIME.block_on(async { timeout(PATIENCE, exchange).await });
+        let answered = RUNTIME.block_on(async { timeout(TIMEOUT, exchange).await });
         answered.expect("the relay must answer a ping");
     }
 });

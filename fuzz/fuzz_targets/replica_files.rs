@@ -18,7 +18,7 @@ fn frame(body: &[u8]) -> Vec<u8> {
     [&length, checks.as_flattened(), body].concat()
 }
 
-/// Page 0's slot follows the header, and points just past itself.
+/// Page 0's pointer follows the header, and points just past itself.
 fn segment(record: &[u8]) -> Vec<u8> {
     let header = b"LNTPGS\x01\xfe\0\0\0\0\0\0\0\0";
     let fields = [record.len() as u32, crc32fast::hash(record)].map(u32::to_le_bytes);

@@ -116,14 +116,14 @@ def unprime(coded: bytes, primer: bytes, words: bytes, contexts: Contexts, bits:
     def predict(text: bytes) -> list[int]:
         if text:
             learn(text, len(text) - 1, 2)
-        shares, left = [0] * 256, TOTAL - 256
+        frequencies, left = [0] * 256, TOTAL - 256
         for seen in filter(None, (counts[context] for context in contexts(text))):
             unit = (left << 16 - bits) // seen.total()
             for byte, count in seen.items():
                 taken = unit * ((count - 1 << bits) + 1) >> 16
-                shares[byte] += taken
+                frequencies[byte] += taken
                 left -= taken
-        return [share + 1 + left // 256 for share in shares]
+        return [frequency + 1 + left // 256 for frequency in frequencies]
 
     return unmodel(coded, predict)
 
@@ -132,18 +132,18 @@ def unflatten(coded: bytes) -> bytes:
     classes = Fields(coded).number(1)
     matches = (CLASSES.match(bytes([byte])) for byte in range(256))
     present = [classes >> ((match.lastindex or 0) - 1) & 1 if match else 0 for match in matches]
-    shares = [each * ((TOTAL - 1) // max(sum(present), 1)) for each in present]
-    return unmodel(coded[1:], lambda _: shares)
+    frequencies = [each * ((TOTAL - 1) // max(sum(present), 1)) for each in present]
+    return unmodel(coded[1:], lambda _: frequencies)
 
 
-def unmodel(coded: bytes, shares: Callable[[bytes], list[int]]) -> bytes:
+def unmodel(coded: bytes, frequencies: Callable[[bytes], list[int]]) -> bytes:
     state, text, fields = 0, b"", Fields(coded)
     while len(text) <= MAX_TEXT:
         while state < 1 << 24 and fields.rest:
             state = state << 8 | fields.number(1)
         if state == TOTAL:
             return text
-        starts = list(accumulate(shares(text), initial=0))
+        starts = list(accumulate(frequencies(text), initial=0))
         byte = bisect_right(starts, state % TOTAL) - 1
         if state < TOTAL or byte > 255:
             break

@@ -17,7 +17,7 @@ use lantern_agent::http::{Client, ClientError};
 use lantern_agent::{
     Accepted, Agent, AlertStatus, Audience, Draft, Enrolment, Lock, Options, Person, Status,
 };
-use lantern_mesh::{Mesh, Plan, Usage};
+use lantern_cluster::{Cluster, Plan, Usage};
 use lantern_notification::Pair;
 use lantern_protocol::{Directories, Settings, sizing};
 use rand::RngExt;
@@ -72,10 +72,10 @@ fn main() -> Result<()> {
         relays: 6,
         lanes,
     };
-    let mut mesh = Mesh::found(&args.lantern, root.path(), plan)?;
+    let mut cluster = Cluster::found(&args.lantern, root.path(), plan)?;
     let dir = root.path().join("agent");
-    enrol(&mesh, &dir, args.people)?;
-    mesh.start_all()?;
+    enrol(&cluster, &dir, args.people)?;
+    cluster.start_all()?;
 
     let mut command = Command::new("taskset");
     command.args(["-c", &args.cores]).arg(&args.lantern).args([
@@ -89,7 +89,7 @@ fn main() -> Result<()> {
         .arg(&dir)
         .env("LANTERN_PASSPHRASE", PASSPHRASE)
         .stdout(Stdio::null());
-    let (started, pid) = (Instant::now(), mesh.spawn(&mut command)?.id());
+    let (started, pid) = (Instant::now(), cluster.spawn(&mut command)?.id());
     let client = wait(|| Ok(Client::open(&dir).ok()))?;
     println!("start: {:.1?}, {}", started.elapsed(), memory(pid)?);
     let status = || client.get::<Status>("status", &());
@@ -122,8 +122,8 @@ fn main() -> Result<()> {
 }
 
 #[tokio::main]
-async fn enrol(mesh: &Mesh, dir: &Path, people: usize) -> Result<()> {
-    let (local, lock) = (mesh.federation(), Lock::passphrase(PASSPHRASE));
+async fn enrol(cluster: &Cluster, dir: &Path, people: usize) -> Result<()> {
+    let (local, lock) = (cluster.federation(), Lock::passphrase(PASSPHRASE));
     Agent::create(
         dir,
         &local.organizers[0],
@@ -217,14 +217,14 @@ fn submit(client: &Client, load: Load, people: usize) -> Result<usize> {
             (0..people).step_by(BATCH).map(batch).sum()
         }
         Load::Single => scope(|scope| {
-            let share = |first| {
+            let part = |first| {
                 (first..people)
                     .step_by(SENDERS)
                     .map(|id| send(personal(id), 1))
                     .sum::<Result<usize>>()
             };
             let senders: Vec<_> = (0..SENDERS)
-                .map(|first| scope.spawn(move || share(first)))
+                .map(|first| scope.spawn(move || part(first)))
                 .collect();
             senders
                 .into_iter()

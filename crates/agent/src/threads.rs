@@ -12,7 +12,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// A third of the links' share of a contended core. At 0 a surge shows in the timing of offers,
+/// A third of the links' part of a contended core. At 0 a surge shows in the timing of offers,
 /// and at 10 a busy machine starves express alerts: see journal/offer-timing.md.
 const REAL_WORK_NICENESS: i32 = 5;
 

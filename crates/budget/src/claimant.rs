@@ -16,7 +16,7 @@ use crate::shares::Range;
 pub struct Claimant {
     device: PublicKey,
     pending: u64,
-    /// Turns whose time to send is still ahead.
+    /// Attempts whose time to send is still ahead.
     invited: BTreeMap<Round, Invited>,
 }
 
@@ -53,13 +53,13 @@ impl Claimant {
         bytes: &[u8],
         now_ms: u64,
     ) {
-        if let Some(Ready { turn }) = message::decode(bytes)
-            && let Some((_, turn)) = Terms::open_turn(directories, turn, now_ms)
-            && let Some(seat) = turn.seat(from)
-            && now_ms < turn.share_ms
+        if let Some(Ready { attempt }) = message::decode(bytes)
+            && let Some((_, attempt)) = Terms::open_attempt(directories, attempt, now_ms)
+            && let Some(seat) = attempt.seat(from)
+            && now_ms < attempt.share_ms
         {
-            let invited = self.invited.entry(turn.start).or_insert(Invited {
-                share_ms: turn.share_ms,
+            let invited = self.invited.entry(attempt.start).or_insert(Invited {
+                share_ms: attempt.share_ms,
                 ready: [false; 2],
             });
             invited.ready[seat] = true;
@@ -74,16 +74,17 @@ impl Claimant {
         now_ms: u64,
         rng: &mut impl CryptoRng,
     ) -> Option<[(RelayId, Vec<u8>); 2]> {
-        let due = (self.invited.first_entry()).filter(|turn| turn.get().share_ms <= now_ms)?;
+        let due =
+            (self.invited.first_entry()).filter(|attempt| attempt.get().share_ms <= now_ms)?;
         let (start, Invited { ready, .. }) = due.remove_entry();
-        let (terms, turn) = Terms::open_turn(directories, start, now_ms)?;
+        let (terms, attempt) = Terms::open_attempt(directories, start, now_ms)?;
         let lanes = terms.directory.organizer_with_key(&self.device)?.lanes;
-        if ready != [true; 2] || now_ms >= turn.close_ms {
+        if ready != [true; 2] || now_ms >= attempt.close_ms {
             return None;
         }
         let units = terms.instalment(self.pending, lanes);
         self.pending -= units;
         let shares = Range::new(&terms, start, lanes).split(units, rng);
-        Some([0, 1].map(|seat| (turn.relays[seat], message::encode(&shares[seat]))))
+        Some([0, 1].map(|seat| (attempt.relays[seat], message::encode(&shares[seat]))))
     }
 }

@@ -21,7 +21,7 @@ pub use counter::{Counter, Outgoing, Recipient};
 pub use ledger::Ledger;
 pub use pace::Sums;
 pub use shares::{Noise, NoiseScale};
-pub use terms::{COVERED_NOTIFICATIONS, Terms, Turn};
+pub use terms::{Attempt, COVERED_NOTIFICATIONS, Terms};
 
 #[cfg(test)]
 mod tests;

@@ -1,5 +1,5 @@
 //! The budget's messages. They travel as opaque bytes on authenticated links, and each names its
-//! turn by the round in which that starts.
+//! attempt by the round in which that starts.
 
 use lantern_protocol::{OrganizerId, Round};
 use serde::de::DeserializeOwned;
@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 /// Relay to agent: this relay is on duty, and has just heard from its partner.
 #[derive(Serialize, Deserialize)]
 pub struct Ready {
-    pub turn: Round,
+    pub attempt: Round,
 }
 
 /// Agent to relay. Its size depends on the organizer's lanes and the relay's seat, and no more.
 #[derive(Serialize, Deserialize)]
 pub struct Share {
-    pub turn: Round,
+    pub attempt: Round,
     pub nonce: [u8; 16],
     pub input: Vec<u8>,
 }
@@ -23,7 +23,7 @@ pub struct Share {
 #[derive(Serialize, Deserialize)]
 pub enum Peer {
     /// To the partner on duty.
-    Step { turn: Round, step: Step },
+    Step { attempt: Round, step: Step },
     /// To everyone: the recent noisy sums, by the first round of their period.
     Sums(Vec<(Round, i64)>),
 }

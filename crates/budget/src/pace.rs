@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
-use crate::terms::{COLUMNS_PER_UNIT, TURN_ROUNDS};
+use crate::terms::{ATTEMPT_ROUNDS, COLUMNS_PER_UNIT};
 use crate::{NoiseScale, Terms};
 
 /// Sums are kept for this many periods, which also bounds how long one can hold the pace up.
@@ -78,8 +78,8 @@ impl Sums {
             return full;
         };
         let sum_rounds = u64::from(terms.budget.sum_rounds);
-        // A sum takes effect once its first turn is over, when every relay should have it.
-        let until = Round(round.0.saturating_sub(TURN_ROUNDS));
+        // A sum takes effect once its first attempt is over, when every relay should have it.
+        let until = Round(round.0.saturating_sub(ATTEMPT_ROUNDS));
         let kept = Round(until.0.saturating_sub(KEPT_PERIODS * sum_rounds))..=until;
         let mut queue = Queue { terms, credit: 0 };
         // Credit keeps through periods that have no sum, since the mesh may have been down.

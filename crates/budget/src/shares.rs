@@ -16,11 +16,11 @@ use rand::distr::Distribution;
 use crate::Terms;
 use crate::message::Share;
 
-/// One organizer's range proof in one turn.
+/// One organizer's range proof in one attempt.
 pub(crate) struct Range {
     vdaf: Prio3Sum,
-    turn: Round,
-    /// Binds a share to its turn and to the directory, which sets the noise.
+    attempt: Round,
+    /// Binds a share to its attempt and to the directory, which sets the noise.
     context: Vec<u8>,
 }
 
@@ -32,12 +32,17 @@ pub(crate) struct Held {
 }
 
 impl Range {
-    pub fn new(terms: &Terms, turn: Round, lanes: u16) -> Self {
+    pub fn new(terms: &Terms, attempt: Round, lanes: u16) -> Self {
         let version = terms.directory.version.to_be_bytes();
         Self {
             vdaf: Prio3Sum::new_sum(2, terms.share_limit(lanes)).expect("a limit is 1 to 2^51"),
-            turn,
-            context: [b"lantern claim".as_slice(), &version, &turn.0.to_be_bytes()].concat(),
+            attempt,
+            context: [
+                b"lantern claim".as_slice(),
+                &version,
+                &attempt.0.to_be_bytes(),
+            ]
+            .concat(),
         }
     }
 
@@ -47,7 +52,7 @@ impl Range {
         rng.fill_bytes(&mut nonce);
         let (_, inputs) = (self.vdaf.shard(&self.context, &units, &nonce)).expect("within range");
         [0, 1].map(|seat| Share {
-            turn: self.turn,
+            attempt: self.attempt,
             nonce,
             input: encoded(&inputs[seat]),
         })

@@ -12,10 +12,10 @@ use prio::field::Field64;
 
 use crate::message::{Share, Step};
 use crate::shares::{self, Held, Range};
-use crate::{Terms, Turn};
+use crate::{Attempt, Terms};
 
 pub(crate) struct Sum {
-    pub turn: Turn,
+    pub attempt: Attempt,
     seat: usize,
     pub noise: i64,
     state: State,
@@ -48,9 +48,9 @@ pub(crate) enum Effect {
 }
 
 impl Sum {
-    pub fn begin(turn: Turn, seat: usize, noise: i64, key_half: [u8; 32]) -> (Self, Effect) {
+    pub fn begin(attempt: Attempt, seat: usize, noise: i64, key_half: [u8; 32]) -> (Self, Effect) {
         let sum = Self {
-            turn,
+            attempt,
             seat,
             noise,
             state: State::Greeting { key_half },
@@ -64,7 +64,7 @@ impl Sum {
             && !held.contains_key(&from)
             && let Some(organizer) = terms.directory.organizer(from)
         {
-            let range = Range::new(terms, self.turn.start, organizer.lanes);
+            let range = Range::new(terms, self.attempt.start, organizer.lanes);
             held.extend(range.hold(key, self.seat, share).map(|share| (from, share)));
         }
     }

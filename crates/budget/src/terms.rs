@@ -19,7 +19,7 @@ pub(crate) const COLUMNS_PER_UNIT: u64 = 2;
 /// An organizer whose lanes are all that the pace allows may claim this many sums' worth at once.
 const WHOLE_PACE_SUMS: u64 = 8;
 /// One attempt at a sum lasts this long.
-pub(crate) const TURN_ROUNDS: u64 = 2;
+pub(crate) const ATTEMPT_ROUNDS: u64 = 2;
 
 /// A directory that has a budget.
 #[derive(Clone, Copy, Debug)]
@@ -28,9 +28,9 @@ pub struct Terms<'a> {
     pub budget: Budget,
 }
 
-/// One attempt at a sum. The first turn of a period always runs; the others stand in for it.
+/// One attempt at a sum. The first attempt of a period always runs; the others stand in for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Turn {
+pub struct Attempt {
     /// The first round of the period that the sum belongs to.
     pub period: Round,
     pub start: Round,
@@ -93,45 +93,46 @@ impl<'a> Terms<'a> {
         pending.div_ceil(2).min(self.share_limit(lanes))
     }
 
-    /// The turn that `round` lies in. An odd round at the end of a period goes with the last turn.
-    pub fn turn(&self, round: Round) -> Turn {
+    /// The attempt that `round` lies in. An odd round at the end of a period goes with the last attempt.
+    pub fn attempt(&self, round: Round) -> Attempt {
         let sum_rounds = u64::from(self.budget.sum_rounds);
-        let turns = sum_rounds / TURN_ROUNDS;
+        let attempts = sum_rounds / ATTEMPT_ROUNDS;
         let period = round.0 / sum_rounds;
-        let attempt = (round.0 % sum_rounds / TURN_ROUNDS).min(turns - 1);
-        let start = Round(period * sum_rounds + attempt * TURN_ROUNDS);
+        let nth = (round.0 % sum_rounds / ATTEMPT_ROUNDS).min(attempts - 1);
+        let start = Round(period * sum_rounds + nth * ATTEMPT_ROUNDS);
         let round_ms = u64::from(self.directory.settings.round_ms);
         let start_ms = self.directory.settings.round_start_ms(start);
-        Turn {
+        Attempt {
             period: Round(period * sum_rounds),
             start,
-            relays: self.pair(period, attempt, turns),
+            relays: self.pair(period, nth, attempts),
             start_ms,
             share_ms: start_ms.saturating_add(round_ms / 2),
             close_ms: start_ms.saturating_add(round_ms),
-            end_ms: start_ms.saturating_add(TURN_ROUNDS * round_ms),
+            end_ms: start_ms.saturating_add(ATTEMPT_ROUNDS * round_ms),
         }
     }
 
-    /// The terms and the turn that starts at `start`, if it is under way at `now_ms` or starts
-    /// within a round. Both roles use this to refuse messages about any other turn.
-    pub(crate) fn open_turn(
+    /// The terms and the attempt that starts at `start`, if it is under way at `now_ms` or starts
+    /// within a round. Both roles use this to refuse messages about any other attempt.
+    pub(crate) fn open_attempt(
         directories: &'a Directories,
         start: Round,
         now_ms: u64,
-    ) -> Option<(Self, Turn)> {
+    ) -> Option<(Self, Attempt)> {
         let terms = Self::of(directories.at(start))?;
-        let turn = terms.turn(start);
-        let early_ms = (turn.start_ms).saturating_sub(terms.directory.settings.round_ms.into());
-        (turn.start == start && (early_ms..turn.end_ms).contains(&now_ms)).then_some((terms, turn))
+        let attempt = terms.attempt(start);
+        let early_ms = (attempt.start_ms).saturating_sub(terms.directory.settings.round_ms.into());
+        (attempt.start == start && (early_ms..attempt.end_ms).contains(&now_ms))
+            .then_some((terms, attempt))
     }
 
-    /// Every relay takes its turn with every other. A period's turns are spread over the list,
+    /// Every relay is paired with every other. A period's attempts are spread over the list,
     /// since neighbours in it often fail together.
-    fn pair(&self, period: u64, attempt: u64, turns: u64) -> [RelayId; 2] {
+    fn pair(&self, period: u64, nth: u64, attempts: u64) -> [RelayId; 2] {
         let relays = Vec::from_iter(self.directory.working_relays());
         let count = relays.len() as u64;
-        let first = (period % count + attempt * count.div_ceil(turns)) % count;
+        let first = (period % count + nth * count.div_ceil(attempts)) % count;
         let gap = 1 + period / count % (count - 1);
         let relay = |index: u64| relays[(index % count) as usize];
         let second = (first + gap..)
@@ -142,7 +143,7 @@ impl<'a> Terms<'a> {
     }
 }
 
-impl Turn {
+impl Attempt {
     /// Which of the two shares is this relay's.
     pub(crate) fn seat(&self, relay: RelayId) -> Option<usize> {
         self.relays.iter().position(|id| *id == relay)

@@ -7,17 +7,17 @@ use rand::{RngExt, SeedableRng};
 use lantern_audit::network::{Faults, Network, Packet, Relay, draw_noise};
 use lantern_audit::{self as audit, Flaw, Plan, federation};
 use lantern_budget::message::{self, Peer, Ready, Share, Step};
-use lantern_budget::{Claimant, Counter, Outgoing, Sums, Terms, Turn, shares};
+use lantern_budget::{Attempt, Claimant, Counter, Outgoing, Sums, Terms, shares};
 
 /// So large that the noise has a scale of one unit, and a sum can be read.
 const LOUD_EPSILON_MILLI: u32 = 2_000_000;
 
 const PERIOD: Round = Round(800);
 
-struct Rig<'a> {
+struct Fixture<'a> {
     network: Network<'a>,
     agents: Vec<Claimant>,
-    turn: Turn,
+    attempt: Attempt,
     /// Every message delivered, for replaying.
     log: Vec<Packet>,
 }
@@ -31,7 +31,7 @@ fn idle_agents(directories: &Directories) -> Vec<Claimant> {
     organizers.map(|o| Claimant::new(o.card.signing)).collect()
 }
 
-impl<'a> Rig<'a> {
+impl<'a> Fixture<'a> {
     /// The first instalments are 100, 200, 300 and 400.
     fn new(directories: &'a Directories) -> Self {
         let mut agents = idle_agents(directories);
@@ -41,7 +41,7 @@ impl<'a> Rig<'a> {
         Self {
             network: Network::new(directories, PERIOD, Faults::default(), 1),
             agents,
-            turn: Terms::of(directories.latest()).unwrap().turn(PERIOD),
+            attempt: Terms::of(directories.latest()).unwrap().attempt(PERIOD),
             log: Vec::new(),
         }
     }
@@ -81,20 +81,20 @@ impl<'a> Rig<'a> {
     }
 
     fn relay(&mut self, seat: usize) -> &mut Relay {
-        &mut self.network.relays[usize::from(self.turn.relays[seat].0)]
+        &mut self.network.relays[usize::from(self.attempt.relays[seat].0)]
     }
 
     /// Hands the second seat a step from the first.
     fn inject(&mut self, step: Step) -> Vec<Outgoing> {
         let (directories, now_ms) = (self.network.directories, self.network.now_ms);
-        let (from, turn) = (self.turn.relays[0], self.turn.start);
-        let bytes = message::encode(&Peer::Step { turn, step });
+        let (from, attempt) = (self.attempt.relays[0], self.attempt.start);
+        let bytes = message::encode(&Peer::Step { attempt, step });
         (self.relay(1).counter).handle_relay(directories, from, &bytes, now_ms)
     }
 
     fn checks_of_first_seat(&self) -> Vec<(OrganizerId, Vec<u8>)> {
         let checks = self.log.iter().find_map(|packet| match packet {
-            Packet::Peer(from, _, bytes) if *from == self.turn.relays[0] => {
+            Packet::Peer(from, _, bytes) if *from == self.attempt.relays[0] => {
                 match message::decode(bytes)? {
                     Peer::Step {
                         step: Step::Checks(checks),
@@ -112,22 +112,22 @@ impl<'a> Rig<'a> {
 #[test]
 fn every_relay_learns_the_sum_and_agents_send_once_in_a_period() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
-    rig.run_honestly(32);
-    rig.assert_running_relays_know(1000);
-    assert_eq!(rig.agents[3].pending(), 400);
+    let mut fixture = Fixture::new(&directories);
+    fixture.run_honestly(32);
+    fixture.assert_running_relays_know(1000);
+    assert_eq!(fixture.agents[3].pending(), 400);
 }
 
 #[test]
 fn shares_have_the_same_sizes_and_times_with_and_without_claims() {
     let directories = federation(Budget::new(1000), &[1, 4]);
     let traces = [0, 600_000].map(|units| {
-        let mut rig = Rig::new(&directories);
-        rig.agents = idle_agents(&directories);
-        rig.agents[1].add(units);
+        let mut fixture = Fixture::new(&directories);
+        fixture.agents = idle_agents(&directories);
+        fixture.agents[1].add(units);
         let mut trace = Vec::new();
         for step in 0..200 {
-            rig.run(1, |from, to, bytes| {
+            fixture.run(1, |from, to, bytes| {
                 trace.push((step, from, to, bytes.len()));
                 true
             });
@@ -141,19 +141,19 @@ fn shares_have_the_same_sizes_and_times_with_and_without_claims() {
 #[test]
 fn a_share_that_reaches_one_relay_is_left_out_by_both() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
-    let lost = (3, rig.turn.relays[1]);
-    rig.run(8, |from, to, _| (from, to) != lost);
-    rig.assert_running_relays_know(600);
+    let mut fixture = Fixture::new(&directories);
+    let lost = (3, fixture.attempt.relays[1]);
+    fixture.run(8, |from, to, _| (from, to) != lost);
+    fixture.assert_running_relays_know(600);
 }
 
 #[test]
 fn an_organizer_cannot_claim_below_zero_or_past_her_lanes() {
     let directories = loud();
     for shift in [-1000, 5000] {
-        let mut rig = Rig::new(&directories);
-        let first = rig.turn.relays[0];
-        rig.run(8, |from, to, bytes| {
+        let mut fixture = Fixture::new(&directories);
+        let first = fixture.attempt.relays[0];
+        fixture.run(8, |from, to, bytes| {
             if (from, to) == (0, first) {
                 let mut share: Share = message::decode(bytes).unwrap();
                 let digit = u64::from_le_bytes(share.input[..8].try_into().unwrap());
@@ -163,81 +163,87 @@ fn an_organizer_cannot_claim_below_zero_or_past_her_lanes() {
             }
             true
         });
-        rig.assert_running_relays_know(900);
+        fixture.assert_running_relays_know(900);
     }
 }
 
 #[test]
 fn claims_wait_for_the_next_pair_while_a_relay_on_duty_is_down() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
-    rig.relay(0).down_until_ms = u64::MAX;
-    rig.run_honestly(32);
-    rig.assert_running_relays_know(1000);
+    let mut fixture = Fixture::new(&directories);
+    fixture.relay(0).down_until_ms = u64::MAX;
+    fixture.run_honestly(32);
+    fixture.assert_running_relays_know(1000);
 }
 
 #[test]
 fn a_sum_lost_in_a_crash_is_never_counted_again() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
-    rig.run_honestly(4);
-    rig.relay(0).down_until_ms = u64::MAX;
-    rig.run_honestly(28);
-    rig.assert_running_relays_know(500);
+    let mut fixture = Fixture::new(&directories);
+    fixture.run_honestly(4);
+    fixture.relay(0).down_until_ms = u64::MAX;
+    fixture.run_honestly(28);
+    fixture.assert_running_relays_know(500);
 }
 
 #[test]
 fn an_altered_partner_cannot_open_a_sum_twice() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
-    rig.run_honestly(6);
-    let checks = rig.checks_of_first_seat();
-    assert!(rig.inject(Step::Hello([0; 32])).is_empty());
-    assert!(rig.inject(Step::Checks(checks[1..].to_vec())).is_empty());
-    assert!(rig.inject(Step::Checks(checks)).is_empty());
+    let mut fixture = Fixture::new(&directories);
+    fixture.run_honestly(6);
+    let checks = fixture.checks_of_first_seat();
+    assert!(fixture.inject(Step::Hello([0; 32])).is_empty());
+    assert!(
+        fixture
+            .inject(Step::Checks(checks[1..].to_vec()))
+            .is_empty()
+    );
+    assert!(fixture.inject(Step::Checks(checks)).is_empty());
 }
 
 #[test]
 fn an_altered_partner_cannot_single_out_an_organizer() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
-    let first = rig.turn.relays[0];
-    rig.run(8, |from, to, _| to != first || from == 3);
+    let mut fixture = Fixture::new(&directories);
+    let first = fixture.attempt.relays[0];
+    fixture.run(8, |from, to, _| to != first || from == 3);
     let is_part = |packet: &Packet| {
         matches!(packet, Packet::Peer(_, _, bytes)
             if matches!(message::decode(bytes), Some(Peer::Step { step: Step::Part { .. }, .. })))
     };
-    assert_eq!(rig.checks_of_first_seat().len(), 1);
-    assert!(!rig.log.iter().any(is_part));
+    assert_eq!(fixture.checks_of_first_seat().len(), 1);
+    assert!(!fixture.log.iter().any(is_part));
 }
 
 #[test]
 fn a_sum_announced_early_does_not_stop_the_count() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
+    let mut fixture = Fixture::new(&directories);
     let lie = message::encode(&Peer::Sums(vec![(PERIOD, 0)]));
-    for relay in &mut rig.network.relays {
-        (relay.counter).handle_relay(&directories, RelayId(0), &lie, rig.turn.start_ms);
+    for relay in &mut fixture.network.relays {
+        (relay.counter).handle_relay(&directories, RelayId(0), &lie, fixture.attempt.start_ms);
     }
-    rig.run_honestly(8);
-    rig.assert_running_relays_know(1000);
+    fixture.run_honestly(8);
+    fixture.assert_running_relays_know(1000);
 }
 
 #[test]
 fn an_agent_answers_only_both_relays_on_duty_and_only_once() {
     let directories = loud();
-    let turn = Terms::of(directories.latest()).unwrap().turn(PERIOD);
-    let ready = message::encode(&Ready { turn: turn.start });
+    let attempt = Terms::of(directories.latest()).unwrap().attempt(PERIOD);
+    let ready = message::encode(&Ready {
+        attempt: attempt.start,
+    });
     let mut rng = StdRng::seed_from_u64(1);
     let mut agent = idle_agents(&directories).remove(0);
     let mut answers = |relays: &[RelayId], at_ms| {
         (relays.iter()).for_each(|from| agent.handle_relay(&directories, *from, &ready, at_ms));
-        (agent.poll_shares(&directories, turn.share_ms, &mut rng)).is_some()
+        (agent.poll_shares(&directories, attempt.share_ms, &mut rng)).is_some()
     };
-    let others = Vec::from_iter((0..6).map(RelayId).filter(|id| *id != turn.relays[1]));
-    assert!(!answers(&others, turn.start_ms));
-    assert!(answers(&turn.relays, turn.start_ms));
-    assert!(!answers(&turn.relays, turn.share_ms));
+    let others = Vec::from_iter((0..6).map(RelayId).filter(|id| *id != attempt.relays[1]));
+    assert!(!answers(&others, attempt.start_ms));
+    assert!(answers(&attempt.relays, attempt.start_ms));
+    assert!(!answers(&attempt.relays, attempt.share_ms));
 }
 
 #[test]
@@ -245,7 +251,7 @@ fn pairs_rotate_over_all_relays_and_never_share_a_cooperative() {
     let mut directory = lantern_protocol::Directory::clone(loud().latest());
     directory.relays[1].cooperative = directory.relays[0].cooperative.clone();
     let terms = Terms::of(&directory).unwrap();
-    let pairs = (0..2000).map(|round| terms.turn(Round(round)).relays.map(|id| id.0));
+    let pairs = (0..2000).map(|round| terms.attempt(Round(round)).relays.map(|id| id.0));
     let pairs = std::collections::BTreeSet::from_iter(pairs);
     assert!(pairs.iter().all(|[a, b]| a != b && a + b != 1));
     assert_eq!(pairs.len(), 6 * 5 - 2);
@@ -254,13 +260,13 @@ fn pairs_rotate_over_all_relays_and_never_share_a_cooperative() {
 #[test]
 fn each_relay_adds_noise_of_the_stated_scale() {
     let directories = federation(Budget::new(1000), &[1, 4]);
-    let mut rig = Rig::new(&directories);
-    rig.agents = idle_agents(&directories);
+    let mut fixture = Fixture::new(&directories);
+    fixture.agents = idle_agents(&directories);
     let mut squares = Vec::new();
     for _ in 0..1500 {
-        rig.run_honestly(32);
-        rig.log.clear();
-        let (_, sum) = rig.relay(0).counter.sums().iter().next_back().unwrap();
+        fixture.run_honestly(32);
+        fixture.log.clear();
+        let (_, sum) = fixture.relay(0).counter.sums().iter().next_back().unwrap();
         squares.push((sum as f64).powi(2));
     }
     // Two Laplace samples of scale b have a standard deviation of 2b.
@@ -271,17 +277,17 @@ fn each_relay_adds_noise_of_the_stated_scale() {
 #[test]
 fn mutated_messages_never_panic() {
     let directories = loud();
-    let mut rig = Rig::new(&directories);
-    rig.run_honestly(8);
+    let mut fixture = Fixture::new(&directories);
+    fixture.run_honestly(8);
     let mut rng = StdRng::seed_from_u64(1);
-    let (me, turn) = (rig.turn.relays[1], rig.turn);
+    let (me, attempt) = (fixture.attempt.relays[1], fixture.attempt);
     let mut opened = 0;
     for _ in 0..3000 {
         let mut counter = Counter::new(me, Sums::default(), &mut StdRng::seed_from_u64(2));
         let mut agent = idle_agents(&directories).remove(0);
-        draw_noise(&mut counter, &directories, turn.start_ms, &mut rng);
-        let mut now_ms = turn.start_ms;
-        for packet in &rig.log {
+        draw_noise(&mut counter, &directories, attempt.start_ms, &mut rng);
+        let mut now_ms = attempt.start_ms;
+        for packet in &fixture.log {
             let (Packet::Peer(.., bytes) | Packet::Share(.., bytes) | Packet::Ready(.., bytes)) =
                 packet;
             let mut bytes = bytes.clone();
@@ -296,7 +302,7 @@ fn mutated_messages_never_panic() {
             match packet {
                 Packet::Share(from, to, _) if *to == me => {
                     counter.handle_agent(&directories, *from, &bytes);
-                    now_ms = turn.close_ms;
+                    now_ms = attempt.close_ms;
                 }
                 Packet::Peer(from, to, _) if *to == me => {
                     counter.handle_round(&directories, now_ms);
@@ -306,7 +312,7 @@ fn mutated_messages_never_panic() {
                 _ => {}
             }
         }
-        agent.poll_shares(&directories, turn.share_ms, &mut rng);
+        agent.poll_shares(&directories, attempt.share_ms, &mut rng);
         assert!(
             counter.sums().pace(directories.latest(), Round(803))
                 <= directories.latest().settings.pace

@@ -20,7 +20,7 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "lantern", version)]
 enum Command {
-    /// Start a small mesh on this machine and send an alert through it.
+    /// Start a small cluster on this machine and send an alert through it.
     Demo(demo::Args),
     /// Found and administer a federation.
     Fed(fed::Args),
@@ -30,7 +30,7 @@ enum Command {
     Org(org::Args),
     /// Join an organizer and read alerts, as a phone would.
     Member(member::Args),
-    /// Run a mesh under load and faults, and judge it against each promise.
+    /// Run a cluster under load and faults, and judge it against each promise.
     Check(testbed::Args),
     /// Play a workload on a real federation and record every delivery.
     Replay(testbed::Args),

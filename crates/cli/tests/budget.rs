@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use lantern_agent::{Agent, AlertId, Audience, Draft, Enrolment, Lock, Options, State};
 use lantern_audit as audit;
 use lantern_budget::Terms;
-use lantern_mesh::{Mesh, Plan};
+use lantern_cluster::{Cluster, Plan};
 use lantern_notification::Pair;
 use lantern_phone::Client;
 use lantern_protocol::clock::now_ms;
@@ -25,7 +25,7 @@ const DEADLINE: Duration = Duration::from_secs(90);
 struct Federation {
     agents: Vec<Agent>,
     directory: SignedDirectory,
-    mesh: Mesh,
+    cluster: Cluster,
     root: TempDir,
 }
 
@@ -58,20 +58,20 @@ impl Federation {
         plan.relays = RELAYS;
         plan.lanes.fill(FULL_PACE);
         let root = TempDir::new().unwrap();
-        let mut mesh = Mesh::found(env!("CARGO_BIN_EXE_lantern"), root.path(), plan).unwrap();
-        mesh.start_all().unwrap();
-        mesh.wait_for_pages(DEADLINE).unwrap();
+        let mut cluster = Cluster::found(env!("CARGO_BIN_EXE_lantern"), root.path(), plan).unwrap();
+        cluster.start_all().unwrap();
+        cluster.wait_for_pages(DEADLINE).unwrap();
         Self {
             agents: Vec::new(),
-            directory: mesh.federation().directory.clone(),
-            mesh,
+            directory: cluster.federation().directory.clone(),
+            cluster,
             root,
         }
     }
 
     async fn start_agents(&mut self) {
         let directories = Directories::new(self.directory.clone()).unwrap();
-        for (index, identity) in self.mesh.federation().organizers.iter().enumerate() {
+        for (index, identity) in self.cluster.federation().organizers.iter().enumerate() {
             let (dir, lock) = (
                 self.root.path().join(format!("agent-{index}")),
                 Lock::key([0; 32]),
@@ -129,7 +129,7 @@ impl Federation {
 
     fn clients(&self) -> impl Iterator<Item = Client> {
         let running =
-            (self.directory.relays.iter()).filter(|r| self.mesh.pid(r.id.0.into()).is_some());
+            (self.directory.relays.iter()).filter(|r| self.cluster.pid(r.id.0.into()).is_some());
         running.map(|relay| Client::new(relay, Duration::from_secs(2)))
     }
 
@@ -203,12 +203,12 @@ async fn a_surge_lifts_every_shard_and_is_counted_once_although_a_relay_on_duty_
     let surge = federation.send(0, MEMBERS).await;
     let next = Terms::of(&federation.directory)
         .unwrap()
-        .turn(Round(from.0 + 4 - from.0 % 4));
+        .attempt(Round(from.0 + 4 - from.0 % 4));
     sleep(Duration::from_millis(
         next.close_ms.saturating_sub(now_ms() + 50),
     ))
     .await;
-    federation.mesh.kill(next.relays[0].0.into()).unwrap();
+    federation.cluster.kill(next.relays[0].0.into()).unwrap();
     federation.until_saved(0, surge).await;
     federation.until_at_rest().await;
 
@@ -242,8 +242,8 @@ async fn a_surge_goes_on_after_every_relay_has_crashed() {
     let surge = federation.send(0, 600).await;
     let counted = |federation: &Federation| federation.sums().values().sum::<i64>();
     until("the surge is counted", async || counted(&federation) > 520).await;
-    (0..RELAYS).for_each(|relay| federation.mesh.kill(relay).unwrap());
-    federation.mesh.start_all().unwrap();
+    (0..RELAYS).for_each(|relay| federation.cluster.kill(relay).unwrap());
+    federation.cluster.start_all().unwrap();
     until("the sums are back", async || counted(&federation) > 400).await;
     federation.until_saved(0, surge).await;
 }
@@ -297,8 +297,8 @@ async fn audit_real_runs(epsilon_milli: u32, trials: u32) -> f64 {
             }
         }
         sleep(Duration::from_millis(rng.random_range(0..2000))).await;
-        federation.mesh.kill(victim).unwrap();
-        federation.mesh.start(victim).unwrap();
+        federation.cluster.kill(victim).unwrap();
+        federation.cluster.start(victim).unwrap();
         reach(start + 2 * HALF_ROUNDS).await;
         // Instalments halve, and so do the weights.
         let weigh = |(round, sum): (&Round, &i64)| {

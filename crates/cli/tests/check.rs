@@ -20,7 +20,7 @@ fn lantern(folder: &Path, arguments: &str) -> (bool, String) {
 }
 
 #[test]
-fn a_mesh_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caught() {
+fn a_cluster_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caught() {
     let folder = tempfile::tempdir().unwrap();
     let arguments = "check all-lose-power forgery control-keys --relays 6 --seed 1";
     let (passed, report) = lantern(folder.path(), arguments);

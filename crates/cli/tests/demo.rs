@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Killed if the test fails.
 struct Demo(Child);
@@ -51,7 +51,7 @@ fn processes_in(scratch: &Path) -> usize {
 }
 
 fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
-    support::within(PATIENCE, || condition().then_some(())).expect(what);
+    support::within(TIMEOUT, || condition().then_some(())).expect(what);
 }
 
 #[test]

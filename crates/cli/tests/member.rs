@@ -1,4 +1,4 @@
-//! A member's phone on a mesh of real processes, through the command line.
+//! A member's phone on a cluster of real processes, through the command line.
 
 mod support;
 
@@ -11,18 +11,18 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lantern_mesh::{Mesh, Plan};
+use lantern_cluster::{Cluster, Plan};
 use lantern_phone::{Client, Phone};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use support::{LANTERN, command, create_agent, printed, within};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
-/// A small mesh, with running agents in the folders `org0`, `org1` and so on.
+/// A small cluster, with running agents in the folders `org0`, `org1` and so on.
 struct World {
-    mesh: Mesh,
+    cluster: Cluster,
     root: TempDir,
     agents: Vec<Child>,
 }
@@ -36,23 +36,23 @@ struct Running {
 impl World {
     fn new(organizers: usize) -> Self {
         let root = TempDir::new().unwrap();
-        let mut mesh = Mesh::found(LANTERN, root.path(), Plan::small(organizers)).unwrap();
-        mesh.start_all().unwrap();
+        let mut cluster = Cluster::found(LANTERN, root.path(), Plan::small(organizers)).unwrap();
+        cluster.start_all().unwrap();
         let mut world = Self {
-            mesh,
+            cluster,
             root,
             agents: Vec::new(),
         };
         for index in 0..organizers {
             let dir = world.root.path().join(format!("org{index}"));
-            create_agent(&world.mesh, index, &dir);
+            create_agent(&world.cluster, index, &dir);
             let mut run = command(
                 &world.root,
                 &format!("org run --listen 127.0.0.1:0 --dir org{index}"),
             );
             world
                 .agents
-                .push(world.mesh.spawn(run.stdout(Stdio::null())).unwrap());
+                .push(world.cluster.spawn(run.stdout(Stdio::null())).unwrap());
         }
         let offers = |index| {
             world
@@ -60,7 +60,7 @@ impl World {
                 .status
                 .success()
         };
-        within(PATIENCE, || (0..organizers).all(offers).then_some(()))
+        within(TIMEOUT, || (0..organizers).all(offers).then_some(()))
             .expect("an agent did not start");
         world
     }
@@ -89,7 +89,7 @@ impl World {
     }
 
     fn follow(&self, mut command: Command) -> Running {
-        let mut process = self.mesh.spawn(command.stdout(Stdio::piped())).unwrap();
+        let mut process = self.cluster.spawn(command.stdout(Stdio::piped())).unwrap();
         let lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let (sender, events) = mpsc::channel();
         thread::spawn(move || {
@@ -113,7 +113,7 @@ impl World {
             .unwrap()
             .status()
             .bucket;
-        let directory = &self.mesh.federation().directory;
+        let directory = &self.cluster.federation().directory;
         let replicas = directory.replicas(directory.settings.shard_of(bucket).unwrap());
         replicas.iter().map(|id| id.0.into()).collect()
     }
@@ -121,7 +121,7 @@ impl World {
     /// A front for one relay, as odd as caches come: under a path, on HTTP/1.0, with early hints, and
     /// with a certificate that only this machine trusts. It alters the first page that it passes on.
     fn unreliable_cache(&self, relay: usize) -> String {
-        let mut relay = Client::new(&self.mesh.federation().directory.relays[relay], PATIENCE);
+        let mut relay = Client::new(&self.cluster.federation().directory.relays[relay], TIMEOUT);
         let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         fs::write(self.root.path().join("authority.pem"), made.cert.pem()).unwrap();
         let provider = rustls::crypto::aws_lc_rs::default_provider();
@@ -180,7 +180,7 @@ fn serve_as_proxy(listener: TcpListener) {
 
 impl Running {
     fn next(&self, kind: &str) -> Value {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             let event = self
                 .events
@@ -255,8 +255,8 @@ fn every_way_of_reading_survives_two_bad_replicas_and_being_cut_off_shows() {
     world.enrol("org0", "ada", "phone");
     let replicas = world.replicas("phone");
     let cache = format!("phone --cache {}", world.unreliable_cache(replicas[4]));
-    world.mesh.kill(replicas[1]).unwrap();
-    world.mesh.pause(replicas[2]).unwrap();
+    world.cluster.kill(replicas[1]).unwrap();
+    world.cluster.pause(replicas[2]).unwrap();
 
     let ways = [
         "phone --reads doze --wake-every 2",
@@ -282,7 +282,7 @@ fn every_way_of_reading_survives_two_bad_replicas_and_being_cut_off_shows() {
     let phone = world.start("phone");
     phone.next("current");
     for relay in [0, 3, 4] {
-        world.mesh.kill(replicas[relay]).unwrap();
+        world.cluster.kill(replicas[relay]).unwrap();
     }
     phone.next("cut_off");
     let status = world.attempt("member status --dir phone");

@@ -9,8 +9,8 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lantern_cluster::{Cluster, Plan};
 use lantern_link::{Credentials, Link};
-use lantern_mesh::{Mesh, Plan};
 use lantern_phone::Client;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::founding::{Request, Role};
@@ -28,16 +28,16 @@ use support::{LANTERN, assert_fails, within};
 
 const DEADLINE: Duration = Duration::from_secs(60);
 
-fn founded(plan: Plan) -> (Mesh, TempDir) {
+fn founded(plan: Plan) -> (Cluster, TempDir) {
     let root = TempDir::new().unwrap();
-    (Mesh::found(LANTERN, root.path(), plan).unwrap(), root)
+    (Cluster::found(LANTERN, root.path(), plan).unwrap(), root)
 }
 
-fn running(plan: Plan) -> (Mesh, TempDir) {
-    let (mut mesh, root) = founded(plan);
-    mesh.start_all().unwrap();
-    mesh.wait_for_pages(DEADLINE).unwrap();
-    (mesh, root)
+fn running(plan: Plan) -> (Cluster, TempDir) {
+    let (mut cluster, root) = founded(plan);
+    cluster.start_all().unwrap();
+    cluster.wait_for_pages(DEADLINE).unwrap();
+    (cluster, root)
 }
 
 fn relay(dir: &Path, args: &[&str]) -> Output {
@@ -51,28 +51,28 @@ fn eventually<T>(attempt: impl FnMut() -> Option<T>) -> T {
     within(DEADLINE, attempt).expect("it never happened")
 }
 
-fn client(mesh: &Mesh, relay: usize) -> Client {
-    let entry = &mesh.federation().directory.relays[relay];
+fn client(cluster: &Cluster, relay: usize) -> Client {
+    let entry = &cluster.federation().directory.relays[relay];
     Client::new(entry, Duration::from_secs(5))
 }
 
-fn status(mesh: &Mesh, relay: usize) -> Option<Status> {
-    serde_json::from_slice(&client(mesh, relay).get("/v1/status").ok()?).ok()
+fn status(cluster: &Cluster, relay: usize) -> Option<Status> {
+    serde_json::from_slice(&client(cluster, relay).get("/v1/status").ok()?).ok()
 }
 
 /// Bucket 0 as relay 0 serves it. That relay is the first replica of shard 0.
-fn pages(mesh: &Mesh) -> Vec<Page> {
-    let pages = client(mesh, 0).pages(Bucket(0), PageNumber(0), 200);
+fn pages(cluster: &Cluster) -> Vec<Page> {
+    let pages = client(cluster, 0).pages(Bucket(0), PageNumber(0), 200);
     let pages = pages.unwrap_or_default().into_iter();
     pages.map(|page: CertifiedPage| page.page).collect()
 }
 
-fn round_now(mesh: &Mesh) -> Round {
-    mesh.federation().directory.settings.round_at(now_ms())
+fn round_now(cluster: &Cluster) -> Round {
+    cluster.federation().directory.settings.round_at(now_ms())
 }
 
-async fn link(mesh: &Mesh, relay: RelayId, identity: &Identity) -> Link {
-    let entry = mesh.federation().directory.relay(relay).unwrap();
+async fn link(cluster: &Cluster, relay: RelayId, identity: &Identity) -> Link {
+    let entry = cluster.federation().directory.relay(relay).unwrap();
     let me = Credentials::new(identity);
     let link = lantern_link::connect(&entry.mesh_address, &me, entry.card.signing);
     link.await.unwrap()
@@ -103,10 +103,10 @@ async fn expect_close(link: &mut Link) {
 #[test]
 fn init_makes_a_key_once_and_a_request_signed_with_it() {
     let dir = TempDir::new().unwrap();
-    let init = |mesh: &str| {
+    let init = |cluster: &str| {
         let addresses = [
             "--mesh-address",
-            mesh,
+            cluster,
             "--public-address",
             "relay.example:443",
         ];
@@ -133,9 +133,9 @@ fn init_makes_a_key_once_and_a_request_signed_with_it() {
 
 #[test]
 fn the_unit_does_not_restart_a_relay_whose_disk_has_failed() {
-    let (mesh, _root) = founded(Plan::small(1));
-    std::fs::create_dir(mesh.relay_dir(0).join("data/shard-0/log.next")).unwrap();
-    let output = relay(&mesh.relay_dir(0), &["run"]);
+    let (cluster, _root) = founded(Plan::small(1));
+    std::fs::create_dir(cluster.relay_dir(0).join("data/shard-0/log.next")).unwrap();
+    let output = relay(&cluster.relay_dir(0), &["run"]);
     let unit = include_str!("../../../packaging/lantern-relay.service");
     assert!(unit.contains(&format!(
         "\nRestartPreventExitStatus={}\n",
@@ -162,9 +162,9 @@ fn what_a_trial_federation_left_behind_is_refused() {
 
 #[test]
 fn unsigned_directories_of_the_largest_size_are_refused_in_little_memory() {
-    let (mut mesh, _root) = founded(Plan::small(1));
-    mesh.start(0).unwrap();
-    eventually(|| status(&mesh, 0));
+    let (mut cluster, _root) = founded(Plan::small(1));
+    cluster.start(0).unwrap();
+    eventually(|| status(&cluster, 0));
     let nested = format!("{}{},", "[".repeat(100), "]".repeat(100));
     let file = format!(
         "lantern-directory-1 {}\n{{\"x\":[{}0]}}",
@@ -172,15 +172,15 @@ fn unsigned_directories_of_the_largest_size_are_refused_in_little_memory() {
         nested.repeat(83_000)
     );
     std::thread::scope(|scope| {
-        for mut client in (0..8).map(|_| client(&mesh, 0)) {
+        for mut client in (0..8).map(|_| client(&cluster, 0)) {
             let file = file.as_bytes();
             scope.spawn(move || client.post("/v1/directory", file).unwrap_err());
         }
     });
-    let alone = client(&mesh, 0).post("/v1/directory", file.as_bytes());
+    let alone = client(&cluster, 0).post("/v1/directory", file.as_bytes());
     assert!(alone.unwrap_err().to_string().contains("sign"));
     let process =
-        std::fs::read_to_string(format!("/proc/{}/status", mesh.pid(0).unwrap())).unwrap();
+        std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0).unwrap())).unwrap();
     let peak = process.lines().find_map(|line| line.strip_prefix("VmHWM:"));
     let peak_kib: u64 = peak.unwrap().trim_end_matches("kB").trim().parse().unwrap();
     println!("the relay's peak was {peak_kib} KiB");
@@ -189,17 +189,19 @@ fn unsigned_directories_of_the_largest_size_are_refused_in_little_memory() {
 
 #[test]
 fn a_relay_runs_although_its_log_cannot_be_written() {
-    let (mut mesh, _root) = founded(Plan::small(1));
+    let (mut cluster, _root) = founded(Plan::small(1));
     let full = std::fs::File::create("/dev/full").unwrap();
-    mesh.start_with(0, |relay| _ = relay.stderr(full)).unwrap();
-    mesh.start_all().unwrap();
-    mesh.wait_for_pages(DEADLINE).unwrap();
+    cluster
+        .start_with(0, |relay| _ = relay.stderr(full))
+        .unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_for_pages(DEADLINE).unwrap();
 }
 
 #[test]
 fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
-    let (mut mesh, root) = founded(Plan::small(1));
-    let (dir, backup) = (mesh.relay_dir(0), root.path().join("backup"));
+    let (mut cluster, root) = founded(Plan::small(1));
+    let (dir, backup) = (cluster.relay_dir(0), root.path().join("backup"));
     let findings = |output: Output| serde_json::from_slice::<serde_json::Value>(&output.stdout);
     let alone = relay(&dir, &["preflight", "--json"]);
     assert!(!alone.status.success());
@@ -212,7 +214,7 @@ fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
         .local_addr()
         .unwrap()
         .to_string();
-    (mesh.start_with(0, |command| _ = command.args(["--admin-listen", &admin]))).unwrap();
+    (cluster.start_with(0, |command| _ = command.args(["--admin-listen", &admin]))).unwrap();
     let get = |path: &str| {
         let (mut socket, mut reply) = (TcpStream::connect(&admin).ok()?, String::new());
         write!(socket, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
@@ -222,8 +224,8 @@ fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
     assert!(unhealthy.contains(" 503 ") && unhealthy.contains("0 of 5 other relays"));
     assert_fails(relay(&dir, &["run"]), "another relay is running");
 
-    mesh.start_all().unwrap();
-    mesh.wait_for_pages(DEADLINE).unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_for_pages(DEADLINE).unwrap();
     // The test machine's own disk and file limit may be found wanting.
     let about_the_mesh = |reply: &String| reply.contains("shard ") || reply.contains("relays");
     eventually(|| get("/healthz").filter(|reply| !about_the_mesh(reply)));
@@ -241,13 +243,16 @@ fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
             .success()
     );
     let restore = ["restore", backup.to_str().unwrap()];
-    assert_fails(relay(&mesh.relay_dir(1), &restore), "another relay's key");
-    let before = eventually(|| Some(pages(&mesh)).filter(|pages| !pages.is_empty()));
-    mesh.kill(0).unwrap();
+    assert_fails(
+        relay(&cluster.relay_dir(1), &restore),
+        "another relay's key",
+    );
+    let before = eventually(|| Some(pages(&cluster)).filter(|pages| !pages.is_empty()));
+    cluster.kill(0).unwrap();
     std::fs::remove_dir_all(&dir).unwrap();
     assert!(relay(&dir, &restore).status.success());
-    mesh.start(0).unwrap();
-    let after = eventually(|| Some(pages(&mesh)).filter(|pages| pages.len() > before.len()));
+    cluster.start(0).unwrap();
+    let after = eventually(|| Some(pages(&cluster)).filter(|pages| pages.len() > before.len()));
     assert_eq!(after[..before.len()], before);
     let status: Status =
         serde_json::from_slice(&relay(&dir, &["status", "--json"]).stdout).unwrap();
@@ -259,40 +264,40 @@ fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
 
 #[test]
 fn rounds_go_on_when_their_first_helper_is_paused() {
-    let (mut mesh, _root) = running(Plan {
+    let (mut cluster, _root) = running(Plan {
         relays: 7,
         ..Plan::small(1)
     });
-    let directory = mesh.federation().directory.clone();
+    let directory = cluster.federation().directory.clone();
     let first = |round| directory.candidates(Shard(0), round)[0];
     let holds_none = |relay: &RelayId| !directory.replicas(Shard(0)).contains(relay);
     let paused = (0..7).map(RelayId).find(holds_none).unwrap();
-    mesh.pause(paused.0.into()).unwrap();
-    let since = round_now(&mesh).next();
+    cluster.pause(paused.0.into()).unwrap();
+    let since = round_now(&cluster).next();
     let its_turn = |page: &Page| page.header.round > since && first(page.header.round) == paused;
-    eventually(|| pages(&mesh).iter().any(its_turn).then_some(()));
+    eventually(|| pages(&cluster).iter().any(its_turn).then_some(()));
 }
 
 #[tokio::test]
 async fn strangers_and_bad_frames_lose_their_links_and_nothing_else() {
-    let (mut mesh, _root) = running(Plan::small(1));
-    let organizer = mesh.federation().organizers[0].clone();
-    let address = &mesh.federation().directory.relays[0].mesh_address;
+    let (mut cluster, _root) = running(Plan::small(1));
+    let organizer = cluster.federation().organizers[0].clone();
+    let address = &cluster.federation().directory.relays[0].mesh_address;
     let mut plain = TcpStream::connect(address).unwrap();
     plain.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     let stranger = Identity::generate(&mut rand::rng());
-    expect_close(&mut link(&mesh, RelayId(0), &stranger).await).await;
+    expect_close(&mut link(&cluster, RelayId(0), &stranger).await).await;
 
     let follow = |shard, from| ToRelay::Follow { shard, from };
     let no_such_shard = lantern_link::encode(&follow(Shard(999), None));
     for frame in [vec![0xff; 9].into(), vec![1; 1 << 20].into(), no_such_shard] {
-        let mut agent = link(&mesh, RelayId(0), &organizer).await;
+        let mut agent = link(&cluster, RelayId(0), &organizer).await;
         agent.sender.send_encoded(frame).await.ok();
         expect_close(&mut agent).await;
     }
 
-    let mut agent = link(&mesh, RelayId(0), &organizer).await;
-    let (shard, round) = (Shard(0), round_now(&mesh));
+    let mut agent = link(&cluster, RelayId(0), &organizer).await;
+    let (shard, round) = (Shard(0), round_now(&cluster));
     let offer = ToRelay::Offer {
         shard,
         round: Round(round.0 + 100),
@@ -308,7 +313,7 @@ async fn strangers_and_bad_frames_lose_their_links_and_nothing_else() {
     assert_eq!(expect(&mut agent, answer).await, Some(Refusal::NotAReplica));
 
     // Old receipts and then new ones, without a gap.
-    let held = eventually(|| Some(pages(&mesh).len() as u64).filter(|held| *held >= 2));
+    let held = eventually(|| Some(pages(&cluster).len() as u64).filter(|held| *held >= 2));
     agent
         .sender
         .send(&follow(shard, Some(PageNumber(0))))
@@ -321,16 +326,16 @@ async fn strangers_and_bad_frames_lose_their_links_and_nothing_else() {
         });
         let receipt = receipt.await.unwrap();
         assert_eq!(receipt.receipt.number, PageNumber(number));
-        receipt.verify(&mesh.federation().directory).unwrap();
+        receipt.verify(&cluster.federation().directory).unwrap();
     }
 
-    (1..6).try_for_each(|relay| mesh.kill(relay)).unwrap();
+    (1..6).try_for_each(|relay| cluster.kill(relay)).unwrap();
     let not_about_a_round = |frame| answer(frame).filter(|it| *it != Refusal::Aborted);
     assert!(matches!(
         expect(&mut agent, not_about_a_round).await,
         Some(Refusal::NoMajority | Refusal::CatchingUp)
     ));
-    mesh.check_running().unwrap();
+    cluster.check_running().unwrap();
 }
 
 #[tokio::test]
@@ -338,13 +343,13 @@ async fn idle_strangers_cannot_lock_an_agent_out() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let current = maximum;
     setrlimit(Resource::Nofile, Rlimit { current, maximum }).unwrap();
-    let (mesh, _root) = running(Plan::small(1));
-    let keys = mesh.federation();
+    let (cluster, _root) = running(Plan::small(1));
+    let keys = cluster.federation();
     let helper = RelayId(5);
     let address = &keys.directory.relay(helper).unwrap().mesh_address;
     let connect = |_| TcpStream::connect(address).unwrap();
     let _more_than_the_handshake_limit: Vec<TcpStream> = (0..1100).map(connect).collect();
-    let mut agent = link(&mesh, helper, &keys.organizers[0]).await;
+    let mut agent = link(&cluster, helper, &keys.organizers[0]).await;
     let invited = |frame| matches!(frame, ToAgent::Invite(_)).then_some(());
     assert!(expect(&mut agent, invited).await.is_some());
 }
@@ -358,22 +363,22 @@ fn with_another_name(directory: &[u8]) -> Vec<u8> {
 
 #[tokio::test]
 async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_administrator() {
-    let (mut mesh, _root) = running(Plan::small(1));
-    let keys = mesh.federation().clone();
+    let (mut cluster, _root) = running(Plan::small(1));
+    let keys = cluster.federation().clone();
     let welcome = |frame| match frame {
         ToAgent::Welcome { stamp } => Some(stamp),
         _ => None,
     };
-    let contacts = |mesh: &Mesh, pass: Pass| {
-        let body = client(mesh, 5)
+    let contacts = |cluster: &Cluster, pass: Pass| {
+        let body = client(cluster, 5)
             .get(&format!("/v1/organizers/{pass}"))
             .ok()?;
         serde_json::from_slice::<Vec<(PublicKey, LastContact)>>(&body).ok()
     };
     let (pass, key) = (Pass::new(&keys.federation), keys.organizers[0].public_key());
-    assert_eq!(contacts(&mesh, pass), Some(vec![]));
+    assert_eq!(contacts(&cluster, pass), Some(vec![]));
 
-    let mut agent = link(&mesh, RelayId(5), &keys.organizers[0]).await;
+    let mut agent = link(&cluster, RelayId(5), &keys.organizers[0]).await;
     greet(&mut agent).await;
     assert_eq!(expect(&mut agent, welcome).await, Some(None));
     agent.sender.send(&ToRelay::Stamp([7; 32])).await.unwrap();
@@ -382,7 +387,7 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
         round,
         offer: Offer::Columns(Bytes::new()),
     };
-    let last_offer = || contacts(&mesh, pass).unwrap()[0].1.last_offer;
+    let last_offer = || contacts(&cluster, pass).unwrap()[0].1.last_offer;
     for untimely in [Round(1), Round(u64::MAX)] {
         agent.sender.send(&offer(untimely)).await.unwrap();
         let refused = |frame| {
@@ -395,7 +400,7 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
     for _ in 0..100 {
         agent
             .sender
-            .send(&offer(round_now(&mesh).next()))
+            .send(&offer(round_now(&cluster).next()))
             .await
             .unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -404,12 +409,12 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
             break;
         }
     }
-    let saved = || std::fs::read(mesh.relay_dir(5).join("contacts")).ok();
+    let saved = || std::fs::read(cluster.relay_dir(5).join("contacts")).ok();
     eventually(|| saved().filter(|file| file.windows(32).any(|it| it == [7; 32])));
-    mesh.kill(5).unwrap();
-    mesh.start(5).unwrap();
+    cluster.kill(5).unwrap();
+    cluster.start(5).unwrap();
 
-    let [(who, contact)] = eventually(|| contacts(&mesh, pass))[..] else {
+    let [(who, contact)] = eventually(|| contacts(&cluster, pass))[..] else {
         panic!("there is one organizer");
     };
     let known = (
@@ -418,8 +423,8 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
         round.is_some() && contact.last_offer >= round,
     );
     assert_eq!(known, (key, Some(Release::this()), true));
-    assert_eq!(contacts(&mesh, Pass::new(&keys.organizers[0])), None);
-    let public = client(&mesh, 5).get("/v1/status").unwrap();
+    assert_eq!(contacts(&cluster, Pass::new(&keys.organizers[0])), None);
+    let public = client(&cluster, 5).get("/v1/status").unwrap();
     assert!(!String::from_utf8_lossy(&public).contains(&key.to_string()));
     let all_told = |it: &Status| {
         it.peers
@@ -428,24 +433,24 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
             .count()
             == 5
     };
-    eventually(|| status(&mesh, 5).filter(all_told));
+    eventually(|| status(&cluster, 5).filter(all_told));
 
-    let mut agent = link(&mesh, RelayId(5), &keys.organizers[0]).await;
+    let mut agent = link(&cluster, RelayId(5), &keys.organizers[0]).await;
     greet(&mut agent).await;
     assert_eq!(expect(&mut agent, welcome).await, Some(Some([7; 32])));
 }
 
 #[tokio::test]
 async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() {
-    let (mut mesh, _root) = running(Plan::small(1));
-    let keys = mesh.federation().clone();
+    let (mut cluster, _root) = running(Plan::small(1));
+    let keys = cluster.federation().clone();
     let helper = RelayId(5);
-    let mut revoked = link(&mesh, helper, &keys.organizers[0]).await;
+    let mut revoked = link(&cluster, helper, &keys.organizers[0]).await;
     greet(&mut revoked).await;
-    mesh.kill(1).unwrap();
+    cluster.kill(1).unwrap();
 
     let newcomer = Identity::generate(&mut rand::rng());
-    let activation = Round(round_now(&mesh).0 + 6);
+    let activation = Round(round_now(&cluster).0 + 6);
     let mut next = keys.directory.successor(activation);
     next.organizers = vec![OrganizerEntry::new(
         OrganizerId(1),
@@ -455,11 +460,11 @@ async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() 
     )];
     next.settings.pace += 3;
     let next = next.sign(&keys.federation).unwrap();
-    let refusal = client(&mesh, 2)
+    let refusal = client(&cluster, 2)
         .post("/v1/directory", &with_another_name(next.bytes()))
         .unwrap_err();
     assert!(refusal.to_string().contains("signature"), "{refusal}");
-    client(&mesh, 2)
+    client(&cluster, 2)
         .post("/v1/directory", next.bytes())
         .unwrap();
 
@@ -475,17 +480,18 @@ async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() 
         }) => Some(duty),
         _ => None,
     };
-    let mut agent = link(&mesh, helper, &newcomer).await;
+    let mut agent = link(&cluster, helper, &newcomer).await;
     let duty = expect(&mut agent, invited).await.unwrap();
     assert!(duty.round >= activation && duty.directory == 2);
     let too_late = |frame| invited(frame).filter(|duty| duty.round >= activation);
     assert_eq!(expect(&mut revoked, too_late).await, None);
 
-    mesh.start(1).unwrap();
+    cluster.start(1).unwrap();
     for relay in 0..6 {
-        eventually(|| status(&mesh, relay).filter(|status| status.directory == 2));
+        eventually(|| status(&cluster, relay).filter(|status| status.directory == 2));
         assert!(
-            mesh.relay_dir(relay)
+            cluster
+                .relay_dir(relay)
                 .join("directories/2.directory")
                 .exists()
         );
@@ -495,7 +501,7 @@ async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() 
             .last()
             .is_some_and(|page| page.header.round >= activation)
     };
-    for page in eventually(|| Some(pages(&mesh)).filter(passed)) {
+    for page in eventually(|| Some(pages(&cluster)).filter(passed)) {
         let version = if page.header.round < activation {
             &keys.directory
         } else {

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::process::{Output, Stdio};
 use std::time::UNIX_EPOCH;
 
-use lantern_mesh::{Family, ReservedPort};
+use lantern_cluster::{Family, ReservedPort};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -237,7 +237,10 @@ fn sends_stay_pending_when_no_majority_returns() {
     );
     let kill = json!({"at_ms": 0, "fault": "kill", "relays": [0, 1, 2, 3]});
     write_lines(&root.join("faults.jsonl"), &[kill]);
-    succeed(root, &format!("replay . --out result --patience 1 {SMALL}"));
+    succeed(
+        root,
+        &format!("replay . --out result --idle-timeout 1 {SMALL}"),
+    );
     let summary = summary(&root.join("result"));
     assert_eq!(
         (&summary["pending"], &summary["saved"]),

@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use lantern_agent::http::Endpoint;
-use lantern_mesh::{Family, ReservedPort};
+use lantern_cluster::{Family, ReservedPort};
 use lantern_phone::{Client, Phone};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Changes, Directories, DirectoryStore, Identity};
@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 use support::{assert_fails, command, kill, printed, within};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 const REPLICAS: usize = 3;
 const SCHEDULED: &str = "Scheduled before the upgrade";
 
@@ -70,7 +70,7 @@ impl Stores {
     #[track_caller]
     fn wait_for(&self, line: &str) {
         let succeeds = || command(&self.root, line).output().unwrap().status.success();
-        within(PATIENCE, || succeeds().then_some(())).expect(line);
+        within(TIMEOUT, || succeeds().then_some(())).expect(line);
     }
 
     /// Asserts that `line` prints all that the release printed into `printed/NAME`.
@@ -242,7 +242,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let mut processes: Vec<_> = relays.iter().map(|relay| start(relay.id)).collect();
     stores.wait_for("fed status --relays");
     for relay in &relays[..REPLICAS] {
-        let mut client = Client::new(relay, PATIENCE);
+        let mut client = Client::new(relay, TIMEOUT);
         for file in fs::read_dir(stores.path("pages")).unwrap() {
             let file = file.unwrap();
             let path = format!("/v1/buckets/0/pages/{}", file.file_name().display());
@@ -261,7 +261,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let saved = || org("--json sent").lines().any(is_saved).then_some(());
     if !stores.has_long_records {
         // Nothing holds the scheduled alert back, so it would race with the reply.
-        within(PATIENCE, saved).expect(SCHEDULED);
+        within(TIMEOUT, saved).expect(SCHEDULED);
     }
     org("accept --file unaccepted.reply");
     let again = format!("org --dir {agent} send --json --all --kind vote --key vote");
@@ -280,7 +280,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     );
     stores.run("fed publish");
     stores.run("org --dir ben send --wait --all Blocked");
-    within(PATIENCE, saved).expect(SCHEDULED);
+    within(TIMEOUT, saved).expect(SCHEDULED);
     org("send --wait --all Upgraded");
 
     let sent: Value = serde_json::from_str(org("--json sent").lines().nth(1).unwrap()).unwrap();

@@ -20,12 +20,12 @@ use crate::shape::Shape;
 pub(crate) type Counted = BTreeMap<OrganizerId, Held>;
 
 /// Half a digest is enough to find the gaps. The seats then confirm the whole ones.
-type Line = [u8; 16];
+type Fingerprint = [u8; 16];
 
-pub(crate) type Report = BTreeMap<OrganizerId, Line>;
+pub(crate) type Report = BTreeMap<OrganizerId, Fingerprint>;
 
-/// For an offer that counts, each seat's line, where it reported that offer.
-type Holders = [Option<Line>; SEATS];
+/// For an offer that counts, each seat's fingerprint, where it reported that offer.
+type Holders = [Option<Fingerprint>; SEATS];
 
 /// Waits for offers to close. Then one trip, and another if this seat lacks an offer.
 pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort> {
@@ -33,7 +33,10 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
     let closed = mailbox.until(|mail| mail.is_closed.then(|| std::mem::take(&mut mail.offers)));
     let mut held = closed.await;
     let mut reports: [Report; SEATS] = Default::default();
-    reports[me] = held.iter().map(|(agent, it)| (*agent, line(it))).collect();
+    reports[me] = held
+        .iter()
+        .map(|(agent, it)| (*agent, fingerprint(it)))
+        .collect();
     others(me).for_each(|seat| mailbox.send(Step::Report, seat, &reports[me]));
     mailbox.lock().send_pieces(me);
     for seat in others(me) {
@@ -41,7 +44,11 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
     }
     let agents = shape.lanes_of.keys();
     let counted = BTreeMap::from_iter(agents.filter_map(|it| Some((*it, holders(&reports, it)?))));
-    held.retain(|agent, _| counted.get(agent).is_some_and(|lines| lines[me].is_some()));
+    held.retain(|agent, _| {
+        counted
+            .get(agent)
+            .is_some_and(|fingerprints| fingerprints[me].is_some())
+    });
     let lacked_by = |seat: usize| counted.iter().filter(move |(_, it)| it[seat].is_none());
 
     for seat in [1, 2].map(|back| (me + SEATS - back) % SEATS) {
@@ -60,7 +67,7 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
         let mut most = (mailbox.receive::<Vec<Parts>>(Step::Fill, next).await?).into_iter();
         let rest: Vec<Parts> = mailbox.receive(Step::Fill, (me + 2) % SEATS).await?;
         let mut rest = rest.into_iter();
-        for (agent, lines) in lacked_by(me) {
+        for (agent, fingerprints) in lacked_by(me) {
             let both = most.next().zip(rest.next());
             let (mut parts, rest) = both.ok_or(Abort::Malformed(Step::Fill))?;
             parts.parts[next] = rest.parts[next].clone();
@@ -71,7 +78,7 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
                 piece: Default::default(),
                 unused: me,
             });
-            let offer = offer.filter(|offer| Some(line(offer)) == lines[next]);
+            let offer = offer.filter(|offer| Some(fingerprint(offer)) == fingerprints[next]);
             held.insert(*agent, offer.ok_or(Abort::Mismatch(Step::Fill))?);
         }
     }
@@ -82,12 +89,12 @@ pub(crate) async fn count(party: &Party, shape: &Shape) -> Result<Counted, Abort
 /// What the seats confirm, and the helpers sign. It covers the choice of pieces, or an agent whose
 /// three disagree could leave honest helpers with different shares.
 pub(crate) fn hash(counted: &Counted) -> Hash {
-    let line = |offer: &Held| {
+    let fingerprint = |offer: &Held| {
         let unused = (!planted::has(Bug::UnconfirmedPieces)).then_some(offer.unused as u8);
         offer.digest.0.into_iter().chain(unused)
     };
-    let lines = Vec::from_iter(counted.values().flat_map(line));
-    Hash::of(&[b"lantern offers\0", &lines])
+    let fingerprints = Vec::from_iter(counted.values().flat_map(fingerprint));
+    Hash::of(&[b"lantern offers\0", &fingerprints])
 }
 
 /// For a helper, share 0 of each counted agent's columns, once the other helpers have passed on
@@ -120,15 +127,16 @@ pub(crate) async fn columns(
     Ok(all)
 }
 
-fn line(offer: &Held) -> Line {
+fn fingerprint(offer: &Held) -> Fingerprint {
     *offer.digest.0.first_chunk().expect("half of it")
 }
 
 fn holders(reports: &[Report; SEATS], agent: &OrganizerId) -> Option<Holders> {
     let needed = SEATS - usize::from(!planted::has(Bug::UnanimousCount));
-    let lines = reports.each_ref().map(|report| report.get(agent).copied());
-    let agreeing = |with: &Line| lines.map(|line| line.filter(|it| it == with));
-    let mut all = lines.iter().flatten().map(agreeing);
+    let fingerprints = reports.each_ref().map(|report| report.get(agent).copied());
+    let agreeing =
+        |with: &Fingerprint| fingerprints.map(|fingerprint| fingerprint.filter(|it| it == with));
+    let mut all = fingerprints.iter().flatten().map(agreeing);
     all.find(|holders| holders.iter().flatten().count() >= needed)
 }
 

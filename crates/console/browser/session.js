@@ -1,4 +1,4 @@
-// One browser on one running mesh, for a file of tests that each carry on from the one before.
+// One browser on one running cluster, for a file of tests that each carry on from the one before.
 // SCREENSHOTS names a folder for a picture of each screen, at desktop and phone width.
 
 import assert from "node:assert/strict";

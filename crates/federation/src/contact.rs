@@ -115,7 +115,7 @@ fn turn_ms(directory: &Directory) -> u64 {
     let columns = (settings.budget).map_or(settings.pace, |it| it.floor_columns(settings));
     let pages = match directory.selection() {
         Selection::Committee => 1,
-        Selection::Rota => directory.slots().div_ceil(columns.into()),
+        Selection::Rota => directory.total_lanes().div_ceil(columns.into()),
     };
     pages as u64 * settings.page_gap_ms()
 }

@@ -3,15 +3,15 @@
 //! Every change goes one way:
 //!
 //! 1. A [`Survey`] hears the relays through a [`Network`].
-//! 2. A typed [`Change`] is applied to the directory. The [`Draft`] holds the next versions, with the
+//! 2. A typed [`Change`] is applied to the directory. The [`Amendment`] holds the next versions, with the
 //!    plans carried over, and the [`Doubt`]s that the administrator must answer.
-//! 3. A [`Session`] signs the draft with the keys of its [`Folder`], and stores it there.
+//! 3. A [`Session`] signs the amendment with the keys of its [`Folder`], and stores it there.
 //! 4. [`sync::publish`] sends it to the relays.
 
+mod amendment;
 pub mod change;
 pub mod contact;
 mod doubt;
-mod draft;
 mod error;
 mod folder;
 pub mod found;
@@ -29,9 +29,9 @@ mod survey;
 pub mod sync;
 mod timeline;
 
+pub use amendment::Amendment;
 pub use change::Change;
 pub use doubt::{Doubt, Remark, ids};
-pub use draft::Draft;
 pub use error::Error;
 pub use folder::Folder;
 pub use network::Network;

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use lantern_protocol::{Directories, Identity, Keys};
 
+use crate::amendment::{Amendment, Signers};
 use crate::change::Change;
-use crate::draft::{Draft, Signers};
 use crate::error::Error;
 use crate::folder::{Folder, new_key};
 use crate::network::Network;
@@ -42,11 +42,11 @@ impl<'a> Session<'a> {
         })
     }
 
-    /// Signs and stores all of the draft's versions or none. Its doubts must have been answered.
-    pub fn sign(&self, draft: &Draft) -> Result<Directories, Error> {
+    /// Signs and stores all of the amendment's versions or none. Its doubts must have been answered.
+    pub fn sign(&self, amendment: &Amendment) -> Result<Directories, Error> {
         let before = &self.survey.directories;
-        let signers = self.signers(&draft.change)?;
-        let directories = draft.sign(before, &signers)?;
+        let signers = self.signers(&amendment.change)?;
+        let directories = amendment.sign(before, &signers)?;
         (self.folder).store_from(before.latest().version + 1, &directories)?;
         self.folder.signing_key(signers.signing.public_key())?;
         self.folder.store_pass(&signers.signing)?;

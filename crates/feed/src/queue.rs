@@ -57,7 +57,7 @@ pub(crate) struct Queue<T> {
 }
 
 struct Flows<T> {
-    /// By start, and then by turn.
+    /// By start, and then by order of arrival.
     waiting: BTreeMap<(u64, u64), (T, usize)>,
     bytes: usize,
     finishes: HashMap<Network, u64>,
@@ -112,11 +112,11 @@ impl<T> Queue<T> {
         *finish = start + bytes as u64;
         self.arrivals += 1;
         // The latest to dial is the least likely to have dialled another relay too.
-        let turn = match class {
+        let order = match class {
             Class::Handshake => !self.arrivals,
             _ => self.arrivals,
         };
-        flows.waiting.insert((start, turn), (item, bytes));
+        flows.waiting.insert((start, order), (item, bytes));
         flows.bytes += bytes;
     }
 

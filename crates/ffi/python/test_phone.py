@@ -1,4 +1,4 @@
-"""A member's phone written in Python, on the mesh that `lantern demo` runs. See ../test.sh."""
+"""A member's phone written in Python, on the cluster that `lantern demo` runs. See ../test.sh."""
 
 import os
 import queue
@@ -13,7 +13,7 @@ from pathlib import Path
 from lantern_ffi import Control, Event, Kind, Listener, Phone, PhoneError, Reads, Standing
 
 LANTERN = os.environ["LANTERN"]
-PATIENCE_S = 90
+TIMEOUT_S = 90
 TEXT = "Reunión a las siete — اجتماع الساعة السابعة 🏮"
 
 
@@ -26,7 +26,7 @@ class Events(Listener):
 
     def next_text(self) -> str:
         while True:
-            event = self.queue.get(timeout=PATIENCE_S)
+            event = self.queue.get(timeout=TIMEOUT_S)
             if isinstance(event, Event.SHOWN):
                 return str(event.alert.text)
 
@@ -41,7 +41,7 @@ class PhoneTest(unittest.TestCase):
         )
         self.addCleanup(demo.wait)
         self.addCleanup(demo.send_signal, signal.SIGINT)
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         # The demo enrols its own members once its organizer is offering.
         while not (members := list(self.scratch.glob("*/ada"))):
             self.assertLess(time.monotonic(), deadline, "the demo did not start")

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use lantern_phone::{
-    self as phone, EnrolmentState, EnrolmentStatus, Kind, Light, Options, Standing,
+    self as phone, EnrolmentState, EnrolmentStatus, Kind, Light, Options,
+    OrganizerState as Standing,
 };
 
 #[uniffi::remote(Enum)]
@@ -298,7 +299,7 @@ impl From<phone::Status> for Status {
         let organizer = |it: phone::OrganizerStatus| Organizer {
             id: it.id.0,
             name: it.name,
-            standing: it.standing,
+            standing: it.state,
             enrolments: it.enrolments,
             left: it.left.into_iter().map(Into::into).collect(),
         };

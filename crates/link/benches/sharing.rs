@@ -103,6 +103,6 @@ async fn receive(identity: &Identity, traffic: Traffic, seconds: usize) {
     let [links, flow] = RECEIVED_BYTES.each_ref().map(mbit_s);
     let senders = std::iter::from_fn(|| senders.try_recv().ok());
     let over_udp = senders.filter(|it| it.stats().over_udp).count();
-    let share = 100.0 * flow / (links + flow);
-    println!("links {links:.2} Mbit/s ({over_udp} on QUIC), CUBIC {flow:.2}: {share:.0}%");
+    let fraction = 100.0 * flow / (links + flow);
+    println!("links {links:.2} Mbit/s ({over_udp} on QUIC), CUBIC {flow:.2}: {fraction:.0}%");
 }

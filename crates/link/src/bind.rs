@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 
 use socket2::{Domain, Socket, Type};
 
-/// All agents, or a relay's share of phones, reconnect at once after a restart.
+/// All agents, or a relay's load of phones, reconnect at once after a restart.
 const BACKLOG: i32 = 4096;
 
 /// Where to listen for an address in the directory: on its port, and on every interface unless it is

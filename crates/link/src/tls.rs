@@ -1,6 +1,6 @@
 //! TLS 1.3 in which a peer is its Ed25519 key in the directory.
 //!
-//! Certificates are self-signed wrappers for that key, so that stock clients can connect. Their names
+//! Certificates are self-signed wrappers for that key, so that ordinary clients can connect. Their names
 //! and dates mean nothing. Sessions are never resumed: a ticket would link a phone's visits.
 
 use std::sync::{Arc, LazyLock};

@@ -135,7 +135,7 @@ async fn a_peer_with_nothing_to_say_is_alive_and_one_that_hangs_is_not() {
     let (relay, _unread) = Relay::start(false);
     let (mut near, mut far) = relay.link().await;
     tokio::select! {
-        _ = near.receiver.receive::<()>() => panic!("it answers knocks"),
+        _ = near.receiver.receive::<()>() => panic!("it answers echoes"),
         _ = timeout(Duration::from_secs(6), far.receiver.receive::<()>()) => {}
     }
     let cause = near.receiver.receive::<()>().await.unwrap_err();

@@ -167,8 +167,8 @@ impl Tags {
     }
 }
 
-/// Subtracting one from every 16-bit lane sets a top bit that was clear only if some lane is zero.
-fn has_zero_slot(lanes: u128) -> bool {
+/// Subtracting one from every 16-bit slot sets a top bit that was clear only if some slot is zero.
+fn has_zero_slot(slots: u128) -> bool {
     const ONES: u128 = u128::MAX / 0xffff;
-    lanes.wrapping_sub(ONES) & !lanes & (ONES << 15) != 0
+    slots.wrapping_sub(ONES) & !slots & (ONES << 15) != 0
 }

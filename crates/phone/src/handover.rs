@@ -16,32 +16,32 @@ const BATCH_REPORTS: usize = 256;
 /// A report, and when the reader made it. The keeper goes by that time and not by its own.
 pub(crate) type Stamped = (Report, Moment);
 
-pub(crate) struct Giver {
+pub(crate) struct ReportSender {
     reports: Sender<Stamped>,
     taken_pages: Receiver<usize>,
     queued_pages: usize,
 }
 
-pub(crate) struct Taker {
+pub(crate) struct ReportReceiver {
     reports: Receiver<Stamped>,
     taken_pages: Sender<usize>,
 }
 
-pub(crate) fn handover() -> (Giver, Taker) {
+pub(crate) fn handover() -> (ReportSender, ReportReceiver) {
     let (reports, taken_pages) = (mpsc::channel(), mpsc::channel());
-    let giver = Giver {
+    let sender = ReportSender {
         reports: reports.0,
         taken_pages: taken_pages.1,
         queued_pages: 0,
     };
-    let taker = Taker {
+    let receiver = ReportReceiver {
         reports: reports.1,
         taken_pages: taken_pages.0,
     };
-    (giver, taker)
+    (sender, receiver)
 }
 
-impl Giver {
+impl ReportSender {
     /// Waits only if the queue is full. The keeper goes away only after stopping the run.
     pub fn give(&mut self, report: Report) {
         self.queued_pages += pages_in(&report);
@@ -55,7 +55,7 @@ impl Giver {
     }
 }
 
-impl Taker {
+impl ReportReceiver {
     /// The reports that are waiting, or else the first to come in time.
     pub fn take(&self, wait: Duration) -> Result<Vec<Stamped>, RecvTimeoutError> {
         let mut batch = vec![self.reports.recv_timeout(wait)?];
@@ -82,16 +82,16 @@ mod tests {
 
     #[test]
     fn a_full_queue_holds_the_reader_until_the_keeper_takes_or_leaves() {
-        let (mut giver, taker) = handover();
-        let reader = thread::spawn(move || (0..1000).for_each(|_| giver.give(Report::Level)));
+        let (mut sender, receiver) = handover();
+        let reader = thread::spawn(move || (0..1000).for_each(|_| sender.give(Report::Level)));
         let mut taken = 0;
         while taken < 500 {
-            let batch = taker.take(Duration::MAX).unwrap();
+            let batch = receiver.take(Duration::MAX).unwrap();
             assert!(batch.len() <= QUEUED_PAGES / 64 + 1);
             taken += batch.len();
         }
         assert!(!reader.is_finished());
-        drop(taker);
+        drop(receiver);
         reader.join().unwrap();
     }
 }

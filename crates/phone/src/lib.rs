@@ -8,12 +8,12 @@
 //! There is no async runtime. Only `net` opens sockets and only `store` touches the disk. Both halves
 //! are free of I/O, so a [`SimulatedPhone`] runs them with neither thread.
 
+mod buffered;
 mod chain;
 mod clock;
 mod error;
 mod handover;
 mod keeper;
-mod line;
 mod net;
 mod options;
 mod phone;
@@ -31,7 +31,7 @@ pub use chain::VerifiedPage;
 pub use error::{Error, Trouble};
 pub use keeper::{
     Alert, EnrolmentState, EnrolmentStatus, Event, Fork, InboxEntry, Joined, Left, Member,
-    OrganizerStatus, Preferences, QuietHours, Standing, Status, Window,
+    OrganizerState, OrganizerStatus, Preferences, QuietHours, Status, Window,
 };
 pub use lantern_notification::{AlertId, Kind};
 pub use net::{Client, ClientError, Control, EventLoop, Sockets, Waker};

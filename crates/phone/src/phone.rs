@@ -12,14 +12,14 @@ use lantern_protocol::{Directories, OrganizerId, PageNumber};
 use crate::chain::Cursor;
 use crate::clock::{Moment, uptime_ms};
 use crate::error::Error;
-use crate::handover::{Giver, Stamped, Taker, handover};
+use crate::handover::{ReportReceiver, ReportSender, Stamped, handover};
 use crate::keeper::{
     Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record, State, Status,
 };
 use crate::net::{Control, EventLoop, Sockets};
 use crate::options::{Options, Reads};
 use crate::pool::Pool;
-use crate::reader::{Means, Reader};
+use crate::reader::{Reader, Resources};
 use crate::report::{Report, Start};
 use crate::store::{RunLock, Store};
 use crate::verdict::Verdict;
@@ -161,9 +161,9 @@ impl Phone {
             control.set_proxy(state.preferences.parsed_proxy()?);
             Ok(state.begin_run(options.reads, Moment::now()))
         })?;
-        let (giver, reports) = handover();
+        let (sender, reports) = handover();
         thread::scope(|scope| {
-            let read = move || read(start, options, control, (events, sockets), giver);
+            let read = move || read(start, options, control, (events, sockets), sender);
             let reader = thread::Builder::new().name("phone reader".into());
             let reader = reader.spawn_scoped(scope, read)?;
             let _stop = StopOnDrop(control);
@@ -176,7 +176,7 @@ impl Phone {
 
     fn keep(
         &mut self,
-        reports: Taker,
+        reports: ReportReceiver,
         control: &Control,
         lock: Option<&RunLock>,
         on_event: &mut impl FnMut(Event),
@@ -201,8 +201,8 @@ impl Phone {
             level_ms = level_ms.or(level.map(|(_, at)| at.uptime_ms));
             let mut events = self.apply(batch, control)?;
             events.extend(self.state.storage_event());
-            if let Some((lock, pulse)) = lock.zip(self.state.own_pulse()) {
-                lock.publish(pulse)?;
+            if let Some((lock, run_status)) = lock.zip(self.state.own_run_status()) {
+                lock.publish(run_status)?;
             }
             events.into_iter().for_each(&mut *on_event);
         }
@@ -264,16 +264,16 @@ fn read(
     options: &Options,
     control: &Control,
     (mut events, sockets): (EventLoop, Sockets),
-    mut giver: Giver,
+    mut sender: ReportSender,
 ) -> io::Result<()> {
-    let means = Means {
+    let resources = Resources {
         reads: options.reads,
         cached: options.cache.is_some(),
         network: Box::new(sockets),
         rng: Box::new(lantern_protocol::fresh::rng()),
         pool: Pool::NONE,
     };
-    let mut reader = Reader::new(start, means, control.now_ms());
+    let mut reader = Reader::new(start, resources, control.now_ms());
     control.set_reader(Some(events.waker(0)));
     while !control.is_stopped() {
         if control.take_push() {
@@ -285,7 +285,7 @@ fn read(
         let (reports, wake_ms) = reader.step(control.now_ms());
         // A stop cuts the sockets, which is no source's fault.
         let is_news = |it: &Report| !matches!(it, Report::Left(..)) || !control.is_stopped();
-        (reports.into_iter().filter(is_news)).for_each(|report| giver.give(report));
+        (reports.into_iter().filter(is_news)).for_each(|report| sender.give(report));
         events.wait(control.time_until(wake_ms))?;
     }
     control.set_reader(None);

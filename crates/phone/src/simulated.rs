@@ -10,7 +10,7 @@ use crate::error::Error;
 use crate::keeper::{Event, Member, Record, State};
 use crate::options::Reads;
 use crate::pool::Pool;
-use crate::reader::{Means, Reader};
+use crate::reader::{Reader, Resources};
 use crate::report::Report;
 use crate::transport::Network;
 use crate::verdict::Verdict;
@@ -53,7 +53,7 @@ impl SimulatedPhone {
     /// Begins a run, all of whose coins follow from `seed`. Step it next.
     pub fn go_online(&mut self, reads: Reads, network: Box<dyn Network>, seed: u64, now_ms: u64) {
         self.go_offline();
-        let means = Means {
+        let resources = Resources {
             reads,
             cached: false,
             network,
@@ -61,7 +61,7 @@ impl SimulatedPhone {
             pool: self.pool.clone(),
         };
         let start = self.state.begin_run(reads, moment(now_ms));
-        self.run = Some((Reader::new(start, means, now_ms), Verdict::default()));
+        self.run = Some((Reader::new(start, resources, now_ms), Verdict::default()));
     }
 
     /// Ends the run, and drops its connections.

@@ -169,7 +169,7 @@ impl Directory {
         let pace = usize::from(self.settings.pace);
         let page_bytes = (pace * usize::from(self.settings.column_bytes)).max(1);
         let entries = MAX_ENTRIES.min(MAX_WORK_BYTES / page_bytes) / buckets;
-        let (lanes, most) = (self.slots(), entries.saturating_sub(pace));
+        let (lanes, most) = (self.total_lanes(), entries.saturating_sub(pace));
         match lanes <= most || self.selection() == Selection::Rota {
             true => Ok(()),
             false => Err(TooManyLanes { lanes, most }),

@@ -218,7 +218,7 @@ impl Directory {
     }
 
     /// All organizers' lanes together.
-    pub fn slots(&self) -> usize {
+    pub fn total_lanes(&self) -> usize {
         self.organizers
             .iter()
             .map(|entry| usize::from(entry.lanes))

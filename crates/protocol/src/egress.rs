@@ -76,7 +76,7 @@ impl AgentTraffic {
         match directory.selection() {
             Selection::Committee => Self::with_committee(settings, lanes),
             Selection::Rota => {
-                let invited = f64::from(settings.pace) / directory.slots() as f64;
+                let invited = f64::from(settings.pace) / directory.total_lanes() as f64;
                 let columns = f64::from(lanes) * invited.min(1.0);
                 Self::offering(settings, Selection::Rota, columns)
             }

@@ -12,7 +12,7 @@ const PEAK_SENDERS: f64 = 300.0;
 pub const DEFAULT_UPLINK_MBIT: u32 = 1000;
 /// What pages may take of an uplink. The rest carries rounds, phones that catch up, and those of a
 /// dead neighbour.
-pub const UPLINK_SHARE: f64 = 0.83;
+pub const UPLINK_FRACTION: f64 = 0.83;
 
 /// What sizing knows of a record format. A text is taken to be 280 bytes that do not compress.
 struct Costs {
@@ -188,7 +188,7 @@ pub fn fitting_pace(settings: &Settings, relays: usize, wanted: u16) -> u16 {
             pace: *pace,
             ..settings.clone()
         };
-        uplink_filled(&settings, relays).is_none_or(|filled| filled <= UPLINK_SHARE)
+        uplink_filled(&settings, relays).is_none_or(|filled| filled <= UPLINK_FRACTION)
     };
     (MIN_COLUMNS..=wanted).rfind(fits).unwrap_or(MIN_COLUMNS)
 }
@@ -198,7 +198,7 @@ pub fn lanes(settings: &Settings, roster: u32) -> u16 {
     lanes_among(settings, roster, u64::MAX)
 }
 
-/// An organizer's lanes: a power of two that covers twice her roster's share of the pace, or the most
+/// An organizer's lanes: a power of two that covers twice her roster's part of the pace, or the most
 /// that a round would count.
 ///
 /// With fewer, a long roster would still be sending when the others have finished, into pages that
@@ -231,9 +231,9 @@ mod tests {
     fn the_city_takes_the_largest_pace_that_leaves_slack() {
         for uplink_mbit in [400, 1000] {
             let mut settings = city(uplink_mbit);
-            assert!(uplink_filled(&settings, 48).unwrap() <= UPLINK_SHARE);
+            assert!(uplink_filled(&settings, 48).unwrap() <= UPLINK_FRACTION);
             settings.pace += 1;
-            assert!(uplink_filled(&settings, 48).unwrap() > UPLINK_SHARE);
+            assert!(uplink_filled(&settings, 48).unwrap() > UPLINK_FRACTION);
         }
         let page = CertifiedPage::wire_bytes(&city(1000), city(1000).pace);
         let page = egress::with_tls(page - crate::page::CONTEXT_BYTES);

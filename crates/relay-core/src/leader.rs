@@ -8,8 +8,8 @@ use lantern_protocol::committee::{Duty, HELPERS, Seats};
 use lantern_protocol::{Directories, Directory, RelayId, Round, Selection, Shard};
 use lantern_round::Schedule;
 
-use crate::around::{Around, Pace};
 use crate::message::Ready;
+use crate::pace::{Pace, Surroundings};
 
 /// A candidate that reaches fewer than nine tenths of the agents that the leader does has just
 /// restarted or is cut off.
@@ -89,10 +89,10 @@ impl Leader {
     pub fn handle_time(
         &mut self,
         directories: &Directories,
-        around: &Around,
+        surroundings: &Surroundings,
         agents: usize,
     ) -> Vec<Move> {
-        let now_ms = around.now_ms;
+        let now_ms = surroundings.now_ms;
         let round = directories.latest().next_round(self.shard, now_ms);
         let directory = directories.at(round);
         let schedule = Schedule::of(directory, self.shard, round);
@@ -101,7 +101,7 @@ impl Leader {
         if is_done || !(self.start_ms(&schedule)..schedule.last_start_ms).contains(&now_ms) {
             return Vec::new();
         }
-        let pace = around.pace(directory, self.shard, round);
+        let pace = surroundings.pace(directory, self.shard, round);
         if pace.rests {
             return Vec::new();
         }

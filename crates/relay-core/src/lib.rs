@@ -8,22 +8,22 @@
 //! The replicas have a core of their own, in `lantern-replica`. This one reads their statuses and
 //! hands them pages.
 
-mod around;
-mod docket;
 mod feed;
 mod leader;
 mod message;
 mod output;
+mod pace;
 mod proposals;
 mod relay;
 mod rota;
 mod rounds;
+mod seating;
 mod sitting;
 mod slowness;
 mod throttle;
 
-pub use around::{LEAST_CARRIED_PERCENT, skips};
 pub use feed::{Due, Feed, Wanted};
 pub use message::{Body, Ready, ToPeer};
 pub use output::Output;
+pub use pace::{LEAST_CARRIED_PERCENT, skips};
 pub use relay::{Core, Input};

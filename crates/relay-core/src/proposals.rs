@@ -11,9 +11,9 @@ use lantern_protocol::{Directories, RelayId, Round, Shard};
 use lantern_replica::Refusal::{NoMajority, NotLeader};
 use lantern_round::{Refusal, Schedule};
 
-use crate::around::Around;
 use crate::message::Body;
 use crate::output::Output;
+use crate::pace::Surroundings;
 
 #[derive(Default)]
 pub(crate) struct Proposals(BTreeMap<(Shard, Round), (Vec<Bytes>, Box<Attestation>)>);
@@ -27,14 +27,15 @@ impl Proposals {
     pub fn release(
         &mut self,
         me: RelayId,
-        (directories, around): (&Directories, &Around),
+        (directories, surroundings): (&Directories, &Surroundings),
         outputs: &mut VecDeque<Output>,
     ) {
         for (key, (pages, attestation)) in std::mem::take(&mut self.0) {
             let (shard, round) = key;
             let schedule = Schedule::of(directories.latest(), shard, round);
-            let is_open = (schedule.earliest_ms()..schedule.expiry_ms).contains(&around.now_ms);
-            let status = around.replicas.get(&shard).filter(|_| is_open);
+            let is_open =
+                (schedule.earliest_ms()..schedule.expiry_ms).contains(&surroundings.now_ms);
+            let status = surroundings.replicas.get(&shard).filter(|_| is_open);
             let is_ours = attestation.seats.leader() == me;
             match status.map(|it| (it.leader, it.refusal)) {
                 Some((Some(leader), _)) if leader != me && is_ours => {

@@ -10,9 +10,9 @@ use lantern_replica::Status;
 use lantern_round::{Offer, Refusal, ToAgent};
 use rand::CryptoRng;
 
-use crate::around::Around;
 use crate::message::ToPeer;
 use crate::output::Output;
+use crate::pace::Surroundings;
 use crate::rounds::Rounds;
 
 /// Keys and ids are those that a link has proved.
@@ -92,8 +92,8 @@ impl Core {
                 }
             }
             Input::Peer(from, message) => {
-                let (rounds, around) = self.split(now_ms);
-                rounds.handle_peer(from, message, &around, rng);
+                let (rounds, surroundings) = self.split(now_ms);
+                rounds.handle_peer(from, message, &surroundings, rng);
             }
             Input::PeerBudget(from, message) => {
                 let outgoing =
@@ -123,8 +123,8 @@ impl Core {
             let wanted = self.counter.wanted_noise(&self.directories, now_ms);
             self.outputs.extend(wanted.map(Output::Draw));
         }
-        let (rounds, around) = self.split(now_ms);
-        let wake_ms = rounds.handle_time(&around, rng);
+        let (rounds, surroundings) = self.split(now_ms);
+        let wake_ms = rounds.handle_time(&surroundings, rng);
         wake_ms.map_or(next_round_ms, |wake_ms| wake_ms.min(next_round_ms))
     }
 
@@ -132,15 +132,15 @@ impl Core {
         (self.rounds.poll_output()).or_else(|| self.outputs.pop_front())
     }
 
-    fn split(&mut self, now_ms: u64) -> (&mut Rounds, Around<'_>) {
-        let around = Around {
+    fn split(&mut self, now_ms: u64) -> (&mut Rounds, Surroundings<'_>) {
+        let surroundings = Surroundings {
             now_ms,
             replicas: &self.replicas,
             sums: self.counter.sums(),
             carried_percent: self.carried_percent,
             kept_up_percent: self.rounds.kept_up_percent(),
         };
-        (&mut self.rounds, around)
+        (&mut self.rounds, surroundings)
     }
 
     fn send_budget(&mut self, outgoing: Vec<Outgoing>, now_ms: u64) {

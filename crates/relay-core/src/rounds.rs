@@ -10,13 +10,13 @@ use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Round, Selecti
 use lantern_round::{Offer, Refusal, Schedule, ToAgent};
 use rand::CryptoRng;
 
-use crate::around::Around;
-use crate::docket::Docket;
 use crate::leader::{Leader, Move};
 use crate::message::{Body, Ready, ToPeer};
 use crate::output::Output;
+use crate::pace::Surroundings;
 use crate::proposals::Proposals;
 use crate::rota::Rota;
+use crate::seating::Seating;
 use crate::sitting::{Sitting, Work};
 use crate::slowness::Slowness;
 use crate::throttle::Throttle;
@@ -37,7 +37,7 @@ pub(crate) struct Rounds {
     leaders: BTreeMap<Shard, Leader>,
     /// For each shard held, the next round and the leader, as last told to the candidates.
     named: BTreeMap<Shard, (Round, Option<RelayId>)>,
-    dockets: BTreeMap<(Shard, Round), Docket>,
+    seatings: BTreeMap<(Shard, Round), Seating>,
     proposals: Proposals,
     promises: BTreeMap<(Shard, Round), Promise>,
     sittings: BTreeMap<(Shard, Round), Sitting>,
@@ -75,7 +75,7 @@ impl Rounds {
             agents: BTreeSet::new(),
             leaders: BTreeMap::new(),
             named: BTreeMap::new(),
-            dockets: BTreeMap::new(),
+            seatings: BTreeMap::new(),
             proposals: Proposals::default(),
             promises: BTreeMap::new(),
             sittings: BTreeMap::new(),
@@ -137,10 +137,10 @@ impl Rounds {
         &mut self,
         from: RelayId,
         message: ToPeer,
-        around: &Around,
+        surroundings: &Surroundings,
         rng: &mut impl CryptoRng,
     ) {
-        let (ToPeer { shard, round, body }, now_ms) = (message, around.now_ms);
+        let (ToPeer { shard, round, body }, now_ms) = (message, surroundings.now_ms);
         let directories = self.directories.clone();
         let (directory, key) = (directories.at(round), (shard, round));
         if !is_near(&directories, key, now_ms) {
@@ -150,7 +150,7 @@ impl Rounds {
         let is_this_round = |it: &SignedDuty| (it.duty.shard, it.duty.round) == key;
         match body {
             Body::Probe { directory: version } if is_replica && version == directory.version => {
-                self.answer_probe(from, key, around);
+                self.answer_probe(from, key, surroundings);
             }
             Body::Ready(ready) => {
                 if let Some(leader) = self.leaders.get_mut(&shard) {
@@ -158,7 +158,7 @@ impl Rounds {
                 }
             }
             Body::Leader(leader) if is_replica => {
-                (self.dockets.entry(key).or_default()).note_leader(from, leader);
+                (self.seatings.entry(key).or_default()).note_leader(from, leader);
             }
             Body::Seat(signed) if is_this_round(&signed) && signed.duty.seats.leader() == from => {
                 self.handle_seat(signed, now_ms, rng);
@@ -167,7 +167,7 @@ impl Rounds {
             Body::Seated(signed)
                 if is_this_round(&signed) && signed.duty.seats.helpers().contains(&from) =>
             {
-                let is_new = self.dockets.get(&key).and_then(Docket::seated) != Some(signed.duty);
+                let is_new = self.seatings.get(&key).and_then(Seating::seated) != Some(signed.duty);
                 if is_new && signed.verify(directory).is_ok() {
                     self.note_seated(signed.duty);
                 }
@@ -187,7 +187,7 @@ impl Rounds {
             }
             Body::Chosen(pages, attestation)
                 if attestation.seats.leader() == from
-                    && around.replicas.contains_key(&shard)
+                    && surroundings.replicas.contains_key(&shard)
                     && attestation.verify(directory, shard, round, &pages).is_ok() =>
             {
                 self.proposals.hold(key, pages, attestation);
@@ -197,33 +197,37 @@ impl Rounds {
     }
 
     /// Returns when to call it again at the latest.
-    pub fn handle_time(&mut self, around: &Around, rng: &mut impl CryptoRng) -> Option<u64> {
-        let (now_ms, directories) = (around.now_ms, self.directories.clone());
+    pub fn handle_time(
+        &mut self,
+        surroundings: &Surroundings,
+        rng: &mut impl CryptoRng,
+    ) -> Option<u64> {
+        let (now_ms, directories) = (surroundings.now_ms, self.directories.clone());
         // A clock that has been set back must not keep this relay out until it gets there again.
         self.started_ms = self.started_ms.min(now_ms);
         let far_ahead = Round(directories.latest().settings.round_at(now_ms).0 + 4);
         self.last_seated.retain(|_, round| *round < far_ahead);
         (self.throttle).handle_time(directories.latest().settings.round_at(now_ms).0);
         let mut wakes = Vec::new();
-        (self.leaders).retain(|shard, _| around.replicas.contains_key(shard));
-        for (&shard, status) in around.replicas {
+        (self.leaders).retain(|shard, _| surroundings.replicas.contains_key(shard));
+        for (&shard, status) in surroundings.replicas {
             let round = directories.latest().next_round(shard, now_ms);
             self.name_leader((shard, round), status.leader);
             wakes.push(directories.latest().offer_time_ms(shard, round));
             // The last leader's committee may still be at work, and a second would stop it.
-            let seated = self.dockets.get(&(shard, round)).and_then(Docket::seated);
+            let seated = self.seatings.get(&(shard, round)).and_then(Seating::seated);
             if status.refusal.is_some() {
                 continue;
             }
             let leader = (self.leaders.entry(shard)).or_insert_with(|| Leader::new(self.me, shard));
             let moves = match seated {
                 Some(_) => Vec::new(),
-                None => leader.handle_time(&directories, around, self.agents.len()),
+                None => leader.handle_time(&directories, surroundings, self.agents.len()),
             };
             wakes.extend(leader.next_wake_ms(directories.latest(), now_ms));
             (moves.into_iter()).for_each(|next| self.make(shard, next, now_ms, rng));
         }
-        (self.dockets).retain(|key, _| is_near(&directories, *key, now_ms));
+        (self.seatings).retain(|key, _| is_near(&directories, *key, now_ms));
         self.promises.retain(|(shard, round), _| {
             let schedule = Schedule::of(directories.latest(), *shard, *round);
             (schedule.earliest_ms()..schedule.offer_ms).contains(&now_ms)
@@ -249,7 +253,7 @@ impl Rounds {
             }
             false
         });
-        (self.proposals).release(self.me, (&directories, around), &mut self.outputs);
+        (self.proposals).release(self.me, (&directories, surroundings), &mut self.outputs);
         wakes.into_iter().min()
     }
 
@@ -272,7 +276,7 @@ impl Rounds {
             }
             for relay in directory.candidates(shard, key.1) {
                 match relay == self.me {
-                    true => (self.dockets.entry(key).or_default()).note_leader(relay, leader),
+                    true => (self.seatings.entry(key).or_default()).note_leader(relay, leader),
                     false => {
                         (self.outputs).push_back(Output::tell(relay, key, Body::Leader(leader)))
                     }
@@ -281,8 +285,13 @@ impl Rounds {
         }
     }
 
-    fn answer_probe(&mut self, leader: RelayId, (shard, round): (Shard, Round), around: &Around) {
-        let (directory, now_ms) = (self.directories.at(round), around.now_ms);
+    fn answer_probe(
+        &mut self,
+        leader: RelayId,
+        (shard, round): (Shard, Round),
+        surroundings: &Surroundings,
+    ) {
+        let (directory, now_ms) = (self.directories.at(round), surroundings.now_ms);
         let schedule = Schedule::of(directory, shard, round);
         // A relay that has restarted may have sat on a round that had begun by then.
         let timely = (schedule.earliest_ms()..last_seat_ms(&schedule)).contains(&now_ms)
@@ -294,7 +303,7 @@ impl Rounds {
         {
             return;
         }
-        let pace = around.pace(directory, shard, round);
+        let pace = surroundings.pace(directory, shard, round);
         let promise = (self.promises.entry((shard, round))).or_insert_with(|| Promise {
             columns: pace.columns,
             ..Promise::default()
@@ -314,11 +323,11 @@ impl Rounds {
     fn handle_seat(&mut self, signed: SignedDuty, now_ms: u64, rng: &mut impl CryptoRng) {
         let (duty, directories) = (signed.duty, self.directories.clone());
         let (directory, key) = (directories.at(duty.round), (duty.shard, duty.round));
-        let is_allowed = |docket: &Docket| docket.allows(&duty, directory);
+        let is_allowed = |seating: &Seating| seating.allows(&duty, directory);
         let may_sit = (self.promises.get(&key)).is_some_and(|it| duty.columns >= it.columns)
             && self.last_seated.get(&duty.shard) < Some(&duty.round)
             && duty.seats.helpers().contains(&self.me)
-            && (self.dockets.get(&key).is_none_or(is_allowed)
+            && (self.seatings.get(&key).is_none_or(is_allowed)
                 || Flaw::RivalCommittees.is_planted())
             && signed.verify(directory).is_ok();
         if !may_sit {
@@ -344,7 +353,7 @@ impl Rounds {
 
     fn note_seated(&mut self, duty: Duty) {
         let key = (duty.shard, duty.round);
-        if self.dockets.entry(key).or_default().note_seated(duty)
+        if self.seatings.entry(key).or_default().note_seated(duty)
             && let Some(sitting) = self.sittings.get_mut(&key)
         {
             sitting.stop_for_rival();

@@ -15,7 +15,7 @@ use crate::rota::Rota;
 
 /// At the usual closing time, up to one offer in this many may be left behind. With more missing the
 /// delay is probably not the agents' fault, and a late round is better than an empty one.
-const STRAGGLER_SHARE: usize = 10;
+const STRAGGLER_DIVISOR: usize = 10;
 
 pub(crate) enum Work {
     Seat(Box<Seat>),
@@ -146,7 +146,8 @@ impl Sitting {
     ) -> Option<Ending> {
         let (shard, round) = (self.shard, self.round);
         let missing = self.awaited.len();
-        let is_nearly_full = self.offers > 0 && missing * STRAGGLER_SHARE <= missing + self.offers;
+        let is_nearly_full =
+            self.offers > 0 && missing * STRAGGLER_DIVISOR <= missing + self.offers;
         self.nearly_full_ms = is_nearly_full.then(|| self.nearly_full_ms.unwrap_or(now_ms));
         let closes = !self.is_closed && now_ms >= self.closing_ms();
         self.is_closed |= closes;

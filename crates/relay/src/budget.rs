@@ -37,7 +37,7 @@ impl SavedSums {
         self.newest.send_replace(sums);
     }
 
-    /// Saves the sums whenever they change. It has its own task so that a slow disk delays no turn.
+    /// Saves the sums whenever they change. It has its own task so that a slow disk delays no sum.
     pub async fn keep(self) {
         let mut changes = self.newest.subscribe();
         while changes.changed().await.is_ok() {

@@ -82,7 +82,7 @@ impl Peers {
     /// it that only seems to be up is found out.
     pub fn called_by(&self, relay: RelayId) {
         self.called(relay).notify_one();
-        self.sender(relay).inspect(|sender| sender.knock());
+        self.sender(relay).inspect(|sender| sender.request_echo());
     }
 
     /// Rung when `relay` dials this one.

@@ -86,7 +86,7 @@ impl Held {
         self.lag().is_none()
     }
 
-    /// Why the replica is not doing its share, if it is not.
+    /// Why the replica is not doing its part, if it is not.
     pub fn problem(&self) -> Option<Refusal> {
         let full = self.replica.status().refusal == Some(lantern_replica::Refusal::DiskFull);
         full.then_some(Refusal::DiskFull).or_else(|| self.lag())

@@ -37,7 +37,7 @@ fn the_relays_program_links_nothing_that_can_tell_real_from_cover() {
         "lantern-agent",
         "lantern-phone",
         "lantern-console",
-        "lantern-mesh",
+        "lantern-cluster",
         "lantern-testbed",
     ] {
         assert!(command.contains(forbidden), "{forbidden} has been renamed");

@@ -104,22 +104,22 @@ pub(crate) enum RaftMessage {
 
 /// A replica's confirmation, sent to a witness.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Petition {
+pub(crate) struct WitnessRequest {
     /// The version that lists the replicas and the witnesses.
     pub directory: u32,
     pub number: u64,
     pub hash: Hash,
 }
 
-impl Petition {
+impl WitnessRequest {
     pub fn encode(&self) -> Bytes {
         let bytes = postcard::to_extend(self, vec![PETITION]);
-        bytes.expect("a petition serializes").into()
+        bytes.expect("a request serializes").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let petition: Self = postcard::from_bytes(bytes.strip_prefix(&[PETITION])?).ok()?;
-        (petition.number < MAX_COUNTER).then_some(petition)
+        let request: Self = postcard::from_bytes(bytes.strip_prefix(&[PETITION])?).ok()?;
+        (request.number < MAX_COUNTER).then_some(request)
     }
 }
 

@@ -7,7 +7,7 @@ use crate::recovery::{Floor, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Bug {
-    /// A starting replica believes its own disk, as stock Raft does. It also signs at once, so the
+    /// A starting replica believes its own disk, as textbook Raft does. It also signs at once, so the
     /// run to compare it with is one with [`Bug::SignsAtOnce`].
     TrustsItsDisk,
     /// Votes and acknowledgements still count after their sender has restarted.

@@ -47,7 +47,7 @@ impl Watch {
         let others = self.passed_over().filter(|it| *it != leader).count() as u64;
         let idle_ms = self.idle_ms.entry(leader).or_default();
         *idle_ms += step_ms;
-        if *idle_ms < (1 + others) * patience_ms(settings) {
+        if *idle_ms < (1 + others) * timeout_ms(settings) {
             return false;
         }
         *idle_ms = 0;
@@ -67,7 +67,7 @@ impl Watch {
 }
 
 /// Longer than three lost rounds in a row, or than one among rounds that are skipped or sat out.
-fn patience_ms(settings: &Settings) -> u64 {
+fn timeout_ms(settings: &Settings) -> u64 {
     let round_ms = u64::from(settings.round_ms);
     round_ms.max(1_000) * 9 / 2 + 2 * (settings.page_gap_ms() - round_ms)
 }

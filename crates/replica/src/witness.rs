@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lantern_protocol::{Directories, Directory, Hash, RelayId, Shard};
 
-use crate::message::{Body, Envelope, Petition};
+use crate::message::{Body, Envelope, WitnessRequest};
 use crate::repair::last_repair;
 
 /// When a tenth of the relays are down, a majority of five is up 99 times in 100.
@@ -43,10 +43,10 @@ pub(crate) fn witnesses(directory: &Directory, shard: Shard) -> Vec<RelayId> {
 
 /// One relay's part as a witness, for all shards.
 #[derive(Default)]
-pub struct Witness(BTreeMap<Shard, Testimony>);
+pub struct Witness(BTreeMap<Shard, Witnessed>);
 
 #[derive(Default)]
-struct Testimony {
+struct Witnessed {
     /// The shard's last repair, after which its page numbers are used again.
     repaired_by: u32,
     confirmed: BTreeMap<RelayId, BTreeMap<u64, Hash>>,
@@ -64,25 +64,25 @@ impl Witness {
         from: RelayId,
         message: &[u8],
     ) -> Option<Vec<(RelayId, Bytes)>> {
-        let petition = Petition::decode(message)?;
+        let request = WitnessRequest::decode(message)?;
         let repaired_by = last_repair(directories, shard);
         let directory = directories
-            .version(petition.directory)
+            .version(request.directory)
             .filter(|it| it.version >= repaired_by && it.replicas(shard).contains(&from));
         let Some(directory) = directory else {
             return Some(Vec::new());
         };
-        let testimony = self.0.entry(shard).or_default();
-        if testimony.repaired_by != repaired_by {
-            *testimony = Testimony {
+        let witnessed = self.0.entry(shard).or_default();
+        if witnessed.repaired_by != repaired_by {
+            *witnessed = Witnessed {
                 repaired_by,
-                ..Testimony::default()
+                ..Witnessed::default()
             };
         }
-        let Petition { number, hash, .. } = petition;
-        let (audience, hash) = match testimony.known(number) {
+        let WitnessRequest { number, hash, .. } = request;
+        let (audience, hash) = match witnessed.known(number) {
             Some(known) => (vec![from], known),
-            None => (testimony.note(directory, shard, from, &petition), hash),
+            None => (witnessed.note(directory, shard, from, &request), hash),
         };
         let answer = Envelope {
             repaired_by,
@@ -100,7 +100,7 @@ impl Witness {
     }
 }
 
-impl Testimony {
+impl Witnessed {
     fn known(&self, number: u64) -> Option<Hash> {
         let forgotten = (number < self.forgotten_before).then(Hash::default);
         self.vouched.get(&number).copied().or(forgotten)
@@ -112,9 +112,9 @@ impl Testimony {
         directory: &Directory,
         shard: Shard,
         from: RelayId,
-        petition: &Petition,
+        request: &WitnessRequest,
     ) -> Vec<RelayId> {
-        let Petition { number, hash, .. } = *petition;
+        let WitnessRequest { number, hash, .. } = *request;
         let own = self.confirmed.entry(from).or_default();
         own.insert(number, hash);
         if own.len() > PAGES_REMEMBERED {

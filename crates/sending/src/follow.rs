@@ -23,8 +23,8 @@ const SOURCES: usize = 3;
 const FOLLOWED: usize = 0;
 /// So many must have a receipt for an honest one to be among them.
 const SHARERS: usize = 2;
-/// A receipt may come this share of a round after its number: two trips, or one lost packet.
-const GRACE_SHARE: u32 = 10;
+/// A receipt may come this fraction of a round after its number: two trips, or one lost packet.
+const GRACE_DIVISOR: u32 = 10;
 /// Receipts whose rounds are remembered. A source that is further behind is left.
 const KEPT_RECEIPTS: usize = 8;
 /// An agent that is further behind starts again from the newest receipt. She has offered in few of
@@ -222,9 +222,9 @@ impl Follower {
         now_ms: u64,
         rng: &mut impl Rng,
     ) -> Vec<(RelayId, ToRelay)> {
-        let (shard, patience_ms) = (self.shard, downlink.patience_ms(settings));
+        let (shard, extra_wait_ms) = (self.shard, downlink.extra_wait_ms(settings));
         // Any advance is progress. A replica that only drips falls behind, until it is too far.
-        let is_advancing = now_ms < self.heard_ms + grace_ms(settings) + patience_ms
+        let is_advancing = now_ms < self.heard_ms + grace_ms(settings) + extra_wait_ms
             && !self.is_idle()
             && self.next.is_some()
             && self.backlog(settings, now_ms) <= MOST_BACKLOG;
@@ -238,7 +238,7 @@ impl Follower {
                 expires_ms,
                 ..
             } = self.sources[nth];
-            if now_ms < expires_ms + old.map_or(0, |_| patience_ms)
+            if now_ms < expires_ms + old.map_or(0, |_| extra_wait_ms)
                 || (nth == FOLLOWED && is_advancing)
             {
                 continue;
@@ -287,9 +287,9 @@ impl Follower {
     ) -> Vec<(RelayId, ToRelay)> {
         let announcements = (self.sources.iter().enumerate())
             .filter_map(|(nth, it)| Some((it.announced?, it.relay?, nth)));
-        let patience_ms = downlink.patience_ms(settings);
+        let extra_wait_ms = downlink.extra_wait_ms(settings);
         let overdue = (announcements.min()).filter(|((due_ms, _), ..)| {
-            now_ms >= self.taken_over_until_ms.max(*due_ms) + patience_ms
+            now_ms >= self.taken_over_until_ms.max(*due_ms) + extra_wait_ms
         });
         let Some(((_, number), prompt, nth)) = overdue else {
             return Vec::new();
@@ -327,7 +327,7 @@ impl Follower {
 }
 
 fn grace_ms(settings: &Settings) -> u64 {
-    (settings.round_ms / GRACE_SHARE).into()
+    (settings.round_ms / GRACE_DIVISOR).into()
 }
 
 /// How long a replica may send nothing.

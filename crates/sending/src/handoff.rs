@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 pub(crate) const LOCK_WAIT: Duration = Duration::from_millis(5);
 
 /// A real column.
-pub struct Lane {
+pub struct RealColumn {
     pub class: Class,
     pub(crate) draft: DraftId,
     pub bytes: Bytes,
@@ -29,7 +29,7 @@ pub struct Plan {
     /// The only round that it may go in, since it holds that round's tries. `None` for any of a rota's.
     pub(crate) round: Option<Round>,
     /// For each bucket, best first.
-    pub buckets: Vec<Vec<Lane>>,
+    pub buckets: Vec<Vec<RealColumn>>,
 }
 
 /// The first `lanes` of each bucket in a plan have been offered.

@@ -10,15 +10,15 @@ use lantern_protocol::{RelayId, Round, Shard};
 /// Lateness is judged over this many rounds.
 const WINDOW_ROUNDS: u64 = 4;
 /// The link is too thin if more than one offer in this many is late.
-const LATE_SHARE: usize = 4;
+const LATE_DIVISOR: usize = 4;
 /// Or one in this many, while receipts are late too. A link that is only just too thin is full all
 /// the time, and yet most offers get through.
-const CROWDED_LATE_SHARE: usize = 8;
+const CROWDED_LATE_DIVISOR: usize = 8;
 /// An offer that sat in a queue is called late only when it arrives, so it is kept for this many windows.
 const KEPT_WINDOWS: u64 = 4;
-/// A try ends once the links hold this share of a round's offers more than before it. Relays complain
+/// A try ends once the links hold this fraction of a round's offers more than before it. Relays complain
 /// only seconds later, and the queue then takes as long again to drain.
-const QUEUED_SHARE: usize = 8;
+const QUEUED_DIVISOR: usize = 8;
 /// Windows without trouble before one more lane is tried. Each failed try doubles it, up to the most.
 const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
@@ -116,7 +116,7 @@ impl LaneLimit {
 
     /// Whether as many offers are late as would make one round thin.
     fn is_troubled(&self) -> bool {
-        (self.late + self.overdue) * LATE_SHARE > self.made / WINDOW_ROUNDS as usize
+        (self.late + self.overdue) * LATE_DIVISOR > self.made / WINDOW_ROUNDS as usize
     }
 
     /// At the first signs, before a queue has built up.
@@ -128,13 +128,13 @@ impl LaneLimit {
 
     fn judge(&mut self, listed: u16) {
         let overdue = if self.was_thin { 0 } else { self.overdue };
-        let is_full = self.was_crowded && (self.late + overdue) * CROWDED_LATE_SHARE > self.made;
-        let is_thin = is_full || self.late * LATE_SHARE > self.made;
+        let is_full = self.was_crowded && (self.late + overdue) * CROWDED_LATE_DIVISOR > self.made;
+        let is_thin = is_full || self.late * LATE_DIVISOR > self.made;
         self.was_thin = is_thin;
         // A want of complaints means nothing if no offer went, or no complaint could come.
         let is_calm = self.made > 0 && !self.was_crowded && !self.is_troubled();
         let each_round = self.made / WINDOW_ROUNDS as usize;
-        self.queue_bound = std::mem::take(&mut self.queued) + (each_round / QUEUED_SHARE).max(1);
+        self.queue_bound = std::mem::take(&mut self.queued) + (each_round / QUEUED_DIVISOR).max(1);
         (self.made, self.late, self.overdue, self.was_crowded) = (0, 0, 0, false);
         (self.offers).retain(|_, (window, ..)| *window + KEPT_WINDOWS > self.window);
         let lanes = self.limit.unwrap_or(listed);

@@ -24,12 +24,12 @@ mod traffic;
 
 pub use downlink::{Downlink, Followers};
 pub use follow::Follower;
-pub use handoff::{Handoff, Lane, Plan};
+pub use handoff::{Handoff, Plan, RealColumn};
 pub use invites::{CLOCK_TOLERANCE_MS, Invites, Rejection};
 pub use lane_limit::LaneLimit;
 pub use links::{LinkState, Links, Notice, Now, Output, Shared, Transport};
 pub use offer::Assignment;
 pub use queue::{Batch, KeyDelivery, Notification, Recipients, Source};
-pub use sender::{Forecast, Glimpse, Refill, Sender};
+pub use sender::{Exposure, Forecast, Refill, Sender};
 pub use timetable::{Bookings, Dice, Need, Opening, Rank, Timetables, Tries, usable_lanes};
 pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms};

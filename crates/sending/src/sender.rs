@@ -48,7 +48,7 @@ pub struct Sender {
     needs: BTreeMap<Bucket, Priority>,
     /// When each shard next has a column whose receipt is overdue.
     overdue_ms: Vec<Option<u64>>,
-    unsure: Vec<Glimpse>,
+    unsure: Vec<Exposure>,
     /// For each shard that has unsaved work, the round that its plans begin with.
     planned: Vec<Option<Round>>,
     /// Each shard's last offer, and when it was heard of by the steady clock.
@@ -61,7 +61,7 @@ pub struct Sender {
 
 /// Someone who may see an alert that is not saved for her. The bucket says where a
 /// [cohort](Notification::cohort_of) is.
-pub type Glimpse = (Bucket, Notification);
+pub type Exposure = (Bucket, Notification);
 
 /// One table's signing, which may run on any thread.
 pub struct Refill<'a> {
@@ -81,7 +81,7 @@ impl Refill<'_> {
         self,
         source: &S,
         rng: &mut impl CryptoRng,
-    ) -> Result<Vec<Glimpse>, S::Error> {
+    ) -> Result<Vec<Exposure>, S::Error> {
         self.table.refill(source, self.coming, rng)?;
         Ok(Vec::from_iter(
             self.table.could_show(false).map(|it| (self.bucket, it)),
@@ -153,7 +153,7 @@ impl Sender {
     }
 
     /// Those whom offers that have no receipt yet could show an alert to.
-    pub fn unanswered(&self) -> Vec<Glimpse> {
+    pub fn unanswered(&self) -> Vec<Exposure> {
         let tables = (0..).map(Bucket).zip(&self.tables);
         Vec::from_iter(
             tables.flat_map(|(bucket, it)| it.could_show(true).map(move |it| (bucket, it))),
@@ -314,7 +314,7 @@ impl Sender {
     }
 
     /// Those whom the receipts since the last call may have shown an alert to, without saving it.
-    pub fn take_unsure(&mut self) -> Vec<Glimpse> {
+    pub fn take_unsure(&mut self) -> Vec<Exposure> {
         std::mem::take(&mut self.unsure)
     }
 

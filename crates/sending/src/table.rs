@@ -20,7 +20,7 @@ use lantern_protocol::{PageHashes, PageNumber, ReceiptKey, Round};
 use rand::CryptoRng;
 
 use crate::class::Claim;
-use crate::handoff::Lane;
+use crate::handoff::RealColumn;
 use crate::queue::{Coming, Notification, Outlook, Queue, Source, Spent};
 use crate::timetable::Rank;
 
@@ -93,13 +93,13 @@ impl Table {
     }
 
     /// What to offer in the coming round, or so many rounds after it, best first.
-    pub fn lanes(&self, coming: Coming, ahead: usize) -> Vec<Lane> {
+    pub fn lanes(&self, coming: Coming, ahead: usize) -> Vec<RealColumn> {
         let sound = |it: &&Column| it.is_waiting() && self.is_current(it, coming);
         let (columns, spent) = (self.columns.iter(), &mut Spent::in_round(ahead));
         let columns = columns.filter(|it| sound(it) && self.queue.spend(&it.alerts, spent));
         let columns = columns.take(coming.lanes);
         let mut lanes = Vec::from_iter(columns.filter_map(|it| {
-            Some(Lane {
+            Some(RealColumn {
                 class: (it.claim).class(coming.offer_ms, self.queue.has_begun(&it.alerts)),
                 draft: it.draft,
                 bytes: it.ready.clone()?,
@@ -115,10 +115,10 @@ impl Table {
     pub fn handle_offer(
         &mut self,
         (round, seats): (Round, Option<Seats>),
-        lanes: &[Lane],
+        lanes: &[RealColumn],
         overdue_ms: u64,
     ) {
-        for Lane { draft, bytes, .. } in lanes {
+        for RealColumn { draft, bytes, .. } in lanes {
             if let Some(column) = self.columns.iter_mut().find(|it| it.draft == *draft) {
                 column.ready.take_if(|ready| ready == bytes);
                 self.queue.handle_offer(&column.alerts, round);

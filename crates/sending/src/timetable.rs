@@ -14,8 +14,8 @@ use lantern_protocol::committee::most_lanes;
 use lantern_protocol::{Bucket, Directory, Hash, Round, Selection};
 use serde::{Deserialize, Serialize};
 
-/// A window lasts this share of its timetable's age, in whole rounds and at least one.
-const AGE_SHARE: u64 = 8;
+/// A window lasts this fraction of its timetable's age, in whole rounds and at least one.
+const AGE_DIVISOR: u64 = 8;
 const LONGEST_WINDOW: Duration = Duration::from_secs(240);
 /// Nobody waits for a key, so its first windows are this long.
 const KEY_WINDOW: Duration = Duration::from_secs(60);
@@ -24,7 +24,7 @@ const ROUND_TIME_WINDOW_ROUNDS: u16 = 15;
 const ROUND_TIME_MS: u64 = 300_000;
 /// For this long, what shows an express or urgent alert has a try every three or four rounds.
 const PRESSING_FOR: Duration = Duration::from_secs(3600);
-/// The share of rounds that have one, times 2³². It is 1 in 3.618, which no simple fraction is near,
+/// The fraction of rounds that have one, times 2³². It is 1 in 3.618, which no simple fraction is near,
 /// so the tries never all fall on the rounds that a low pace skips.
 const PRESSING_STEP: u32 = 1_187_099_760;
 /// Shorter windows than this already have more tries.
@@ -365,10 +365,10 @@ impl Dice {
 fn window(age: u64, least: u64, longest: u64) -> (u64, u64) {
     let mut opens = 0;
     loop {
-        let rounds = (opens / AGE_SHARE).clamp(least, longest);
+        let rounds = (opens / AGE_DIVISOR).clamp(least, longest);
         // Windows have this length until the timetable's age is that many times one more.
         let grows = match rounds < longest {
-            true => (rounds + 1) * AGE_SHARE,
+            true => (rounds + 1) * AGE_DIVISOR,
             false => u64::MAX,
         };
         let later = (grows - opens).div_ceil(rounds);

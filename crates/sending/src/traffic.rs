@@ -249,7 +249,9 @@ pub fn outage_ms(directory: &Directory) -> u64 {
         .map_or(settings.pace, |budget| budget.floor_columns(settings));
     let pages_between_offers = match directory.selection() {
         Selection::Committee => 1,
-        Selection::Rota => directory.slots().div_ceil(fewest_columns.max(1).into()),
+        Selection::Rota => directory
+            .total_lanes()
+            .div_ceil(fewest_columns.max(1).into()),
     };
     OUTAGE_MS.max((pages_between_offers as u64 + 2) * settings.page_gap_ms())
 }

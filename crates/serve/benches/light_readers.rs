@@ -1,7 +1,7 @@
 //! A relay's CPU for one light reader's tick: new digests and a fetch, over real TLS.
 //!
 //! A relay is a partner as often as a source, so here it is its own, over a real link. Fewer
-//! connections tick faster, to make up the rate of a relay's full share of phones.
+//! connections tick faster, to make up the rate of a relay's full load of phones.
 //! `cargo bench -p lantern-serve --bench light_readers`
 
 #[path = "../tests/archive/mod.rs"]
@@ -18,7 +18,7 @@ use lantern_protocol::light::Reply;
 use lantern_serve::Limits;
 use rand::RngExt;
 
-/// One relay's share of Lantern Mutual.
+/// One relay's load of Lantern Mutual.
 const BUCKETS: u16 = 27;
 const PHONES: f64 = 41_667.0;
 /// For each connection in one pass.

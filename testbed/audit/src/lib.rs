@@ -47,7 +47,7 @@ pub struct Report {
     pub trials: u64,
     pub relay_crashes: u64,
     pub sums_opened: u64,
-    /// Turns for which agents sent shares that were never added up.
+    /// Attempts for which agents sent shares that were never added up.
     pub sums_abandoned: u64,
     pub findings: Vec<Finding>,
 }

@@ -66,8 +66,8 @@ struct Trial<'a> {
     real: usize,
     /// Each organizer's agent in each workload.
     agents: Vec<[Agent; 2]>,
-    /// Turns in which agents have sent shares, until their sum is opened.
-    turns: BTreeMap<Round, Seen>,
+    /// Attempts in which agents have sent shares, until their sum is opened.
+    attempts: BTreeMap<Round, Seen>,
     outcome: Outcome,
 }
 
@@ -90,7 +90,7 @@ pub(super) fn run(
         network: Network::new(directories, Round(sum_rounds), FAULTS, seed),
         real,
         agents: organizers.map(|o| [o.card.signing; 2].map(agent)).collect(),
-        turns: BTreeMap::new(),
+        attempts: BTreeMap::new(),
         outcome: Outcome::default(),
     };
     loop {
@@ -112,7 +112,7 @@ pub(super) fn run(
     }
     Outcome {
         crashes: trial.network.crashes,
-        sums_abandoned: trial.turns.len() as u64,
+        sums_abandoned: trial.attempts.len() as u64,
         ..trial.outcome
     }
 }
@@ -149,7 +149,7 @@ impl Trial<'_> {
 
     fn send_shares(&mut self) {
         let (directories, now_ms) = (self.network.directories, self.network.now_ms);
-        let turn = directories.latest().settings.round_at(now_ms);
+        let attempt = directories.latest().settings.round_at(now_ms);
         for (id, twins) in (0..).map(OrganizerId).zip(&mut self.agents) {
             for (world, Agent { claimant, .. }) in twins.iter_mut().enumerate() {
                 let before = claimant.pending();
@@ -157,10 +157,10 @@ impl Trial<'_> {
                 else {
                     continue;
                 };
-                let seen = self.turns.entry(turn).or_default();
+                let seen = self.attempts.entry(attempt).or_default();
                 seen.claims.entry(id).or_default()[world] = before - claimant.pending();
                 let altered = &self.network.relays[usize::from(shares[0].0.0)].counter;
-                seen.noise = altered.own_noise(turn).unwrap_or(0);
+                seen.noise = altered.own_noise(attempt).unwrap_or(0);
                 for (to, bytes) in shares.into_iter().filter(|_| world == self.real) {
                     self.network.send(Packet::Share(id, to, bytes));
                 }
@@ -177,10 +177,10 @@ impl Trial<'_> {
                 }
             }
             Packet::Peer(_, _, bytes) => {
-                if let Some(Peer::Step { turn, step }) = message::decode(&bytes)
+                if let Some(Peer::Step { attempt, step }) = message::decode(&bytes)
                     && let Step::Part { counted, value } = step
                 {
-                    self.overhear(turn, &counted, value.into());
+                    self.overhear(attempt, &counted, value.into());
                 }
             }
             Packet::Share(..) => {}
@@ -188,8 +188,8 @@ impl Trial<'_> {
     }
 
     /// Opens a sum from its two parts, even if the relays never do, and takes one noise off it.
-    fn overhear(&mut self, turn: Round, counted: &[OrganizerId], part: Field64) {
-        let Some(seen) = self.turns.get_mut(&turn) else {
+    fn overhear(&mut self, attempt: Round, counted: &[OrganizerId], part: Field64) {
+        let Some(seen) = self.attempts.get_mut(&attempt) else {
             return;
         };
         let Some(other) = seen.part.replace(part) else {
@@ -202,6 +202,6 @@ impl Trial<'_> {
         };
         self.outcome.relay_score += (distance(0) - distance(1)) as f64;
         self.outcome.sums_opened += 1;
-        self.turns.remove(&turn);
+        self.attempts.remove(&attempt);
     }
 }

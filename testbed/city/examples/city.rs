@@ -53,9 +53,9 @@ fn main() {
         let times = (outage.during.end + 1000..=scenario.duration_ms).step_by(1000);
         let after = times
             .into_iter()
-            .position(|ms| outcome.share(&outage.relays, ms) >= 0.8);
+            .position(|ms| outcome.fraction(&outage.relays, ms) >= 0.8);
         println!(
-            "Those that were down had 80% of their share after {:?} s",
+            "Those that were down had 80% of their part after {:?} s",
             after.map(|it| it + 1)
         );
     }

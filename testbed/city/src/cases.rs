@@ -59,7 +59,7 @@ impl Case {
             pace: None,
             surge: (SURGE_MS, LIST_COLUMNS),
             rests_until_ms: None,
-            lost_round_share: 0.0,
+            round_loss_rate: 0.0,
             crawl: 0..0,
             has_liar: self == Self::Liar,
             outages: Vec::new(),
@@ -80,7 +80,7 @@ impl Case {
             |of_48: u16| outage(spared(&world, (of_48 * size.relays / 48).max(1)), OUTAGE_MS);
         match self {
             Self::Healthy | Self::Uneven | Self::Liar => {}
-            Self::LostRounds => it.lost_round_share = 0.05,
+            Self::LostRounds => it.round_loss_rate = 0.05,
             Self::FiveSilent | Self::Mixed => it.outages.push(silent(5)),
             Self::Budget => {
                 it.rests_until_ms = Some(SURGE_MS + 16_000);

@@ -8,7 +8,7 @@ use lantern_protocol::RelayId;
 use crate::crowd::Crowd;
 use crate::greedy::{FIRST_CLIENT, Greedy};
 use crate::outcome::{Sample, Tallies};
-use crate::packet::{Bag, Packet, Post, ToClient, ToRelay};
+use crate::packet::{Packet, Packets, Post, ToClient, ToRelay};
 use crate::relay::Relay;
 use crate::wires::{Shared, Wires};
 use crate::world::World;
@@ -27,7 +27,7 @@ pub struct District<'a> {
 /// What one tick gives.
 pub struct Sent {
     /// By the thread that they are for.
-    pub bags: Vec<Bag>,
+    pub batches: Vec<Packets>,
     /// At each whole second.
     pub samples: Vec<(RelayId, Sample)>,
 }
@@ -36,7 +36,7 @@ impl<'a> District<'a> {
     pub fn new(world: &'a World, thread: u16) -> Self {
         let size = world.scenario.size;
         let post = Post {
-            bags: (0..size.threads).map(|_| Bag::new()).collect(),
+            batches: (0..size.threads).map(|_| Packets::new()).collect(),
             rng: world.rng(2, thread),
         };
         let wires = Wires::shared(thread, post);
@@ -52,9 +52,10 @@ impl<'a> District<'a> {
         }
     }
 
-    pub fn step(&mut self, now_ms: u64, bags: Vec<Bag>) -> Sent {
+    pub fn step(&mut self, now_ms: u64, batches: Vec<Packets>) -> Sent {
         self.wires.borrow_mut().now_ms = now_ms;
-        (bags.into_iter().flatten()).for_each(|(at_ms, packet)| self.flights.push(at_ms, packet));
+        (batches.into_iter().flatten())
+            .for_each(|(at_ms, packet)| self.flights.push(at_ms, packet));
         self.follow_scenario(now_ms);
         while let Some(packet) = self.flights.pop(now_ms) {
             self.deliver(packet, now_ms);
@@ -69,7 +70,7 @@ impl<'a> District<'a> {
         let samples =
             sampled.map(|(id, it)| (*id, it.as_mut().map(Relay::sample).unwrap_or_default()));
         Sent {
-            bags: post.bags.iter_mut().map(std::mem::take).collect(),
+            batches: post.batches.iter_mut().map(std::mem::take).collect(),
             samples: samples.collect(),
         }
     }
@@ -100,8 +101,8 @@ impl<'a> District<'a> {
 
     fn deliver(&mut self, packet: Packet, now_ms: u64) {
         match packet {
-            Packet::Client(line, packet) => {
-                let client = self.wires.borrow_mut().deliver(line, packet);
+            Packet::Client(connection, packet) => {
+                let client = self.wires.borrow_mut().deliver(connection, packet);
                 match (client, &mut self.greedy) {
                     (Some(client @ FIRST_CLIENT..), Some(greedy)) => greedy.step(client),
                     (Some(client), _) => self.crowd.step(client, now_ms),
@@ -112,10 +113,14 @@ impl<'a> District<'a> {
                 let post = &mut self.wires.borrow_mut().post;
                 if let Some(Some(relay)) = self.relays.get_mut(&id) {
                     relay.handle(packet, now_ms, post);
-                } else if let ToRelay::Dial(line, _) | ToRelay::Get(line, _) = packet
+                } else if let ToRelay::Dial(connection, _) | ToRelay::Get(connection, _) = packet
                     && (self.world.scenario.outage(id.0, now_ms)).is_some_and(|it| !it.is_silent)
                 {
-                    post.send((now_ms, &mut 0), 1, Packet::Client(line, ToClient::Reset));
+                    post.send(
+                        (now_ms, &mut 0),
+                        1,
+                        Packet::Client(connection, ToClient::Reset),
+                    );
                 }
             }
         }

@@ -49,8 +49,8 @@ impl<'a> Greedy<'a> {
     }
 
     fn ask(&mut self, index: usize) {
-        let turn = index / self.world.directory().relays.len();
-        let bucket = Bucket((turn % usize::from(self.world.settings().buckets)) as u16);
+        let nth = index / self.world.directory().relays.len();
+        let bucket = Bucket((nth % usize::from(self.world.settings().buckets)) as u16);
         let next = self.world.next_page(self.world.shard_of(bucket));
         let path = match self.greed {
             Greed::Streams => format!("/v1/buckets/{bucket}/feed"),

@@ -195,7 +195,7 @@ impl Outcome {
     }
 
     /// The mean feeds of these relays at that time, against the mean of all.
-    pub fn share(&self, relays: &[u16], at_ms: u64) -> f64 {
+    pub fn fraction(&self, relays: &[u16], at_ms: u64) -> f64 {
         let all = &self.seconds[at_ms as usize / 1000 - 1];
         let theirs = relays.iter().map(|id| all[usize::from(*id)].feeds);
         let mean = f64::from(all.iter().map(|it| it.feeds).sum::<u32>()) / all.len() as f64;

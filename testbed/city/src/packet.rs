@@ -14,17 +14,17 @@ pub const WEATHER: Weather = Weather {
 
 /// A connection, by its client's thread and a number that is never used again there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Line(pub u16, pub u32);
+pub struct ConnectionId(pub u16, pub u32);
 
 pub enum Packet {
     Relay(RelayId, ToRelay),
-    Client(Line, ToClient),
+    Client(ConnectionId, ToClient),
 }
 
 pub enum ToRelay {
-    Dial(Line, Network),
-    Get(Line, String),
-    HangUp(Line),
+    Dial(ConnectionId, Network),
+    Get(ConnectionId, String),
+    HangUp(ConnectionId),
     Follow(RelayId, Shard, follower::Message),
     Ping(RelayId, Load),
     /// The relay's replica has this page.
@@ -43,11 +43,11 @@ pub enum ToClient {
 }
 
 /// Each with its time of arrival.
-pub type Bag = Vec<(u64, Packet)>;
+pub type Packets = Vec<(u64, Packet)>;
 
 pub struct Post {
     /// By the thread that they are for.
-    pub bags: Vec<Bag>,
+    pub batches: Vec<Packets>,
     pub rng: StdRng,
 }
 
@@ -56,9 +56,9 @@ impl Post {
     pub fn send(&mut self, (sent_ms, last_ms): (u64, &mut u64), bytes: usize, packet: Packet) {
         *last_ms = (sent_ms + WEATHER.delay_ms(bytes, &mut self.rng)).max(*last_ms);
         let thread = match &packet {
-            Packet::Relay(relay, _) => usize::from(relay.0) % self.bags.len(),
-            Packet::Client(line, _) => line.0.into(),
+            Packet::Relay(relay, _) => usize::from(relay.0) % self.batches.len(),
+            Packet::Client(connection, _) => connection.0.into(),
         };
-        self.bags[thread].push((*last_ms, packet));
+        self.batches[thread].push((*last_ms, packet));
     }
 }

@@ -83,7 +83,7 @@ impl<'a> Rounds<'a> {
             .next();
         let has_leader = world.voters(shard, now_ms).any(|it| Some(it) == leader);
         let crawls = scenario.crawl.contains(&now_ms) && skips(12, round.0 + u64::from(shard.0));
-        let is_lost = self.rng.random_bool(scenario.lost_round_share) || crawls;
+        let is_lost = self.rng.random_bool(scenario.round_loss_rate) || crawls;
         if is_lost || !has_leader || !world.has_majority(shard, now_ms) {
             self.counts.lost += counted;
             return None;

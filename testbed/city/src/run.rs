@@ -6,14 +6,14 @@ use std::thread::{self, Scope, ScopedJoinHandle};
 
 use crate::district::{District, Sent};
 use crate::outcome::{Outcome, Sample, Tallies};
-use crate::packet::{Bag, Packet, Post, ToRelay};
+use crate::packet::{Packet, Packets, Post, ToRelay};
 use crate::rounds::Rounds;
 use crate::scenario::Scenario;
 use crate::world::{TICK_MS, World};
 
 /// A district on a thread of its own, since a phone cannot move between threads.
 struct Remote<'s> {
-    ticks: Sender<(u64, Vec<Bag>)>,
+    ticks: Sender<(u64, Vec<Packets>)>,
     sent: Receiver<Sent>,
     thread: ScopedJoinHandle<'s, Tallies>,
 }
@@ -23,7 +23,7 @@ pub fn run(scenario: Scenario) -> Outcome {
     let size = world.scenario.size;
     let mut rounds = Rounds::new(world);
     let mut post = Post {
-        bags: (0..size.threads).map(|_| Bag::new()).collect(),
+        batches: (0..size.threads).map(|_| Packets::new()).collect(),
         rng: world.rng(3, 0),
     };
     let (mut relays, mut seconds) = (vec![Sample::default(); size.relays.into()], Vec::new());
@@ -41,9 +41,9 @@ pub fn run(scenario: Scenario) -> Outcome {
             let mut bags_for = |thread: usize| {
                 let senders = sent
                     .iter_mut()
-                    .map(|it| &mut it.bags)
-                    .chain([&mut post.bags]);
-                Vec::from_iter(senders.map(|bags| std::mem::take(&mut bags[thread])))
+                    .map(|it| &mut it.batches)
+                    .chain([&mut post.batches]);
+                Vec::from_iter(senders.map(|batches| std::mem::take(&mut batches[thread])))
             };
             for (thread, remote) in (1..).zip(&remotes) {
                 _ = remote.ticks.send((now_ms, bags_for(thread)));
@@ -76,8 +76,8 @@ impl<'s> Remote<'s> {
         let ((ticks, ticked), (sender, sent)) = (mpsc::channel(), mpsc::channel());
         let thread = scope.spawn(move || {
             let mut district = District::new(world, thread);
-            for (now_ms, bags) in ticked {
-                _ = sender.send(district.step(now_ms, bags));
+            for (now_ms, batches) in ticked {
+                _ = sender.send(district.step(now_ms, batches));
             }
             district.finish()
         });

@@ -34,7 +34,7 @@ pub struct Scenario {
     /// With a budget, when the pace leaves its rest.
     pub rests_until_ms: Option<u64>,
     /// Of the rounds that no fault explains.
-    pub lost_round_share: f64,
+    pub round_loss_rate: f64,
     /// When slow rounds leave only one page in eight.
     pub crawl: Range<u64>,
     /// From the surge on, relay 0 hides new pages, ticks, and signs every replica's word itself.

@@ -9,7 +9,7 @@ use lantern_phone::{Connection, Network, Piece, Request, Trouble};
 use lantern_protocol::light::Refused;
 use lantern_protocol::{RelayEntry, RelayId};
 
-use crate::packet::{Line, Packet, Post, ToClient, ToRelay};
+use crate::packet::{ConnectionId, Packet, Post, ToClient, ToRelay};
 
 /// All of one thread's.
 pub struct Wires {
@@ -17,7 +17,7 @@ pub struct Wires {
     pub post: Post,
     pub dials: u32,
     thread: u16,
-    ends: HashMap<Line, End>,
+    ends: HashMap<ConnectionId, End>,
 }
 
 pub type Shared = Rc<RefCell<Wires>>;
@@ -42,7 +42,7 @@ pub struct Access {
     pub only: Vec<RelayId>,
 }
 
-struct Wire(Shared, Line);
+struct Wire(Shared, ConnectionId);
 
 impl Wires {
     pub fn shared(thread: u16, post: Post) -> Shared {
@@ -56,8 +56,8 @@ impl Wires {
     }
 
     /// Returns the client that has news, unless it has hung up.
-    pub fn deliver(&mut self, line: Line, packet: ToClient) -> Option<usize> {
-        let end = self.ends.get_mut(&line)?;
+    pub fn deliver(&mut self, connection: ConnectionId, packet: ToClient) -> Option<usize> {
+        let end = self.ends.get_mut(&connection)?;
         let client = end.client;
         end.signs_of_life += 1;
         match packet {
@@ -65,7 +65,7 @@ impl Wires {
             ToClient::Secured => {
                 end.is_secured = true;
                 if let Some(path) = end.unsent.take() {
-                    self.send(line, ToRelay::Get(line, path));
+                    self.send(connection, ToRelay::Get(connection, path));
                 }
             }
             ToClient::Fed(signals, page) => {
@@ -89,12 +89,17 @@ impl Wires {
         Some(client)
     }
 
-    fn end(&mut self, line: Line) -> &mut End {
-        self.ends.get_mut(&line).expect("it is held by a wire")
+    fn end(&mut self, connection: ConnectionId) -> &mut End {
+        self.ends
+            .get_mut(&connection)
+            .expect("it is held by a wire")
     }
 
-    fn send(&mut self, line: Line, packet: ToRelay) {
-        let end = self.ends.get_mut(&line).expect("it is held by a wire");
+    fn send(&mut self, connection: ConnectionId, packet: ToRelay) {
+        let end = self
+            .ends
+            .get_mut(&connection)
+            .expect("it is held by a wire");
         let packet = Packet::Relay(end.relay, packet);
         self.post.send((self.now_ms, &mut end.last_ms), 1, packet);
     }
@@ -108,7 +113,7 @@ impl Network for Access {
         }
         let wires = &mut *self.wires.borrow_mut();
         wires.dials += 1;
-        let line = Line(wires.thread, wires.dials);
+        let connection = ConnectionId(wires.thread, wires.dials);
         let end = End {
             client: self.client,
             relay,
@@ -118,9 +123,9 @@ impl Network for Access {
             signs_of_life: 0,
             pieces: VecDeque::new(),
         };
-        wires.ends.insert(line, end);
-        wires.send(line, ToRelay::Dial(line, self.network));
-        Box::new(Wire(self.wires.clone(), line))
+        wires.ends.insert(connection, end);
+        wires.send(connection, ToRelay::Dial(connection, self.network));
+        Box::new(Wire(self.wires.clone(), connection))
     }
 }
 
@@ -129,10 +134,10 @@ impl Connection for Wire {
         let Request::Get(path) = request else {
             panic!("the city's phones read whole pages");
         };
-        let (wires, line) = (&mut *self.0.borrow_mut(), self.1);
-        match wires.end(line).is_secured {
-            true => wires.send(line, ToRelay::Get(line, path.to_owned())),
-            false => wires.end(line).unsent = Some(path.to_owned()),
+        let (wires, connection) = (&mut *self.0.borrow_mut(), self.1);
+        match wires.end(connection).is_secured {
+            true => wires.send(connection, ToRelay::Get(connection, path.to_owned())),
+            false => wires.end(connection).unsent = Some(path.to_owned()),
         }
     }
 

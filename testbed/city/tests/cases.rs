@@ -62,14 +62,14 @@ fn a_lost_round_makes_no_phone_dial() {
 }
 
 #[test]
-fn silent_relays_cost_seconds_and_no_pace_and_get_their_share_back() {
+fn silent_relays_cost_seconds_and_no_pace_and_get_their_part_back() {
     let outcome = play(Case::FiveSilent, &[], 180);
     assert_eq!(outcome.rounds.skipped, 0);
     assert!(
         outcome.all().online.longest_ms() <= 4000 && surge_ms(&outcome) <= LISTS_MS * 108 / 100
     );
     let silent = &Case::FiveSilent.scenario(SMALL).outages[0];
-    assert!(outcome.share(&silent.relays, silent.during.end + 60_000) >= 0.8);
+    assert!(outcome.fraction(&silent.relays, silent.during.end + 60_000) >= 0.8);
     assert!(
         play(Case::FiveSilent, &[Part::Following], 120)
             .rounds
@@ -177,7 +177,7 @@ fn polling_and_dozing_phones_read_in_time_beside_the_others() {
 #[test]
 fn phones_leave_relays_that_are_short_of_processor_time() {
     let outcome = play(Case::SomeStarved, &[], 140);
-    let usual = outcome.share(&[0, 1], 140_000);
+    let usual = outcome.fraction(&[0, 1], 140_000);
     assert!(outcome.all().late == 0 && usual < 0.7);
 }
 

@@ -19,9 +19,9 @@ pub trait Message {
 pub struct Weather {
     /// A trip takes from half of this to all of it.
     pub trip_ms: u64,
-    /// The share of packets that must be sent again, which takes three more trips.
+    /// The fraction of packets that must be sent again, which takes three more trips.
     pub resent: f64,
-    /// The share of messages that are lost for good, as from a full queue.
+    /// The fraction of messages that are lost for good, as from a full queue.
     pub dropped: f64,
 }
 

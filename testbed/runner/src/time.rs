@@ -22,7 +22,7 @@ pub fn sleep_until_ms(unix_ms: u64) {
 /// Tries until it succeeds, and gives the last error once `limit` has passed.
 pub fn wait_for<T>(limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let mut last = Err(anyhow!("never tried"));
-    lantern_mesh::within(limit, || {
+    lantern_cluster::within(limit, || {
         last = attempt();
         last.is_ok().then_some(())
     });

@@ -41,7 +41,7 @@ struct Options {
     seed: u64,
     #[arg(long, default_value_t = 1)]
     days: u64,
-    /// The share of sends that are scheduled on the hour.
+    /// The fraction of sends that are scheduled on the hour.
     #[arg(long, default_value_t = 50)]
     on_the_hour_percent: u32,
     /// As when a program sends them on the hour, and the agent is not told beforehand.

@@ -37,9 +37,9 @@ fn names(columns: usize, tie_bits: u32, others: f64, rng: &mut StdRng) -> f64 {
         let mut lane = || (rng.random_range(0..1 << tie_bits), rng.random::<f64>());
         let (hers, sender, innocent) = (lane(), lane(), lane());
         let mut ahead = usize::from(sender < hers);
-        let ahead_share = (f64::from(hers.0) + hers.1) / f64::from(1 << tie_bits);
+        let ahead_fraction = (f64::from(hers.0) + hers.1) / f64::from(1 << tie_bits);
         ahead += (0..LANES)
-            .filter(|_| rng.random_bool(others * ahead_share / LANES as f64))
+            .filter(|_| rng.random_bool(others * ahead_fraction / LANES as f64))
             .count();
         let hint = i32::from(innocent.1 < hers.1) - i32::from(sender.1 < hers.1);
         ((hers.1 * 20.0) as usize, hint, ahead < columns)

@@ -26,7 +26,7 @@ pub struct Orders {
     /// How long it holds the others before it proposes them.
     pub delay_ms: u64,
     /// As a follower, it seats a committee of its own, which takes one helper from the leader's. It then
-    /// casts the leader's second invite to the `victims`.
+    /// forwards the leader's second invite to the `victims`.
     pub seats_rivals: bool,
     /// Agents whom it sends no true invite and no receipt, and whose offers it ignores.
     pub victims: BTreeSet<usize>,

@@ -94,11 +94,11 @@ impl Workload {
         self.fields = fields;
     }
 
-    /// This share of each roster changed: a third joined, a third have new phones, and a third as
+    /// This fraction of each roster changed: a third joined, a third have new phones, and a third as
     /// many have left, whose ids start at `unused`.
-    pub(crate) fn add_changes(&mut self, share: f64, mut unused: Id, rng: &mut impl Rng) {
+    pub(crate) fn add_changes(&mut self, fraction: f64, mut unused: Id, rng: &mut impl Rng) {
         for (&organizer, roster) in &self.rosters {
-            let count = (roster.len() as f64 * share + rng.random::<f64>()) as usize;
+            let count = (roster.len() as f64 * fraction + rng.random::<f64>()) as usize;
             for place in index::sample(rng, roster.len(), count.min(roster.len())) {
                 let kinds = [ChangeKind::Joined, ChangeKind::NewPhone, ChangeKind::Left];
                 let mut change = Change {

@@ -222,11 +222,11 @@ impl Recipe {
 pub(crate) fn apportion(total: usize, weights: &[f64]) -> Vec<usize> {
     let sum: f64 = weights.iter().sum();
     let (mut running, mut given) = (0.0, 0);
-    let share = |weight: &f64| {
+    let fraction = |weight: &f64| {
         running += weight;
         let before = given;
         given = (total as f64 * running / sum).round() as usize;
         given - before
     };
-    weights.iter().map(share).collect()
+    weights.iter().map(fraction).collect()
 }

@@ -6,7 +6,7 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt};
 
-/// Each language's sentences, one a line, and its share of the texts.
+/// Each language's sentences, one a line, and its part of the texts.
 const LANGUAGES: [(&str, u32); 6] = [
     (include_str!("sentences/english.txt"), 40),
     (include_str!("sentences/spanish.txt"), 24),

@@ -16,7 +16,7 @@ use super::{
 /// The most recipients of a send that trickles in, and of one on an ordinary day.
 const TRICKLE_RECIPIENTS: usize = 40;
 const DAY_RECIPIENTS: usize = 2000;
-/// An ordinary day's share of sends in each hour.
+/// An ordinary day's fraction of sends in each hour.
 const SENDS_BY_HOUR: [u32; 24] = [
     1, 1, 1, 1, 1, 2, 4, 8, 12, 12, 10, 9, 10, 9, 8, 8, 10, 13, 15, 13, 9, 6, 3, 2,
 ];
@@ -238,8 +238,8 @@ impl Writer<'_> {
         if recipe.translated_percent > 0 {
             (self.workload).add_languages(recipe.translated_percent, &mut self.rng);
         }
-        let (share, unused) = (recipe.churn_percent / 100.0, recipe.members.into());
-        self.workload.add_changes(share, unused, &mut self.rng);
+        let (fraction, unused) = (recipe.churn_percent / 100.0, recipe.members.into());
+        self.workload.add_changes(fraction, unused, &mut self.rng);
         if recipe.away_percent > 0 {
             let members = self.some_recipients(recipe.away_percent);
             for (at_ms, state) in [(0, PhoneState::Away), (after_ms, PhoneState::Online)] {

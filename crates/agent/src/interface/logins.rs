@@ -118,10 +118,10 @@ impl Agent {
 
 /// One passphrase at a time, since each takes 64 MiB. That holds too if the caller hangs up.
 async fn stretch<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Error> {
-    static TURN: Semaphore = Semaphore::const_new(1);
-    let turn = TURN.acquire().await;
+    static HASHING: Semaphore = Semaphore::const_new(1);
+    let permit = HASHING.acquire().await;
     aside(move || {
-        let _turn = turn;
+        let _permit = permit;
         Ok(work())
     })
     .await

@@ -15,7 +15,7 @@ use super::peers::Peers;
 use crate::store::{Stamp, Stamps};
 
 /// How long after the first link a silent relay holds up a start. A later answer still counts.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// At a stop, for the worker to mark its last change, and again for the stamps to leave. It is
 /// fixed, or the end of a link would show whether there was a change.
 const PARTING: Duration = Duration::from_millis(100);
@@ -65,7 +65,7 @@ impl Stamper {
         self.answered.retain(|relay| peers.is_linked(*relay));
         if let (1.., relays) = peers.counts() {
             let first_linked = self.first_linked.get_or_insert_with(Instant::now);
-            if self.answered.len() == relays || first_linked.elapsed() >= PATIENCE {
+            if self.answered.len() == relays || first_linked.elapsed() >= TIMEOUT {
                 self.stamps.handle_all_heard();
             }
         }

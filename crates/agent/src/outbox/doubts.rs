@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use lantern_protocol::Bucket;
-use lantern_sending::Glimpse;
+use lantern_sending::Exposure;
 use roaring::RoaringBitmap;
 
 use super::stored::Stored;
@@ -115,7 +115,7 @@ impl Outbox {
         &mut self,
         store: &Store,
         roster: &Roster,
-        drafted: Vec<Glimpse>,
+        drafted: Vec<Exposure>,
     ) -> Result<(), Error> {
         let mut is_wider = false;
         for (number, (mut people, cohorts)) in by_alert(drafted) {
@@ -155,9 +155,9 @@ impl Outbox {
         &mut self,
         store: &Store,
         roster: &Roster,
-        glimpses: Vec<Glimpse>,
+        exposures: Vec<Exposure>,
     ) -> Result<(), Error> {
-        for (number, people) in self.people(store, roster, glimpses)? {
+        for (number, people) in self.people(store, roster, exposures)? {
             self.doubts.handle_lasting(number, &people);
         }
         Ok(())
@@ -168,7 +168,7 @@ impl Outbox {
         &mut self,
         store: &Store,
         roster: &Roster,
-        unanswered: Vec<Glimpse>,
+        unanswered: Vec<Exposure>,
     ) -> Result<(), Error> {
         self.doubts.polled = Some(Instant::now());
         self.doubts.waiting.clear();
@@ -224,10 +224,10 @@ impl Outbox {
         &mut self,
         store: &Store,
         roster: &Roster,
-        glimpses: Vec<Glimpse>,
+        exposures: Vec<Exposure>,
     ) -> Result<BTreeMap<u32, RoaringBitmap>, Error> {
         let mut found = BTreeMap::new();
-        for (number, (people, cohorts)) in by_alert(glimpses) {
+        for (number, (people, cohorts)) in by_alert(exposures) {
             if !self.has(store, number)? {
                 continue;
             }
@@ -261,9 +261,9 @@ impl Outbox {
 }
 
 /// For each alert, the people, and for each cohort someone with its bucket and its text.
-fn by_alert(glimpses: Vec<Glimpse>) -> BTreeMap<u32, (RoaringBitmap, BTreeSet<(Bucket, u32)>)> {
+fn by_alert(exposures: Vec<Exposure>) -> BTreeMap<u32, (RoaringBitmap, BTreeSet<(Bucket, u32)>)> {
     let mut named = BTreeMap::<u32, (RoaringBitmap, BTreeSet<_>)>::new();
-    for (bucket, it) in glimpses {
+    for (bucket, it) in exposures {
         let (people, cohorts) = named.entry(it.alert).or_default();
         match it.cohort_of() {
             Some(person) => cohorts.insert((bucket, person)),

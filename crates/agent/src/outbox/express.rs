@@ -16,20 +16,20 @@ const MINUTE_MS: u64 = 60_000;
 const WRITING_MS: u64 = 10_000;
 
 /// What alerts of one kind may take when they are not urgent.
-struct Share {
+struct Quota {
     /// Of the allowance, so that they leave room for those that matter more.
     quarters: u64,
     /// How many may come in quick succession before they count as a mailing.
     run: u64,
 }
 
-fn share(kind: Kind) -> Share {
+fn quota(kind: Kind) -> Quota {
     let (quarters, run) = match kind {
         Kind::Vote => (1, 3),
         Kind::Safety => (2, 3),
         Kind::Eviction => (3, 10),
     };
-    Share { quarters, run }
+    Quota { quarters, run }
 }
 
 /// For each of the drafts that were handed in together, whether its kind is too many for a run.
@@ -39,7 +39,7 @@ pub fn mailings(drafts: &[Draft]) -> Vec<bool> {
         *counts.entry(draft.own_kind()).or_default() += 1;
     }
     let is_mailing =
-        |draft: &Draft| !draft.urgent && counts[&draft.own_kind()] > share(draft.own_kind()).run;
+        |draft: &Draft| !draft.urgent && counts[&draft.own_kind()] > quota(draft.own_kind()).run;
     drafts.iter().map(is_mailing).collect()
 }
 
@@ -67,7 +67,7 @@ impl Allowance {
         let freed = now_ms.saturating_sub(self.at_ms).saturating_mul(per_minute);
         self.used = self.used.saturating_sub(freed);
         self.at_ms = now_ms;
-        let room = (per_minute * routine.map_or(4, |kind| share(kind).quarters)).div_ceil(4);
+        let room = (per_minute * routine.map_or(4, |kind| quota(kind).quarters)).div_ceil(4);
         let wanted = self.used + people * MINUTE_MS;
         let granted = wanted <= room * MINUTE_MS;
         if granted {
@@ -78,7 +78,7 @@ impl Allowance {
 
     /// An alert that overruns counts too, so that a mailing gets nothing more until it pauses.
     fn overruns(&mut self, kind: Kind, now_ms: u64) -> bool {
-        let limit_ms = now_ms + share(kind).run * WRITING_MS;
+        let limit_ms = now_ms + quota(kind).run * WRITING_MS;
         let written_ms = &mut self.written_ms[kind as usize];
         let wanted_ms = now_ms.max(*written_ms) + WRITING_MS;
         *written_ms = wanted_ms.min(limit_ms);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use lantern_notification::{Alert, Content, Fields, Layout, Notice, Pair};
-use lantern_sending::{Batch, Glimpse, Notification};
+use lantern_sending::{Batch, Exposure, Notification};
 use parking_lot::Mutex;
 
 use super::alert::State;
@@ -110,7 +110,7 @@ impl<'a> Source<'a> {
     }
 
     /// Call it before any column that could show these an alert is offered.
-    pub fn write_ahead(&self, drafted: Vec<Glimpse>) -> Result<(), Error> {
+    pub fn write_ahead(&self, drafted: Vec<Exposure>) -> Result<(), Error> {
         let (store, outbox) = &mut *self.rows.lock();
         outbox.write_ahead(store, self.roster, drafted)
     }

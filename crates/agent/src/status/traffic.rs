@@ -92,7 +92,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shards_are_named_with_their_share_of_people() {
+    fn shards_are_named_with_their_part_of_people() {
         let text = name_shards(&[Shard(2)], 4);
         assert_eq!(text, "shard 2, so alerts to about 1 in 4 people");
         assert!(name_shards(&[Shard(0)], 1).starts_with("any shard"));

@@ -14,7 +14,7 @@ use crate::error::Error;
 /// The second recommended option of RFC 9106, section 4.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
 const ARGON2_PASSES: u32 = 3;
-const ARGON2_LANES: u32 = 4;
+const ARGON2_PARALLELISM: u32 = 4;
 const MIN_PASSPHRASE_CHARS: usize = 8;
 /// A terminal takes a line of 4,095 bytes, and a character may need four.
 const MAX_PASSPHRASE_CHARS: usize = 1000;
@@ -95,8 +95,9 @@ impl Lock {
             Secret::Key(key) => Vault::new(key.clone()),
             Secret::Passphrase(passphrase) => {
                 let mut key = Key::default();
-                let params = Params::new(ARGON2_MEMORY_KIB, ARGON2_PASSES, ARGON2_LANES, None)
-                    .expect("the parameters are in range");
+                let params =
+                    Params::new(ARGON2_MEMORY_KIB, ARGON2_PASSES, ARGON2_PARALLELISM, None)
+                        .expect("the parameters are in range");
                 Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
                     .hash_password_into(passphrase.as_bytes(), salt, &mut *key)
                     .expect("the salt and key lengths are in range");

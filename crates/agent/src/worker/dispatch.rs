@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lantern_protocol::{Receipt, fresh};
-use lantern_sending::{Glimpse, Handoff, Notification, Sender};
+use lantern_sending::{Exposure, Handoff, Notification, Sender};
 
 use super::listing::Listing;
 use crate::outbox::express::Allowance;
@@ -20,7 +20,7 @@ pub struct Dispatch {
     paid_claims: Arc<AtomicU64>,
     /// What receipts have said that the outbox has yet to take.
     pub saved: Vec<Notification>,
-    pub unsure: Vec<Glimpse>,
+    pub unsure: Vec<Exposure>,
     /// The sender was given nothing, so that only cover is offered.
     pub paused: bool,
     /// Someone's details have changed while a merged text for her is unsaved.

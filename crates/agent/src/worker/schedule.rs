@@ -59,7 +59,7 @@ impl Worker {
     ) {
         let mut ticks = interval(self.round() / 10);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        // It outlives a pass, to keep its place in line.
+        // It outlives a pass, to keep its place in the queue.
         let mut next_permit = pin!(SigningPermit::wait(self.dispatch.sender.lanes()));
         let mut running = true;
         while running {

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use lantern_agent::http::Endpoint;
 use lantern_agent::{Agent, Lock};
-use lantern_mesh::{Mesh, Plan, catch_interrupts};
+use lantern_cluster::{Cluster, Plan, catch_interrupts};
 use lantern_phone::{Alert, Phone};
 use lantern_protocol::Directories;
 
@@ -38,7 +38,7 @@ pub struct Args {
 struct Demo<'a> {
     lantern: PathBuf,
     root: &'a Path,
-    mesh: Mesh,
+    cluster: Cluster,
     interrupted: Arc<AtomicBool>,
 }
 
@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let root = tempfile::Builder::new().prefix("lantern-demo-").tempdir()?;
     let lantern = current_exe()?;
     let mut demo = Demo {
-        mesh: Mesh::found(&lantern, root.path(), Plan::small(1))?,
+        cluster: Cluster::found(&lantern, root.path(), Plan::small(1))?,
         lantern,
         root: root.path(),
         interrupted,
@@ -64,14 +64,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 impl Demo<'_> {
     fn play(&mut self, once: bool) -> Result<()> {
-        let directory = self.mesh.federation().directory.clone();
+        let directory = self.cluster.federation().directory.clone();
         println!(
             "1. Starting {} relays, each its own process.",
             directory.relays.len()
         );
-        self.mesh.start_all()?;
+        self.cluster.start_all()?;
         self.start_organizer()?;
-        self.mesh.wait_for_pages(TIMEOUT)?;
+        self.cluster.wait_for_pages(TIMEOUT)?;
 
         println!(
             "2. Enrolling {}: an invitation out, a reply code back.",
@@ -119,7 +119,7 @@ impl Demo<'_> {
     }
 
     fn start_organizer(&mut self) -> Result<()> {
-        let (federation, dir) = (self.mesh.federation(), self.root.join("organizer"));
+        let (federation, dir) = (self.cluster.federation(), self.root.join("organizer"));
         let directories = Directories::new(federation.directory.clone())?;
         Agent::create(
             &dir,
@@ -135,7 +135,7 @@ impl Demo<'_> {
 
     fn enrol(&self, member: &str) -> Result<()> {
         let invitation = self.output("org", "organizer", &["invite", member])?;
-        let federation = self.mesh.directories_dir();
+        let federation = self.cluster.directories_dir();
         let join = [
             "join",
             "--federation",
@@ -184,7 +184,7 @@ impl Demo<'_> {
     fn start(&self, role: &str, who: &str, args: &[&str]) -> Result<()> {
         let log = File::create(self.root.join(format!("{who}.log")))?;
         let mut command = self.command(role, who, args);
-        self.mesh
+        self.cluster
             .spawn(command.stdout(log.try_clone()?).stderr(log))?;
         Ok(())
     }
@@ -203,7 +203,7 @@ impl Demo<'_> {
     fn wait(&mut self, what: &str, mut done: impl FnMut(&Self) -> Result<bool>) -> Result<()> {
         let started = Instant::now();
         while !done(self)? {
-            self.mesh.check_running()?;
+            self.cluster.check_running()?;
             ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
             ensure!(
                 started.elapsed() < TIMEOUT,

@@ -17,7 +17,7 @@ use lantern_protocol::{
 const ROUND_RECORD_BYTES: usize = 64;
 const DOZE: Duration = Duration::from_secs(60);
 pub const DAY_S: f64 = 86_400.0;
-/// A few new members take a fitted uplink past its share, and that needs no warning.
+/// A few new members take a fitted uplink past its part, and that needs no warning.
 const TOO_FULL: f64 = 0.87;
 
 /// An old directory does not say how many members there are, so what depends on that may be left out.
@@ -158,7 +158,7 @@ fn print_agents(directory: &Directory) {
             println!("  {what:<41} {}", AgentTraffic::of(directory, lanes));
         }
     }
-    let rounds = directory.slots().div_ceil(settings.pace.into());
+    let rounds = directory.total_lanes().div_ceil(settings.pace.into());
     if directory.selection() == Selection::Rota && rounds > 1 {
         let wait_s = (rounds as u64 * u64::from(settings.round_ms)).div_ceil(1000);
         println!("On this rota, an alert may wait {wait_s} s for its organizer's lanes.");

@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 
 use anyhow::{Result, bail, ensure};
 use lantern_federation::change::fitted;
-use lantern_federation::{Change, Doubt, Draft, Folder, Remark, Session, Survey};
+use lantern_federation::{Amendment, Change, Doubt, Folder, Remark, Session, Survey};
 use lantern_protocol::Directories;
 
 use super::http::Http;
@@ -36,11 +36,11 @@ pub fn begin(folder: &Folder, offline: bool) -> Result<Session<'_>> {
 
 pub fn make(folder: &Folder, session: &Session, change: Change, how: &How) -> Result<Directories> {
     let delay_s = how.delay_s.unwrap_or(change.usual_delay_s());
-    let draft = Draft::new(&session.survey, change, delay_s)?;
-    how.confirm.despite(&draft.doubts)?;
-    let directories = session.sign(&draft)?;
+    let amendment = Amendment::new(&session.survey, change, delay_s)?;
+    how.confirm.despite(&amendment.doubts)?;
+    let directories = session.sign(&amendment)?;
     print_signed(folder, &session.survey, &directories);
-    (draft.remarks.iter()).for_each(|remark| print_remark(remark, &session.survey));
+    (amendment.remarks.iter()).for_each(|remark| print_remark(remark, &session.survey));
     Ok(directories)
 }
 

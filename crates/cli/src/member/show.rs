@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use jiff::{SignedDuration, Span, SpanRound, Unit};
 use lantern_phone::{
-    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Kind, Left, Phone, Standing,
+    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Kind, Left, OrganizerState, Phone,
     Status, Trouble,
 };
 use serde_json::{Value, json};
@@ -199,14 +199,14 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
         "{name}, directory {directory_version}, bucket {bucket}. Alerts: {alerts}."
     )?;
     for organizer in &status.organizers {
-        let standing = match organizer.standing {
-            Standing::Active | Standing::Waiting | Standing::Unenrolled => "",
-            Standing::Blocked => " (blocked)",
-            Standing::Removed => " (removed from the federation)",
-            Standing::Left => " (left)",
+        let state = match organizer.state {
+            OrganizerState::Active | OrganizerState::Waiting | OrganizerState::Unenrolled => "",
+            OrganizerState::Blocked => " (blocked)",
+            OrganizerState::Removed => " (removed from the federation)",
+            OrganizerState::Left => " (left)",
         };
         let (id, name) = (organizer.id, plain(&organizer.name));
-        writeln!(out, "  Organizer {id}: {name}{standing}")?;
+        writeln!(out, "  Organizer {id}: {name}{state}")?;
         for EnrolmentStatus {
             number,
             person,
@@ -266,13 +266,13 @@ pub fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
             status.repairs
         )?;
     }
-    let is_silent = |standing| matches!(standing, Standing::Waiting | Standing::Unenrolled);
-    for organizer in status.organizers.iter().filter(|it| is_silent(it.standing)) {
+    let is_silent = |state| matches!(state, OrganizerState::Waiting | OrganizerState::Unenrolled);
+    for organizer in status.organizers.iter().filter(|it| is_silent(it.state)) {
         for enrolment in &organizer.enrolments {
             writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;
         }
     }
-    let mut removed = (status.organizers.iter()).filter(|it| it.standing == Standing::Removed);
+    let mut removed = (status.organizers.iter()).filter(|it| it.state == OrganizerState::Removed);
     removed.try_for_each(|it| revoked(out, &it.name))
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Output};
 use std::time::Duration;
 
-use lantern_mesh::{Family, ReservedPort};
+use lantern_cluster::{Family, ReservedPort};
 use lantern_phone::Client;
 use lantern_protocol::{
     Bucket, CertifiedPage, DirectoryStore, Header, PageNumber, RelayId, SignedDirectory,
@@ -15,7 +15,7 @@ use serde_json::Value;
 
 use crate::support::{assert_fails, command, kill, printed, within};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct World {
     family: Family,
@@ -93,7 +93,7 @@ impl World {
     }
 
     pub fn wait_for(&self, what: &str, mut holds: impl FnMut() -> bool) {
-        let held = within(PATIENCE, || holds().then_some(()));
+        let held = within(TIMEOUT, || holds().then_some(()));
         let status = || String::from_utf8(self.run("fed status").stdout).unwrap();
         assert!(held.is_some(), "waiting for {what}\n{}", status());
     }
@@ -109,12 +109,12 @@ impl World {
     }
 
     pub fn init_relay_of(&mut self, relay: usize, cooperative: &str) {
-        let [mesh, public] = [(); 2].map(|()| ReservedPort::new().unwrap());
+        let [cluster, public] = [(); 2].map(|()| ReservedPort::new().unwrap());
         self.ok(&format!(
             "relay --dir r{relay} init --cooperative {cooperative} --mesh-address {} --public-address {}",
-            mesh.address, public.address
+            cluster.address, public.address
         ));
-        self.ports.extend([mesh, public]);
+        self.ports.extend([cluster, public]);
     }
 
     pub fn hand_directories_to(&self, relay: usize) {
@@ -190,7 +190,7 @@ impl World {
     /// Of bucket 0, from the first relay that has one.
     pub fn newest_page(&self) -> Option<Header> {
         self.newest().relays.iter().find_map(|relay| {
-            let mut client = Client::new(relay, PATIENCE);
+            let mut client = Client::new(relay, TIMEOUT);
             let last = client.head(Bucket(0)).ok()?.next.checked_sub(1)?;
             Some(
                 client
@@ -210,7 +210,7 @@ impl World {
     /// The pages of bucket 0 that this relay gives, from the first on.
     pub fn pages(&self, relay: RelayId) -> Vec<CertifiedPage> {
         let directories = self.store().load().unwrap();
-        let mut client = Client::new(directories.latest().relay(relay).unwrap(), PATIENCE);
+        let mut client = Client::new(directories.latest().relay(relay).unwrap(), TIMEOUT);
         let next = client.head(Bucket(0)).map_or(0, |head| head.next);
         let page = |number| client.get(&format!("/v1/buckets/0/pages/{number}")).ok();
         let pages = (0..next).map_while(page);

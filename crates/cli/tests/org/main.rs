@@ -1,4 +1,4 @@
-//! An organizer's day on a mesh of real processes, through the command line and HTTP alone.
+//! An organizer's day on a cluster of real processes, through the command line and HTTP alone.
 
 mod audiences;
 mod interface;

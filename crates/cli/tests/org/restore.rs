@@ -114,7 +114,7 @@ fn a_folder_that_is_copied_back_asks_for_a_review_and_a_crash_does_not() {
     let newer_bytes = std::fs::read(&newer).unwrap();
 
     std::fs::write(&database, copy).unwrap();
-    world.mesh.kill(0).unwrap();
+    world.cluster.kill(0).unwrap();
     let (agent, client) = world.start("first", &[]);
     // It is refused, or waits for the review.
     world.attempt("org --dir first send --all Early", &[]);

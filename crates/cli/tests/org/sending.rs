@@ -145,7 +145,7 @@ fn a_correction_keeps_its_kind_and_slips_are_pointed_out() {
 #[test]
 fn an_agent_killed_with_alerts_half_sent_loses_and_doubles_nothing() {
     let mut world = World::new();
-    world.mesh.wait_for_pages(LIMIT).unwrap();
+    world.cluster.wait_for_pages(LIMIT).unwrap();
     let (agent, client) = world.start("first", &[]);
     let phone = world.enrol("first", "ana");
     // Long enough to need several rounds, so that the last is unsent when the first is saved.

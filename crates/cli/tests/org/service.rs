@@ -11,7 +11,7 @@ use std::thread;
 
 use lantern_agent::Concern;
 use lantern_agent::http::Client;
-use lantern_mesh::ReservedPort;
+use lantern_cluster::ReservedPort;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 
 use crate::support::{assert_fails, kill, printed};

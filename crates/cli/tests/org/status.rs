@@ -18,11 +18,11 @@ fn an_outage_of_relays_is_blamed_on_them() {
         .unwrap()
         .status()
         .bucket;
-    let directory = &world.mesh.federation().directory;
+    let directory = &world.cluster.federation().directory;
     let shard = directory.settings.shard_of(bucket).unwrap();
     let replicas = directory.replicas(shard).to_vec();
     for relay in &replicas[..3] {
-        world.mesh.kill(relay.0.into()).unwrap();
+        world.cluster.kill(relay.0.into()).unwrap();
     }
     // Other shards that stall may be noticed a moment sooner.
     let names_hers = |text: &String| {
@@ -40,7 +40,7 @@ fn an_outage_of_relays_is_blamed_on_them() {
         "{preview}"
     );
     for relay in &replicas[..3] {
-        world.mesh.start(relay.0.into()).unwrap();
+        world.cluster.start(relay.0.into()).unwrap();
     }
     healthy(&client);
     [agent, phone].into_iter().for_each(kill);
@@ -61,7 +61,7 @@ fn an_agent_that_hangs_fails_its_status() {
 #[test]
 fn two_copies_with_one_key_both_say_so() {
     let world = World::new();
-    create_agent(&world.mesh, 0, &world.path("copy"));
+    create_agent(&world.cluster, 0, &world.path("copy"));
     let copies = ["first", "copy"].map(|name| world.start(name, &[]));
     for (_, client) in &copies {
         problem(client, Concern::SecondCopy);

@@ -1,4 +1,4 @@
-//! A mesh of real processes, and the commands that its organizers and members run.
+//! A cluster of real processes, and the commands that its organizers and members run.
 
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lantern_agent::http::Client;
 use lantern_agent::{Concern, Finding, Status};
-use lantern_mesh::{Mesh, Plan};
+use lantern_cluster::{Cluster, Plan};
 use lantern_protocol::DirectoryStore;
 use tempfile::TempDir;
 
@@ -14,9 +14,9 @@ use crate::support::{LANTERN, command, create_agent, printed, within};
 
 pub const LIMIT: Duration = Duration::from_secs(90);
 
-/// A small mesh, a `federation` folder with its key, and an agent called `first`.
+/// A small cluster, a `federation` folder with its key, and an agent called `first`.
 pub struct World {
-    pub mesh: Mesh,
+    pub cluster: Cluster,
     root: TempDir,
 }
 
@@ -28,9 +28,9 @@ pub fn wait<T>(what: &str, ready: impl FnMut() -> Option<T>) -> T {
 impl World {
     pub fn new() -> Self {
         let root = TempDir::new().unwrap();
-        let mut mesh = Mesh::found(LANTERN, root.path(), Plan::small(1)).unwrap();
-        mesh.start_all().unwrap();
-        let (local, folder) = (mesh.federation(), root.path().join("federation"));
+        let mut cluster = Cluster::found(LANTERN, root.path(), Plan::small(1)).unwrap();
+        cluster.start_all().unwrap();
+        let (local, folder) = (cluster.federation(), root.path().join("federation"));
         local
             .federation
             .save(&folder.join("federation.key"))
@@ -38,8 +38,8 @@ impl World {
         DirectoryStore::new(folder.join("directories"))
             .save(&local.directory)
             .unwrap();
-        create_agent(&mesh, 0, &root.path().join("first"));
-        Self { mesh, root }
+        create_agent(&cluster, 0, &root.path().join("first"));
+        Self { cluster, root }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -72,7 +72,7 @@ impl World {
     }
 
     pub fn spawn(&self, line: &str, rest: &[&str]) -> Child {
-        self.mesh
+        self.cluster
             .spawn(self.command(line, rest).stdout(Stdio::null()))
             .unwrap()
     }

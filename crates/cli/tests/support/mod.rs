@@ -8,8 +8,8 @@ use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
 use lantern_agent::{Agent, Lock};
-use lantern_mesh::Mesh;
-pub use lantern_mesh::within;
+use lantern_cluster::Cluster;
+pub use lantern_cluster::within;
 use lantern_protocol::Directories;
 
 pub const LANTERN: &str = env!("CARGO_BIN_EXE_lantern");
@@ -43,9 +43,9 @@ pub fn kill(mut process: Child) {
     process.wait().unwrap();
 }
 
-/// Makes the folder of one of the mesh's organizers, locked by [`PASSPHRASE`].
-pub fn create_agent(mesh: &Mesh, organizer: usize, dir: &Path) {
-    let local = mesh.federation();
+/// Makes the folder of one of the cluster's organizers, locked by [`PASSPHRASE`].
+pub fn create_agent(cluster: &Cluster, organizer: usize, dir: &Path) {
+    let local = cluster.federation();
     let directories = Directories::new(local.directory.clone()).unwrap();
     let lock = Lock::passphrase(PASSPHRASE);
     Agent::create(dir, &local.organizers[organizer], &directories, &lock).unwrap();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lantern_agent::http::{Client, Endpoint};
 use lantern_agent::{Listed, Status};
-use lantern_mesh::{Mesh, Plan};
+use lantern_cluster::{Cluster, Plan};
 use tempfile::TempDir;
 
 use super::{LANTERN, command, create_agent, printed, within};
@@ -16,7 +16,7 @@ pub struct Organizer {
     pub endpoint: Endpoint,
     pub pid: u32,
     /// Stops the agent when dropped.
-    _mesh: Mesh,
+    _cluster: Cluster,
     pub root: TempDir,
 }
 
@@ -26,20 +26,20 @@ pub fn org(root: &TempDir, line: &str) -> Command {
 
 impl Organizer {
     pub fn start() -> Self {
-        Self::run_with(|root, mesh| create_agent(mesh, 0, &root.path().join("lantern-org")))
+        Self::run_with(|root, cluster| create_agent(cluster, 0, &root.path().join("lantern-org")))
     }
 
     pub fn restore(backup: &Path) -> Self {
         Self::run_with(|root, _| drop(printed(org(root, "restore").arg(backup).output().unwrap())))
     }
 
-    fn run_with(create: impl FnOnce(&TempDir, &Mesh)) -> Self {
+    fn run_with(create: impl FnOnce(&TempDir, &Cluster)) -> Self {
         let root = TempDir::new().unwrap();
-        let mesh = Mesh::found(LANTERN, root.path(), Plan::small(1)).unwrap();
+        let cluster = Cluster::found(LANTERN, root.path(), Plan::small(1)).unwrap();
         let dir = root.path().join("lantern-org");
-        create(&root, &mesh);
+        create(&root, &cluster);
         let mut run = org(&root, "run --listen 127.0.0.1:0");
-        let agent = mesh.spawn(run.stdout(Stdio::null()));
+        let agent = cluster.spawn(run.stdout(Stdio::null()));
         let pid = agent.map(|it| it.id()).unwrap();
         let client = within(Duration::from_secs(90), || Client::open(&dir).ok());
         let client = client.expect("the agent never started");
@@ -48,7 +48,7 @@ impl Organizer {
             client,
             pid,
             endpoint: serde_json::from_slice(&endpoint).unwrap(),
-            _mesh: mesh,
+            _cluster: cluster,
             root,
         }
     }

@@ -139,7 +139,7 @@ impl Fit {
     }
 
     pub(super) fn shorten(&self, directory: &mut Directory) -> Result<(), Error> {
-        keeping_shares(directory, |settings, relays| {
+        keeping_proportions(directory, |settings, relays| {
             settings.shorten_records();
             self.apply(settings, relays, settings.pace);
             settings.budget = settings.budget.map(|it| Budget::new(it.epsilon_milli));
@@ -154,14 +154,14 @@ fn assumed_members(settings: &Settings) -> Option<Remark> {
 
 /// Lowers the pace if it no longer fits the relays that stay.
 pub fn refit(directory: &mut Directory) -> Result<(), Error> {
-    keeping_shares(directory, |settings, relays| {
+    keeping_proportions(directory, |settings, relays| {
         settings.pace = fitting_pace(settings, relays, settings.pace).min(settings.pace);
         Ok(())
     })
 }
 
-/// Each organizer keeps her share of the pace, since the directory does not hold roster sizes.
-fn keeping_shares(
+/// Each organizer keeps her part of the pace, since the directory does not hold roster sizes.
+fn keeping_proportions(
     directory: &mut Directory,
     edit: impl FnOnce(&mut Settings, &[RelayEntry]) -> Result<(), Error>,
 ) -> Result<(), Error> {
@@ -188,7 +188,7 @@ impl Tuning {
         if !self.uplink.is_empty() {
             refit(directory)?;
         }
-        keeping_shares(directory, |settings, relays| {
+        keeping_proportions(directory, |settings, relays| {
             if self.peak.is_some() || self.fit != Fit::default() {
                 self.size(settings, relays);
                 outline.remarks.extend(assumed_members(settings));

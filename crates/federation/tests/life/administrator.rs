@@ -6,7 +6,7 @@ use std::sync::MutexGuard;
 
 use lantern_federation::health::Health;
 use lantern_federation::rebalance::{self, Next};
-use lantern_federation::{Change, Doubt, Draft, Error, Folder, Session, Survey, repair, sync};
+use lantern_federation::{Amendment, Change, Doubt, Error, Folder, Session, Survey, repair, sync};
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
     Directory, DirectoryStore, Identity, Keys, RecordFormat, Settings, Shard, sizing,
@@ -14,7 +14,7 @@ use lantern_protocol::{
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::mesh::{Mesh, Wires};
+use crate::cluster::{Cluster, Wires};
 use crate::rules::{self, Verdict, require};
 
 pub struct Administrator {
@@ -64,14 +64,14 @@ impl Administrator {
                 "{relays} relays hold {:?}; old: {is_old}",
                 first.shards
             )],
-            wires: Wires(Mesh::new(first, is_old).into()),
+            wires: Wires(Cluster::new(first, is_old).into()),
             copy: 0,
             rng,
             root,
         }
     }
 
-    pub fn mesh(&self) -> MutexGuard<'_, Mesh> {
+    pub fn cluster(&self) -> MutexGuard<'_, Cluster> {
         self.wires.0.lock().unwrap()
     }
 
@@ -85,11 +85,11 @@ impl Administrator {
 
     pub fn wait(&mut self, seconds: u64) {
         self.diary.push(format!("wait {seconds} s"));
-        self.mesh().wait(seconds);
+        self.cluster().wait(seconds);
     }
 
     fn agrees(&mut self, doubts: &[Doubt]) -> bool {
-        let is_upgraded = !self.mesh().is_old;
+        let is_upgraded = !self.cluster().is_old;
         let is_harmless = |doubt: &Doubt| match doubt {
             Doubt::Namesake { .. } | Doubt::OtherName { .. } => true,
             Doubt::RepairIsFinal | Doubt::SilentReplicas(_) => true,
@@ -103,7 +103,7 @@ impl Administrator {
 
     /// Whether it was signed.
     pub fn sign(&mut self, change: Change, delay_s: u32, offline: bool) -> Result<bool, String> {
-        let (folder, now) = (self.folder(), self.mesh().round());
+        let (folder, now) = (self.folder(), self.cluster().round());
         let shown = format!("{change:?}").chars().take(170).collect::<String>();
         (self.diary).push(format!("in {delay_s} s, offline {offline}: {shown}"));
         let session = match Session::begin(&folder, &self.wires, offline) {
@@ -111,12 +111,12 @@ impl Administrator {
             Err(error) => return self.refused(&change, error),
         };
         let before = session.survey.directories.clone();
-        let draft = match Draft::new(&session.survey, change.clone(), delay_s) {
-            Ok(draft) if self.agrees(&draft.doubts) => draft,
+        let amendment = match Amendment::new(&session.survey, change.clone(), delay_s) {
+            Ok(amendment) if self.agrees(&amendment.doubts) => amendment,
             Ok(_) => return Ok(false),
             Err(error) => return self.refused(&change, error),
         };
-        let outcome = session.sign(&draft);
+        let outcome = session.sign(&amendment);
         let after = folder.directories().unwrap();
         if let Err(error) = outcome {
             require(
@@ -127,7 +127,10 @@ impl Administrator {
         }
         self.diary
             .push(format!("  signed up to {}", after.latest().version));
-        require(!self.mesh().is_old, "it signs what the relays cannot read")?;
+        require(
+            !self.cluster().is_old,
+            "it signs what the relays cannot read",
+        )?;
         rules::signed(&change, now, &before, &after).map(|()| true)
     }
 
@@ -139,7 +142,7 @@ impl Administrator {
             error,
             Error::NoSuchId | Error::Revoked(_) | Error::OnlyPlanned(..) | Error::NoSuchVersion
         ) || matches!(error, Error::Rival(_) | Error::KeyReplaced(..));
-        let is_excused = !is_urgent || is_hers || self.mesh().is_old;
+        let is_excused = !is_urgent || is_hers || self.cluster().is_old;
         require(is_excused, "a revocation or a recovery is refused").map(|()| false)
     }
 
@@ -152,16 +155,16 @@ impl Administrator {
             self.discard();
             return Ok(());
         }
-        let before = self.mesh().clone();
+        let before = self.cluster().clone();
         sync::publish(&survey, &self.wires);
-        rules::published(&before, &self.mesh())
+        rules::published(&before, &self.cluster())
     }
 
     /// Deletes the versions that she will not publish.
     fn discard(&mut self) {
-        let (folder, mesh) = (self.folder(), self.mesh().clone());
+        let (folder, cluster) = (self.folder(), self.cluster().clone());
         let held = folder.directories().unwrap();
-        let is_published = |version| mesh.published.version(version).map(|it| it.id());
+        let is_published = |version| cluster.published.version(version).map(|it| it.id());
         for unpublished in held
             .iter()
             .filter(|it| is_published(it.version) != Some(it.id()))
@@ -173,8 +176,12 @@ impl Administrator {
     /// She asks a volunteer if the folder knows no relay that runs.
     pub fn fetch(&mut self) -> Verdict {
         self.diary.push("fetch".into());
-        let (folder, mesh) = (self.folder(), self.mesh().clone());
-        let mut relays = mesh.in_force().relays.iter().filter(|it| mesh.is_up(it.id));
+        let (folder, cluster) = (self.folder(), self.cluster().clone());
+        let mut relays = cluster
+            .in_force()
+            .relays
+            .iter()
+            .filter(|it| cluster.is_up(it.id));
         let from = relays
             .next()
             .map(|it| (it.public_address.clone(), it.card.signing));
@@ -185,7 +192,7 @@ impl Administrator {
         {
             return Ok(());
         }
-        let (held, newest) = (folder.directories().unwrap(), mesh.published.latest());
+        let (held, newest) = (folder.directories().unwrap(), cluster.published.latest());
         let has_all = held
             .version(newest.version)
             .is_some_and(|it| it.id() == newest.id());
@@ -197,7 +204,7 @@ impl Administrator {
         let health = Health::take(&self.folder(), &self.wires).unwrap();
         self.diary
             .push(format!("status exits {}", health.exit_code()));
-        rules::status(&self.mesh(), &held, health.exit_code()).map(|()| health.exit_code())
+        rules::status(&self.cluster(), &held, health.exit_code()).map(|()| health.exit_code())
     }
 
     /// Whether it finished within this many looks at the relays.
@@ -214,7 +221,7 @@ impl Administrator {
                 .extend((self.diary.last() != Some(&said)).then_some(said));
             match next {
                 Next::Publish => self.publish()?,
-                Next::Wait(_) => self.mesh().wait(15),
+                Next::Wait(_) => self.cluster().wait(15),
                 Next::Step(_) if self.sign(Change::Step, 10, false)? => {}
                 Next::Step(_) => return Ok(false),
                 Next::Done => return Ok(true),
@@ -228,13 +235,14 @@ impl Administrator {
         let survey = Survey::take(self.folder().directories().unwrap(), &self.wires);
         let mendings = repair::examine(&survey, &self.wires, shard).unwrap_or_default();
         let shards = Vec::from_iter(mendings.iter().map(|it| it.repair.shard));
-        let had_liar = |mesh: &Mesh, it: &Shard| mesh.shards[usize::from(it.0)].liar.is_some();
-        let before = self.mesh().clone();
+        let had_liar =
+            |cluster: &Cluster, it: &Shard| cluster.shards[usize::from(it.0)].liar.is_some();
+        let before = self.cluster().clone();
         if shards.is_empty() || !self.sign(Change::Repair(mendings), 10, false)? {
             return Ok(());
         }
         self.publish()?;
-        let mut after = self.mesh().clone();
+        let mut after = self.cluster().clone();
         after.wait(12);
         let helps = |it: &Shard| had_liar(&before, it) || after.makes_pages(*it);
         require(
@@ -247,23 +255,29 @@ impl Administrator {
     pub fn tidy_up(&mut self) -> Verdict {
         self.diary.push("tidy up".into());
         self.discard();
-        self.mesh().is_old = false;
-        self.mesh().wait_for_plans();
-        let mut mesh = self.mesh().clone();
-        let mut shards = mesh.in_force().settings.all_shards();
-        let survivors = mesh
+        self.cluster().is_old = false;
+        self.cluster().wait_for_plans();
+        let mut cluster = self.cluster().clone();
+        let mut shards = cluster.in_force().settings.all_shards();
+        let survivors = cluster
             .in_force()
             .relays
             .iter()
-            .filter(|it| !it.retiring && mesh.is_up(it.id));
-        let can_go_on = |shard| mesh.has_majority(shard) && mesh.has_most_replicas(shard);
+            .filter(|it| !it.retiring && cluster.is_up(it.id));
+        let can_go_on = |shard| cluster.has_majority(shard) && cluster.has_most_replicas(shard);
         let is_lost = !shards.all(can_go_on) || survivors.count() < 2;
-        let organizers =
-            Vec::from_iter(mesh.in_force().organizers.iter().map(|it| it.card.signing));
-        mesh.down
+        let organizers = Vec::from_iter(
+            cluster
+                .in_force()
+                .organizers
+                .iter()
+                .map(|it| it.card.signing),
+        );
+        cluster
+            .down
             .retain(|key| !is_lost && !organizers.contains(key));
-        mesh.wait(1);
-        *self.mesh() = mesh.clone();
+        cluster.wait(1);
+        *self.cluster() = cluster.clone();
         self.fetch()?;
         self.sign(crate::whims::recover(self, None), 0, false)?;
         self.sign(Change::Upgrade(Default::default()), 0, false)?;
@@ -271,21 +285,21 @@ impl Administrator {
         self.wait(15);
         // Plans that take effect while their newcomers are dead can leave a shard no voters. One that
         // the commands above have left so is not excused.
-        for shard in mesh.in_force().settings.all_shards() {
-            if !mesh.has_majority(shard) && !self.mesh().has_majority(shard) {
+        for shard in cluster.in_force().settings.all_shards() {
+            if !cluster.has_majority(shard) && !self.cluster().has_majority(shard) {
                 self.repair(Some(shard))?;
                 self.wait(15);
             }
         }
-        let dead = mesh
+        let dead = cluster
             .in_force()
             .relays
             .iter()
-            .filter(|it| !mesh.is_up(it.id));
+            .filter(|it| !cluster.is_up(it.id));
         let dead = Vec::from_iter(dead.map(|it| it.id));
         if !dead.is_empty() && !self.sign(Change::RetireRelays(dead), 0, false)? {
             // She was told why they cannot go, so they must be brought back.
-            self.mesh().down.clear();
+            self.cluster().down.clear();
         }
         self.publish()?;
         require(self.rebalance(200)?, "rebalance never finishes")?;

@@ -4,7 +4,7 @@
 //! She says no to every question that warns of harm. So whatever harm comes was done unasked.
 
 mod administrator;
-mod mesh;
+mod cluster;
 mod rules;
 mod whims;
 

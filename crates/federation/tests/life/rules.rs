@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lantern_federation::Change;
 use lantern_protocol::{Directories, Directory, PublicKey, RecordFormat, Round};
 
-use crate::mesh::Mesh;
+use crate::cluster::Cluster;
 
 /// A rule that was broken, in words that are the same each time.
 pub type Verdict = Result<(), String>;
@@ -95,7 +95,7 @@ pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directo
 }
 
 /// Judges a publication by what follows from it, if no relay starts or stops.
-pub fn published(before: &Mesh, after: &Mesh) -> Verdict {
+pub fn published(before: &Cluster, after: &Cluster) -> Verdict {
     let (mut without, mut with) = (before.clone(), after.clone());
     let new = after.published.iter().skip(before.published.iter().len());
     let repaired = Vec::from_iter(new.flat_map(|it| &it.repairs).map(|it| it.shard));
@@ -123,12 +123,12 @@ pub fn published(before: &Mesh, after: &Mesh) -> Verdict {
     Ok(())
 }
 
-pub fn status(mesh: &Mesh, folder: &Directories, exit_code: u8) -> Verdict {
-    let directory = mesh.in_force();
-    let is_going = (directory.settings.all_shards()).all(|shard| mesh.makes_pages(shard));
-    let all_can_send = devices(directory).iter().all(|key| mesh.can_send(key));
-    let all_up = directory.relays.iter().all(|it| mesh.is_up(it.id));
-    let is_level = folder.latest().id() == mesh.published.latest().id();
+pub fn status(cluster: &Cluster, folder: &Directories, exit_code: u8) -> Verdict {
+    let directory = cluster.in_force();
+    let is_going = (directory.settings.all_shards()).all(|shard| cluster.makes_pages(shard));
+    let all_can_send = devices(directory).iter().all(|key| cluster.can_send(key));
+    let all_up = directory.relays.iter().all(|it| cluster.is_up(it.id));
+    let is_level = folder.latest().id() == cluster.published.latest().id();
     let is_clean = exit_code == 0;
     require(
         !is_clean || (is_going && all_up && is_level),

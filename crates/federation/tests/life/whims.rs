@@ -139,11 +139,11 @@ fn tuning(rng: &mut StdRng) -> Tuning {
 
 /// The last relay never dies, since the others would lose the history with it.
 fn fault(life: &mut Administrator) {
-    let mut mesh = life.mesh().clone();
-    let (directory, rng) = (mesh.in_force().clone(), &mut life.rng);
-    let up = Vec::from_iter(directory.relays.iter().filter(|it| mesh.is_up(it.id)));
+    let mut cluster = life.cluster().clone();
+    let (directory, rng) = (cluster.in_force().clone(), &mut life.rng);
+    let up = Vec::from_iter(directory.relays.iter().filter(|it| cluster.is_up(it.id)));
     let (relay, agent) = (up.choose(rng), directory.organizers.choose(rng));
-    let mut stop = |card: Card| mesh.down.insert(card.signing);
+    let mut stop = |card: Card| cluster.down.insert(card.signing);
     let what = match (rng.random_range(0..12), relay, agent) {
         (0..6, Some(relay), _) if up.len() > 1 => {
             stop(relay.card);
@@ -155,21 +155,21 @@ fn fault(life: &mut Administrator) {
         }
         (7, ..) if directory.settings.replicas >= 3 => {
             let liar: RelayId = directory.shards[0][0];
-            mesh.shards[0].liar = Some(liar);
+            cluster.shards[0].liar = Some(liar);
             format!("relay {liar} lies")
         }
         (8, ..) => {
-            mesh.is_old = false;
+            cluster.is_old = false;
             "the relays are upgraded".into()
         }
         _ => {
-            let back = mesh.down.iter().copied().choose(rng);
-            back.inspect(|key| _ = mesh.down.remove(key));
+            let back = cluster.down.iter().copied().choose(rng);
+            back.inspect(|key| _ = cluster.down.remove(key));
             let relay = back.and_then(|key| directory.relay_with_key(&key));
             format!("{:?} starts again", relay.map(|it| it.id))
         }
     };
-    mesh.wait(20);
-    *life.mesh() = mesh;
+    cluster.wait(20);
+    *life.cluster() = cluster;
     life.diary.push(what);
 }

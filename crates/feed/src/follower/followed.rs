@@ -24,7 +24,7 @@ const STUCK_GAPS: u64 = 3;
 #[derive(Default)]
 pub(super) struct Followed {
     span: Option<Span>,
-    /// Pages that came before their turn.
+    /// Pages that came out of order.
     early: BTreeMap<u64, Verified>,
     replicas: BTreeMap<RelayId, Replica>,
     /// Since when a replica has had more than the span.

@@ -295,7 +295,7 @@ fn network_counts() -> [f64; 2] {
 /// Whatever is missing counts as for ever.
 fn print_waits(name: &str, mut waits_ms: Vec<u64>, expected: usize) {
     waits_ms.sort();
-    let at = |share: f64| waits_ms.get((share * expected as f64) as usize);
+    let at = |fraction: f64| waits_ms.get((fraction * expected as f64) as usize);
     let [p50, p99, p999] =
         [0.5, 0.99, 0.999].map(|it| at(it).map_or("never".into(), u64::to_string));
     let count = waits_ms.len();

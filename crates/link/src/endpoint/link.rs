@@ -54,7 +54,7 @@ pub struct Sender {
     key: Arc<Key>,
 }
 
-/// Dropping it ends the link. Keep reading it: it also answers the peer's knocks.
+/// Dropping it ends the link. Keep reading it: it also answers the peer's echoes.
 pub struct Receiver {
     link: Sender,
     frames: FramedRead<InspectReader<ReadHalf<Stream>, Watcher>, LengthDelimitedCodec>,
@@ -146,8 +146,8 @@ impl Sender {
     }
 
     /// Sends something over TCP, so that the link ends if the peer has forgotten it.
-    pub fn knock(&self) {
-        self.update(|entry, now| entry.session.knock(now));
+    pub fn request_echo(&self) {
+        self.update(|entry, now| entry.session.request_echo(now));
     }
 
     /// Ends the link, and tells the peer that a newer one with its key has replaced it.

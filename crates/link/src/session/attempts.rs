@@ -22,7 +22,7 @@ const FIRST_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_PAUSE: Duration = Duration::from_secs(256);
 /// A connection that lasted this long did not fail for the same cause as the one before.
 const LONG_LIFE: Duration = Duration::from_secs(60);
-/// Until a knock has been answered.
+/// Until an echo has been answered.
 const GUESSED_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -24,7 +24,7 @@ pub struct Header {
 pub enum TcpFrame {
     Message(Header, #[serde(skip)] Bytes),
     /// Asks for an answer.
-    Knock,
+    Echo,
     Answer,
     /// The last frame of a link that a newer one with the same key has replaced.
     Displaced,

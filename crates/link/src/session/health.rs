@@ -1,6 +1,6 @@
 //! Whether the peer is alive, and whether TCP does better than QUIC.
 //!
-//! Both are learnt by knocking on TCP. A message that QUIC is slow to deliver starts a race, and TCP
+//! Both are learnt by echoes on TCP. A message that QUIC is slow to deliver starts a race, and TCP
 //! wins by making prompt round trips while the message still waits. An outage or a paused peer holds
 //! up both paths alike, so it moves nothing.
 
@@ -8,17 +8,17 @@ use std::time::{Duration, Instant};
 
 use super::window::Tally;
 
-/// TCP is knocked on this often, or a NAT would forget it.
+/// TCP gets an echo request this often, or a NAT would forget it.
 const KNOCK_PERIOD: Duration = Duration::from_secs(50);
 /// With three round trips, more than a lost packet takes to mend.
-const LEAST_PATIENCE: Duration = Duration::from_millis(300);
+const LEAST_TIMEOUT: Duration = Duration::from_millis(300);
 /// Between TCP's trips, so that an acknowledgement which came beside the first answer is read.
 const RACE_PAUSE: Duration = Duration::from_millis(60);
 /// What TCP must score to win. A trip that met no queue scores half of it, and any other 1: a full
-/// queue lets short knocks through where it drops long packets, and TCP's own would fare no better.
+/// queue lets short echoes through where it drops long packets, and TCP's own would fare no better.
 const WINNING_SCORE: u32 = 16;
 const QUEUE: Duration = Duration::from_millis(10);
-/// A link is never dropped sooner after a knock, in case it was this process that had stopped.
+/// A link is never dropped sooner after an echo, in case it was this process that had stopped.
 const LEAST_ANSWER_WAIT: Duration = Duration::from_secs(2);
 
 /// After how long with nothing heard the peer is asked, and after how long it is taken for dead.
@@ -42,7 +42,7 @@ impl Limits {
 
 /// What the QUIC connection looks like, while it carries messages.
 #[derive(Clone, Copy)]
-pub struct Sight {
+pub struct QuicState {
     pub round_trip: Duration,
     pub tally: Tally,
     pub oldest_flying: Option<u64>,
@@ -60,16 +60,16 @@ pub struct Health {
     heard_at: Instant,
     /// When to ping, unless something is heard first.
     ping_at: Option<Instant>,
-    knock: Knock,
-    knocked_at: Instant,
+    echo: Echo,
+    echo_sent_at: Instant,
     pub tcp_round_trip: Option<Duration>,
-    quickest_knock: Duration,
-    sight: Option<Sight>,
+    quickest_echo: Duration,
+    quic_state: Option<QuicState>,
     race: Option<Race>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Knock {
+enum Echo {
     Answered,
     Owed,
     Sent,
@@ -79,7 +79,7 @@ struct Race {
     stream: u64,
     /// As the race began, and then halfway to the present at each answer, so that old losses fade.
     tally: Tally,
-    /// When to knock next.
+    /// When to request the next echo.
     due: Instant,
     score: u32,
 }
@@ -90,11 +90,11 @@ impl Health {
             limits,
             heard_at: now,
             ping_at: None,
-            knock: Knock::Owed,
-            knocked_at: now,
+            echo: Echo::Owed,
+            echo_sent_at: now,
             tcp_round_trip: None,
-            quickest_knock: Duration::MAX,
-            sight: None,
+            quickest_echo: Duration::MAX,
+            quic_state: None,
             race: None,
         }
     }
@@ -103,54 +103,53 @@ impl Health {
         (self.heard_at, self.ping_at) = (now, Some(now + self.limits.quiet));
     }
 
-    pub fn knock(&mut self, now: Instant) {
-        if self.knock == Knock::Answered {
-            (self.knock, self.knocked_at) = (Knock::Owed, now);
+    pub fn request_echo(&mut self, now: Instant) {
+        if self.echo == Echo::Answered {
+            (self.echo, self.echo_sent_at) = (Echo::Owed, now);
         }
     }
 
-    pub fn owes_knock(&self) -> bool {
-        self.knock == Knock::Owed
+    pub fn owes_echo(&self) -> bool {
+        self.echo == Echo::Owed
     }
 
-    pub fn take_knock(&mut self) -> bool {
-        self.owes_knock()
-            .then(|| self.knock = Knock::Sent)
-            .is_some()
+    pub fn take_echo(&mut self) -> bool {
+        self.owes_echo().then(|| self.echo = Echo::Sent).is_some()
     }
 
     pub fn handle_answer(&mut self, now: Instant) {
-        if self.knock != Knock::Sent {
+        if self.echo != Echo::Sent {
             return;
         }
-        let (took, patience) = (now - self.knocked_at, self.patience());
-        (self.knock, self.tcp_round_trip) = (Knock::Answered, Some(took));
-        self.quickest_knock = self.quickest_knock.min(took);
-        let met_queue = took > self.quickest_knock + self.quickest_knock / 4 + QUEUE;
+        let (took, timeout) = (now - self.echo_sent_at, self.timeout());
+        (self.echo, self.tcp_round_trip) = (Echo::Answered, Some(took));
+        self.quickest_echo = self.quickest_echo.min(took);
+        let met_queue = took > self.quickest_echo + self.quickest_echo / 4 + QUEUE;
         let points = if met_queue { 1 } else { WINNING_SCORE / 2 };
-        if let Some((race, Sight { tally, .. })) = self.race.as_mut().zip(self.sight) {
+        if let Some((race, QuicState { tally, .. })) = self.race.as_mut().zip(self.quic_state) {
             race.tally.acked = race.tally.acked.midpoint(tally.acked);
             race.tally.lost = race.tally.lost.midpoint(tally.lost);
         }
         match &mut self.race {
-            Some(race) if self.knocked_at < race.due => {}
-            Some(race) if took < patience => {
+            Some(race) if self.echo_sent_at < race.due => {}
+            Some(race) if took < timeout => {
                 (race.score, race.due) = (race.score + points, now + RACE_PAUSE)
             }
             // After an outage, quinn's own next probe may be seconds away.
-            Some(race) => (race.score, race.due, self.ping_at) = (0, now + patience, Some(now)),
+            Some(race) => (race.score, race.due, self.ping_at) = (0, now + timeout, Some(now)),
             None => {}
         }
     }
 
     /// Call it after sending, so that a race starts with its message.
-    pub fn handle_sight(&mut self, now: Instant, sight: Option<Sight>) {
-        let acked = |sight: Option<Sight>| sight.map(|it| it.tally.acked);
-        if acked(sight) > acked(self.sight) {
+    pub fn handle_quic_state(&mut self, now: Instant, quic_state: Option<QuicState>) {
+        let acked = |quic_state: Option<QuicState>| quic_state.map(|it| it.tally.acked);
+        if acked(quic_state) > acked(self.quic_state) {
             self.handle_heard(now);
         }
-        self.sight = sight;
-        let Some((stream, tally)) = sight.and_then(|it| Some((it.oldest_flying?, it.tally))) else {
+        self.quic_state = quic_state;
+        let Some((stream, tally)) = quic_state.and_then(|it| Some((it.oldest_flying?, it.tally)))
+        else {
             self.race = None;
             return;
         };
@@ -163,7 +162,7 @@ impl Health {
             self.race = Some(Race {
                 stream,
                 tally,
-                due: now + self.patience(),
+                due: now + self.timeout(),
                 score: 0,
             });
         }
@@ -177,9 +176,9 @@ impl Health {
         {
             return Some(Verdict::PreferTcp);
         }
-        match self.knock {
-            Knock::Answered if now >= self.knock_at() => self.knock(now),
-            Knock::Owed | Knock::Sent if now >= self.dead_at() => return Some(Verdict::Dead),
+        match self.echo {
+            Echo::Answered if now >= self.echo_at() => self.request_echo(now),
+            Echo::Owed | Echo::Sent if now >= self.dead_at() => return Some(Verdict::Dead),
             _ => {}
         }
         self.ping_at().filter(|at| now >= *at)?;
@@ -188,25 +187,25 @@ impl Health {
     }
 
     pub fn next_wake(&self) -> Instant {
-        let at = match self.knock {
-            Knock::Answered => self.knock_at(),
-            Knock::Owed | Knock::Sent => self.dead_at(),
+        let at = match self.echo {
+            Echo::Answered => self.echo_at(),
+            Echo::Owed | Echo::Sent => self.dead_at(),
         };
         self.ping_at().map_or(at, |ping_at| ping_at.min(at))
     }
 
-    fn patience(&self) -> Duration {
-        (self.sight).map_or(Duration::ZERO, |it| LEAST_PATIENCE.max(3 * it.round_trip))
+    fn timeout(&self) -> Duration {
+        (self.quic_state).map_or(Duration::ZERO, |it| LEAST_TIMEOUT.max(3 * it.round_trip))
     }
 
-    /// A ping is cheaper than a knock, and shows the peer a new address.
+    /// A ping is cheaper than an echo, and shows the peer a new address.
     fn ping_at(&self) -> Option<Instant> {
-        self.sight.and(self.ping_at)
+        self.quic_state.and(self.ping_at)
     }
 
-    fn knock_at(&self) -> Instant {
-        let at = (self.heard_at + self.limits.quiet + self.patience())
-            .min(self.knocked_at + KNOCK_PERIOD);
+    fn echo_at(&self) -> Instant {
+        let at = (self.heard_at + self.limits.quiet + self.timeout())
+            .min(self.echo_sent_at + KNOCK_PERIOD);
         self.race.as_ref().map_or(at, |race| race.due.min(at))
     }
 
@@ -214,6 +213,6 @@ impl Health {
     fn dead_at(&self) -> Instant {
         let slow = 8 * self.tcp_round_trip.unwrap_or(self.limits.silent);
         let silent = slow.clamp(self.limits.silent, 3 * self.limits.silent);
-        (self.heard_at + silent).max(self.knocked_at + LEAST_ANSWER_WAIT)
+        (self.heard_at + silent).max(self.echo_sent_at + LEAST_ANSWER_WAIT)
     }
 }

@@ -32,7 +32,7 @@ pub use assembly::Assembly;
 pub use attempts::Side;
 use attempts::{Attempts, Context};
 pub use frame::{Header, MOST_HEADER_BYTES, TcpFrame, encode};
-use health::{Health, Limits, Sight, Verdict};
+use health::{Health, Limits, QuicState, Verdict};
 use incoming::Incoming;
 pub use kinds::{Fault, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Order, Stats, Traffic};
 use outgoing::Outgoing;
@@ -103,13 +103,15 @@ impl Session {
 
     /// Leaves `sent_bytes` to whoever sends them.
     pub fn stats(&self) -> Stats {
-        let sight = self.sight();
+        let quic_state = self.quic_state();
         Stats {
-            round_trip: sight.map(|it| it.round_trip).or(self.health.tcp_round_trip),
+            round_trip: quic_state
+                .map(|it| it.round_trip)
+                .or(self.health.tcp_round_trip),
             sent_bytes: 0,
             queued_bytes: self.outgoing.queued_bytes(),
-            lost_packets: sight.map_or(0, |it| it.tally.lost),
-            over_udp: sight.is_some(),
+            lost_packets: quic_state.map_or(0, |it| it.tally.lost),
+            over_udp: quic_state.is_some(),
         }
     }
 
@@ -143,8 +145,8 @@ impl Session {
     }
 
     /// Has TCP checked, so that the link ends if the peer has forgotten it.
-    pub fn knock(&mut self, now: Instant) {
-        self.health.knock(now);
+    pub fn request_echo(&mut self, now: Instant) {
+        self.health.request_echo(now);
     }
 
     pub fn handle_datagram(&mut self, now: Instant, port: &mut Port, Arrival(kind): Arrival) {
@@ -170,7 +172,7 @@ impl Session {
     pub fn handle_tcp(&mut self, now: Instant, port: Option<&mut Port>, frame: TcpFrame) {
         self.health.handle_heard(now);
         match (frame, port) {
-            (TcpFrame::Knock, _) => self.owes_answer = true,
+            (TcpFrame::Echo, _) => self.owes_answer = true,
             (TcpFrame::Answer, _) => self.health.handle_answer(now),
             (TcpFrame::Displaced, _) => self.fault = Some(Fault::Displaced),
             (TcpFrame::Message(header, bytes), _) => {
@@ -192,7 +194,7 @@ impl Session {
 
     pub fn owes_tcp(&mut self) -> bool {
         self.owes_answer
-            || self.health.owes_knock()
+            || self.health.owes_echo()
             || !self.owed.is_empty()
             || (self.carrier().is_none() && self.outgoing.may_take_oldest())
     }
@@ -202,8 +204,8 @@ impl Session {
         if std::mem::take(&mut self.owes_answer) {
             return Some(TcpFrame::Answer);
         }
-        if self.health.take_knock() {
-            return Some(TcpFrame::Knock);
+        if self.health.take_echo() {
+            return Some(TcpFrame::Echo);
         }
         if !self.owed.is_empty() || self.carrier().is_some() {
             return self.owed.pop_front();
@@ -222,7 +224,7 @@ impl Session {
             self.poll_attempts(now, port);
         }
         self.receive(now);
-        self.health.handle_sight(now, self.sight());
+        self.health.handle_quic_state(now, self.quic_state());
         let verdict = self.health.poll(now);
         if verdict == Some(Verdict::Dead) {
             self.fault = self.fault.or(Some(Fault::Silent));
@@ -239,7 +241,7 @@ impl Session {
             }
             quic.send(now, port, (&mut self.outgoing, self.traffic), outlet);
         }
-        self.health.handle_sight(now, self.sight());
+        self.health.handle_quic_state(now, self.quic_state());
     }
 
     /// `now` is that of the last `poll`.
@@ -302,8 +304,8 @@ impl Session {
             .filter(|it| it.stage == Stage::Carrying)
     }
 
-    fn sight(&self) -> Option<Sight> {
-        self.carrier().map(|quic| Sight {
+    fn quic_state(&self) -> Option<QuicState> {
+        self.carrier().map(|quic| QuicState {
             round_trip: quic.round_trip(),
             tally: quic.tally(),
             oldest_flying: quic.oldest_flying(),

@@ -47,13 +47,13 @@ struct Shared {
 pub struct Claim {
     pub uplink: Uplink,
     id: u64,
-    spells: [Spell; 2],
+    bursts: [Burst; 2],
     turn_bytes: usize,
 }
 
 /// A pool's messages since the link last rested.
 #[derive(Default)]
-struct Spell {
+struct Burst {
     spent_bytes: usize,
     unsettled: usize,
     settled_at: Option<Instant>,
@@ -76,7 +76,7 @@ impl Uplink {
         Claim {
             uplink: self.clone(),
             id: shared.claims,
-            spells: Default::default(),
+            bursts: Default::default(),
             turn_bytes: 0,
         }
     }
@@ -96,32 +96,32 @@ impl Claim {
     /// Whether a new message is part of a burst. Either way, `settle` it when it has arrived.
     pub fn charge(&mut self, now: Instant, pool: Pool, bytes: usize) -> bool {
         self.refund_rested(now);
-        let spell = &mut self.spells[pool as usize];
-        (spell.unsettled, spell.settled_at) = (spell.unsettled + 1, None);
+        let burst = &mut self.bursts[pool as usize];
+        (burst.unsettled, burst.settled_at) = (burst.unsettled + 1, None);
         let spent_bytes = &mut self.uplink.0.lock().spent_bytes[pool as usize];
         let fits = *spent_bytes + bytes <= BURST_BYTES;
         if fits {
             *spent_bytes += bytes;
-            spell.spent_bytes += bytes;
+            burst.spent_bytes += bytes;
         }
         fits
     }
 
     pub fn settle(&mut self, now: Instant, pool: Pool) {
-        let spell = &mut self.spells[pool as usize];
-        spell.unsettled -= 1;
-        spell.settled_at = (spell.unsettled == 0).then_some(now);
+        let burst = &mut self.bursts[pool as usize];
+        burst.unsettled -= 1;
+        burst.settled_at = (burst.unsettled == 0).then_some(now);
     }
 
     pub fn refund_rested(&mut self, now: Instant) {
-        for (pool, spell) in self.spells.iter_mut().enumerate() {
-            if spell.settled_at.is_some_and(|at| now >= at + REST) {
-                self.uplink.0.lock().spent_bytes[pool] -= std::mem::take(spell).spent_bytes;
+        for (pool, burst) in self.bursts.iter_mut().enumerate() {
+            if burst.settled_at.is_some_and(|at| now >= at + REST) {
+                self.uplink.0.lock().spent_bytes[pool] -= std::mem::take(burst).spent_bytes;
             }
         }
     }
 
-    /// Whether this link may begin a message of bulk. If not, it keeps a place in the line. A turn that
+    /// Whether this link may begin a message of bulk. If not, it keeps a place in the queue. A turn that
     /// is used up passes on once the link `is_idle`.
     pub fn has_turn(&mut self, is_idle: bool) -> bool {
         let turns = &mut self.uplink.0.lock().turns;
@@ -143,7 +143,7 @@ impl Claim {
     /// Takes its unsettled messages along.
     pub fn move_to(&mut self, uplink: &Uplink) {
         let mut moved = uplink.claim();
-        for (new, old) in moved.spells.iter_mut().zip(&self.spells) {
+        for (new, old) in moved.bursts.iter_mut().zip(&self.bursts) {
             new.unsettled = old.unsettled;
         }
         *self = moved;
@@ -159,8 +159,8 @@ impl Drop for Claim {
     fn drop(&mut self) {
         self.end_turn();
         let mut shared = self.uplink.0.lock();
-        for (spent_bytes, spell) in shared.spent_bytes.iter_mut().zip(&self.spells) {
-            *spent_bytes -= spell.spent_bytes;
+        for (spent_bytes, burst) in shared.spent_bytes.iter_mut().zip(&self.bursts) {
+            *spent_bytes -= burst.spent_bytes;
         }
     }
 }

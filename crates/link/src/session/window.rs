@@ -65,7 +65,7 @@ struct State {
     /// The quickest ever for a full packet, which a thin link takes a while to send.
     quickest_full: Duration,
     /// Of about the last 32 packets.
-    lost_share: f32,
+    loss_rate: f32,
     /// What all packets wait, not counting what a burst makes its own last ones wait.
     queueing: Duration,
     /// Packets sent before this say nothing of the present window.
@@ -83,7 +83,7 @@ impl Window {
             quickest: [Duration::ZERO; 2],
             quickest_since: None,
             quickest_full: Duration::MAX,
-            lost_share: 0.0,
+            loss_rate: 0.0,
             queueing: Duration::ZERO,
             congested_at: None,
         }));
@@ -101,7 +101,7 @@ impl Window {
     /// A link that carries a few packets at a time never fills its window, so this is how it shows
     /// that the path is full.
     pub fn loses_much(&self) -> bool {
-        self.state.lock().lost_share * SAMPLE_PACKETS as f32 > QUEUED_LOSSES as f32
+        self.state.lock().loss_rate * SAMPLE_PACKETS as f32 > QUEUED_LOSSES as f32
     }
 
     /// Parity is waste on a path that loses nothing, and harm on one that is full.
@@ -131,7 +131,7 @@ impl Controller for Window {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, idle: bool, rtt: &RttEstimator) {
         let state = &mut *self.state.lock();
         state.tally.acked += 1;
-        state.lost_share *= LOSS_MEMORY;
+        state.loss_rate *= LOSS_MEMORY;
         if bytes == PACKET_BYTES {
             state.quickest_full = state.quickest_full.min(now - sent);
         }
@@ -152,7 +152,7 @@ impl Controller for Window {
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, lasting: bool, bytes: u64) {
         let (state, lost) = (&mut *self.state.lock(), bytes.div_ceil(PACKET_BYTES));
         state.tally.lost += lost;
-        state.lost_share = 1.0 - (1.0 - state.lost_share) * LOSS_MEMORY.powf(lost as f32);
+        state.loss_rate = 1.0 - (1.0 - state.loss_rate) * LOSS_MEMORY.powf(lost as f32);
         state.acked_at_last_loss = state.tally.acked;
         if state.is_current(sent) {
             state.sample.lost += lost;

@@ -17,6 +17,6 @@ pub use inbox::{Alert, InboxEntry};
 pub(crate) use inbox::{Inbox, NO_ENROLMENT};
 pub use member::{Joined, Left, Member};
 pub use preferences::{Preferences, QuietHours};
-pub(crate) use state::{Progress, Pulse, Record, State};
-pub use status::{OrganizerStatus, Standing, Status};
+pub(crate) use state::{Progress, Record, RunStatus, State};
+pub use status::{OrganizerState, OrganizerStatus, Status};
 pub use window::Window;

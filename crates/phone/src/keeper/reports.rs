@@ -33,7 +33,7 @@ const REREAD_STEP_PAGES: u64 = 2048;
 
 impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
-        (self.run, self.pulse, self.unsaved) = (Run::default(), None, true);
+        (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
         self.note_revocations(now, &mut Vec::new());
         self.follow_repairs(self.directories.latest().version);

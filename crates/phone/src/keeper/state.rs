@@ -35,7 +35,7 @@ pub(crate) struct State {
     /// The pages up to the cursor, if they are at hand.
     pub window: Window,
     /// That of a run in another handle.
-    pub pulse: Option<Pulse>,
+    pub run_status: Option<RunStatus>,
     /// Whether something must be stored before the app is told of it.
     pub unsaved: bool,
     /// Why a run's last try at that failed, if it did.
@@ -101,7 +101,7 @@ pub(crate) struct Progress {
 
 /// What a status needs of a run's [`Progress`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Pulse {
+pub(crate) struct RunStatus {
     pub next_page: u64,
     pub as_of_ms: u64,
     pub moved_uptime_ms: u64,
@@ -132,7 +132,7 @@ impl State {
             inbox: Inbox::default(),
             forks: Vec::new(),
             window: Window::default(),
-            pulse: None,
+            run_status: None,
             unsaved: false,
             unstored: None,
             run: Run::default(),
@@ -185,16 +185,18 @@ impl State {
     }
 
     pub fn next_page(&self) -> Option<PageNumber> {
-        let running = self.pulse.map(|pulse| PageNumber(pulse.next_page));
+        let running = self
+            .run_status
+            .map(|run_status| PageNumber(run_status.next_page));
         running.or(self.progress.cursor.map(|cursor| cursor.next))
     }
 
     /// None while the storage fails: other handles would call an inbox current that lacks alerts.
-    pub fn own_pulse(&self) -> Option<Pulse> {
+    pub fn own_run_status(&self) -> Option<RunStatus> {
         if self.unstored.is_some() {
             return None;
         }
-        Some(Pulse {
+        Some(RunStatus {
             next_page: self.progress.cursor?.next.0,
             as_of_ms: self.progress.as_of_ms?,
             moved_uptime_ms: self.progress.moved.uptime_ms,

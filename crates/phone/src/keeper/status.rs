@@ -47,7 +47,8 @@ pub struct Status {
 pub struct OrganizerStatus {
     pub id: OrganizerId,
     pub name: String,
-    pub standing: Standing,
+    #[serde(rename = "standing")]
+    pub state: OrganizerState,
     pub enrolments: Vec<EnrolmentStatus>,
     pub left: Vec<Left>,
 }
@@ -55,7 +56,7 @@ pub struct OrganizerStatus {
 /// Whether an organizer's alerts reach this phone, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Standing {
+pub enum OrganizerState {
     Active,
     /// By the member.
     Blocked,
@@ -72,9 +73,10 @@ pub enum Standing {
 impl Status {
     /// Whether no alert means that none was sent.
     pub fn is_healthy(&self) -> bool {
-        let is_reached = |it: &OrganizerStatus| it.standing == Standing::Active;
-        let is_chosen =
-            |it: &OrganizerStatus| matches!(it.standing, Standing::Blocked | Standing::Left);
+        let is_reached = |it: &OrganizerStatus| it.state == OrganizerState::Active;
+        let is_chosen = |it: &OrganizerStatus| {
+            matches!(it.state, OrganizerState::Blocked | OrganizerState::Left)
+        };
         !self.cut_off
             && !self.overflowed
             && self.forked_pages.is_empty()
@@ -127,7 +129,7 @@ impl State {
             return;
         }
         let mut revoked = self.status(now).organizers;
-        revoked.retain(|it| it.standing == Standing::Removed);
+        revoked.retain(|it| it.state == OrganizerState::Removed);
         let known = std::mem::replace(
             &mut self.run.revoked,
             revoked.iter().map(|it| it.id).collect(),
@@ -141,11 +143,11 @@ impl State {
 
     /// With the time since that last changed, if it is known.
     fn as_of(&self, now: Moment) -> Option<(u64, Option<u64>)> {
-        let Some(pulse) = self.pulse else {
+        let Some(run_status) = self.run_status else {
             return Some((self.progress.as_of_ms?, now.since(self.progress.moved)));
         };
-        let unmoved_ms = now.uptime_ms.saturating_sub(pulse.moved_uptime_ms);
-        Some((pulse.as_of_ms, Some(unmoved_ms)))
+        let unmoved_ms = now.uptime_ms.saturating_sub(run_status.moved_uptime_ms);
+        Some((run_status.as_of_ms, Some(unmoved_ms)))
     }
 
     fn organizer(&self, id: OrganizerId, now: Moment) -> OrganizerStatus {
@@ -163,13 +165,13 @@ impl State {
         OrganizerStatus {
             id,
             name: entry.map(|entry| entry.name.clone()).unwrap_or_default(),
-            standing: match enrolments.clone().next() {
-                None => Standing::Left,
-                Some(enrolment) if enrolment.is_blocked() => Standing::Blocked,
-                _ if listed.is_none() => Standing::Removed,
-                _ if any(EnrolmentState::Enrolled) => Standing::Active,
-                _ if any(EnrolmentState::Waiting) => Standing::Waiting,
-                _ => Standing::Unenrolled,
+            state: match enrolments.clone().next() {
+                None => OrganizerState::Left,
+                Some(enrolment) if enrolment.is_blocked() => OrganizerState::Blocked,
+                _ if listed.is_none() => OrganizerState::Removed,
+                _ if any(EnrolmentState::Enrolled) => OrganizerState::Active,
+                _ if any(EnrolmentState::Waiting) => OrganizerState::Waiting,
+                _ => OrganizerState::Unenrolled,
             },
             enrolments: enrolments.clone().map(Enrolment::status).collect(),
             left: left.cloned().collect(),

@@ -18,7 +18,7 @@ pub struct Window {
     pub(super) devices: Devices,
 }
 
-/// Pages that came before their turn, in any order, as far as new ones may need them.
+/// Pages that came out of order, as far as new ones may need them.
 #[derive(Default)]
 pub(super) struct Preview {
     columns: BTreeMap<u64, Columns>,

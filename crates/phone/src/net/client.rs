@@ -12,15 +12,15 @@ use super::connection::HttpConnection;
 use super::control::Control;
 use super::endpoint::Endpoint;
 use super::event_loop::EventLoop;
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::line::Line;
 use crate::transport::{Head, Request, parse_reply, read_page};
 
 /// A kept-alive, pinned connection to one relay's public listener.
 pub struct Client {
     endpoint: Endpoint,
     timeout: Duration,
-    open: Option<(EventLoop, Line<HttpConnection>)>,
+    open: Option<(EventLoop, BufferedConnection<HttpConnection>)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -93,7 +93,11 @@ impl Client {
         };
         let open = self.open.take();
         Err(
-            match (open.as_ref().map(|(_, line)| line.explanation()), &trouble) {
+            match (
+                open.as_ref()
+                    .map(|(_, connection)| connection.explanation()),
+                &trouble,
+            ) {
                 (Some(text @ [_, ..]), Trouble::Status(_) | Trouble::Busy(_)) => {
                     ClientError::Refused(trouble, String::from_utf8_lossy(text).into())
                 }
@@ -103,23 +107,27 @@ impl Client {
     }
 
     fn exchange(&mut self, request: Request<'_>, max_bytes: usize) -> Result<Vec<u8>, Trouble> {
-        let open = match self.open.take().filter(|(_, line)| line.takes(request)) {
+        let open = match self
+            .open
+            .take()
+            .filter(|(_, connection)| connection.takes(request))
+        {
             Some(open) => open,
             None => {
                 let (events, endpoint) = (EventLoop::new()?, self.endpoint.clone());
                 let connection =
                     HttpConnection::open(endpoint, &events.waker(0), &Control::default());
-                (events, Line::new(Box::new(connection)))
+                (events, BufferedConnection::new(Box::new(connection)))
             }
         };
-        let (events, line) = self.open.insert(open);
-        line.send(request, 0);
+        let (events, connection) = self.open.insert(open);
+        connection.send(request, 0);
         let mut began = Instant::now();
         loop {
-            if line.is_excused() {
+            if connection.is_excused() {
                 began = Instant::now();
             }
-            if let Poll::Ready(answer) = line.body(max_bytes, 0) {
+            if let Poll::Ready(answer) = connection.body(max_bytes, 0) {
                 return answer;
             }
             let left = self.timeout.checked_sub(began.elapsed());

@@ -11,8 +11,8 @@ use rand::{RngExt, SeedableRng};
 use super::client::Client;
 use super::endpoint::Endpoint;
 use super::http::Http;
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::line::Line;
 use crate::transport::{Connection, Piece, Request};
 
 const CHUNKED: &[u8] =
@@ -49,10 +49,10 @@ impl Connection for Scripted {
 fn receive(response: &[u8]) -> Result<(Vec<u8>, bool), Trouble> {
     let [whole, cut_up] = [response.len(), 1 + response.len() / 1000].map(|size| {
         let parts = response.chunks(size).map(Vec::from).collect();
-        let mut line = Line::new(Box::new(Scripted(Http::default(), parts)));
-        line.send(Request::Get("/"), 0);
-        match line.body(100, 0) {
-            std::task::Poll::Ready(body) => Ok((body?, line.takes(Request::Get("/")))),
+        let mut connection = BufferedConnection::new(Box::new(Scripted(Http::default(), parts)));
+        connection.send(Request::Get("/"), 0);
+        match connection.body(100, 0) {
+            std::task::Poll::Ready(body) => Ok((body?, connection.takes(Request::Get("/")))),
             std::task::Poll::Pending => unreachable!(),
         }
     });

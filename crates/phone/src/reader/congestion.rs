@@ -5,7 +5,7 @@
 //! two replicas misbehave: if a third in a row is slow too, switching does not help. From then on
 //! the phone stays while bytes keep coming, and lags.
 
-use super::lines::Deadline;
+use super::connections::Deadline;
 
 /// How long a late source may go on, provided that it is not silent for as long.
 const EXTENSION_MS: u64 = 1500;

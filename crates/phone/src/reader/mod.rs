@@ -6,8 +6,8 @@
 
 mod clock;
 mod congestion;
+mod connections;
 mod light;
-mod lines;
 mod order;
 mod pages;
 mod start;
@@ -22,7 +22,7 @@ use std::task::{Context, Waker};
 use crate::options::Reads;
 use crate::report::{Report, Start};
 use clock::Clock;
-pub(crate) use visit::Means;
+pub(crate) use visit::Resources;
 use visit::{Reading, Reports};
 
 /// One run of a reader. Dropping it ends the run and hangs up.
@@ -33,10 +33,15 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub fn new(start: Start, means: Means, now_ms: u64) -> Self {
+    pub fn new(start: Start, resources: Resources, now_ms: u64) -> Self {
         let (clock, reports) = (Rc::<Clock>::default(), Reports::default());
         clock.now_ms.set(now_ms);
-        let reading = Box::new(Reading::new(start, means, clock.clone(), reports.clone()));
+        let reading = Box::new(Reading::new(
+            start,
+            resources,
+            clock.clone(),
+            reports.clone(),
+        ));
         Self {
             clock,
             reports,

@@ -1,7 +1,7 @@
 //! Which source to try next, and when.
 //!
-//! The order is drawn at random, so that a relay is first for a share of the phones that equals its
-//! share of the uplinks. The same holds among those that are left when some fail. A lasting order
+//! The order is drawn at random, so that a relay is first for a fraction of the phones that equals its
+//! fraction of the uplinks. The same holds among those that are left when some fail. A lasting order
 //! would link a phone's visits, so each run and each change of network draws a new one.
 
 use std::ops::Range;

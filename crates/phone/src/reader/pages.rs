@@ -41,7 +41,7 @@ impl Reading {
         pages: &mut Vec<CertifiedPage>,
     ) -> Result<(), Trouble> {
         self.get(&self.pages_path(from.0, count));
-        while let Some(page) = self.lines.page().await? {
+        while let Some(page) = self.connections.page().await? {
             if pages.len() as u64 == count {
                 return Err(Trouble::WrongPage);
             }

@@ -15,12 +15,12 @@ use rand::seq::IndexedRandom;
 
 use super::clock::Clock;
 use super::congestion::Congestion;
-use super::lines::Lines;
+use super::connections::Connections;
 use super::order::{Listed, Order};
 use super::timetable::{Schedule, Timetable};
+use crate::buffered::BufferedConnection;
 use crate::chain::{Cursor, Link};
 use crate::error::Trouble;
-use crate::line::Line;
 use crate::options::Reads;
 use crate::pool::Pool;
 use crate::report::{Report, Start, Wanted};
@@ -33,7 +33,7 @@ const MAX_EDGE_PAGES: u64 = 16;
 pub(super) type Reports = Rc<RefCell<Vec<Report>>>;
 
 /// What a run reads with.
-pub(crate) struct Means {
+pub(crate) struct Resources {
     pub reads: Reads,
     /// Whether it reads from a cache, and from nowhere else.
     pub cached: bool,
@@ -44,7 +44,7 @@ pub(crate) struct Means {
 
 pub(super) struct Reading {
     pub(super) clock: Rc<Clock>,
-    pub(super) lines: Lines,
+    pub(super) connections: Connections,
     reports: Reports,
     pub(super) pool: Pool,
     pub(super) rng: Box<dyn Rng>,
@@ -84,7 +84,7 @@ pub(super) struct Reading {
 }
 
 impl Reading {
-    pub fn new(start: Start, means: Means, clock: Rc<Clock>, reports: Reports) -> Self {
+    pub fn new(start: Start, resources: Resources, clock: Rc<Clock>, reports: Reports) -> Self {
         let shard = start.directories.latest().settings.shard_of(start.bucket);
         let cursor = start.cursor.map(|cursor| match cursor.previous {
             Some(_) if !start.has_lookback => with_lookback(cursor),
@@ -93,13 +93,13 @@ impl Reading {
         Self {
             age_ms: start.age_ms,
             began_ms: clock.now_ms.get(),
-            lines: Lines::new(means.network, clock.clone()),
+            connections: Connections::new(resources.network, clock.clone()),
             clock,
             reports,
-            pool: means.pool,
-            rng: means.rng,
-            reads: means.reads,
-            cached: means.cached,
+            pool: resources.pool,
+            rng: resources.rng,
+            reads: resources.reads,
+            cached: resources.cached,
             shard: shard.expect("a member's bucket exists"),
             repaired: start.directories.latest().version,
             directories: start.directories,
@@ -149,7 +149,7 @@ impl Reading {
                 self.report(Report::Left(self.source, why.into()));
             }
             self.order = Order::default();
-            self.lines.hang_up(None);
+            self.connections.hang_up(None);
         }
     }
 
@@ -218,7 +218,7 @@ impl Reading {
     }
 
     pub(super) async fn leave(&mut self, source: Source, trouble: Trouble) {
-        self.lines.hang_up(None);
+        self.connections.hang_up(None);
         if self.was_slow(&trouble) {
             self.congestion.left_slow_source();
         }
@@ -242,7 +242,7 @@ impl Reading {
     /// want of pages.
     fn was_slow(&self, trouble: &Trouble) -> bool {
         let timed_out = matches!(trouble, Trouble::Unreachable(error) if error.kind() == io::ErrorKind::TimedOut);
-        let heard_ms = self.lines.heard_ms;
+        let heard_ms = self.connections.heard_ms;
         let fell_behind = self.timetable.failures() == 0 && heard_ms > self.timetable.due_ms();
         timed_out && heard_ms > self.visit_began_ms && (fell_behind || self.is_behind_source())
     }
@@ -297,7 +297,7 @@ impl Reading {
         });
         self.cursor = self.anchor.map(with_lookback);
         (self.newest, self.alive_from) = (None, None);
-        self.lines.hang_up(None);
+        self.connections.hang_up(None);
         true
     }
 
@@ -328,24 +328,24 @@ impl Reading {
         // Every phone asks at once, so an answer may have to queue.
         self.allow(VISIT_MS << self.directory_failures.saturating_sub(1).min(3));
         let path = format!("/v1/directory/{version}{query}");
-        (self.lines).send(&self.directories, source, Request::Get(&path));
-        self.lines.body(SignedDirectory::MAX_BYTES).await
+        (self.connections).send(&self.directories, source, Request::Get(&path));
+        self.connections.body(SignedDirectory::MAX_BYTES).await
     }
 
     pub(super) fn get(&mut self, path_in_bucket: &str) {
         let path = format!("/v1/buckets/{}/{path_in_bucket}", self.bucket);
-        (self.lines).send(&self.directories, self.source, Request::Get(&path));
+        (self.connections).send(&self.directories, self.source, Request::Get(&path));
     }
 
     /// Outside any dialogue.
     pub(super) fn get_on(
         &mut self,
-        kept: Option<Line>,
+        kept: Option<BufferedConnection>,
         source: Source,
         path_in_bucket: &str,
-    ) -> Line {
+    ) -> BufferedConnection {
         let path = format!("/v1/buckets/{}/{path_in_bucket}", self.bucket);
-        (self.lines).send_on(kept, &self.directories, source, Request::Get(&path))
+        (self.connections).send_on(kept, &self.directories, source, Request::Get(&path))
     }
 
     pub(super) fn settings(&self) -> &Settings {
@@ -354,7 +354,7 @@ impl Reading {
 
     pub(super) async fn ask_for_head(&mut self) -> Result<Head, Trouble> {
         self.get("head");
-        Head::parse(&self.lines.body(Head::MAX_BYTES).await?)
+        Head::parse(&self.connections.body(Head::MAX_BYTES).await?)
     }
 
     pub(super) async fn head(&mut self) -> Result<Head, Trouble> {
@@ -434,13 +434,13 @@ impl Reading {
 
     pub(super) fn renew_deadline(&mut self) {
         let at_ms = (self.timetable.overdue_ms()).max(self.visit_began_ms + VISIT_MS);
-        self.lines.deadline = self.congestion.deadline(at_ms);
+        self.connections.deadline = self.congestion.deadline(at_ms);
     }
 
     /// Gives the next exchange this long, however late the next page is.
     pub(super) fn allow(&mut self, ms: u64) {
         let at_ms = self.now_ms() + ms;
-        self.lines.deadline = self.congestion.deadline(at_ms);
+        self.connections.deadline = self.congestion.deadline(at_ms);
     }
 
     pub(super) fn is_behind_source(&self) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lantern_notification::Content;
 
-use super::faults::{Fault, Spell};
+use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, SHARD, World};
 use super::{Trial, at, skewed};
 use crate::clock::Moment;
@@ -112,12 +112,12 @@ fn a_slow_clock_does_not_hide_replicas_that_lag() {
     for seed in 0..10 {
         let mut trial = Trial::new(&world, seed);
         trial.phone_ahead_ms = -HOUR_MS;
-        let late = |relay: &_| Spell {
+        let late = |relay: &_| FaultPeriod {
             relay: *relay,
             during: 0..u64::MAX,
             fault: Fault::Late { ms: 40_000 },
         };
-        trial.spells = world.local.directory.replicas(SHARD)[..2]
+        trial.periods = world.local.directory.replicas(SHARD)[..2]
             .iter()
             .map(late)
             .collect();

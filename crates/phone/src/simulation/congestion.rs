@@ -1,7 +1,7 @@
 //! Uplinks that are all as full as each other, so that no switch can help.
 
 use super::Trial;
-use super::faults::{Fault, Spell};
+use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, SHARD, World};
 
 fn world() -> World {
@@ -10,7 +10,7 @@ fn world() -> World {
     world
 }
 
-/// A phone whose share of the link is `percent` of what its pages need.
+/// A phone whose part of the link is `percent` of what its pages need.
 fn squeezed(world: &World, percent: u64) -> Trial {
     let mut trial = Trial::new(world, 0);
     let round_ms = u64::from(world.local.directory.settings.round_ms);
@@ -53,7 +53,7 @@ fn on_a_full_link_a_phone_still_leaves_a_paused_replica() {
     for &relay in world.local.directory.replicas(SHARD) {
         let mut trial = squeezed(&world, 95);
         let during = BEGINS_MS + 200_000..u64::MAX;
-        trial.spells.push(Spell {
+        trial.periods.push(FaultPeriod {
             relay,
             during,
             fault: Fault::Paused,

@@ -5,7 +5,7 @@ use lantern_notification::{Content, InvitationSecret, Notice};
 use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
 use crate::keeper::{Record, State};
-use crate::{AlertId, EnrolmentState, Event, Kind, Member, Standing};
+use crate::{AlertId, EnrolmentState, Event, Kind, Member, OrganizerState};
 
 fn alert(id: u64, kind: Kind, text: &str) -> Content {
     Content::new(AlertId(id), kind, BEGINS_MS, text)
@@ -55,7 +55,7 @@ fn the_latest_notice_stands_in_whatever_order_they_come() {
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     let status = trial.state.status(at(world.now_ms()));
     let (organizer, enrolment) = (&status.organizers[0], &status.organizers[0].enrolments[0]);
-    assert_eq!(organizer.standing, Standing::Unenrolled);
+    assert_eq!(organizer.state, OrganizerState::Unenrolled);
     assert_eq!(enrolment.state, EnrolmentState::Removed);
     assert_eq!(enrolment.person.as_deref(), Some("Ada"));
     assert_eq!(
@@ -75,22 +75,22 @@ fn joining_waits_for_acceptance_lifts_a_block_and_enrols_once_for_each_invitatio
     let mut join = |state: &mut State, secret: &InvitationSecret| {
         state.join(secret.invitation(), at(BEGINS_MS), rng).unwrap()
     };
-    let standing = |state: &State| state.status(at(BEGINS_MS)).organizers[0].standing;
+    let state_of = |state: &State| state.status(at(BEGINS_MS)).organizers[0].state;
 
     let (joined, again) = (join(&mut state, &first), join(&mut state, &first));
     assert_eq!(
         (joined.repeat, again.repeat, joined.reply),
         (false, true, again.reply)
     );
-    assert_eq!(standing(&state), Standing::Waiting);
+    assert_eq!(state_of(&state), OrganizerState::Waiting);
     state.set_blocked(ORGANIZER, true).unwrap();
     assert!(join(&mut state, &second).unblocked);
     assert!(state.member.enrolments.iter().all(|it| !it.is_blocked()));
 
     assert_eq!(state.member.leave(ORGANIZER, Some(2)).unwrap().len(), 1);
-    assert_eq!(standing(&state), Standing::Waiting);
+    assert_eq!(state_of(&state), OrganizerState::Waiting);
     state.member.leave(ORGANIZER, None).unwrap();
-    assert_eq!(standing(&state), Standing::Left);
+    assert_eq!(state_of(&state), OrganizerState::Left);
 }
 
 #[test]

@@ -43,7 +43,7 @@ pub enum Fault {
 }
 
 #[derive(Clone)]
-pub struct Spell {
+pub struct FaultPeriod {
     pub relay: RelayId,
     pub during: Range<u64>,
     pub fault: Fault,

@@ -7,7 +7,7 @@ use lantern_protocol::light::Ask;
 use lantern_protocol::{PageNumber, RelayEntry};
 use rand::RngExt;
 
-use super::faults::{Fault, Spell};
+use super::faults::{Fault, FaultPeriod};
 use super::network::Request;
 use super::schedules::Schedule;
 use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
@@ -307,7 +307,7 @@ fn replicas_see_the_same_requests_whether_or_not_anything_is_for_the_phone() {
 }
 
 #[test]
-fn a_backlog_gives_up_every_text_for_digests_and_a_fixed_share_of_columns() {
+fn a_backlog_gives_up_every_text_for_digests_and_a_fixed_fraction_of_columns() {
     let mut world = World::new(1, |settings| settings.pace = 20);
     // Long texts to many take three fetches in a row, wherever the ticks' edges fall.
     for _ in 0..30 {
@@ -351,7 +351,7 @@ fn a_source_that_fails_every_partner_is_left() {
     let world = ordinary_alerts(0);
     for &relay in world.local.directory.replicas(SHARD) {
         let mut trial = light_trial(&world, 0);
-        trial.spells.push(Spell {
+        trial.periods.push(FaultPeriod {
             relay,
             during: 0..u64::MAX,
             fault: Fault::BlamesPartners,
@@ -440,12 +440,12 @@ fn away_until(back: usize, reads: Reads, detour_ms: u64) -> (Trial, [AlertId; 2]
     let mut trial = Trial::new(&world, 0);
     (trial.reads, trial.link.prunes) = (reads, true);
     trial.link.detour_ms = detour_ms;
-    let away = |relay: &RelayEntry| Spell {
+    let away = |relay: &RelayEntry| FaultPeriod {
         relay: relay.id,
         during: world.pages[300].saved_ms..world.pages[back].saved_ms,
         fault: Fault::Dead,
     };
-    trial.spells = world.local.directory.relays.iter().map(away).collect();
+    trial.periods = world.local.directory.relays.iter().map(away).collect();
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     (trial, [missed, later], world.now_ms())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lantern_protocol::{RecordFormat, sizing};
 use rand::RngExt;
 
-use super::faults::Spell;
+use super::faults::FaultPeriod;
 use super::light::{light_trial, longest_wait_ms, ordinary_alerts};
 use super::schedules::FAULTS;
 use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
@@ -18,7 +18,7 @@ fn assert_in_time_under_every_fault(world: &World, within_ms: u64) {
         for page in BTreeSet::from_iter(world.sent.values().map(|sent| sent.page.unwrap())) {
             let saved_ms = world.pages[page].saved_ms;
             let from_ms = saved_ms - 1 + trial.rng.random_range(0..within_ms);
-            trial.spells.push(Spell {
+            trial.periods.push(FaultPeriod {
                 relay: replicas[page % replicas.len()],
                 during: from_ms..saved_ms + 12_000,
                 fault,

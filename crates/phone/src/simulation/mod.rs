@@ -31,10 +31,10 @@ use crate::chain::Cursor;
 use crate::clock::Moment;
 use crate::keeper::{Record, State};
 use crate::pool::Pool;
-use crate::reader::{Means, Reader};
+use crate::reader::{Reader, Resources};
 use crate::report::Report;
 use crate::{AlertId, Event, Reads};
-use faults::Spell;
+use faults::FaultPeriod;
 use network::{Link, Request, Simulated, Wires};
 use replicas::Replicas;
 use world::{BEGINS_MS, World};
@@ -44,7 +44,7 @@ struct Trial {
     rng: StdRng,
     state: State,
     reads: Reads,
-    spells: Vec<Spell>,
+    periods: Vec<FaultPeriod>,
     phone_ahead_ms: i64,
     first_held: u64,
     /// When the phone moves to another network.
@@ -78,7 +78,7 @@ impl Trial {
             rng: StdRng::seed_from_u64(seed),
             state: State::new(world.first_directory.clone(), world.member.clone(), record),
             reads: Reads::Stream,
-            spells: Vec::new(),
+            periods: Vec::new(),
             phone_ahead_ms: 0,
             first_held: 0,
             moves_ms: None,
@@ -93,7 +93,7 @@ impl Trial {
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
         let (mut true_ms, ahead_ms) = (online.start, self.phone_ahead_ms);
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
-        let means = Means {
+        let resources = Resources {
             reads: self.reads,
             cached: false,
             network: Box::new(Simulated(wires.clone())),
@@ -101,7 +101,7 @@ impl Trial {
             pool: Pool::NONE,
         };
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
-        let mut reader = Reader::new(start, means, skewed(true_ms, ahead_ms).wall_ms);
+        let mut reader = Reader::new(start, resources, skewed(true_ms, ahead_ms).wall_ms);
         while true_ms < online.end {
             let now = skewed(true_ms, ahead_ms);
             wires.borrow_mut().now_ms = true_ms;
@@ -138,7 +138,7 @@ impl Trial {
         let replicas = Replicas {
             pages: world.pages.clone(),
             directories: world.directories.clone(),
-            spells: self.spells.clone(),
+            periods: self.periods.clone(),
             rng: StdRng::seed_from_u64(self.rng.random()),
             first: self.first_held,
             prunes: self.link.prunes,

@@ -17,7 +17,7 @@ const SYN_ACK_BYTES: usize = 60;
 const HANDSHAKE_BYTES: usize = 1940;
 const SEGMENT_BYTES: usize = 1448;
 
-/// The phone's share of the relays' uplinks, which is the same at all of them.
+/// The phone's part of the relays' uplinks, which is the same at all of them.
 #[derive(Default)]
 pub struct Link {
     /// `None` for no limit.

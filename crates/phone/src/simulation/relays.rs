@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::Trial;
-use super::faults::{Fault, Spell};
+use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
 use crate::{Event, Reads};
 
@@ -44,12 +44,12 @@ fn trial_with(
 ) -> Trial {
     let mut trial = Trial::new(world, seed);
     let during = BEGINS_MS + during.start..BEGINS_MS.saturating_add(during.end);
-    let spell = |relay| Spell {
+    let period = |relay| FaultPeriod {
         relay,
         during: during.clone(),
         fault,
     };
-    trial.spells = relays.into_iter().map(spell).collect();
+    trial.periods = relays.into_iter().map(period).collect();
     trial
 }
 
@@ -300,7 +300,7 @@ fn a_relay_cannot_pass_new_pages_off_as_backlog() {
         run_to_the_end(&mut control, &world);
         let second = control.link.dials[1].1;
         let mut trial = trial_with(&world, seed, [second], (Fault::Leaps, 0..u64::MAX));
-        trial.spells.extend(control.spells);
+        trial.periods.extend(control.periods);
         run_to_the_end(&mut trial, &world);
         let wait_ms = longest_wait_ms(&world, &trial);
         assert!(wait_ms < 6000, "seed {seed}: {wait_ms} ms");
@@ -341,7 +341,7 @@ fn a_phone_with_a_backlog_drifts_back_too() {
     let mut trial = trial_with(&world, seed, [own], (Fault::Paused, 0..410_000));
     // Only they have the oldest pages.
     let dead = trial_with(&world, seed, replicas.to_vec(), (Fault::Dead, 0..u64::MAX));
-    trial.spells.extend(dead.spells);
+    trial.periods.extend(dead.periods);
     trial.run(&world, BEGINS_MS + 400_000..world.now_ms(), 0);
     assert_eq!(trial.state.next_page(), Some(PageNumber(0)));
     assert_eq!(sender_at(&trial, 519_000), own);

@@ -16,7 +16,7 @@ use lantern_protocol::{Changes, Directories, RelayId};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::faults::{Fault, Spell};
+use super::faults::{Fault, FaultPeriod};
 use super::world::{Published, SHARD};
 use crate::error::Trouble;
 
@@ -28,7 +28,7 @@ const PARTNER_MS: u64 = 1200;
 pub struct Replicas {
     pub pages: Vec<Published>,
     pub directories: Directories,
-    pub spells: Vec<Spell>,
+    pub periods: Vec<FaultPeriod>,
     pub rng: StdRng,
     /// The oldest page that honest replicas hold.
     pub first: u64,
@@ -88,14 +88,14 @@ impl Replicas {
         std::mem::take(&mut self.answer)
     }
 
-    fn spell(&self, relay: RelayId, at_ms: u64) -> Option<&Spell> {
-        self.spells
+    fn period(&self, relay: RelayId, at_ms: u64) -> Option<&FaultPeriod> {
+        self.periods
             .iter()
-            .find(|spell| spell.relay == relay && spell.during.contains(&at_ms))
+            .find(|period| period.relay == relay && period.during.contains(&at_ms))
     }
 
     fn fault(&self, relay: RelayId, at_ms: u64) -> Option<Fault> {
-        self.spell(relay, at_ms).map(|spell| spell.fault)
+        self.period(relay, at_ms).map(|period| period.fault)
     }
 
     /// When the relay has the page.
@@ -103,7 +103,7 @@ impl Replicas {
         let Some(saved_ms) = self.pages.get(page as usize).map(|page| page.saved_ms) else {
             return u64::MAX;
         };
-        let Some(Spell { fault, during, .. }) = self.spell(relay, saved_ms) else {
+        let Some(FaultPeriod { fault, during, .. }) = self.period(relay, saved_ms) else {
             return saved_ms;
         };
         during.end.min(match fault {
@@ -115,8 +115,8 @@ impl Replicas {
     }
 
     fn held(&self, relay: RelayId) -> Range<u64> {
-        let spell = self.spell(relay, self.at_ms);
-        let long_ago_ms = spell.map_or(self.at_ms, |spell| spell.during.start);
+        let period = self.period(relay, self.at_ms);
+        let long_ago_ms = period.map_or(self.at_ms, |period| period.during.start);
         let sure = self
             .pages
             .partition_point(|page| page.saved_ms < long_ago_ms) as u64;

@@ -3,11 +3,11 @@
 use lantern_notification::Content;
 use lantern_protocol::{CertifiedPage, Identity, PageNumber, Repair, Round};
 
-use super::faults::{Fault, Spell};
+use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, BUCKET, SHARD, World};
 use super::{Trial, at};
 use crate::report::Report;
-use crate::{AlertId, Event, Kind, Light, Reads, Standing, Trouble, VerifiedPage};
+use crate::{AlertId, Event, Kind, Light, OrganizerState, Reads, Trouble, VerifiedPage};
 
 fn world() -> World {
     World::new(1, |_| {})
@@ -39,9 +39,9 @@ fn a_reset_connection_costs_less_than_a_round() {
     let mut world = world();
     world.publish(40);
     let mut trial = Trial::new(&world, 0);
-    for (turn, &relay) in (1..).zip(world.local.directory.replicas(SHARD)) {
-        let from_ms = BEGINS_MS + turn * 10_000;
-        trial.spells.push(Spell {
+    for (nth, &relay) in (1..).zip(world.local.directory.replicas(SHARD)) {
+        let from_ms = BEGINS_MS + nth * 10_000;
+        trial.periods.push(FaultPeriod {
             relay,
             during: from_ms..from_ms + 5000,
             fault: Fault::Dead,
@@ -130,8 +130,8 @@ fn a_revoked_device_is_rejected_from_the_activation_round_and_its_successor_acce
     trial.run_through(&world);
     assert_eq!(trial.shown_ids(), [before, after]);
     assert_eq!(
-        trial.state.status(at(world.now_ms())).organizers[0].standing,
-        Standing::Removed
+        trial.state.status(at(world.now_ms())).organizers[0].state,
+        OrganizerState::Removed
     );
 }
 
@@ -145,12 +145,12 @@ fn the_whole_directory_is_fetched_only_if_its_changes_are_unusable() {
     for unusable in [false, true] {
         let mut trial = Trial::new(&world, 0);
         let replicas = world.first_directory.latest().relays.iter();
-        let spells = replicas.filter(|_| unusable).map(|relay| Spell {
+        let periods = replicas.filter(|_| unusable).map(|relay| FaultPeriod {
             relay: relay.id,
             during: 0..u64::MAX,
             fault: Fault::UnusableChanges,
         });
-        trial.spells = spells.collect();
+        trial.periods = periods.collect();
         trial.run_through(&world);
         assert_eq!(trial.shown_ids(), [sent]);
         let mut paths = trial.requests.iter().map(|request| &request.path);

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Trial;
-use super::faults::{Fault, Spell};
+use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, World};
 use crate::{Event, Light, Reads, Source};
 
@@ -53,7 +53,7 @@ impl Schedule {
             let fault = *[Fault::Dead, Fault::Paused, Fault::Busy]
                 .choose(rng)
                 .unwrap();
-            trial.spells.push(Spell {
+            trial.periods.push(FaultPeriod {
                 relay,
                 during: outage.clone(),
                 fault,
@@ -65,7 +65,7 @@ impl Schedule {
             at_ms = during.end + PROMISED_MS;
             for &relay in relays.sample(rng, 2) {
                 let (during, fault) = (during.clone(), *FAULTS.choose(rng).unwrap());
-                trial.spells.push(Spell {
+                trial.periods.push(FaultPeriod {
                     relay,
                     during,
                     fault,
@@ -158,17 +158,17 @@ impl Schedule {
     /// A light reader cannot tell which of two replicas lied.
     fn has_lied(&self, relay: RelayId, at_ms: u64) -> bool {
         let is_light = matches!(self.trial.reads, Reads::Light(_));
-        self.trial.spells.iter().any(|spell| {
+        self.trial.periods.iter().any(|period| {
             let lies = matches!(
-                spell.fault,
+                period.fault,
                 Fault::FlipsABit
                     | Fault::SkipsAPage
                     | Fault::ClaimsPruning
                     | Fault::ClaimsMorePages
             );
-            let is_recent =
-                (spell.during.start - PROMISED_MS..spell.during.end + PROMISED_MS).contains(&at_ms);
-            lies && is_recent && (is_light || spell.relay == relay)
+            let is_recent = (period.during.start - PROMISED_MS..period.during.end + PROMISED_MS)
+                .contains(&at_ms);
+            lies && is_recent && (is_light || period.relay == relay)
         })
     }
 

@@ -12,10 +12,10 @@ use super::scenarios::verified;
 use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
 use crate::chain::Cursor;
-use crate::keeper::{Pulse, Record, State};
+use crate::keeper::{Record, RunStatus, State};
 use crate::report::Report;
 use crate::store::Store;
-use crate::{Error, Event, Phone, Reads, Standing};
+use crate::{Error, Event, OrganizerState, Phone, Reads};
 
 const COPIES: [&str; 2] = ["phone.db", "mirror.db"];
 
@@ -147,7 +147,7 @@ fn a_run_obeys_a_block_from_elsewhere_and_keeps_a_text_that_is_half_read() {
             .map(|it| &it.alert.text)
             .eq([&world.sent[&long].text])
     );
-    assert_eq!(phone.status().organizers[0].standing, Standing::Blocked);
+    assert_eq!(phone.status().organizers[0].state, OrganizerState::Blocked);
 }
 
 #[test]
@@ -205,16 +205,19 @@ fn other_handles_see_how_far_a_run_has_got_until_it_ends() {
         .lock_for_run()
         .unwrap();
     for next_page in [700, 0] {
-        let pulse = Pulse {
+        let run_status = RunStatus {
             next_page,
             as_of_ms: BEGINS_MS,
             moved_uptime_ms: 5,
         };
-        lock.publish(pulse).unwrap();
-        assert_eq!(Store::open(folder.path()).unwrap().1.pulse, Some(pulse));
+        lock.publish(run_status).unwrap();
+        assert_eq!(
+            Store::open(folder.path()).unwrap().1.run_status,
+            Some(run_status)
+        );
     }
     drop(lock);
-    assert_eq!(Store::open(folder.path()).unwrap().1.pulse, None);
+    assert_eq!(Store::open(folder.path()).unwrap().1.run_status, None);
 }
 
 #[test]

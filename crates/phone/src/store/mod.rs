@@ -62,7 +62,7 @@ impl Store {
         }
         let _lock = store.lock()?;
         let mut state = store.load()?;
-        state.pulse = RunLock::pulse(folder);
+        state.run_status = RunLock::run_status(folder);
         Ok((store, state))
     }
 
@@ -102,7 +102,7 @@ impl Store {
         };
         let mut failure = carry_on(self.refresh(state, running))?;
         if !running {
-            state.pulse = RunLock::pulse(&self.folder);
+            state.run_status = RunLock::run_status(&self.folder);
         }
         let value = change(state)?;
         if state.unsaved && failure.is_none() {

@@ -16,7 +16,7 @@ use nix::fcntl::fcntl;
 use nix::libc;
 
 use crate::error::Error;
-use crate::keeper::Pulse;
+use crate::keeper::RunStatus;
 
 const FILE: &str = "run.lock";
 /// Each number has this much of the file's offsets.
@@ -35,8 +35,12 @@ impl RunLock {
         }
     }
 
-    pub fn publish(&self, pulse: Pulse) -> io::Result<()> {
-        let numbers = [pulse.next_page, pulse.as_of_ms, pulse.moved_uptime_ms];
+    pub fn publish(&self, run_status: RunStatus) -> io::Result<()> {
+        let numbers = [
+            run_status.next_page,
+            run_status.as_of_ms,
+            run_status.moved_uptime_ms,
+        ];
         for (start, number) in (0..).map(|index| index * RANGE).zip(numbers) {
             let length = number.min(RANGE as u64 / 2) as i64 + 1;
             fcntl(&self.0, Set(&range(libc::F_WRLCK, start, length)))?;
@@ -49,14 +53,14 @@ impl RunLock {
     }
 
     /// `None` unless a run has published one.
-    pub(super) fn pulse(folder: &Path) -> Option<Pulse> {
+    pub(super) fn run_status(folder: &Path) -> Option<RunStatus> {
         let file = File::open(folder.join(FILE)).ok()?;
         let number = |index: i64| {
             let mut held = range(libc::F_RDLCK, index * RANGE, 1);
             fcntl(&file, Get(&mut held)).ok()?;
             (held.l_type != range(libc::F_UNLCK, 0, 0).l_type).then(|| held.l_len as u64 - 1)
         };
-        Some(Pulse {
+        Some(RunStatus {
             next_page: number(0)?,
             as_of_ms: number(1)?,
             moved_uptime_ms: number(2)?,

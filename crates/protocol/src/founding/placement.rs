@@ -51,7 +51,7 @@ pub fn step(directory: &Directory) -> Option<Directory> {
             swap(&mut next, shard);
         }
     }
-    share_leaders(&mut next, directory);
+    spread_leaders(&mut next, directory);
     if next == *directory {
         next.relays.retain(|relay| !relay.retiring);
     }
@@ -112,7 +112,7 @@ fn swap(directory: &mut Directory, shard: usize) {
 }
 
 /// Evens out the preferred leaders, among replicas that held the shard `before`.
-fn share_leaders(directory: &mut Directory, before: &Directory) {
+fn spread_leaders(directory: &mut Directory, before: &Directory) {
     for shard in 0..directory.shards.len() {
         let led = |relay: RelayId| match directory.relay(relay).is_none_or(|it| it.retiring) {
             true => usize::MAX,

@@ -1,7 +1,7 @@
 //! A page as a replica keeps it for light readers.
 
 use super::digest::Digest;
-use super::xor::{LINE_BYTES, Line};
+use super::xor::{CacheLine, LINE_BYTES};
 use crate::merkle::Tree;
 use crate::{Certificate, CertifiedPage, Directory, Hash, Header};
 
@@ -11,7 +11,7 @@ pub struct Prepared {
     pub(super) certificate: Certificate,
     pub(super) block_bytes: usize,
     /// For each column: what its digest leaves out, its Merkle path, and zeros to fill a line.
-    lines: Vec<Line>,
+    lines: Vec<CacheLine>,
 }
 
 impl Prepared {
@@ -39,7 +39,7 @@ impl Prepared {
         &self.digest.header
     }
 
-    pub(super) fn blocks(&self) -> impl Iterator<Item = &[Line]> {
+    pub(super) fn blocks(&self) -> impl Iterator<Item = &[CacheLine]> {
         self.lines
             .chunks_exact(self.block_bytes.div_ceil(LINE_BYTES).max(1))
     }

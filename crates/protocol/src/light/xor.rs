@@ -3,7 +3,7 @@
 //! A subset takes half of the blocks, so summing each alone is as slow as the memory that they are in.
 
 pub(super) const LINE_BYTES: usize = 64;
-pub(super) type Line = [u8; LINE_BYTES];
+pub(super) type CacheLine = [u8; LINE_BYTES];
 
 /// Blocks that every subset goes through before the next are read. They fit the fastest cache, and
 /// their bits fit a word wherever in a byte they start.
@@ -18,12 +18,12 @@ pub(super) struct Sum<'a> {
     /// One for each block, from the least significant.
     pub bits: &'a [u8],
     /// As long as the longest of its blocks.
-    pub lines: Vec<Line>,
+    pub lines: Vec<CacheLine>,
 }
 
-struct Pass<'a, 'b>(&'a [&'a [Line]], &'a mut [Sum<'b>]);
+struct Pass<'a, 'b>(&'a [&'a [CacheLine]], &'a mut [Sum<'b>]);
 
-pub(super) fn add_all(blocks: &[&[Line]], sums: &mut [Sum<'_>]) {
+pub(super) fn add_all(blocks: &[&[CacheLine]], sums: &mut [Sum<'_>]) {
     pulp::Arch::new().dispatch(Pass(blocks, sums));
 }
 
@@ -48,7 +48,7 @@ impl pulp::WithSimd for Pass<'_, '_> {
 impl Sum<'_> {
     /// `strip` is the blocks from `start` on.
     #[inline(always)]
-    fn add_strip(&mut self, start: usize, strip: &[&[Line]]) {
+    fn add_strip(&mut self, start: usize, strip: &[&[CacheLine]]) {
         let from = start.max(self.first);
         let end = (start + strip.len()).min(self.first + self.blocks);
         if from >= end {
@@ -74,7 +74,12 @@ impl Sum<'_> {
 
 /// Adds `N` lines, from `first` on, of each block whose bit is set in `chosen`.
 #[inline(always)]
-fn add<const N: usize>(sum: &mut [Line], blocks: &[&[Line]], mut chosen: u64, first: usize) {
+fn add<const N: usize>(
+    sum: &mut [CacheLine],
+    blocks: &[&[CacheLine]],
+    mut chosen: u64,
+    first: usize,
+) {
     let mut added = [[0; LINE_BYTES]; N];
     while chosen != 0 {
         xor(
@@ -87,7 +92,7 @@ fn add<const N: usize>(sum: &mut [Line], blocks: &[&[Line]], mut chosen: u64, fi
 }
 
 #[inline(always)]
-fn xor(sum: &mut [Line], lines: &[Line]) {
+fn xor(sum: &mut [CacheLine], lines: &[CacheLine]) {
     for (sum, line) in sum.iter_mut().zip(lines) {
         for (byte, other) in sum.iter_mut().zip(line) {
             *byte ^= other;

@@ -58,10 +58,10 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, sender: &Sender) -> R
 }
 
 async fn read(held: &Held, number: PageNumber) -> Option<Bytes> {
-    let turn = READERS.acquire().await.ok()?;
+    let permit = READERS.acquire().await.ok()?;
     let archive = held.replica.archive();
     let read = spawn_blocking(move || {
-        let _turn = turn;
+        let _permit = permit;
         receipt_frame(&archive.receipt(number).ok()?)
     });
     read.await.ok()?

@@ -71,10 +71,10 @@ impl<S: Store> Node<S> {
             }
         }
         self.sign_agreed();
-        for (to, message) in std::mem::take(&mut self.petitions) {
+        for (to, message) in std::mem::take(&mut self.witness_requests) {
             emit(Event::Send { to, message });
         }
-        for (to, body) in std::mem::take(&mut self.outbox) {
+        for (to, body) in std::mem::take(&mut self.outgoing) {
             self.send(to, body, emit);
         }
         self.archive_certified(emit)?;

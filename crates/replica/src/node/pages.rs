@@ -164,7 +164,7 @@ impl<S: Store> Node<S> {
             }
         }
         if !rounds.is_empty() {
-            self.outbox.push((from, Body::Pages(rounds)));
+            self.outgoing.push((from, Body::Pages(rounds)));
         }
     }
 
@@ -211,7 +211,7 @@ impl<S: Store> Node<S> {
         peers.sort_by_key(|&peer| Some(peer) == self.leader());
         peers.extend(self.former.keys());
         if let Some((peer, numbers)) = self.backfill.request(&peers, now_ms) {
-            self.outbox.push((peer, Body::Fetch(numbers)));
+            self.outgoing.push((peer, Body::Fetch(numbers)));
         }
     }
 }

@@ -109,7 +109,7 @@ impl<S: Store> Node<S> {
             let asked_before = self.proof.wanted.replace(PageNumber(number)).is_some();
             let in_touch = self.gate.reports().map(|(peer, _)| peer);
             let other = in_touch.choose(&mut self.rng).filter(|_| asked_before);
-            (self.outbox).push((other.unwrap_or(leader), Body::Fetch(vec![number])));
+            (self.outgoing).push((other.unwrap_or(leader), Body::Fetch(vec![number])));
             if let Some(certified) = self.store.get(number) {
                 self.consider_as_proof(&certified);
             }

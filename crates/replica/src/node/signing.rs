@@ -3,7 +3,7 @@
 use lantern_protocol::{Hash, RelayId, Signature};
 
 use super::state::Node;
-use crate::message::{Body, FETCH_PAGES, Petition};
+use crate::message::{Body, FETCH_PAGES, WitnessRequest};
 use crate::recovery::Trust;
 use crate::store::Store;
 use crate::witness::witnesses;
@@ -63,9 +63,9 @@ impl<S: Store> Node<S> {
         let Some(hash) = self.certifier.agreement(number).map(|it| it.hash) else {
             return false;
         };
-        self.outbox.push((peer, Body::Confirm { number, hash }));
+        self.outgoing.push((peer, Body::Confirm { number, hash }));
         if let Some(signatures) = self.certifier.signatures(number, self.setup.me).cloned() {
-            self.outbox
+            self.outgoing
                 .push((peer, Body::Signatures { number, signatures }));
         }
         true
@@ -90,15 +90,15 @@ impl<S: Store> Node<S> {
         if let Some(agreement) = self.certifier.agreement(number) {
             agreement.asked_ms.get_or_insert(self.now.steady_ms);
             let (directory, hash) = (agreement.before.version, agreement.hash);
-            let petition = Petition {
+            let request = WitnessRequest {
                 directory,
                 number,
                 hash,
             }
             .encode();
             let witnesses = witnesses(&agreement.before, self.setup.shard).into_iter();
-            self.petitions
-                .extend(witnesses.map(|to| (to, petition.clone())));
+            self.witness_requests
+                .extend(witnesses.map(|to| (to, request.clone())));
         }
     }
 }

@@ -71,8 +71,8 @@ pub(crate) struct Node<S> {
     pub(super) former: BTreeMap<RelayId, u64>,
     pub(super) writes: Writes,
     /// Sent by the next flush.
-    pub(super) outbox: Vec<(RelayId, Body)>,
-    pub(super) petitions: Vec<(RelayId, Bytes)>,
+    pub(super) outgoing: Vec<(RelayId, Body)>,
+    pub(super) witness_requests: Vec<(RelayId, Bytes)>,
     /// Owed a report by the next flush, and whether it asks for one back.
     pub(super) report_to: BTreeMap<RelayId, bool>,
 }
@@ -127,7 +127,7 @@ impl<S: Store> Node<S> {
             signatures_due_ms: 0,
             senders: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
-            petitions: Vec::new(),
+            witness_requests: Vec::new(),
             page_directory: newest.and_then(|page| page.directory()),
             scrub: Scrub::default(),
             proof: Proof::default(),
@@ -138,7 +138,7 @@ impl<S: Store> Node<S> {
             challenge: rng.random(),
             dismissed_by: BTreeSet::new(),
             former: BTreeMap::new(),
-            outbox: Vec::new(),
+            outgoing: Vec::new(),
             report_to: BTreeMap::new(),
             setup,
             raft,
@@ -232,6 +232,6 @@ impl<S: Store> Node<S> {
 
     pub(super) fn broadcast(&mut self, body: &Body) {
         let copies = self.peers().into_iter().map(|peer| (peer, body.clone()));
-        self.outbox.extend(copies);
+        self.outgoing.extend(copies);
     }
 }

@@ -250,7 +250,7 @@ fn a_failed_sync_stops_the_replica() -> Outcome {
 }
 
 #[test]
-fn a_healthy_round_costs_one_sync_and_a_share_of_compaction() -> Outcome {
+fn a_healthy_round_costs_one_sync_and_a_part_of_compaction() -> Outcome {
     let mut world = running(7);
     world.compact_every = 32;
     world.kill(1);

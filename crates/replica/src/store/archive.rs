@@ -1,9 +1,9 @@
 //! Certified pages on disk, found by number with no index in memory.
 //!
 //! Segment `N.pages` holds pages `N * 1024` onwards. It starts with [`HEADER`] and a table of
-//! slots, `offset: u64, length: u32, crc32: u32` little-endian, which point at postcard
+//! pointers, `offset: u64, length: u32, crc32: u32` little-endian, which point at postcard
 //! [`Certified`] records appended in any order, each followed by [`RECORD_FORMAT`]. A record is never
-//! changed; a damaged one is appended again and its slot repointed.
+//! changed; a damaged one is appended again and its pointer repointed.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -30,9 +30,9 @@ const HEADER: &[u8; 8] = &header(b"LNTPGS", 1);
 /// Records of release 0.3.0 end in 2 and earlier ones in nothing. One segment may hold all three kinds.
 const RECORD_FORMAT: u8 = 3;
 pub(super) const SEGMENT_PAGES: u64 = 1024;
-/// The header takes the room of one slot, so that no slot straddles two sectors.
-const SLOT_BYTES: u64 = 16;
-const TABLE_END: u64 = (1 + SEGMENT_PAGES) * SLOT_BYTES;
+/// The header takes the room of one pointer, so that no pointer straddles two sectors.
+const POINTER_BYTES: u64 = 16;
+const TABLE_END: u64 = (1 + SEGMENT_PAGES) * POINTER_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
@@ -118,7 +118,7 @@ impl Archive {
                 .and_then(|file| file.read_exact_at(&mut table, 0))
                 .is_ok();
             let is_empty = |number: &u64| {
-                !is_read || (&table[slot_offset(*number) as usize..]).get_u64_le() == 0
+                !is_read || (&table[pointer_offset(*number) as usize..]).get_u64_le() == 0
             };
             let within = numbers.start.max(segment * SEGMENT_PAGES)
                 ..numbers.end.min((segment + 1) * SEGMENT_PAGES);
@@ -131,13 +131,14 @@ impl Archive {
     /// the disk, and checking crowds out nothing.
     fn read_record(&self, number: u64, forget: bool) -> Option<Certified> {
         let file = File::open(self.segment_path(number / SEGMENT_PAGES)).ok()?;
-        let mut slot = [0; SLOT_BYTES as usize];
-        file.read_exact_at(&mut slot, slot_offset(number)).ok()?;
-        let mut slot = &slot[..];
-        let (offset, length) = (slot.get_u64_le(), slot.get_u32_le() as usize);
+        let mut pointer = [0; POINTER_BYTES as usize];
+        file.read_exact_at(&mut pointer, pointer_offset(number))
+            .ok()?;
+        let mut pointer = &pointer[..];
+        let (offset, length) = (pointer.get_u64_le(), pointer.get_u32_le() as usize);
         let mut record = (length <= MAX_MESSAGE_BYTES).then(|| vec![0; length])?;
         file.read_exact_at(&mut record, offset).ok()?;
-        let intact = crc32fast::hash(&record) == slot.get_u32_le();
+        let intact = crc32fast::hash(&record) == pointer.get_u32_le();
         if forget {
             // It is only advice.
             _ = fadvise(
@@ -160,8 +161,8 @@ impl Archive {
     }
 }
 
-fn slot_offset(number: u64) -> u64 {
-    (1 + number % SEGMENT_PAGES) * SLOT_BYTES
+fn pointer_offset(number: u64) -> u64 {
+    (1 + number % SEGMENT_PAGES) * POINTER_BYTES
 }
 
 pub(super) struct ArchiveWriter {
@@ -187,7 +188,7 @@ impl ArchiveWriter {
             let path = archive.segment_path(newest);
             let mut start = Vec::new();
             File::open(&path)
-                .and_then(|file| file.take(SLOT_BYTES).read_to_end(&mut start))
+                .and_then(|file| file.take(POINTER_BYTES).read_to_end(&mut start))
                 .map_err(Error::disk(&path))?;
             check_version(&start, HEADER, &path)?;
         }
@@ -229,12 +230,14 @@ impl ArchiveWriter {
             file.write_all_at(HEADER, 0)?;
         }
         let (offset, record) = (length.max(TABLE_END), encode(&(certified, RECORD_FORMAT)));
-        let mut slot = Vec::new();
-        slot.put_u64_le(offset);
-        slot.put_u32_le(record.len() as u32);
-        slot.put_u32_le(crc32fast::hash(&record));
+        let mut pointer = Vec::new();
+        pointer.put_u64_le(offset);
+        pointer.put_u32_le(record.len() as u32);
+        pointer.put_u32_le(crc32fast::hash(&record));
         let written = file.write_all_at(&record, offset);
-        if let Err(error) = written.and_then(|()| file.write_all_at(&slot, slot_offset(number))) {
+        if let Err(error) =
+            written.and_then(|()| file.write_all_at(&pointer, pointer_offset(number)))
+        {
             file.set_len(length).map_err(StoreError::Failed)?;
             return Err(error.into());
         }
@@ -251,7 +254,7 @@ impl ArchiveWriter {
 
     fn finish_discarding(&mut self, first: u64) -> Result<(), StoreError> {
         for &segment in self.segments.range(first / SEGMENT_PAGES..) {
-            let start = slot_offset(first.max(segment * SEGMENT_PAGES));
+            let start = pointer_offset(first.max(segment * SEGMENT_PAGES));
             let file = File::options()
                 .write(true)
                 .open(self.archive.segment_path(segment))?;

@@ -235,11 +235,15 @@ fn a_mutated_segment_gives_the_right_page_or_none_and_can_be_repaired() {
     let mut damaged_reads = 0;
     for _ in 0..500 {
         let mut bytes = whole.clone();
-        let (in_slots, in_records) = (
+        let (in_pointers, in_records) = (
             rng.random_range(16..80),
             whole.len() - rng.random_range(1..180),
         );
-        bytes[if rng.random() { in_slots } else { in_records }] = rng.random();
+        bytes[if rng.random() {
+            in_pointers
+        } else {
+            in_records
+        }] = rng.random();
         fs::write(&path, bytes).unwrap();
         for number in 0..4 {
             if store.get(number).is_none() {

@@ -71,9 +71,13 @@ impl<'a> Relay<'a> {
 
     pub fn handle(&mut self, packet: ToRelay, now_ms: u64, post: &mut Post) {
         match packet {
-            ToRelay::Dial(line, network) => self.serving.handle_dial(line, network, now_ms, post),
-            ToRelay::Get(line, path) => self.serving.handle_get(line, &path, now_ms, post),
-            ToRelay::HangUp(line) => self.serving.handle_hang_up(line),
+            ToRelay::Dial(connection, network) => {
+                self.serving.handle_dial(connection, network, now_ms, post)
+            }
+            ToRelay::Get(connection, path) => {
+                self.serving.handle_get(connection, &path, now_ms, post)
+            }
+            ToRelay::HangUp(connection) => self.serving.handle_hang_up(connection),
             ToRelay::Follow(from, shard, message) => {
                 (self.follower).handle_message(from, shard, message, BEGINS_MS + now_ms)
             }

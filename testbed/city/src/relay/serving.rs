@@ -17,7 +17,7 @@ use super::link::Link;
 use super::memory::Memory;
 use super::processor::{ANSWER_US, CORES, HANDSHAKE_US, Processor, WRITE_US};
 use crate::outcome::Sample;
-use crate::packet::{Line, Packet, Post, ToClient, WEATHER};
+use crate::packet::{ConnectionId, Packet, Post, ToClient, WEATHER};
 use crate::scenario::Part;
 use crate::world::World;
 
@@ -29,13 +29,13 @@ pub struct Serving<'a> {
     pub memory: Memory<'a>,
     pub dispatcher: Dispatcher<Waiting>,
     link: Link,
-    ends: HashMap<Line, End>,
-    streams: HashMap<StreamId, Line>,
+    ends: HashMap<ConnectionId, End>,
+    streams: HashMap<StreamId, ConnectionId>,
     /// Requests for a page that is about to be published, and when each ends.
-    polls: BTreeMap<(Bucket, u64, Line), u64>,
-    poll_limits: Flights<(Bucket, u64, Line)>,
+    polls: BTreeMap<(Bucket, u64, ConnectionId), u64>,
+    poll_limits: Flights<(Bucket, u64, ConnectionId)>,
     /// Handshakes whose first flight is on its way.
-    hellos: Flights<Line>,
+    hellos: Flights<ConnectionId>,
     processor: Processor,
     /// They have their turn on the uplink, and wait for a worker.
     granted: VecDeque<Waiting>,
@@ -53,7 +53,7 @@ struct End {
 }
 
 pub struct Waiting {
-    line: Line,
+    connection: ConnectionId,
     packet: ToClient,
     bytes: usize,
     is_open: Weak<()>,
@@ -89,9 +89,15 @@ impl<'a> Serving<'a> {
         }
     }
 
-    pub fn handle_dial(&mut self, line: Line, mut network: Network, now_ms: u64, post: &mut Post) {
+    pub fn handle_dial(
+        &mut self,
+        connection: ConnectionId,
+        mut network: Network,
+        now_ms: u64,
+        post: &mut Post,
+    ) {
         if self.world.scenario.lacks(Part::Fairness) {
-            network = Network(line.1 << 6 | u32::from(line.0));
+            network = Network(connection.1 << 6 | u32::from(connection.0));
         }
         let end = End {
             allowance: Allowance::new(network),
@@ -101,22 +107,32 @@ impl<'a> Serving<'a> {
             last_ms: 0,
             is_open: Rc::default(),
         };
-        self.ends.insert(line, end);
-        self.send(line, ToClient::Accepted, SYN_ACK_BYTES, now_ms, post);
-        self.hellos.push(now_ms + 2 * WEATHER.trip_ms, line);
+        self.ends.insert(connection, end);
+        self.send(connection, ToClient::Accepted, SYN_ACK_BYTES, now_ms, post);
+        self.hellos.push(now_ms + 2 * WEATHER.trip_ms, connection);
     }
 
-    pub fn handle_get(&mut self, line: Line, target: &str, now_ms: u64, post: &mut Post) {
-        if !self.ends.contains_key(&line) {
-            return post.send((now_ms, &mut 0), 1, Packet::Client(line, ToClient::Reset));
+    pub fn handle_get(
+        &mut self,
+        connection: ConnectionId,
+        target: &str,
+        now_ms: u64,
+        post: &mut Post,
+    ) {
+        if !self.ends.contains_key(&connection) {
+            return post.send(
+                (now_ms, &mut 0),
+                1,
+                Packet::Client(connection, ToClient::Reset),
+            );
         }
-        if let Err(refusal) = self.route(line, target, now_ms, post) {
-            self.answer(line, Err(refusal), Class::Newest, now_ms);
+        if let Err(refusal) = self.route(connection, target, now_ms, post) {
+            self.answer(connection, Err(refusal), Class::Newest, now_ms);
         }
     }
 
-    pub fn handle_hang_up(&mut self, line: Line) {
-        if let Some(id) = self.ends.remove(&line).and_then(|end| end.stream) {
+    pub fn handle_hang_up(&mut self, connection: ConnectionId) {
+        if let Some(id) = self.ends.remove(&connection).and_then(|end| end.stream) {
             self.streams.remove(&id);
             self.dispatcher.handle_closed(id);
         }
@@ -124,7 +140,8 @@ impl<'a> Serving<'a> {
 
     pub fn handle_page(&mut self, bucket: Bucket, now_ms: u64) {
         (self.dispatcher).handle_page(bucket, &self.memory, 1000 * now_ms);
-        let published = (bucket, 0, Line(0, 0))..(bucket, self.memory.held(bucket).end, Line(0, 0));
+        let published = (bucket, 0, ConnectionId(0, 0))
+            ..(bucket, self.memory.held(bucket).end, ConnectionId(0, 0));
         for (poll, limit_ms) in self.polls.range_mut(published) {
             *limit_ms = now_ms;
             self.poll_limits.push(now_ms, *poll);
@@ -143,17 +160,17 @@ impl<'a> Serving<'a> {
         let starved =
             (scenario.starved).filter(|it| self.me.0 < it.0 && now_ms >= scenario.surge.0);
         (self.processor).begin_tick(starved.map_or(CORES, |it| it.1), scenario.scale());
-        while let Some(line) = self.hellos.pop(now_ms) {
-            if let Some(end) = self.ends.get(&line) {
+        while let Some(connection) = self.hellos.pop(now_ms) {
+            if let Some(end) = self.ends.get(&connection) {
                 let (network, waiting) = (
                     end.allowance.network,
-                    end.waiting(line, ToClient::Secured, HANDSHAKE_BYTES),
+                    end.waiting(connection, ToClient::Secured, HANDSHAKE_BYTES),
                 );
                 let granted = (self.dispatcher).handle_handshake(network, waiting, 1000 * now_ms);
                 self.granted.extend(granted);
             }
         }
-        while let Some(poll @ (bucket, number, line)) = self.poll_limits.pop(now_ms) {
+        while let Some(poll @ (bucket, number, connection)) = self.poll_limits.pop(now_ms) {
             if self
                 .polls
                 .get(&poll)
@@ -161,7 +178,7 @@ impl<'a> Serving<'a> {
             {
                 self.polls.remove(&poll);
                 let page = self.memory.page(bucket, number).ok_or(Refusal::NOT_YET);
-                self.answer(line, page, Class::Newest, now_ms);
+                self.answer(connection, page, Class::Newest, now_ms);
             }
         }
         while self.processor.writer_us > 0.0
@@ -170,8 +187,8 @@ impl<'a> Serving<'a> {
             match output {
                 Output::Write(id, signals, page) => self.write(id, signals, page, now_ms, post),
                 Output::End(id) => {
-                    if let Some(line) = self.streams.remove(&id) {
-                        self.send(line, ToClient::Reset, SYN_ACK_BYTES, now_ms, post);
+                    if let Some(connection) = self.streams.remove(&id) {
+                        self.send(connection, ToClient::Reset, SYN_ACK_BYTES, now_ms, post);
                     }
                 }
                 Output::Grant(waiting) => self.granted.push_back(waiting),
@@ -195,18 +212,18 @@ impl<'a> Serving<'a> {
     }
 
     pub fn reset_all(self, now_ms: u64, post: &mut Post) {
-        for (line, mut end) in BTreeMap::from_iter(self.ends) {
+        for (connection, mut end) in BTreeMap::from_iter(self.ends) {
             post.send(
                 (now_ms, &mut end.last_ms),
                 1,
-                Packet::Client(line, ToClient::Reset),
+                Packet::Client(connection, ToClient::Reset),
             );
         }
     }
 
     fn route(
         &mut self,
-        line: Line,
+        connection: ConnectionId,
         target: &str,
         now_ms: u64,
         post: &mut Post,
@@ -225,18 +242,19 @@ impl<'a> Serving<'a> {
             Plan::Feed(mut request, wanted) => {
                 route::make_up_for_wait(
                     &mut request,
-                    self.ends[&line].waited_ms,
+                    self.ends[&connection].waited_ms,
                     self.world.settings(),
                 );
                 self.refuse_backlog(Class::of_age(wanted.end.saturating_sub(wanted.start)))?;
                 self.memory.recall(bucket, wanted);
-                self.feed(line, bucket, &request, now_ms, post);
+                self.feed(connection, bucket, &request, now_ms, post);
                 return Ok(());
             }
             Plan::Await(number) => {
                 let limit_ms = now_ms + AWAITED_GAPS * self.world.settings().page_gap_ms();
-                self.polls.insert((bucket, number, line), limit_ms);
-                self.poll_limits.push(limit_ms, (bucket, number, line));
+                self.polls.insert((bucket, number, connection), limit_ms);
+                self.poll_limits
+                    .push(limit_ms, (bucket, number, connection));
                 return Ok(());
             }
             Plan::Page(number, class) => (self.world.page(bucket, number), class),
@@ -257,7 +275,7 @@ impl<'a> Serving<'a> {
             Plan::Head(head) => (serde_json::json!(head).to_string().into(), Class::Newest),
             Plan::Stream { .. } => panic!("phones read feeds"),
         };
-        self.answer(line, Ok(body), class, now_ms);
+        self.answer(connection, Ok(body), class, now_ms);
         Ok(())
     }
 
@@ -271,14 +289,14 @@ impl<'a> Serving<'a> {
 
     fn feed(
         &mut self,
-        line: Line,
+        connection: ConnectionId,
         bucket: Bucket,
         request: &feed::Request,
         now_ms: u64,
         post: &mut Post,
     ) {
         let (place, held) = (
-            (bucket, self.ends[&line].allowance.network),
+            (bucket, self.ends[&connection].allowance.network),
             self.memory.held(bucket),
         );
         let is_behind = |from: &u64| held.contains(from) && from + MAX_NEWEST < held.end;
@@ -289,7 +307,7 @@ impl<'a> Serving<'a> {
                     next: held.end,
                 };
                 let packet = ToClient::Fed(start.encode(), Bytes::new());
-                self.send(line, packet, RESPONSE_HEAD_BYTES, now_ms, post);
+                self.send(connection, packet, RESPONSE_HEAD_BYTES, now_ms, post);
                 (self.dispatcher).handle_stream(
                     place,
                     (from, u64::MAX),
@@ -299,16 +317,22 @@ impl<'a> Serving<'a> {
             }
             _ => (self.dispatcher).handle_feed(place, request, &self.memory, 1000 * now_ms),
         };
-        self.streams.insert(id, line);
+        self.streams.insert(id, connection);
         self.ends
-            .entry(line)
+            .entry(connection)
             .and_modify(|end| end.stream = Some(id));
     }
 
-    fn answer(&mut self, line: Line, answer: Result<Bytes, Refusal>, class: Class, now_ms: u64) {
-        if let Some(end) = self.ends.get_mut(&line) {
+    fn answer(
+        &mut self,
+        connection: ConnectionId,
+        answer: Result<Bytes, Refusal>,
+        class: Class,
+        now_ms: u64,
+    ) {
+        if let Some(end) = self.ends.get_mut(&connection) {
             let bytes = RESPONSE_HEAD_BYTES + answer.as_ref().map_or(0, Bytes::len);
-            let waiting = end.waiting(line, ToClient::Answer(answer), bytes);
+            let waiting = end.waiting(connection, ToClient::Answer(answer), bytes);
             let granted = (self.dispatcher).handle_answer(
                 &mut end.allowance,
                 (class, bytes),
@@ -325,7 +349,11 @@ impl<'a> Serving<'a> {
         if waiting.is_gone() {
             return;
         }
-        if let Some(end) = self.ends.get_mut(&waiting.line).filter(|_| is_handshake) {
+        if let Some(end) = self
+            .ends
+            .get_mut(&waiting.connection)
+            .filter(|_| is_handshake)
+        {
             end.waited_ms = now_ms - end.dialled_ms;
         }
         self.sample.handshakes += u32::from(is_handshake);
@@ -335,7 +363,7 @@ impl<'a> Serving<'a> {
             ANSWER_US
         };
         let wire_bytes = egress::with_packets(waiting.bytes);
-        self.send(waiting.line, waiting.packet, wire_bytes, now_ms, post);
+        self.send(waiting.connection, waiting.packet, wire_bytes, now_ms, post);
     }
 
     fn write(&mut self, id: StreamId, signals: Vec<u8>, page: Bytes, now_ms: u64, post: &mut Post) {
@@ -355,27 +383,27 @@ impl<'a> Serving<'a> {
 
     fn send(
         &mut self,
-        line: Line,
+        connection: ConnectionId,
         packet: ToClient,
         wire_bytes: usize,
         now_ms: u64,
         post: &mut Post,
     ) {
         let sent_ms = self.link.carry(wire_bytes, now_ms);
-        if let Some(end) = self.ends.get_mut(&line) {
+        if let Some(end) = self.ends.get_mut(&connection) {
             post.send(
                 (sent_ms, &mut end.last_ms),
                 wire_bytes,
-                Packet::Client(line, packet),
+                Packet::Client(connection, packet),
             );
         }
     }
 }
 
 impl End {
-    fn waiting(&self, line: Line, packet: ToClient, bytes: usize) -> Waiting {
+    fn waiting(&self, connection: ConnectionId, packet: ToClient, bytes: usize) -> Waiting {
         Waiting {
-            line,
+            connection,
             packet,
             bytes,
             is_open: Rc::downgrade(&self.is_open),

@@ -120,7 +120,7 @@ fn whole(args: Args) -> Result<Summary> {
         .prefix("federation-")
         .disable_cleanup(args.keep)
         .tempdir_in(&out)?;
-    let interrupted = lantern_mesh::catch_interrupts()?;
+    let interrupted = lantern_cluster::catch_interrupts()?;
     let choices = (&args.setup, args.ending, is_routed);
     let folders = (scratch.path(), out.as_path());
     let summary = replay::conduct(

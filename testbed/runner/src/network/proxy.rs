@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lantern_mesh::ReservedPort;
+use lantern_cluster::ReservedPort;
 use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, Runtime};

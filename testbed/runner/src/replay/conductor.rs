@@ -18,7 +18,7 @@ use super::meter::{Load, MeshCount, Meter};
 use super::partitions::Partitions;
 use super::{Ending, Part, Record, Setup, Stage, Summary, merge};
 use crate::network::{CONTROL, Host};
-use lantern_mesh::{Mesh, MeshError, ReservedPort};
+use lantern_cluster::{Cluster, ClusterError, ReservedPort};
 use lantern_workload::{Fault, FaultKind, Workload};
 
 /// Open files beyond an agent's links, for four phones of which one is changing relay, and beyond both in a process.
@@ -30,7 +30,7 @@ const FILES_SPARE: usize = 700;
 const MAX_FILES: u64 = 20_000;
 
 struct Conductor<'a> {
-    mesh: Mesh,
+    cluster: Cluster,
     /// Only for a workload that has some, since the proxy costs processor time.
     partitions: Option<Partitions>,
     /// Empty on plain loopback.
@@ -61,8 +61,8 @@ pub fn conduct(
 ) -> Result<Summary> {
     let workload = Workload::read(folder)?;
     let plan = setup.plan(&workload)?;
-    let mesh = Mesh::found_with(lantern, scratch, plan, |first| setup.list_uplinks(first))?;
-    Stage::write(scratch, mesh.federation(), setup.shared)?;
+    let cluster = Cluster::found_with(lantern, scratch, plan, |first| setup.list_uplinks(first))?;
+    Stage::write(scratch, cluster.federation(), setup.shared)?;
     let stage = Stage::open(workload, scratch)?;
     let host = |relay: &RelayEntry| Host::of(relay, relay.uplink_kbit.map(u64::from));
     let routed = stage.directory().relays.iter().filter(|_| is_routed);
@@ -83,7 +83,7 @@ pub fn conduct(
             .arg("--out")
             .arg(&record);
         command.args(["--part", &part.to_string()]);
-        let mut process = mesh.spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
+        let mut process = cluster.spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?;
         listen(&mut process, players.len(), sender.clone());
         players.push(Player {
             role,
@@ -93,7 +93,7 @@ pub fn conduct(
         });
     }
     let mut conductor = Conductor {
-        mesh,
+        cluster,
         partitions,
         hosts,
         admin_ports: ((0..setup.relays).map(|_| ReservedPort::new())).collect::<Result<_, _>>()?,
@@ -137,12 +137,12 @@ impl Conductor<'_> {
         (0..stage.directory().relays.len()).try_for_each(|relay| self.start_relay(relay))?;
         tracing::info!("enrolling the roster and connecting");
         while !self.all_reached(None, Milestone::Ready) {
-            self.mesh.check_running()?;
+            self.cluster.check_running()?;
             self.attend(POLL)?;
         }
         for fault in &stage.workload.faults {
             if fault.fault == FaultKind::Rollback {
-                (fault.relays.iter()).try_for_each(|relay| self.mesh.snapshot(*relay))?;
+                (fault.relays.iter()).try_for_each(|relay| self.cluster.snapshot(*relay))?;
             }
         }
         let settings = &stage.directory().settings;
@@ -166,7 +166,7 @@ impl Conductor<'_> {
         );
         let relays = 0..stage.directory().relays.len();
         let mut meters: Vec<_> = relays
-            .map(|relay| Meter::start(self.mesh.usage(relay)))
+            .map(|relay| Meter::start(self.cluster.usage(relay)))
             .collect();
         let mut faults = stage.workload.faults.iter().peekable();
         let last_event_ms = stage.workload.last_event_ms();
@@ -183,10 +183,10 @@ impl Conductor<'_> {
             if now_ms >= sampled_ms + 1000 {
                 sampled_ms = now_ms;
                 for (relay, meter) in meters.iter_mut().enumerate() {
-                    meter.sample(self.mesh.usage(relay));
+                    meter.sample(self.cluster.usage(relay));
                 }
                 // The federation must get by without it, so the replay goes on.
-                (self.mesh.check_running()).unwrap_or_else(|error| tracing::warn!("{error}"));
+                (self.cluster.check_running()).unwrap_or_else(|error| tracing::warn!("{error}"));
             }
             let progress_ms = clock
                 .since_start_ms(self.last_progress_unix_ms)
@@ -212,7 +212,7 @@ impl Conductor<'_> {
         Ok(meters.iter().map(|meter| meter.load).collect())
     }
 
-    fn start_relay(&mut self, relay: usize) -> Result<(), MeshError> {
+    fn start_relay(&mut self, relay: usize) -> Result<(), ClusterError> {
         let peers = self.hosts.iter().enumerate();
         let peers: Vec<_> = match &self.partitions {
             Some(all) => all.addresses(relay).collect(),
@@ -222,7 +222,7 @@ impl Conductor<'_> {
             .map(|(peer, address)| format!("--peer-address={peer}={address}"));
         self.hosts.get(relay).inspect(|host| host.set_silent(false));
         let admin = format!("--admin-listen={}", self.admin(relay));
-        (self.mesh).start_with(relay, |command| _ = command.arg(admin).args(peers))
+        (self.cluster).start_with(relay, |command| _ = command.arg(admin).args(peers))
     }
 
     fn admin(&self, relay: usize) -> SocketAddr {
@@ -231,25 +231,29 @@ impl Conductor<'_> {
 
     /// Each relay's count, with the process that it is from.
     fn mesh_counts(&self) -> Vec<Option<(u32, MeshCount)>> {
-        let count = |relay| self.mesh.pid(relay).zip(MeshCount::read(self.admin(relay)));
+        let count = |relay| {
+            self.cluster
+                .pid(relay)
+                .zip(MeshCount::read(self.admin(relay)))
+        };
         (0..self.admin_ports.len()).map(count).collect()
     }
 
     fn apply(&mut self, fault: &Fault) -> Result<()> {
         tracing::info!(relays = ?fault.relays, "{:?}", fault.fault);
-        let mesh = &mut self.mesh;
+        let cluster = &mut self.cluster;
         let mut relays = fault.relays.iter().copied();
         match fault.fault {
-            FaultKind::Kill => relays.try_for_each(|relay| mesh.kill(relay))?,
+            FaultKind::Kill => relays.try_for_each(|relay| cluster.kill(relay))?,
             FaultKind::Silence => {
                 (relays.clone()).for_each(|relay| self.hosts[relay].set_silent(true));
-                relays.try_for_each(|relay| mesh.kill(relay))?;
+                relays.try_for_each(|relay| cluster.kill(relay))?;
             }
-            FaultKind::Wipe => relays.try_for_each(|relay| mesh.wipe(relay))?,
-            FaultKind::Rollback => relays.try_for_each(|relay| mesh.rollback(relay))?,
+            FaultKind::Wipe => relays.try_for_each(|relay| cluster.wipe(relay))?,
+            FaultKind::Rollback => relays.try_for_each(|relay| cluster.rollback(relay))?,
             FaultKind::Restart => relays.try_for_each(|relay| self.start_relay(relay))?,
-            FaultKind::Pause => relays.try_for_each(|relay| mesh.pause(relay))?,
-            FaultKind::Resume => relays.try_for_each(|relay| mesh.resume(relay))?,
+            FaultKind::Pause => relays.try_for_each(|relay| cluster.pause(relay))?,
+            FaultKind::Resume => relays.try_for_each(|relay| cluster.resume(relay))?,
             FaultKind::Partition => self
                 .partitions
                 .iter()
@@ -263,7 +267,7 @@ impl Conductor<'_> {
         while !self.all_reached(Some("phones"), Milestone::Read) {
             self.attend(POLL)?;
         }
-        (0..stage.directory().relays.len()).try_for_each(|relay| self.mesh.kill(relay))?;
+        (0..stage.directory().relays.len()).try_for_each(|relay| self.cluster.kill(relay))?;
         while self.attend(POLL)? > 0 {}
         (self
             .players

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 pub(super) use lantern_protocol::clock::now_ms as unix_ms;
 
 use super::meter::{Load, Meter};
-use lantern_mesh::Usage;
+use lantern_cluster::Usage;
 
 /// How often a wait looks at its condition.
 pub(super) const POLL: Duration = Duration::from_millis(50);
@@ -69,7 +69,7 @@ impl Times {
     pub(super) fn await_ready(self, timeout: Duration, mut ready: impl FnMut() -> bool) -> bool {
         let to_start = |start_ms: u64| Duration::from_millis(start_ms.saturating_sub(unix_ms()));
         let limit = timeout.min(self.start_unix_ms().map_or(timeout, to_start));
-        let is_ready = lantern_mesh::within(limit, || ready().then_some(())).is_some();
+        let is_ready = lantern_cluster::within(limit, || ready().then_some(())).is_some();
         if !is_ready {
             tracing::warn!("going on although not everyone is ready");
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use lantern_mesh::Usage;
+use lantern_cluster::Usage;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {

@@ -7,7 +7,7 @@ use lantern_phone::{self as phone, Light};
 use lantern_protocol::{Budget, Directory, Settings, sizing};
 use serde::{Deserialize, Serialize};
 
-use lantern_mesh::Plan;
+use lantern_cluster::Plan;
 use lantern_workload::{Id, Workload};
 
 /// Lantern Mutual's. A slice of it then gets the same pace as the whole.
@@ -23,10 +23,10 @@ pub struct Setup {
     /// Notifications in two minutes that the pace is sized for.
     #[arg(long, default_value_t = 600_000)]
     pub peak: u32,
-    /// A relay's uplink, which the pace must fit with a full share of phones on each relay.
+    /// A relay's uplink, which the pace must fit with a full load of phones on each relay.
     #[arg(long, default_value_t = sizing::DEFAULT_UPLINK_MBIT, value_parser = clap::value_parser!(u32).range(1..))]
     pub fit_mbit: u32,
-    /// Give each relay 24 kbit/s for each of its live phones, a gigabit's share, plus --mesh-mbit.
+    /// Give each relay 24 kbit/s for each of its live phones, a gigabit's part, plus --mesh-mbit.
     #[arg(long)]
     pub full_uplinks: bool,
     #[arg(long, default_value_t = 30.0, requires = "full_uplinks")]
@@ -112,8 +112,8 @@ pub struct Ending {
     pub duration: u32,
     /// After the last event, call the rest pending once nothing has been saved for this long
     /// [default: 300, or 45 if the workload has faults]
-    #[arg(long, value_name = "SECONDS")]
-    pub patience: Option<u32>,
+    #[arg(long, alias = "patience", value_name = "SECONDS")]
+    pub idle_timeout: Option<u32>,
 }
 
 impl Shared {
@@ -157,7 +157,7 @@ impl Ending {
     /// A long text at a small pace can take minutes, and without faults nothing should be stuck.
     pub(super) fn stuck_after_ms(self, workload: &Workload) -> u64 {
         let usual = if workload.faults.is_empty() { 300 } else { 45 };
-        u64::from(self.patience.unwrap_or(usual)) * 1000
+        u64::from(self.idle_timeout.unwrap_or(usual)) * 1000
     }
 }
 

@@ -14,7 +14,7 @@ use super::Setup;
 use super::cues::unix_ms;
 use super::options::Shared;
 use crate::members::Population;
-use lantern_mesh::folder;
+use lantern_cluster::folder;
 use lantern_workload::Workload;
 
 const FILE: &str = "stage.json";

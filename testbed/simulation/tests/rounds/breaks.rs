@@ -234,7 +234,7 @@ fn break_11_no_one_round_names_a_sender() {
 
 /// Her only key is a member's. She sees in each lost page whether the suspect's alert to her is there.
 #[test]
-fn break_12_an_alert_to_the_operator_is_no_standing_probe() {
+fn break_12_an_alert_to_the_operator_is_no_lasting_probe() {
     let run = || {
         let views = [SUSPECT, OTHER].map(|sender| {
             let (mut world, puppet) = federation(3, first_leader);

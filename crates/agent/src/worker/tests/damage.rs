@@ -88,7 +88,7 @@ fn the_one_file_holds_every_accepted_alert_at_any_moment() {
     assert_eq!(bench.texts("0").len(), 20);
 }
 
-/// `LANTERN_FLIPS=3000 cargo test -p lantern-agent any_flipped -- --nocapture` prints the shares.
+/// `LANTERN_FLIPS=3000 cargo test -p lantern-agent any_flipped -- --nocapture` prints the fractions.
 #[test]
 fn any_flipped_bit_in_the_file_is_harmless_or_reported() {
     let mut bench = Bench::new(200);

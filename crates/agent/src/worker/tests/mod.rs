@@ -1,4 +1,4 @@
-//! The worker against a mesh played by the test, with real phone code reading what it publishes.
+//! The worker against a cluster played by the test, with real phone code reading what it publishes.
 
 mod audience;
 mod corrections;
@@ -23,7 +23,7 @@ use lantern_notification::{
 };
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{ColumnHash, PageNumber, Receipt, Round};
-use lantern_sending::Lane;
+use lantern_sending::RealColumn;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
@@ -232,7 +232,7 @@ impl Bench {
     }
 
     /// Makes the next round's offers, and returns the real columns in them by bucket.
-    fn offer(&mut self, mut publish: impl FnMut(&Lane) -> bool) -> Vec<Vec<u8>> {
+    fn offer(&mut self, mut publish: impl FnMut(&RealColumn) -> bool) -> Vec<Vec<u8>> {
         self.work();
         self.round = self.round.next();
         let (settings, round) = (self.local.directory.settings.clone(), self.round);
@@ -319,7 +319,7 @@ impl Bench {
         self.work();
     }
 
-    fn round(&mut self, publish: impl FnMut(&Lane) -> bool) {
+    fn round(&mut self, publish: impl FnMut(&RealColumn) -> bool) {
         let pages = self.offer(publish);
         let receipts = self.publish(pages);
         self.receive(receipts);

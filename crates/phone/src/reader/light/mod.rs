@@ -143,7 +143,7 @@ impl Reading {
             }
         }
         // The source may still push digests, which the next visit would take for its answer.
-        self.lines.hang_up(None);
+        self.connections.hang_up(None);
         Ok(Vec::new())
     }
 
@@ -214,7 +214,7 @@ impl Reading {
     async fn await_tick(&mut self, light: Light, progress: &mut Progress) -> bool {
         let keeps_connection = light.tick_ms() <= LONGEST_SILENCE_MS;
         if !keeps_connection {
-            self.lines.hang_up(None);
+            self.connections.hang_up(None);
         }
         match light.doze && self.timetable.has_told() {
             true => self.await_push(light.tick_ms()).await,

@@ -73,7 +73,7 @@ impl Reading {
                 ));
             }
         };
-        self.lines.hang_up(Some(self.source));
+        self.connections.hang_up(Some(self.source));
         Ok(Pairing {
             partner,
             ticket,
@@ -99,8 +99,8 @@ impl Reading {
             Request::Light(_, Ask::Meet) => ANSWER_MS,
             _ => TICK_ANSWER_MS,
         });
-        (self.lines).send(&self.directories, source, request);
-        parse_reply(&self.lines.body(Reply::MAX_BYTES).await?)
+        (self.connections).send(&self.directories, source, request);
+        parse_reply(&self.connections.body(Reply::MAX_BYTES).await?)
     }
 }
 

@@ -6,9 +6,9 @@ use std::task::{Poll, ready};
 use lantern_protocol::feed::{self, Signal};
 use lantern_protocol::{CertifiedPage, Header, Settings, page};
 
+use crate::buffered::BufferedConnection;
 use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
-use crate::line::Line;
 use crate::reader::visit::Reading;
 use crate::transport::{Fed, Head, Source};
 
@@ -26,7 +26,7 @@ const MAX_PAGE_BYTES: usize = Settings::MAX_PAGE_COLUMN_BYTES + (64 << 10);
 pub(super) struct Feed {
     pub source: Source,
     /// Absent only while a request is being made.
-    line: Option<Line>,
+    connection: Option<BufferedConnection>,
     asked: feed::Request,
     way: Way,
     pub opened_ms: u64,
@@ -57,7 +57,7 @@ enum Way {
 impl Feed {
     pub fn open(
         reading: &mut Reading,
-        (source, kept): (Source, Option<Line>),
+        (source, kept): (Source, Option<BufferedConnection>),
         asked: feed::Request,
         polls: bool,
     ) -> Self {
@@ -67,7 +67,7 @@ impl Feed {
         };
         Self {
             source,
-            line: Some(reading.get_on(kept, source, &path)),
+            connection: Some(reading.get_on(kept, source, &path)),
             asked,
             way,
             opened_ms: reading.now_ms(),
@@ -83,12 +83,13 @@ impl Feed {
         }
     }
 
-    pub fn line(&self) -> &Line {
-        self.line.as_ref().expect("a feed has a line")
+    pub fn connection(&self) -> &BufferedConnection {
+        self.connection.as_ref().expect("a feed has a connection")
     }
 
     pub fn close(self, reading: &mut Reading) {
-        (self.line.into_iter()).for_each(|line| reading.lines.put_back(self.source, line));
+        (self.connection.into_iter())
+            .for_each(|connection| reading.connections.put_back(self.source, connection));
     }
 
     /// How long a feed that works can go without a byte.
@@ -113,12 +114,12 @@ impl Feed {
 
     /// Whether a page, or part of one, has come since its last signal.
     pub fn is_sending_pages(&self) -> bool {
-        self.next.is_some() && (self.was_last_a_page || self.line().is_within_item)
+        self.next.is_some() && (self.was_last_a_page || self.connection().is_within_item)
     }
 
     /// Whether it is a poll that has waited for as long as a feed takes to tick.
     pub fn would_have_ticked(&self, reading: &Reading) -> bool {
-        let tick_ms = self.line().active_ms() + feed::tick_after_ms(reading.settings());
+        let tick_ms = self.connection().active_ms() + feed::tick_after_ms(reading.settings());
         !matches!(self.way, Way::Pushed) && reading.clock.has_come(tick_ms)
     }
 
@@ -204,11 +205,15 @@ impl Feed {
             if !reading.clock.has_come(at_ms) {
                 return Poll::Pending;
             }
-            let line = reading.get_on(self.line.take(), self.source, &format!("pages/{page}"));
-            (self.line, self.way) = (Some(line), Way::Asked { page });
+            let connection = reading.get_on(
+                self.connection.take(),
+                self.source,
+                &format!("pages/{page}"),
+            );
+            (self.connection, self.way) = (Some(connection), Way::Asked { page });
         }
         let (now_ms, highest) = (reading.now_ms(), self.highest);
-        let line = self.line.as_mut().expect("a feed has a line");
+        let connection = self.connection.as_mut().expect("a feed has a connection");
         Poll::Ready(Ok(match self.way {
             Way::Pushed | Way::WillAsk { .. } => {
                 // A forked page that leaves this out fails its certificate.
@@ -221,12 +226,12 @@ impl Feed {
                         &after.previous?,
                     ))
                 };
-                ready!(line.fed(context, now_ms))?
+                ready!(connection.fed(context, now_ms))?
                     .ok_or(io::Error::from(ErrorKind::UnexpectedEof))?
             }
             Way::AskedHead => {
                 let Head { first, next } =
-                    Head::parse(&ready!(line.body(Head::MAX_BYTES, now_ms))?)?;
+                    Head::parse(&ready!(connection.body(Head::MAX_BYTES, now_ms))?)?;
                 let newest = next.saturating_sub(self.asked.newest).max(first);
                 let page = match self.asked.from {
                     Some(from) if in_order || from > newest => from,
@@ -235,9 +240,9 @@ impl Feed {
                 self.way = Way::WillAsk { page, at_ms: 0 };
                 Fed::Signal(Signal::Start { first, next })
             }
-            Way::Asked { page } => match ready!(line.body(MAX_PAGE_BYTES, now_ms)) {
+            Way::Asked { page } => match ready!(connection.body(MAX_PAGE_BYTES, now_ms)) {
                 Err(Trouble::Status(404)) if Some(page) >= self.next => {
-                    let at_ms = line.asked_ms + POLL_AGAIN_MS;
+                    let at_ms = connection.asked_ms + POLL_AGAIN_MS;
                     self.way = Way::WillAsk { page, at_ms };
                     let next = self.next.unwrap_or(page);
                     Fed::Signal(Signal::Tick { next })

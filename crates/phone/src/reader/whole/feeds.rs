@@ -12,11 +12,11 @@ use rand::RngExt;
 use super::backoff::Backoff;
 use super::feed::Feed;
 use super::held::Held;
-use super::patience::{Patience, says_full};
+use super::timeouts::{Timeouts, says_full};
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::line::Line;
 use crate::options::Reads;
-use crate::reader::lines::timed_out;
+use crate::reader::connections::timed_out;
 use crate::reader::order::Listed;
 use crate::reader::visit::Reading;
 use crate::transport::Source;
@@ -43,7 +43,7 @@ const FLAPS_WITHIN_MS: u64 = 20_000;
 pub(super) struct Feeds {
     /// Oldest first.
     pub open: Vec<Feed>,
-    pub patience: Patience,
+    pub timeouts: Timeouts,
     /// Since a feed last brought a page or a tick.
     failures: Backoff,
     /// Since the last new page.
@@ -63,7 +63,7 @@ impl Feeds {
     pub fn new(reading: &mut Reading) -> Self {
         Self {
             open: Vec::new(),
-            patience: Patience::default(),
+            timeouts: Timeouts::default(),
             failures: FAILURES,
             tour: TOUR,
             retried: Vec::new(),
@@ -86,7 +86,7 @@ impl Feeds {
     /// Whether a phone that has just woken is still shaking hands with a relay that is alive.
     pub fn are_connecting(&self, reading: &Reading) -> bool {
         let is_alive = |feed: &Feed| {
-            feed.line().heard_ms > 0 && !reading.clock.has_come(self.silent_ms(feed, reading))
+            feed.connection().heard_ms > 0 && !reading.clock.has_come(self.silent_ms(feed, reading))
         };
         !self.has_had_answer && self.open.iter().any(is_alive)
     }
@@ -105,7 +105,10 @@ impl Feeds {
     }
 
     pub fn fail(&mut self, reading: &mut Reading, feed: Feed, trouble: Trouble) {
-        if feed.next.is_none() && says_full(feed.line(), &trouble) && self.is_one_alive(reading) {
+        if feed.next.is_none()
+            && says_full(feed.connection(), &trouble)
+            && self.is_one_alive(reading)
+        {
             self.tour.note_try(reading);
         }
         if !self.is_retry(&feed) {
@@ -117,8 +120,8 @@ impl Feeds {
     /// `feed`, which is not among those open, has just answered. Returns it unless it is of no use.
     pub fn started(&mut self, reading: &mut Reading, feed: Feed, top: u64) -> Option<Feed> {
         let next = feed.next.unwrap_or(0);
-        (self.patience)
-            .saw_handshake(reading.now_ms() - feed.opened_ms.max(feed.line().excused_ms));
+        (self.timeouts)
+            .saw_handshake(reading.now_ms() - feed.opened_ms.max(feed.connection().excused_ms));
         // The old feed went on during a slow handshake, and is now nearer the newest page than this one.
         let is_outrun =
             feed.repeats(top) > next.saturating_sub(top).max(1) && self.is_one_alive(reading);
@@ -145,10 +148,10 @@ impl Feeds {
         if next <= top {
             self.tour.note_try(reading);
         }
-        let heard_ms = self.answered().map(|it| it.line().heard_ms).max();
+        let heard_ms = self.answered().map(|it| it.connection().heard_ms).max();
         self.leave_others(reading, |other| match other.next {
-            None => other.opened_ms < feed.opened_ms || other.line().heard_ms == 0,
-            Some(_) => Some(other.line().heard_ms) < heard_ms,
+            None => other.opened_ms < feed.opened_ms || other.connection().heard_ms == 0,
+            Some(_) => Some(other.connection().heard_ms) < heard_ms,
         });
         Some(feed)
     }
@@ -157,7 +160,7 @@ impl Feeds {
     pub fn ticked(&mut self, reading: &mut Reading, feed: &Feed) {
         self.failures.reset();
         self.leave_others(reading, |other| {
-            other.next.is_some() && other.line().heard_ms < feed.opened_ms
+            other.next.is_some() && other.connection().heard_ms < feed.opened_ms
         });
     }
 
@@ -167,12 +170,12 @@ impl Feeds {
         if self.has_read
             && (self.open.iter()).any(|it| is_rival(it) && it.opened_ms > feed.opened_ms)
         {
-            self.patience.raised_false_alarm();
+            self.timeouts.raised_false_alarm();
         }
         let is_later = |other: &mut Feed| is_rival(other) && other.opened_ms >= feed.opened_ms;
         (self.open.extract_if(.., is_later)).for_each(|later| later.close(reading));
         self.leave_others(reading, is_rival);
-        self.patience.saw_page(is_timely);
+        self.timeouts.saw_page(is_timely);
         reading.order.forgive(reading.now_ms());
         self.failures.reset();
         self.tour.reset();
@@ -197,14 +200,14 @@ impl Feeds {
     /// `must_tour` is whether pages are long overdue, and no majority of the replicas explains it.
     pub fn dial_if_due(&mut self, reading: &mut Reading, held: &Held, must_tour: bool) {
         let has_hung = |feed: &Feed| {
-            let (line, is_dial) = (
-                feed.line(),
-                feed.next.is_none() && !feed.line().is_excused(),
+            let (connection, is_dial) = (
+                feed.connection(),
+                feed.next.is_none() && !feed.connection().is_excused(),
             );
             is_dial
                 && reading
                     .clock
-                    .has_come(feed.opened_ms.max(line.excused_ms) + GIVE_UP_MS)
+                    .has_come(feed.opened_ms.max(connection.excused_ms) + GIVE_UP_MS)
         };
         if let Some(index) = self.open.iter().position(has_hung) {
             let feed = self.open.remove(index);
@@ -235,7 +238,7 @@ impl Feeds {
     fn retry_if_due(&mut self, reading: &mut Reading, held: &Held) {
         let is_open = |source| self.open.iter().any(|feed| feed.source == source);
         self.retried.retain(|source| is_open(*source));
-        let is_kept = |it: Listed| reading.lines.has_spare(it.source) && !is_open(it.source);
+        let is_kept = |it: Listed| reading.connections.has_spare(it.source) && !is_open(it.source);
         if self.answered().next().is_none()
             && let Some((source, at_ms)) = reading.order.best(reading.now_ms(), is_kept)
             && reading.clock.has_come(at_ms)
@@ -265,7 +268,7 @@ impl Feeds {
             reading.list_sources();
             if let [feed] = &self.open[..]
                 && !reading.is_overdue()
-                && !self.patience.is_congested()
+                && !self.timeouts.is_congested()
                 && let Some(better) = reading.order.better(feed.source, reading.now_ms())
             {
                 self.dial(reading, held, (better, None)).is_successor = true;
@@ -303,7 +306,7 @@ impl Feeds {
         &mut self,
         reading: &mut Reading,
         held: &Held,
-        to: (Source, Option<Line>),
+        to: (Source, Option<BufferedConnection>),
     ) -> &mut Feed {
         let dozes_on_cache = reading.cached && reading.reads != Reads::Stream;
         let polls = reading.reads == Reads::Poll || dozes_on_cache || held.is_contradicted;
@@ -340,18 +343,20 @@ impl Feeds {
     /// When the phone stops counting on this feed, unless more comes.
     fn silent_ms(&self, feed: &Feed, reading: &Reading) -> u64 {
         let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();
-        let line = feed.line();
-        let more_ms = self.patience.more_silence_ms();
+        let connection = feed.connection();
+        let more_ms = self.timeouts.more_silence_ms();
         let is_urgent = self.has_read && !feed.is_successor && more_ms < HEAD_START_MS;
-        match (feed.next, line.heard_ms) {
+        match (feed.next, connection.heard_ms) {
             // A look-up or a proxy may be slow for one relay alone.
-            (None, _) if line.is_excused() => feed.opened_ms + HANDSHAKE_MS * dials as u64,
-            (None, 0) if !feed.is_successor && !self.patience.is_link_thin() => {
-                line.active_ms() + (HEAD_START_MS << u32::from(dials > 2))
+            (None, _) if connection.is_excused() => feed.opened_ms + HANDSHAKE_MS * dials as u64,
+            (None, 0) if !feed.is_successor && !self.timeouts.is_link_thin() => {
+                connection.active_ms() + (HEAD_START_MS << u32::from(dials > 2))
             }
-            (None, _) if dials == 1 && is_urgent => line.active_ms() + URGENT_HANDSHAKE_MS,
-            (None, _) => line.active_ms() + HANDSHAKE_MS * dials.min(2) as u64 + more_ms,
-            (Some(_), _) => line.active_ms() + feed.usual_silence_ms(reading.settings()) + more_ms,
+            (None, _) if dials == 1 && is_urgent => connection.active_ms() + URGENT_HANDSHAKE_MS,
+            (None, _) => connection.active_ms() + HANDSHAKE_MS * dials.min(2) as u64 + more_ms,
+            (Some(_), _) => {
+                connection.active_ms() + feed.usual_silence_ms(reading.settings()) + more_ms
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Pages that came before their turn, and the clock on which all pages go to the keeper.
+//! Pages that came out of order, and the clock on which all pages go to the keeper.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -85,7 +85,7 @@ impl Held {
         Ok(())
     }
 
-    /// Moves the cursor across the pages whose turn has come. A failure names the source to blame.
+    /// Moves the cursor across the pages that now follow it. A failure names the source to blame.
     pub(super) fn release(&mut self, reading: &mut Reading) -> Result<(), (Source, Trouble)> {
         while let Some(cursor) = reading.cursor
             && (self.pages.first_key_value()).is_some_and(|(number, _)| *number <= cursor.next.0)

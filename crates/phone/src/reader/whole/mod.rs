@@ -12,8 +12,8 @@ mod backoff;
 mod feed;
 mod feeds;
 mod held;
-mod patience;
 mod pull;
+mod timeouts;
 mod vouched;
 mod watch;
 
@@ -86,7 +86,8 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
     reading.list_sources();
     while reading.heed_repair().is_ok() && !reading.clock.has_new_network.get() {
         // A pass that has waited or asked may have missed some news.
-        let activity = |reading: &Reading| (reading.clock.steps.get(), reading.lines.requests);
+        let activity =
+            |reading: &Reading| (reading.clock.steps.get(), reading.connections.requests);
         let before = activity(reading);
         whole.take_pages(reading).await;
         if whole.is_level(reading)
@@ -94,13 +95,13 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
             && let Reads::Doze { every } = reading.reads
         {
             drop(whole);
-            reading.lines.hang_up(None);
+            reading.connections.hang_up(None);
             return reading.await_push((every.as_millis() as u64).max(1)).await;
         }
         whole.look_for_directory(reading).await;
         whole.seek_new_pages(reading);
         whole.seek_backlog(reading);
-        reading.lines.close_old_spares();
+        reading.connections.close_old_spares();
         if activity(reading) == before {
             reading.clock.next_step().await;
         }
@@ -215,7 +216,7 @@ impl Whole<'_> {
         let page = reading.verify(page).await?;
         let (header, top) = (*page.header(), self.held.top(reading));
         // One that the feed began with was the newest when the feed said so.
-        let began_ms = feed.line().item_ms;
+        let began_ms = feed.connection().item_ms;
         let seen_ms = if Some(header.number.0) < feed.next {
             feed.signal_ms
         } else {
@@ -223,18 +224,18 @@ impl Whole<'_> {
         };
         feed.check_start(reading, &header);
         if let Some(waited_ms) = feed.note(&page, came_ms)? {
-            (self.feeds.patience)
+            (self.feeds.timeouts)
                 .saw_lag(waited_ms.saturating_sub(reading.settings().page_gap_ms()));
         }
-        self.feeds.patience.saw_transfer(came_ms - began_ms);
-        let is_link_full = self.feeds.patience.is_congested() || self.feeds.patience.is_link_thin();
+        self.feeds.timeouts.saw_transfer(came_ms - began_ms);
+        let is_link_full = self.feeds.timeouts.is_congested() || self.feeds.timeouts.is_link_thin();
         let is_newest = Some(header.number.next().0) >= feed.next;
         if is_newest && reading.must_check_clock() {
             Box::pin(reading.judge_clock((header, seen_ms), is_link_full)).await;
             reading.announce(header.number.next().0);
         }
         if reading.clock.steps.get() > steps {
-            reading.lines.hang_up(None);
+            reading.connections.hang_up(None);
         }
         if reading.alive_from.is_some() {
             reading.saw(&header);
@@ -264,7 +265,7 @@ impl Whole<'_> {
         {
             // Nearly always there is no newer version.
             let _ = Box::pin(reading.fetch_directory(source)).await;
-            reading.lines.hang_up(None);
+            reading.connections.hang_up(None);
             self.looks.note_try(reading);
         }
     }
@@ -275,28 +276,30 @@ impl Whole<'_> {
             self.feeds.are_sending_pages(reading),
         );
         let late_ms =
-            (due_ms(reading) + self.feeds.patience.late_ms(is_sending)).max(self.grace_ms);
+            (due_ms(reading) + self.feeds.timeouts.late_ms(is_sending)).max(self.grace_ms);
         let late_ms = self.vouched.put_off(reading, top, late_ms);
         let is_late = reading.clock.has_come(late_ms) && !self.feeds.are_connecting(reading);
         if is_late && is_sending && !std::mem::replace(&mut self.feeds.must_move, true) {
-            self.feeds.patience.left_slow_feed();
+            self.feeds.timeouts.left_slow_feed();
             self.grace_ms = reading.now_ms() + NEW_FEED_MS;
         }
         let (must_ask, is_thin) = (
             is_late && !is_sending && !reading.cached,
-            self.feeds.patience.is_link_thin(),
+            self.feeds.timeouts.is_link_thin(),
         );
         if !is_thin && (must_ask || (is_late && self.watch.is_on())) {
             self.watch.run(reading, self.feeds.is_one_alive(reading));
             self.suggests_directory = self.suggests_directory.or(self.watch.behind(top));
             let is_new = |feed: &Feed| {
-                feed.line().heard_ms > 0 && !reading.clock.has_come(feed.opened_ms + WITNESS_MS)
+                feed.connection().heard_ms > 0
+                    && !reading.clock.has_come(feed.opened_ms + WITNESS_MS)
             };
             if !self.held.is_contradicted
                 && !self.feeds.open.iter().any(is_new)
-                && let Some((source, line)) = self.watch.take_ahead(reading, top)
+                && let Some((source, connection)) = self.watch.take_ahead(reading, top)
             {
-                self.feeds.dial(reading, self.held, (source, Some(line)));
+                self.feeds
+                    .dial(reading, self.held, (source, Some(connection)));
             }
         } else {
             self.watch.end(reading);
@@ -305,12 +308,12 @@ impl Whole<'_> {
         if is_explained {
             reading.timetable.excuse_newest_page();
         }
-        let patience_ms = match (is_explained, is_thin) {
+        let timeout_ms = match (is_explained, is_thin) {
             (true, _) => BELIEVE_MS,
             (false, false) => EXPLAIN_MS,
             (false, true) => 0,
         };
-        let must_tour = must_ask && reading.clock.has_come(late_ms + patience_ms);
+        let must_tour = must_ask && reading.clock.has_come(late_ms + timeout_ms);
         self.feeds.dial_if_due(reading, self.held, must_tour);
     }
 

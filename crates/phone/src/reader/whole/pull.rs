@@ -9,9 +9,9 @@ use std::task::Poll;
 use lantern_protocol::feed::RECENT_PAGES;
 
 use super::held::{BATCH_PAGES, Held};
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::line::Line;
-use crate::reader::lines::timed_out;
+use crate::reader::connections::timed_out;
 use crate::reader::visit::Reading;
 use crate::transport::{Head, Source};
 
@@ -38,7 +38,7 @@ pub(super) struct Pull {
 
 struct Open {
     source: Source,
-    line: Line,
+    connection: BufferedConnection,
     asked: Asked,
 }
 
@@ -67,11 +67,11 @@ impl Pull {
     /// Whether whoever owes the next page of the backlog has had long enough.
     pub fn has_timed_out(&mut self, reading: &Reading, heard_ms: u64, least_ms: u64) -> bool {
         let usual_ms = PAGE_MS[(self.timeouts as usize).min(PAGE_MS.len() - 1)];
-        let patience_ms = usual_ms
+        let timeout_ms = usual_ms
             .max(least_ms)
             .max(SLOWER * self.page_ms.min(PAGE_MS[2]));
         // A page that is crossing a thin link gets as long again.
-        let at_ms = heard_ms.clamp(self.progress_ms, self.progress_ms + patience_ms) + patience_ms;
+        let at_ms = heard_ms.clamp(self.progress_ms, self.progress_ms + timeout_ms) + timeout_ms;
         let has_timed_out = reading.clock.has_come(at_ms);
         if has_timed_out {
             (self.timeouts, self.progress_ms) = (self.timeouts + 1, reading.now_ms());
@@ -93,11 +93,16 @@ impl Pull {
             return;
         };
         let outcome = match open.asked {
-            Asked::Head => match open.line.body(Head::MAX_BYTES, reading.now_ms()) {
+            Asked::Head => match open.connection.body(Head::MAX_BYTES, reading.now_ms()) {
                 Poll::Pending => self.check_time(&open, reading),
                 Poll::Ready(body) => match body.and_then(|body| edge(reading, held, &body)) {
                     Ok(all) => {
-                        return self.request(reading, (open.source, Some(open.line)), all, true);
+                        return self.request(
+                            reading,
+                            (open.source, Some(open.connection)),
+                            all,
+                            true,
+                        );
                     }
                     Err(trouble) => Err(trouble),
                 },
@@ -108,9 +113,9 @@ impl Pull {
             if *is_edge {
                 reading.widen_the_edge();
             } else {
-                let line = reading.get_on(Some(open.line), open.source, "head");
+                let connection = reading.get_on(Some(open.connection), open.source, "head");
                 self.open = Some(Open {
-                    line,
+                    connection,
                     asked: Asked::Head,
                     ..open
                 });
@@ -120,7 +125,7 @@ impl Pull {
         match outcome {
             Ok(()) => self.open = Some(open),
             Err(trouble) => {
-                reading.lines.put_back(open.source, open.line);
+                reading.connections.put_back(open.source, open.connection);
                 reading.blame(open.source, trouble);
             }
         }
@@ -150,7 +155,7 @@ impl Pull {
         let kept = (self.open.take()).filter(|it| !needs_replica || replicas.contains(&it.source));
         let best = (reading.order).best(reading.now_ms(), |it| it.is_replica || !needs_replica);
         let (source, kept) = match (kept, best) {
-            (Some(open), _) => (open.source, Some(open.line)),
+            (Some(open), _) => (open.source, Some(open.connection)),
             (None, Some((source, at_ms))) if reading.clock.has_come(at_ms) => (source, None),
             _ => return,
         };
@@ -160,7 +165,7 @@ impl Pull {
     fn request(
         &mut self,
         reading: &mut Reading,
-        (source, kept): (Source, Option<Line>),
+        (source, kept): (Source, Option<BufferedConnection>),
         all: Range<u64>,
         is_edge: bool,
     ) {
@@ -171,7 +176,7 @@ impl Pull {
         self.progress_ms = reading.now_ms();
         self.open = Some(Open {
             source,
-            line: reading.get_on(kept, source, &path),
+            connection: reading.get_on(kept, source, &path),
             asked: Asked::Pages { all, next, is_edge },
         });
     }
@@ -190,7 +195,7 @@ impl Pull {
             if !held.has_room(reading) {
                 return Ok(());
             }
-            let page = match open.line.page(now_ms)? {
+            let page = match open.connection.page(now_ms)? {
                 Poll::Pending => return self.check_time(open, reading),
                 Poll::Ready(Some(page))
                     if page.page.header.number.0 == *next && *next < all.end =>
@@ -218,13 +223,15 @@ impl Pull {
     }
 
     fn check_time(&mut self, open: &Open, reading: &Reading) -> Result<(), Trouble> {
-        let line = &open.line;
-        let is_dead = line.heard_ms == 0
+        let connection = &open.connection;
+        let is_dead = connection.heard_ms == 0
             && reading
                 .clock
-                .has_come(line.active_ms() + (CONNECT_MS << (self.dead_dials / 2).min(2)));
+                .has_come(connection.active_ms() + (CONNECT_MS << (self.dead_dials / 2).min(2)));
         self.dead_dials += u32::from(is_dead);
-        match is_dead || (!line.is_excused() && self.has_timed_out(reading, line.heard_ms, 0)) {
+        match is_dead
+            || (!connection.is_excused() && self.has_timed_out(reading, connection.heard_ms, 0))
+        {
             true => Err(timed_out()),
             false => Ok(()),
         }

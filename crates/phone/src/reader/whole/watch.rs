@@ -11,10 +11,10 @@ use rand::RngExt;
 use serde::Deserialize;
 
 use super::backoff::Backoff;
-use super::patience::says_full;
+use super::timeouts::says_full;
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::line::Line;
-use crate::reader::lines::timed_out;
+use crate::reader::connections::timed_out;
 use crate::reader::visit::Reading;
 use crate::transport::{Head, Source};
 
@@ -40,7 +40,7 @@ pub(super) struct Watch {
 
 struct Witness {
     source: Source,
-    line: Line,
+    connection: BufferedConnection,
     /// `None` while a question is out.
     ask_ms: Option<u64>,
     said: Option<Said>,
@@ -78,9 +78,10 @@ impl Watch {
                         .ask_ms
                         .is_some_and(|at_ms| reading.clock.has_come(at_ms)) =>
                 {
-                    let line = reading.get_on(Some(witness.line), witness.source, "head");
+                    let connection =
+                        reading.get_on(Some(witness.connection), witness.source, "head");
                     self.witnesses.push(Witness {
-                        line,
+                        connection,
                         ask_ms: None,
                         ..witness
                     });
@@ -89,11 +90,13 @@ impl Watch {
                 Err(trouble) => {
                     let is_turned_away =
                         witness.said.is_none() || matches!(trouble, Trouble::Busy(_));
-                    if is_turned_away && says_full(&witness.line, &trouble) {
+                    if is_turned_away && says_full(&witness.connection, &trouble) {
                         let until_ms = reading.now_ms() + reading.rng.random_range(FULL_MS);
                         self.full_until_ms.insert(witness.source, until_ms);
                     }
-                    reading.lines.put_back(witness.source, witness.line);
+                    reading
+                        .connections
+                        .put_back(witness.source, witness.connection);
                     reading.blame(witness.source, trouble);
                 }
             }
@@ -120,7 +123,7 @@ impl Watch {
             self.dials.note_try(reading);
             self.witnesses.push(Witness {
                 source,
-                line: reading.get_on(None, source, "head"),
+                connection: reading.get_on(None, source, "head"),
                 ask_ms: None,
                 said: None,
                 heeded_ms: 0,
@@ -129,7 +132,11 @@ impl Watch {
     }
 
     /// A replica that says it has page `top`, with its idle connection.
-    pub fn take_ahead(&mut self, reading: &Reading, top: u64) -> Option<(Source, Line)> {
+    pub fn take_ahead(
+        &mut self,
+        reading: &Reading,
+        top: u64,
+    ) -> Option<(Source, BufferedConnection)> {
         let is_ahead = |it: &Witness| {
             it.ask_ms.is_some()
                 && it.said.is_some_and(|said| said.next > top)
@@ -139,7 +146,7 @@ impl Watch {
             .witnesses
             .remove(self.witnesses.iter().position(is_ahead)?);
         self.pause_ms = reading.now_ms() + ANSWER_MS;
-        Some((witness.source, witness.line))
+        Some((witness.source, witness.connection))
     }
 
     /// Whether a majority is in touch with the shard and has nothing from `top` on.
@@ -162,7 +169,8 @@ impl Watch {
     /// The connections stay for a while, since stalls come in runs.
     pub fn end(&mut self, reading: &mut Reading) {
         self.dials.reset();
-        (self.witnesses.drain(..)).for_each(|it| reading.lines.put_back(it.source, it.line));
+        (self.witnesses.drain(..))
+            .for_each(|it| reading.connections.put_back(it.source, it.connection));
     }
 }
 
@@ -172,9 +180,11 @@ impl Witness {
         if self.ask_ms.is_some() {
             return Ok(());
         }
-        let Poll::Ready(body) = self.line.body(Head::MAX_BYTES, now_ms) else {
-            let since_ms = self.line.asked_ms.max(self.line.excused_ms);
-            return match !self.line.is_excused() && reading.clock.has_come(since_ms + GIVE_UP_MS) {
+        let Poll::Ready(body) = self.connection.body(Head::MAX_BYTES, now_ms) else {
+            let since_ms = self.connection.asked_ms.max(self.connection.excused_ms);
+            return match !self.connection.is_excused()
+                && reading.clock.has_come(since_ms + GIVE_UP_MS)
+            {
                 true => Err(timed_out()),
                 false => Ok(()),
             };
@@ -188,7 +198,7 @@ impl Witness {
     }
 
     fn counts(&self, reading: &Reading) -> bool {
-        self.ask_ms.is_some() || !reading.clock.has_come(self.line.asked_ms + ANSWER_MS)
+        self.ask_ms.is_some() || !reading.clock.has_come(self.connection.asked_ms + ANSWER_MS)
     }
 }
 

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::leader::Liar;
 use crate::agreement::{ALONE_MS, Agreement};
 use crate::chain::Command;
-use crate::message::{Body, Petition};
+use crate::message::{Body, WitnessRequest};
 use crate::planted::{BUG, Bug};
 use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
@@ -39,7 +39,7 @@ impl Liar {
         let sign = |hash| Certificate::sign(&self.world.local.relays[0], hash);
         let signatures = hashes.iter().map(sign).collect();
         for to in 5..MACHINES {
-            let bytes = Petition {
+            let bytes = WitnessRequest {
                 directory: 1,
                 number,
                 hash,

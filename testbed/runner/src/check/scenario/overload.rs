@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use lantern_cluster::Usage;
 use lantern_link::tls;
-use lantern_mesh::Usage;
 use lantern_protocol::RelayEntry;
 use parking_lot::Mutex;
 use rand::RngExt;

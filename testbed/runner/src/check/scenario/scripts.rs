@@ -362,7 +362,7 @@ fn corrupt_record(aim: &mut Aim) -> Script {
     ]
 }
 
-/// The sequence in which stock Raft loses a saved entry. Two replicas are cut off, so new entries
+/// The sequence in which textbook Raft loses a saved entry. Two replicas are cut off, so new entries
 /// are on the other three alone. One of those forgets them and the other two go down. The one that
 /// forgot now makes a majority with the two that never knew.
 fn forgetful(aim: &mut Aim, forget: fn(usize) -> Action) -> Script {

@@ -129,9 +129,9 @@ impl Testbed {
                 self.lose_power(&[Node::Relay(*relay)], Loss::Clean)?;
                 self.restore(*relay)?;
             }
-            Action::Corrupt(relay, share) => {
+            Action::Corrupt(relay, fraction) => {
                 self.crash(&[Node::Relay(*relay)], OutageKind::Crashed)?;
-                self.corrupt(*relay, *share)?;
+                self.corrupt(*relay, *fraction)?;
             }
             Action::Administer(change) => self.administer(change)?,
         }
@@ -236,10 +236,10 @@ impl Testbed {
         Ok(newer.iter().try_for_each(fs::remove_file)?)
     }
 
-    fn corrupt(&self, relay: usize, share: f64) -> Result<()> {
+    fn corrupt(&self, relay: usize, fraction: f64) -> Result<()> {
         for path in self.data_files(relay)? {
             let mut bytes = fs::read(&path)?;
-            let position = (bytes.len() as f64 * share) as usize;
+            let position = (bytes.len() as f64 * fraction) as usize;
             if let Some(byte) = bytes.get_mut(position) {
                 *byte ^= 0x10;
                 fs::write(path, bytes)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use ed25519_dalek::VerifyingKey;
 use lantern_agent::{Agent, Enrolment, Lock, Person};
-use lantern_mesh::Mesh;
+use lantern_cluster::Cluster;
 use lantern_notification::{MemberKey, Pair};
 use lantern_phone::{Member, Phone};
 use lantern_protocol::{Directories, OrganizerId};
@@ -33,7 +33,7 @@ pub struct Members {
 
 impl Members {
     /// Writes the folder of every agent and phone.
-    pub fn enrol(mesh: &Mesh, folder: &Path, seed: u64, shape: Shape) -> Result<Self> {
+    pub fn enrol(mesh: &Cluster, folder: &Path, seed: u64, shape: Shape) -> Result<Self> {
         let federation = mesh.federation();
         let population = Population::new(seed, crate::time::now_ms());
         let member_keys: Vec<_> = (0..shape.members)

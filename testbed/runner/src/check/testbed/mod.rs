@@ -22,7 +22,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lantern_mesh::{Mesh, ReservedPort};
+use lantern_cluster::{Cluster, ReservedPort};
 use lantern_protocol::{Directories, Directory, RelayEntry};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
@@ -53,7 +53,7 @@ const KEYS_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct Testbed {
     pub folder: PathBuf,
-    pub mesh: Mesh,
+    pub mesh: Cluster,
     pub proxy: Proxy,
     pub members: Members,
     pub history: History,
@@ -88,7 +88,7 @@ impl Testbed {
         fs::create_dir_all(folder)?;
         let first = options.upgrade_from.as_ref().unwrap_or(&options.lantern);
         symlink(first, folder.join(INSTALLED))?;
-        let mesh = Mesh::found(folder.join(INSTALLED), folder, shape.plan(options))?;
+        let mesh = Cluster::found(folder.join(INSTALLED), folder, shape.plan(options))?;
         let proxy = Proxy::start()?;
         let relays = (0..shape.relays.into()).map(Node::Relay);
         let clients = (0..shape.organizers)
@@ -230,7 +230,9 @@ impl Testbed {
     /// Restarts what has stopped by itself, as a service manager would, and records it.
     pub fn revive(&mut self) -> Result<()> {
         let mut stopped = Vec::new();
-        while let Err(lantern_mesh::MeshError::Exited { relay, .. }) = self.mesh.check_running() {
+        while let Err(lantern_cluster::ClusterError::Exited { relay, .. }) =
+            self.mesh.check_running()
+        {
             stopped.push(Node::Relay(relay));
         }
         let ended = |_: &Node, child: &mut Child| !matches!(child.try_wait(), Ok(None));
@@ -251,12 +253,12 @@ impl Testbed {
         let shim = &self.shims[&node];
         if let Node::Relay(relay) = node {
             let admin = self.admin_address(relay).to_string();
-            let mesh = mesh_listener(&self.directory().relays[relay])?.to_string();
+            let listener = mesh_listener(&self.directory().relays[relay])?.to_string();
             let runtime = self.runtime_folder(node);
             fs::create_dir_all(&runtime)?;
             let adjust = |command: &mut Command| {
                 command
-                    .args(["--admin-listen", &admin, "--mesh-listen", &mesh])
+                    .args(["--admin-listen", &admin, "--mesh-listen", &listener])
                     .args(
                         self.options
                             .uplink_mbit

@@ -1,6 +1,6 @@
 //! The size of a mesh, and the settings that follow from it.
 
-use lantern_mesh::Plan;
+use lantern_cluster::Plan;
 use lantern_protocol::{Budget, Selection, Settings, sizing};
 
 use crate::check::Options;

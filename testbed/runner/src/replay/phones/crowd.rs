@@ -92,7 +92,7 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
         let count = (starting.partition_point(|index| *index < switched_on)).min(STARTS_AT_ONCE);
         starting.drain(..count).for_each(|index| crowd.start(index));
         let limit_ms = if count > 0 { 0 } else { LOOK_FOR_ORDERS_MS };
-        crowd.turn(limit_ms)?;
+        crowd.poll(limit_ms)?;
     }
     Ok(())
 }
@@ -128,7 +128,7 @@ impl Crowd<'_> {
     }
 
     /// Steps the phones that have news, and then those whose time has come.
-    fn turn(&mut self, limit_ms: u64) -> io::Result<()> {
+    fn poll(&mut self, limit_ms: u64) -> io::Result<()> {
         let timer_ms = self.timers.peek().map_or(u64::MAX, |timer| timer.0.0);
         let wait_ms = timer_ms.saturating_sub(self.now_ms()).min(limit_ms);
         for index in self.events.wait(Duration::from_millis(wait_ms))? {

@@ -1,4 +1,4 @@
-//! A part of the phones: its share of the live ones, and its share of the buckets, whose other
+//! A part of the phones: some of the live ones, and some of the buckets, whose other
 //! members it verifies and whose logs it pulls.
 
 mod crowd;

@@ -11,7 +11,7 @@ use lantern_phone::Reads;
 use super::Phones;
 use super::handset::Handset;
 use crate::replay::cues::{POLL, unix_ms};
-use lantern_mesh::catch_interrupts;
+use lantern_cluster::catch_interrupts;
 use lantern_workload::Id;
 
 /// How long phones go on with nothing new shown, and none catching up. The promise is 10 s.
@@ -27,7 +27,7 @@ impl Phones<'_> {
         let interrupted = catch_interrupts()?;
         let light = self.stage.shared.light();
         let fetching = light.map(|light| light.tick * TIMEOUT_COLUMNS / u32::from(light.columns));
-        let patience = TIMEOUT + fetching.unwrap_or(self.stage.shared.sleep());
+        let timeout = TIMEOUT + fetching.unwrap_or(self.stage.shared.sleep());
         let (stop_unix_ms, expected) = (unix_ms(), self.expected());
         let (mut shown, mut progressed, mut logged) = (0, Instant::now(), Instant::now());
         let mut fewest = usize::MAX;
@@ -36,7 +36,7 @@ impl Phones<'_> {
             if behind < fewest {
                 (fewest, progressed) = (behind, Instant::now());
             }
-            let left = patience.saturating_sub(progressed.elapsed());
+            let left = timeout.saturating_sub(progressed.elapsed());
             if behind == 0 || left.is_zero() {
                 return Ok(None);
             } else if interrupted.load(Relaxed) {

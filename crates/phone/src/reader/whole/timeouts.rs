@@ -7,8 +7,8 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::line::Line;
 
 /// A relay that is only catching up asks for a shorter wait.
 const FULL_RETRY: Duration = Duration::from_secs(5);
@@ -29,7 +29,7 @@ const THIN_TRANSFER_MS: u64 = 1000;
 const THIN_HANDSHAKE_MS: u64 = 3000;
 
 #[derive(Default)]
-pub(super) struct Patience {
+pub(super) struct Timeouts {
     /// Feeds that were left while they were sending pages.
     slow_feeds: u32,
     /// Times that a silent feed came back before another had a page.
@@ -41,7 +41,7 @@ pub(super) struct Patience {
     was_handshake_slow: bool,
 }
 
-impl Patience {
+impl Timeouts {
     pub fn is_congested(&self) -> bool {
         self.slow_feeds >= SUSPECTS
     }
@@ -103,10 +103,12 @@ impl Patience {
 
 /// Whether a connection that has had no answer was turned away by a relay that is out of connections.
 /// One that has no room even to say so takes the connection and closes it.
-pub(super) fn says_full(line: &Line, trouble: &Trouble) -> bool {
+pub(super) fn says_full(connection: &BufferedConnection, trouble: &Trouble) -> bool {
     match trouble {
         Trouble::Busy(wait) => *wait >= FULL_RETRY,
-        Trouble::Unreachable(error) => line.heard_ms > 0 && error.kind() != ErrorKind::TimedOut,
+        Trouble::Unreachable(error) => {
+            connection.heard_ms > 0 && error.kind() != ErrorKind::TimedOut
+        }
         _ => false,
     }
 }

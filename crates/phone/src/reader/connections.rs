@@ -9,8 +9,8 @@ use std::task::Poll;
 use lantern_protocol::{CertifiedPage, Directories, RelayEntry, RelayId};
 
 use super::clock::Clock;
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::line::Line;
 use crate::transport::{Network, Request, Source};
 
 /// What a server gets once a slow look-up or proxy has reached it.
@@ -28,14 +28,14 @@ pub(super) struct Deadline {
     pub latest_ms: u64,
 }
 
-pub(super) struct Lines {
+pub(super) struct Connections {
     network: Box<dyn Network>,
     clock: Rc<Clock>,
     pub deadline: Deadline,
     /// The dialogue's is last. There may be one more, to a second opinion.
-    open: Vec<(Source, Line)>,
+    open: Vec<(Source, BufferedConnection)>,
     /// Idle ones, each with the time at which it is closed.
-    spares: Vec<(Source, Line, u64)>,
+    spares: Vec<(Source, BufferedConnection, u64)>,
     /// Dials that got no answer.
     unanswered: HashMap<RelayId, usize>,
     pub requests: u64,
@@ -43,7 +43,7 @@ pub(super) struct Lines {
     pub heard_ms: u64,
 }
 
-impl Lines {
+impl Connections {
     pub fn new(network: Box<dyn Network>, clock: Rc<Clock>) -> Self {
         Self {
             network,
@@ -61,32 +61,34 @@ impl Lines {
     pub fn send(&mut self, directories: &Directories, source: Source, request: Request<'_>) {
         let kept = self.open.iter().position(|(to, _)| *to == source);
         let kept = kept.map(|index| self.open.remove(index).1);
-        let line = self.send_on(kept, directories, source, request);
+        let connection = self.send_on(kept, directories, source, request);
         self.open.drain(..self.open.len().saturating_sub(1));
-        self.open.push((source, line));
+        self.open.push((source, connection));
     }
 
     /// On `kept` if it takes the request, or else on a spare connection or a new one.
     pub fn send_on(
         &mut self,
-        kept: Option<Line>,
+        kept: Option<BufferedConnection>,
         directories: &Directories,
         source: Source,
         request: Request<'_>,
-    ) -> Line {
+    ) -> BufferedConnection {
         let spare = || {
             self.close_old_spares();
             let index = self.spares.iter().position(|(to, ..)| *to == source)?;
             Some(self.spares.remove(index).1)
         };
-        let kept = kept.or_else(spare).filter(|line| line.takes(request));
-        let mut line = kept.unwrap_or_else(|| self.dial(directories, source));
-        line.send(request, self.clock.now_ms.get());
+        let kept = kept
+            .or_else(spare)
+            .filter(|connection| connection.takes(request));
+        let mut connection = kept.unwrap_or_else(|| self.dial(directories, source));
+        connection.send(request, self.clock.now_ms.get());
         self.requests += 1;
-        line
+        connection
     }
 
-    fn dial(&mut self, directories: &Directories, source: Source) -> Line {
+    fn dial(&mut self, directories: &Directories, source: Source) -> BufferedConnection {
         let relay = match source {
             Source::Cache => None,
             Source::Relay(id) => {
@@ -95,14 +97,14 @@ impl Lines {
                 entries.iter().copied().cycle().nth(unanswered % 2)
             }
         };
-        Line::new(self.network.dial(relay))
+        BufferedConnection::new(self.network.dial(relay))
     }
 
     /// Keeps a connection that has failed only in what it answered, to spare a handshake later.
-    pub fn put_back(&mut self, source: Source, line: Line) {
-        self.note_end(source, &line);
-        if line.takes(Request::Get("")) && self.spares.len() < MAX_SPARES {
-            (self.spares).push((source, line, self.clock.now_ms.get() + SPARE_MS));
+    pub fn put_back(&mut self, source: Source, connection: BufferedConnection) {
+        self.note_end(source, &connection);
+        if connection.takes(Request::Get("")) && self.spares.len() < MAX_SPARES {
+            (self.spares).push((source, connection, self.clock.now_ms.get() + SPARE_MS));
         }
     }
 
@@ -114,8 +116,8 @@ impl Lines {
         (self.spares).retain(|(.., until_ms)| !self.clock.has_come(*until_ms));
     }
 
-    fn note_end(&mut self, source: Source, line: &Line) {
-        if let (Source::Relay(id), 0) = (source, line.heard_ms) {
+    fn note_end(&mut self, source: Source, connection: &BufferedConnection) {
+        if let (Source::Relay(id), 0) = (source, connection.heard_ms) {
             *self.unanswered.entry(id).or_default() += 1;
         }
     }
@@ -127,30 +129,31 @@ impl Lines {
     }
 
     pub async fn body(&mut self, max_bytes: usize) -> Result<Vec<u8>, Trouble> {
-        self.wait(|line, now_ms| line.body(max_bytes, now_ms)).await
+        self.wait(|connection, now_ms| connection.body(max_bytes, now_ms))
+            .await
     }
 
     pub async fn page(&mut self) -> Result<Option<CertifiedPage>, Trouble> {
-        self.wait(Line::page).await
+        self.wait(BufferedConnection::page).await
     }
 
     async fn wait<T>(
         &mut self,
-        read: impl Fn(&mut Line, u64) -> Poll<Result<T, Trouble>>,
+        read: impl Fn(&mut BufferedConnection, u64) -> Poll<Result<T, Trouble>>,
     ) -> Result<T, Trouble> {
-        let (source, mut line) =
+        let (source, mut connection) =
             (self.open.pop()).ok_or(io::Error::from(ErrorKind::NotConnected))?;
         let outcome = loop {
-            if let Poll::Ready(outcome) = read(&mut line, self.clock.now_ms.get()) {
+            if let Poll::Ready(outcome) = read(&mut connection, self.clock.now_ms.get()) {
                 break outcome;
-            } else if self.clock.has_come(self.deadline.given(&line)) {
+            } else if self.clock.has_come(self.deadline.given(&connection)) {
                 break Err(timed_out());
             }
             self.clock.next_step().await;
         };
-        self.heard_ms = self.heard_ms.max(line.heard_ms);
-        self.note_end(source, &line);
-        self.open.push((source, line));
+        self.heard_ms = self.heard_ms.max(connection.heard_ms);
+        self.note_end(source, &connection);
+        self.open.push((source, connection));
         outcome
     }
 }
@@ -161,12 +164,12 @@ pub(super) fn timed_out() -> Trouble {
 
 impl Deadline {
     /// When to give up, if nothing more comes.
-    fn given(self, line: &Line) -> u64 {
-        match line.is_excused() {
+    fn given(self, connection: &BufferedConnection) -> u64 {
+        match connection.is_excused() {
             true => u64::MAX,
-            false => (line.heard_ms + self.silence_ms)
+            false => (connection.heard_ms + self.silence_ms)
                 .clamp(self.at_ms, self.latest_ms)
-                .max(line.excused_ms + AFTER_EXCUSE_MS),
+                .max(connection.excused_ms + AFTER_EXCUSE_MS),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use lantern_protocol::DirectoryStore;
 use lantern_protocol::founding::Local;
 
-use super::{MeshError, file_error};
+use super::{ClusterError, file_error};
 
 pub fn directories(root: &Path) -> PathBuf {
     root.join("directories")
@@ -17,7 +17,7 @@ pub fn relay(root: &Path, relay: usize) -> PathBuf {
 }
 
 /// Writes the directory and its key as `lantern fed` keeps them, and for each relay a folder with its key and the directory.
-pub fn write(root: &Path, federation: &Local) -> Result<(), MeshError> {
+pub fn write(root: &Path, federation: &Local) -> Result<(), ClusterError> {
     DirectoryStore::new(directories(root)).save(&federation.directory)?;
     (federation.federation.save(&root.join("federation.key"))).map_err(file_error(root))?;
     for (index, identity) in federation.relays.iter().enumerate() {
@@ -30,7 +30,7 @@ pub fn write(root: &Path, federation: &Local) -> Result<(), MeshError> {
 
 /// Has every relay create its empty logs. They cannot be moved afterwards: a relay takes copied
 /// logs for a lost disk.
-pub(super) fn found_logs(lantern: &Path, root: &Path, relays: usize) -> Result<(), MeshError> {
+pub(super) fn found_logs(lantern: &Path, root: &Path, relays: usize) -> Result<(), ClusterError> {
     let found = |index| {
         let mut command = Command::new(lantern);
         command
@@ -44,7 +44,7 @@ pub(super) fn found_logs(lantern: &Path, root: &Path, relays: usize) -> Result<(
         let output = founder.wait_with_output().map_err(file_error(lantern))?;
         if !output.status.success() {
             let log = String::from_utf8_lossy(&output.stderr).into_owned();
-            return Err(MeshError::Exited { relay, log });
+            return Err(ClusterError::Exited { relay, log });
         }
     }
     Ok(())

@@ -10,7 +10,7 @@ use crate::transport::{Connection, Fed, Piece, Request, read_fed, read_page};
 
 const MAX_EXPLANATION_BYTES: usize = 1024;
 
-pub(crate) struct Line<C: ?Sized = dyn Connection> {
+pub(crate) struct BufferedConnection<C: ?Sized = dyn Connection> {
     connection: Box<C>,
     body: Vec<u8>,
     refusal: Option<Trouble>,
@@ -28,7 +28,7 @@ pub(crate) struct Line<C: ?Sized = dyn Connection> {
     pub excused_ms: u64,
 }
 
-impl<C: Connection + ?Sized> Line<C> {
+impl<C: Connection + ?Sized> BufferedConnection<C> {
     pub fn new(connection: Box<C>) -> Self {
         Self {
             connection,

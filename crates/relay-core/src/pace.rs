@@ -10,7 +10,7 @@ use lantern_replica::Status;
 /// A stranger can make uplinks short, so they skip every second round at most.
 pub const LEAST_CARRIED_PERCENT: u64 = 50;
 
-pub(crate) struct Around<'a> {
+pub(crate) struct Surroundings<'a> {
     pub now_ms: u64,
     pub replicas: &'a BTreeMap<Shard, Status>,
     pub sums: &'a Sums,
@@ -30,7 +30,7 @@ pub(crate) struct Pace {
     pub skips: bool,
 }
 
-impl Around<'_> {
+impl Surroundings<'_> {
     pub fn pace(&self, directory: &Directory, shard: Shard, round: Round) -> Pace {
         let (full, budgeted) = (directory.settings.pace, self.sums.pace(directory, round));
         let columns = budgeted.max(MIN_COLUMNS).min(full);
@@ -46,11 +46,11 @@ impl Around<'_> {
     }
 }
 
-/// Whole rounds are left out, because a smaller page is easier to fill. Odd turns go first, evenly, so
+/// Whole rounds are left out, because a smaller page is easier to fill. Odd indices go first, evenly, so
 /// neighbouring shards take turns. A lower percentage leaves out all that a higher one does, so a
 /// vote among relays follows their median.
-pub fn skips(percent: u64, turn: u64) -> bool {
-    u64::from((turn as u8).reverse_bits()) * 100 >= percent * 256
+pub fn skips(percent: u64, index: u64) -> bool {
+    u64::from((index as u8).reverse_bits()) * 100 >= percent * 256
 }
 
 #[cfg(test)]
@@ -60,11 +60,11 @@ mod tests {
     #[test]
     fn the_rounds_that_are_left_are_the_percentage_and_evenly_spread() {
         for percent in 13..=120 {
-            let left = Vec::from_iter((0..512).filter(|turn| !skips(percent, *turn)));
+            let left = Vec::from_iter((0..512).filter(|index| !skips(percent, *index)));
             assert!((left.len() as u64 * 100).abs_diff(percent.min(100) * 512) <= 200);
             let longest = 100u64.div_ceil(percent).next_power_of_two();
             assert!(left.windows(2).all(|pair| pair[1] - pair[0] <= longest));
-            assert!(left.iter().all(|turn| !skips(percent + 1, *turn)));
+            assert!(left.iter().all(|index| !skips(percent + 1, *index)));
         }
     }
 }

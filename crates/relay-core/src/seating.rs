@@ -1,6 +1,6 @@
 //! What a relay has heard of one round's leader and committee, so that the round has one committee or none.
 //!
-//! With two, a relay that sat on the doomed one could cast its second invite to the agents of its
+//! With two, a relay that sat on the doomed one could send its second invite to the agents of its
 //! choice, and so keep them out of the other's page.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use lantern_protocol::committee::Duty;
 use lantern_protocol::{Directory, RelayId};
 
 #[derive(Default)]
-pub(crate) struct Docket {
+pub(crate) struct Seating {
     /// Whom each replica takes for the shard's leader.
     leaders: BTreeMap<RelayId, Option<RelayId>>,
     /// The first duty on which some helper has sat.
@@ -17,7 +17,7 @@ pub(crate) struct Docket {
     is_contested: bool,
 }
 
-impl Docket {
+impl Seating {
     pub fn note_leader(&mut self, replica: RelayId, leader: Option<RelayId>) {
         self.leaders.insert(replica, leader);
     }

@@ -1,6 +1,6 @@
 //! Relays and agents in memory, with no more of their behaviour than an administrator can see or spoil.
 //!
-//! Relays that run pass versions on at once, so the mesh has one history.
+//! Relays that run pass versions on at once, so the cluster has one history.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use lantern_protocol::{
 use serde_json::json;
 
 #[derive(Clone)]
-pub struct Mesh {
+pub struct Cluster {
     pub now_ms: u64,
     pub published: Directories,
     /// Relays and agents that do not run. All others do, from when they are first listed.
@@ -36,11 +36,11 @@ pub struct Group {
     pub liar: Option<RelayId>,
 }
 
-pub struct Wires(pub Mutex<Mesh>);
+pub struct Wires(pub Mutex<Cluster>);
 
 struct Wire<'a>(&'a Wires, PublicKey);
 
-impl Mesh {
+impl Cluster {
     pub fn new(first: SignedDirectory, is_old: bool) -> Self {
         let group = |voters: &Vec<RelayId>| Group {
             voters: voters.clone(),
@@ -48,15 +48,15 @@ impl Mesh {
             newest: (1, Round(0)),
             liar: None,
         };
-        let mut mesh = Self {
+        let mut cluster = Self {
             now_ms: 1_000_000,
             shards: first.shards.iter().map(group).collect(),
             published: Directories::new(first).unwrap(),
             down: BTreeSet::new(),
             is_old,
         };
-        mesh.wait(1);
-        mesh
+        cluster.wait(1);
+        cluster
     }
 
     pub fn in_force(&self) -> &Directory {
@@ -238,11 +238,11 @@ impl Network for Wires {
 
 impl Wire<'_> {
     /// A relay is started once a version that lists it has been published.
-    fn with<T>(&self, ask: impl FnOnce(&mut Mesh) -> Result<T, Unheard>) -> Result<T, Unheard> {
-        let mut mesh = self.0.0.lock().unwrap();
+    fn with<T>(&self, ask: impl FnOnce(&mut Cluster) -> Result<T, Unheard>) -> Result<T, Unheard> {
+        let mut cluster = self.0.0.lock().unwrap();
         let is_listed = |it: &SignedDirectory| it.relay_with_key(&self.1).is_some();
-        match mesh.published.iter().any(is_listed) && !mesh.down.contains(&self.1) {
-            true => ask(&mut mesh),
+        match cluster.published.iter().any(is_listed) && !cluster.down.contains(&self.1) {
+            true => ask(&mut cluster),
             false => Err(Unheard("connection refused".into())),
         }
     }
@@ -250,27 +250,32 @@ impl Wire<'_> {
 
 impl Connection for Wire<'_> {
     fn report(&mut self) -> Result<Report, Unheard> {
-        self.with(|mesh| Ok(serde_json::from_value(mesh.report(&self.1)).unwrap()))
+        self.with(|cluster| Ok(serde_json::from_value(cluster.report(&self.1)).unwrap()))
     }
 
     fn organizers(&mut self, pass: &Pass) -> Result<Vec<(PublicKey, LastContact)>, Unheard> {
-        self.with(|mesh| {
-            let is_taken = !mesh.is_old && pass.is_from(&mesh.published.latest().keys().signing);
-            let keys = mesh.in_force().organizers.iter().map(|it| it.card.signing);
-            let contacts = keys.map(|key| (key, mesh.contact(&key))).collect();
+        self.with(|cluster| {
+            let is_taken =
+                !cluster.is_old && pass.is_from(&cluster.published.latest().keys().signing);
+            let keys = cluster
+                .in_force()
+                .organizers
+                .iter()
+                .map(|it| it.card.signing);
+            let contacts = keys.map(|key| (key, cluster.contact(&key))).collect();
             is_taken.then_some(contacts).ok_or(Unheard("404".into()))
         })
     }
 
     fn directory(&mut self, version: Option<u32>) -> Result<SignedDirectory, Unheard> {
-        self.with(|mesh| {
-            let version = version.unwrap_or(mesh.published.latest().version);
-            (mesh.published.version(version).cloned()).ok_or(Unheard("no such version".into()))
+        self.with(|cluster| {
+            let version = version.unwrap_or(cluster.published.latest().version);
+            (cluster.published.version(version).cloned()).ok_or(Unheard("no such version".into()))
         })
     }
 
     fn publish(&mut self, directory: &SignedDirectory) -> Result<(), Unheard> {
-        self.with(|mesh| mesh.take(directory))
+        self.with(|cluster| cluster.take(directory))
     }
 
     fn held(&mut self, _: Bucket) -> Result<Range<u64>, Unheard> {

@@ -10,7 +10,7 @@ use crate::survey::Survey;
 use crate::timeline::Timeline;
 use crate::{harm, releases, request};
 
-pub struct Draft {
+pub struct Amendment {
     /// The first makes the change. The others are the plans that still follow it.
     pub versions: Vec<Directory>,
     pub doubts: Vec<Doubt>,
@@ -18,7 +18,7 @@ pub struct Draft {
     pub(crate) change: Change,
 }
 
-/// Who signs a draft.
+/// Who signs an amendment.
 pub(crate) struct Signers {
     /// Signs the first version.
     pub first: Identity,
@@ -28,7 +28,7 @@ pub(crate) struct Signers {
     pub keys: Option<Keys>,
 }
 
-impl Draft {
+impl Amendment {
     /// For `change` to take effect `delay_s` from now.
     pub fn new(survey: &Survey, change: Change, delay_s: u32) -> Result<Self, Error> {
         let mut outline = Outline::new(survey, delay_s);
@@ -64,7 +64,7 @@ impl Draft {
         })
     }
 
-    /// `before`, with all of the draft's versions added.
+    /// `before`, with all of the amendment's versions added.
     pub(crate) fn sign(&self, before: &Directories, by: &Signers) -> Result<Directories, Error> {
         let (first, plans) = self.versions.split_first().expect("there is a change");
         let mut directories = before.clone();
@@ -99,7 +99,7 @@ fn add(directories: &mut Directories, next: Directory, signer: &Identity) -> Res
     let displaced = directories.at(next.activation);
     request::check_addresses(&next, &displaced.relays)?;
     // A fault that is there already must not stop a revocation.
-    if displaced.check_lanes().is_ok() || next.slots() > displaced.slots() {
+    if displaced.check_lanes().is_ok() || next.total_lanes() > displaced.total_lanes() {
         next.check_lanes()?;
     }
     directories.add(next.sign(signer)?)?;

@@ -40,7 +40,7 @@ pub struct Plan {
 }
 
 /// Dropping it kills every process that it started, and leaves the files.
-pub struct Mesh {
+pub struct Cluster {
     lantern: PathBuf,
     root: PathBuf,
     federation: Local,
@@ -57,7 +57,7 @@ struct Relay {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum MeshError {
+pub enum ClusterError {
     #[error(transparent)]
     Directory(#[from] DirectoryError),
     #[error("cannot use {}", path.display())]
@@ -70,9 +70,9 @@ pub enum MeshError {
     NoPages(usize),
 }
 
-fn file_error(path: &Path) -> impl FnOnce(io::Error) -> MeshError {
+fn file_error(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
     let path = path.to_owned();
-    |source| MeshError::File { path, source }
+    |source| ClusterError::File { path, source }
 }
 
 impl Plan {
@@ -102,19 +102,19 @@ impl Plan {
     }
 }
 
-impl Mesh {
+impl Cluster {
     /// Makes every key and writes every relay's folder under `root`. Starts nothing.
-    pub fn found(lantern: impl AsRef<Path>, root: &Path, plan: Plan) -> Result<Self, MeshError> {
+    pub fn found(lantern: impl AsRef<Path>, root: &Path, plan: Plan) -> Result<Self, ClusterError> {
         Self::found_with(lantern, root, plan, |_| ())
     }
 
-    /// Like [`Mesh::found`], with a chance to change the first directory.
+    /// Like [`Cluster::found`], with a chance to change the first directory.
     pub fn found_with(
         lantern: impl AsRef<Path>,
         root: &Path,
         plan: Plan,
         amend: impl FnOnce(&mut Directory),
-    ) -> Result<Self, MeshError> {
+    ) -> Result<Self, ClusterError> {
         let reserve = |_| {
             Ok(Relay {
                 mesh_port: ReservedPort::new()?,
@@ -126,7 +126,7 @@ impl Mesh {
         let relays: Vec<Relay> = (0..plan.relays).map(reserve).collect::<io::Result<_>>()?;
         let mesh_ports: Vec<_> = relays.iter().map(|relay| relay.mesh_port.address).collect();
         let addresses: Vec<_> = (relays.iter().zip(&mesh_ports))
-            .map(|(relay, mesh)| (mesh.to_string(), relay.public_port.address.to_string()))
+            .map(|(relay, cluster)| (cluster.to_string(), relay.public_port.address.to_string()))
             .collect();
         let federation = plan.found(&addresses, amend)?;
         folder::write(root, &federation)?;
@@ -176,26 +176,26 @@ impl Mesh {
         usage
     }
 
-    /// Starts any other process, which then dies with the mesh.
+    /// Starts any other process, which then dies with the cluster.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
         self.family.spawn(command)
     }
 
-    pub fn start_all(&mut self) -> Result<(), MeshError> {
+    pub fn start_all(&mut self) -> Result<(), ClusterError> {
         (0..self.relays.len()).try_for_each(|relay| self.start(relay))
     }
 
     /// Starts a relay that is down, on whatever its disk holds.
-    pub fn start(&mut self, relay: usize) -> Result<(), MeshError> {
+    pub fn start(&mut self, relay: usize) -> Result<(), ClusterError> {
         self.start_with(relay, |_| ())
     }
 
-    /// Like [`Mesh::start`], with a chance to add arguments and variables.
+    /// Like [`Cluster::start`], with a chance to add arguments and variables.
     pub fn start_with(
         &mut self,
         relay: usize,
         adjust: impl FnOnce(&mut Command),
-    ) -> Result<(), MeshError> {
+    ) -> Result<(), ClusterError> {
         if self.pid(relay).is_some() {
             return Ok(());
         }
@@ -214,7 +214,7 @@ impl Mesh {
     }
 
     /// Waits until every running relay is current and has a page for each of its shards.
-    pub fn wait_for_pages(&mut self, timeout: Duration) -> Result<(), MeshError> {
+    pub fn wait_for_pages(&mut self, timeout: Duration) -> Result<(), ClusterError> {
         let deadline = Instant::now() + timeout;
         let directory = self.federation.directory.clone();
         for (relay, entry) in directory.relays.iter().enumerate() {
@@ -226,7 +226,7 @@ impl Mesh {
                 {
                     self.check_running()?;
                     if Instant::now() > deadline {
-                        return Err(MeshError::NoPages(relay));
+                        return Err(ClusterError::NoPages(relay));
                     }
                     thread::sleep(Duration::from_millis(50));
                 }
@@ -236,21 +236,21 @@ impl Mesh {
     }
 
     /// Fails if a relay has stopped without being killed, and counts it as down from then on.
-    pub fn check_running(&mut self) -> Result<(), MeshError> {
+    pub fn check_running(&mut self) -> Result<(), ClusterError> {
         for relay in 0..self.relays.len() {
             let ended = |process: &mut Child| !matches!(process.try_wait(), Ok(None));
             if self.relays[relay].process.take_if(ended).is_some() {
                 let log = fs::read_to_string(self.log(relay)).unwrap_or_default();
                 let lines: Vec<&str> = log.lines().collect();
                 let log = lines[lines.len().saturating_sub(QUOTED_LOG_LINES)..].join("\n");
-                return Err(MeshError::Exited { relay, log });
+                return Err(ClusterError::Exited { relay, log });
             }
         }
         Ok(())
     }
 
     /// Crashes the relay with SIGKILL, and returns when it is gone.
-    pub fn kill(&mut self, relay: usize) -> Result<(), MeshError> {
+    pub fn kill(&mut self, relay: usize) -> Result<(), ClusterError> {
         self.relays[relay].past_cpu_ms = self.usage(relay).cpu_ms;
         if let Some(mut process) = self.relays[relay].process.take() {
             process.kill()?;
@@ -260,34 +260,34 @@ impl Mesh {
     }
 
     /// Crashes the relay and erases its logs. It keeps its key and the directory.
-    pub fn wipe(&mut self, relay: usize) -> Result<(), MeshError> {
+    pub fn wipe(&mut self, relay: usize) -> Result<(), ClusterError> {
         self.kill(relay)?;
         remove(&self.relay_dir(relay).join("data"))
     }
 
-    /// Copies the relay's logs for [`Mesh::rollback`]. It is paused meanwhile, and then resumed.
-    pub fn snapshot(&mut self, relay: usize) -> Result<(), MeshError> {
+    /// Copies the relay's logs for [`Cluster::rollback`]. It is paused meanwhile, and then resumed.
+    pub fn snapshot(&mut self, relay: usize) -> Result<(), ClusterError> {
         self.pause(relay)?;
         let copied = replace(&self.relay_dir(relay).join("data"), &self.copy(relay));
         self.resume(relay)?;
         copied
     }
 
-    /// Crashes the relay and restores the logs of its last [`Mesh::snapshot`].
-    pub fn rollback(&mut self, relay: usize) -> Result<(), MeshError> {
+    /// Crashes the relay and restores the logs of its last [`Cluster::snapshot`].
+    pub fn rollback(&mut self, relay: usize) -> Result<(), ClusterError> {
         self.kill(relay)?;
         replace(&self.copy(relay), &self.relay_dir(relay).join("data"))
     }
 
-    pub fn pause(&mut self, relay: usize) -> Result<(), MeshError> {
+    pub fn pause(&mut self, relay: usize) -> Result<(), ClusterError> {
         self.signal(relay, Signal::STOP)
     }
 
-    pub fn resume(&mut self, relay: usize) -> Result<(), MeshError> {
+    pub fn resume(&mut self, relay: usize) -> Result<(), ClusterError> {
         self.signal(relay, Signal::CONT)
     }
 
-    fn signal(&self, relay: usize, signal: Signal) -> Result<(), MeshError> {
+    fn signal(&self, relay: usize, signal: Signal) -> Result<(), ClusterError> {
         if let Some(process) = &self.relays[relay].process {
             kill_process(Pid::from_child(process), signal).map_err(io::Error::from)?;
         }
@@ -299,7 +299,7 @@ impl Mesh {
     }
 }
 
-impl Drop for Mesh {
+impl Drop for Cluster {
     fn drop(&mut self) {
         self.family.end();
         for mut process in (self.relays.iter_mut()).filter_map(|relay| relay.process.take()) {
@@ -308,14 +308,14 @@ impl Drop for Mesh {
     }
 }
 
-fn remove(folder: &Path) -> Result<(), MeshError> {
+fn remove(folder: &Path) -> Result<(), ClusterError> {
     match fs::remove_dir_all(folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.map_err(file_error(folder)),
     }
 }
 
-fn replace(from: &Path, to: &Path) -> Result<(), MeshError> {
+fn replace(from: &Path, to: &Path) -> Result<(), ClusterError> {
     remove(to)?;
     dircpy::copy_dir(from, to).map_err(file_error(from))
 }
