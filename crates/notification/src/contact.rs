@@ -244,9 +244,7 @@ impl Contact {
             wants.extend(self.stored.long.wants(page));
             return wants;
         }
-        wants.extend(
-            (self.stored.unvouched.wants(page)).map(|index| (index, Want::Part(PartOdds::Sure))),
-        );
+        wants.extend(self.stored.unvouched.wants(page));
         let waiting = self
             .stored
             .pending

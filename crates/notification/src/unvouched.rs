@@ -11,6 +11,7 @@ use crate::pair::{Day, DayKey};
 use crate::pending::{LOOKBACK_PAGES, MAX_PENDING};
 use crate::symmetric::Salt;
 use crate::tags::{Columns, Starts};
+use crate::want::Want;
 
 /// How long after a bundle a reader is sure to wait for its voucher. Fellow recipients can make false
 /// bundles that only the lack of a voucher tells apart, so nothing is dropped sooner, and this
@@ -121,14 +122,17 @@ impl Unvouched {
     }
 
     /// The columns of a page that may hold their vouchers.
-    pub fn wants(&self, page: &Starts) -> impl Iterator<Item = usize> {
+    pub fn wants(&self, page: &Starts) -> impl Iterator<Item = (usize, Want)> {
         let is_near = |it: &&Bundle| {
             let first = it.first_page.saturating_sub(LOOKBACK_PAGES);
             (first..=it.last_page.saturating_add(VOUCHER_PAGES)).contains(&page.number)
         };
-        let matches = |it: &Bundle| page.tags.matches(&it.key.tag_key());
-        let near = self.0.iter().filter(is_near);
-        near.flat_map(matches).map(|(index, _)| index)
+        let wants = |it: &Bundle| {
+            let bundle_page = page.number.clamp(it.first_page, it.last_page);
+            let matches = page.tags.matches(&it.key.tag_key()).into_iter();
+            matches.map(move |(index, _)| (index, Want::Voucher { bundle_page }))
+        };
+        self.0.iter().filter(is_near).flat_map(wants)
     }
 
     pub fn forget_before(&mut self, today: Day) {

@@ -5,8 +5,11 @@
 pub enum Want {
     /// The member's tag is in this slot. A lone alert is in slot 0, and a match by chance in any.
     Record { slot: usize },
-    /// Text for a record of her own that waits, or the voucher of her bundle.
+    /// Text for a record of her own that waits.
     Part(PartOdds),
+    /// The tag of the voucher that her bundle on this page lacks. Two searches in five also meet one
+    /// by chance, anywhere in the look-back, while the true one is nearly always near the bundle.
+    Voucher { bundle_page: u64 },
     /// A cohort's tag, or text for a cohort's record. Any member of the cohort can forge the mark,
     /// and her own record follows, so it may be skipped.
     Cohort,

@@ -19,10 +19,11 @@ const MAX_COLUMNS: u64 = 16;
 /// A backlog gets a fetch for every so many pages. Tags that match by chance take a fiftieth of
 /// those for each enrolment.
 const BACKLOG_PAGES_PER_FETCH: u64 = 8;
-/// What four TLS records and the frames' fields add to a tick.
-const FRAMING_BYTES: usize = 4 * 22 + 28;
-/// What it saves when the source pushes the digests, as it does but around a certificate.
-const PUSH_SAVES_BYTES: usize = 27;
+/// What TLS and the frames' fields add to a fetch and its sums, and to digests.
+const FETCH_FRAMING_BYTES: usize = 2 * 22 + 15;
+const DIGESTS_FRAMING_BYTES: usize = 22 + 8;
+/// Asking for digests. The source pushes them, but around a certificate and to a dozing phone.
+const FOLLOW_BYTES: usize = 22 + 6;
 
 /// How a phone reads.
 #[derive(Clone, Debug, Default)]
@@ -64,8 +65,9 @@ pub struct Light {
     pub tick: Duration,
     /// Fetched in every tick, from 1 to 16.
     pub columns: u8,
-    /// The phone sleeps until a push, as with [`Reads::Doze`], but keeps its connection. Each wake-up
-    /// has two ticks in a row, so that a record and then its text come in the same one.
+    /// The phone sleeps until a push, as with [`Reads::Doze`], but keeps its connection. Each tick is
+    /// followed by two more columns, one after the other, so that a bundle, its voucher and the text
+    /// come in the same wake-up.
     pub doze: bool,
 }
 
@@ -92,19 +94,22 @@ impl Light {
 
     /// Bytes a second on the wire, both ways, while a page of `pace` columns comes every `gap_ms`.
     pub fn wire_bytes_per_s(self, settings: &Settings, pace: u16, gap_ms: u64) -> f64 {
-        let (pages, ticks) = (self.tick_ms() as f64 / gap_ms as f64, self.ticks_in_a_row());
+        let (pages, further) = (
+            self.tick_ms() as f64 / gap_ms as f64,
+            self.further_fetches(),
+        );
         let (page, certificate) = Run::wire_bytes(settings, pace);
-        let unchecked = (BARE_PAGES as f64 / (pages.max(1.0) + f64::from(ticks - 1))).ceil();
+        let unchecked = (BARE_PAGES as f64 / (pages.max(1.0) + f64::from(further))).ceil();
         let certificates = (1.0 / unchecked).max((pages / MAX_RUN_PAGES as f64).floor());
         let reach = self.back_pages(settings.round_ms.into()) + pages.ceil() as usize;
         let fetch = light::corrections_bytes(reach * usize::from(pace))
             + light::block_bytes(settings, pace);
-        let tick = usize::from(self.fetches(pages as u64, settings.round_ms.into())) * fetch
-            + FRAMING_BYTES
-            - usize::from(!self.doze) * PUSH_SAVES_BYTES;
-        let bytes = pages * page as f64
-            + certificates * certificate as f64
-            + f64::from(ticks) * tick as f64;
+        let columns = self.fetches(pages as u64, settings.round_ms.into()) + further;
+        let tick = usize::from(columns) * fetch
+            + usize::from(1 + further) * FETCH_FRAMING_BYTES
+            + DIGESTS_FRAMING_BYTES
+            + usize::from(self.doze) * FOLLOW_BYTES;
+        let bytes = pages * page as f64 + certificates * certificate as f64 + tick as f64;
         bytes / self.tick.as_secs_f64()
     }
 
@@ -117,13 +122,14 @@ impl Light {
         self.tick.as_millis() as u64
     }
 
-    pub(crate) fn ticks_in_a_row(self) -> u8 {
-        1 + u8::from(self.doze)
+    /// Those of one column each that follow a tick at once.
+    pub(crate) fn further_fetches(self) -> u8 {
+        2 * u8::from(self.doze)
     }
 
     /// The pages that a query covers before the latest ticks' own.
     pub(crate) fn back_pages(self, round_ms: u64) -> usize {
-        let fetches = u64::from(self.columns * self.ticks_in_a_row());
+        let fetches = u64::from(self.columns + self.further_fetches());
         let spare_pages = SPARE_FETCHES * self.tick_ms() / (fetches * round_ms);
         (LOOKBACK_PAGES + spare_pages).min(MAX_BACK_PAGES) as usize
     }

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use lantern_notification::{Columns, LOOKBACK_PAGES, Layout, PartOdds, Want};
+use lantern_notification::{Columns, LOOKBACK_PAGES, Layout, Want};
 use lantern_protocol::PageNumber;
 use lantern_protocol::light::MAX_QUERY_COLUMNS;
 
 use super::member::{Found, Member};
+use super::rank::Rank;
 use super::window::Devices;
 use crate::chain::{ChainedDigest, ColumnId};
 
-/// Ranks from here on are a cohort's. Any of its members can forge those, and the member's own record
-/// follows, so they get only fetches that nothing else wants and are never missed.
-const SPARE: u64 = 1 << 63;
+/// Cohorts' tags lose their place at the front once so many within the reach have held nothing. It is
+/// what a member of the cohort can waste by forging them.
+const MAX_EMPTY_COHORT_COLUMNS: usize = 6;
 
 /// The digests that the reader can still fetch from, and [`LOOKBACK_PAGES`] before them, so that a
 /// text which is out of reach is noticed.
@@ -21,8 +22,9 @@ const SPARE: u64 = 1 << 63;
 pub(super) struct Digests {
     /// Consecutive. Those that the last fetch did not cover are one replica's word.
     pages: VecDeque<ChainedDigest>,
-    /// With its [`rank`].
-    wanted: BTreeMap<ColumnId, u64>,
+    wanted: BTreeMap<ColumnId, Rank>,
+    /// Those within the reach that were fetched for a cohort's tag, and held nothing new.
+    empty_cohort_columns: Vec<ColumnId>,
     /// Fetched, or given up.
     done: BTreeSet<ColumnId>,
     /// The reader is about to read these in the open.
@@ -59,7 +61,7 @@ impl Digests {
     fn needed(&self) -> impl Iterator<Item = &ColumnId> {
         self.wanted
             .iter()
-            .filter(|(_, rank)| **rank < SPARE)
+            .filter(|(_, rank)| rank.is_needed())
             .map(|(id, _)| id)
     }
 
@@ -98,7 +100,8 @@ impl Digests {
     ) -> Vec<Found> {
         let (mut alerts, mut any_wanted) = (Vec::new(), false);
         for (id, column) in columns {
-            let is_wanted = self.wanted.contains_key(&id);
+            let rank = self.wanted.get(&id).copied();
+            let is_wanted = rank.is_some();
             let Some(page) = self.page(id.page).cloned() else {
                 continue;
             };
@@ -107,7 +110,11 @@ impl Digests {
                 self.devices.set(page.directory());
                 let layout = Layout::of(&page.directory().settings);
                 let column = Columns::new(id.page.0, page.time_ms(), layout, column.into());
-                alerts.extend(member.scan_columns(&self.devices, &column, &self.fetched));
+                let found = member.scan_columns(&self.devices, &column, &self.fetched);
+                if found.is_empty() && rank.is_some_and(|it| !it.is_needed()) {
+                    self.empty_cohort_columns.push(id);
+                }
+                alerts.extend(found);
                 self.fetched.push(column);
                 self.done.insert(id);
             }
@@ -115,6 +122,7 @@ impl Digests {
         }
         self.give_up_before(oldest);
         self.records_from = self.records_from.max(oldest);
+        self.empty_cohort_columns.retain(|id| id.page >= oldest);
         // An opened record points to more columns, and a finished one no longer does.
         if any_wanted {
             self.wanted.clear();
@@ -129,10 +137,12 @@ impl Digests {
         self.missed.take()
     }
 
-    pub fn wanted(&self) -> Vec<ColumnId> {
+    /// A phone that `dozes` finds her own records beside the cohort's, which is one fetch for their three.
+    pub fn wanted(&self, dozes: bool) -> Vec<ColumnId> {
+        let cohorts_first = dozes && self.empty_cohort_columns.len() < MAX_EMPTY_COHORT_COLUMNS;
         let private = |(id, _): &(&ColumnId, _)| !self.repeats.contains(id);
         let mut wanted: Vec<_> = self.wanted.iter().filter(private).collect();
-        wanted.sort_by_key(|(_, rank)| **rank);
+        wanted.sort_by_key(|(_, rank)| rank.order(cohorts_first));
         let first = wanted.into_iter().take(2 * MAX_QUERY_COLUMNS);
         first.map(|(column, _)| *column).collect()
     }
@@ -157,17 +167,16 @@ impl Digests {
         for (id, want) in member.wanted(&self.devices, page) {
             let is_old = id.page < self.records_from && matches!(want, Want::Record { .. });
             if !is_old && !self.done.contains(&id) {
-                let held = self.wanted.entry(id).or_insert(u64::MAX);
-                *held = rank(id.page, want).min(*held);
+                self.wanted.entry(id).or_default().add(id.page, want);
             }
         }
     }
 
     fn give_up_before(&mut self, oldest: PageNumber) {
-        let late = |id: &ColumnId, _: &mut u64| id.page < oldest;
+        let late = |id: &ColumnId, _: &mut Rank| id.page < oldest;
         for (id, rank) in self.wanted.extract_if(.., late) {
             self.done.insert(id);
-            self.missed = self.missed.or((rank < SPARE).then_some(id.page));
+            self.missed = self.missed.or(rank.is_needed().then_some(id.page));
         }
     }
 
@@ -177,18 +186,4 @@ impl Digests {
         self.done.retain(|id| pages.contains(&id.page));
         (self.fetched).retain(|column| pages.contains(&PageNumber(column.number())));
     }
-}
-
-/// The oldest columns come first, since they leave the reader's reach first. But each lets some of so
-/// many later pages pass: a lone alert, which one fetch finishes, and whatever is likelier to hold anything.
-fn rank(page: PageNumber, want: Want) -> u64 {
-    const TEXT_PAGES: u64 = LOOKBACK_PAGES + 8;
-    page.0.saturating_add(match want {
-        Want::Record { slot: 0 } => 0,
-        Want::Part(PartOdds::Sure) => TEXT_PAGES,
-        Want::Record { .. } => TEXT_PAGES + 8,
-        Want::Part(PartOdds::Unknown) => TEXT_PAGES + LOOKBACK_PAGES,
-        Want::Part(PartOdds::Remote) => TEXT_PAGES + 4 * LOOKBACK_PAGES,
-        Want::Cohort => SPARE,
-    })
 }

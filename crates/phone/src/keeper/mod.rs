@@ -6,6 +6,7 @@ mod event;
 mod inbox;
 mod member;
 mod preferences;
+mod rank;
 mod reports;
 mod state;
 mod status;

@@ -43,6 +43,7 @@ impl State {
             self.run.told_until = Some((next_checkpoint, now));
         }
         self.record.pause_ms = reads.pause().as_millis() as u64;
+        self.run.dozes = matches!(reads, Reads::Light(light) if light.doze);
         let is_whole = !matches!(reads, Reads::Light(_));
         if let Some(page) = self.record.overflow.take_if(|_| is_whole) {
             let step = page.0.saturating_sub(LOOKBACK_PAGES) / REREAD_STEP_PAGES;
@@ -127,7 +128,7 @@ impl State {
             } => {
                 let held = &mut self.run.digests[track as usize];
                 held.add(&mut self.member, digests, repeats);
-                self.run.wanted.lock()[track as usize] = held.wanted();
+                self.run.wanted.lock()[track as usize] = held.wanted(self.run.dozes);
             }
             Report::Columns {
                 track,
@@ -136,7 +137,7 @@ impl State {
             } => {
                 let held = &mut self.run.digests[track as usize];
                 let found = held.scan(&mut self.member, columns, pages.start);
-                self.run.wanted.lock()[track as usize] = held.wanted();
+                self.run.wanted.lock()[track as usize] = held.wanted(self.run.dozes);
                 self.keep(found, now, events);
                 if track == Track::InOrder {
                     self.settle(pages, now, events);

@@ -51,6 +51,8 @@ pub(super) struct Run {
     /// Indexed by track.
     pub digests: [Digests; 2],
     pub wanted: Wanted,
+    /// Whether it reads lightly, and only when it is woken.
+    pub dozes: bool,
     pub level: bool,
     pub heard: Moment,
     /// After a crash, the app may have been told of pages before this one and this moment.

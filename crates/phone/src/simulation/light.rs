@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lantern_notification::{Alert, CohortKey, Content, Priority};
 use lantern_protocol::light::Ask;
-use lantern_protocol::{PageNumber, RelayEntry};
+use lantern_protocol::{PageNumber, RecordFormat, RelayEntry, sizing};
 use rand::RngExt;
 
 use super::faults::{Fault, FaultPeriod};
@@ -336,14 +336,63 @@ fn a_dozing_phone_shows_an_alert_to_many_at_the_next_wake_up_and_keeps_its_conne
         world.send_after(64, ORDINARY);
         world.publish(37);
     }
-    let mut trial = Trial::new(&world, 0);
-    trial.reads = Reads::Light(Light::dozing(Duration::from_secs(60)));
-    trial.run(&world, BEGINS_MS + 3000..world.now_ms(), 0);
+    let trial = dozing_trial(&world);
     assert!(longest_wait_ms(&world, &trial) <= 61_000);
     let wakes = trial
         .requests
         .chunk_by(|one, next| next.at_ms - one.at_ms < 10_000);
     assert!(wakes.skip(1).all(|wake| wake.len() == 4));
+}
+
+/// The default format and pace.
+pub(super) fn bundled_world() -> World {
+    World::new(1, |settings| {
+        let format = RecordFormat::Bundled;
+        settings.set_columns(format, sizing::column_bytes(format));
+        settings.pace = 22;
+    })
+}
+
+fn dozing_trial(world: &World) -> Trial {
+    let mut trial = Trial::new(world, 0);
+    trial.reads = Reads::Light(Light::dozing(Duration::from_secs(60)));
+    trial.run(world, BEGINS_MS + 3000..world.now_ms(), 0);
+    trial
+}
+
+#[test]
+fn a_dozing_phone_gets_a_bundle_its_voucher_and_the_text_in_one_wake_up() {
+    let mut world = bundled_world();
+    for others in 40..60 {
+        world.send_after(others, 100);
+        world.publish(67);
+    }
+    assert!(longest_wait_ms(&world, &dozing_trial(&world)) <= 61_000);
+}
+
+#[test]
+fn a_dozing_phone_fetches_its_cohorts_alerts_before_a_long_text_of_her_own() {
+    let mut world = cohort_alerts(3);
+    world.send(4096);
+    world.publish(200);
+    let shown = dozing_trial(&world).shown();
+    assert_eq!(shown.len(), 4);
+    assert!(shown[2].0 < world.pages[11].saved_ms + 61_000);
+}
+
+#[test]
+fn forged_tags_of_a_cohort_cost_a_dozing_phone_two_wake_ups_at_most() {
+    let mut world = cohort_alerts(300);
+    let settings = &world.local.directory.settings;
+    let (width, start) = (
+        settings.column_bytes.into(),
+        usize::from(settings.digest_bytes),
+    );
+    let spoil = |body: &mut [u8]| body.chunks_mut(width).for_each(|it| it[start..].fill(0));
+    (0..20).for_each(|_| world.publish_altered(spoil));
+    world.send_after(30, ORDINARY);
+    world.publish(200);
+    assert!(longest_wait_ms(&world, &dozing_trial(&world)) <= 3 * 61_000);
 }
 
 #[test]

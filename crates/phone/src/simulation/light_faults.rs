@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{RecordFormat, sizing};
 use rand::RngExt;
 
 use super::faults::FaultPeriod;
-use super::light::{light_trial, longest_wait_ms, ordinary_alerts};
+use super::light::{bundled_world, light_trial, longest_wait_ms, ordinary_alerts};
 use super::schedules::FAULTS;
 use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
 
@@ -52,13 +51,7 @@ fn so_is_one_whose_page_also_has_a_tag_that_matches_by_chance() {
 /// Its three fetches are her bundle, the voucher and the text.
 #[test]
 fn so_is_one_to_a_list_long_enough_for_bundles() {
-    let mut world = World::new(1, |settings| {
-        settings.set_columns(
-            RecordFormat::Bundled,
-            sizing::column_bytes(RecordFormat::Bundled),
-        );
-        settings.pace = 22;
-    });
+    let mut world = bundled_world();
     for _ in 0..40 {
         world.send_after(150, ORDINARY);
         let pages = world.rng.random_range(10..20);
@@ -70,5 +63,18 @@ fn so_is_one_to_a_list_long_enough_for_bundles() {
         longest_wait_ms(&world, &calm) > 6000,
         "none took three fetches"
     );
+    assert_in_time_under_every_fault(&world, 9000);
+}
+
+/// Lists of these lengths end with a bundle. Its key matches a tag in the look-back for two in five.
+#[test]
+fn so_is_one_whose_bundle_has_false_vouchers_in_earlier_pages() {
+    let mut world = bundled_world();
+    world.publish(130);
+    for others in 40..80 {
+        world.send_after(others, 100);
+        let pages = world.rng.random_range(10..20);
+        world.publish(pages);
+    }
     assert_in_time_under_every_fault(&world, 9000);
 }

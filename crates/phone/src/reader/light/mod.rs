@@ -103,7 +103,6 @@ impl Reading {
         progress: &mut Progress,
         pairing: &mut Pairing,
     ) -> Result<Vec<(Source, Trouble)>, Trouble> {
-        let mut in_a_row = light.ticks_in_a_row();
         while self.now_ms() < pairing.ends_ms && !self.clock.has_new_network.get() {
             let mut plan = self.plan(light, head, progress);
             let (reach, began_ms) = (&mut progress.reach[plan.track as usize], self.now_ms());
@@ -134,12 +133,13 @@ impl Reading {
             if !self.is_behind_source() {
                 self.report_if_level();
             }
-            in_a_row = in_a_row.saturating_sub(1);
-            if plan.track == Track::InOrder && reach.owed_ticks == 0 && in_a_row == 0 {
+            if plan.track == Track::InOrder && reach.owed_ticks == 0 {
+                if let Err(Blame(blamed)) = self.fetch_before_dozing(plan, reach, pairing).await {
+                    return Ok(blamed);
+                }
                 if !self.await_tick(light, progress).await || self.must_check_clock_again() {
                     break;
                 }
-                in_a_row = light.ticks_in_a_row();
             }
         }
         // The source may still push digests, which the next visit would take for its answer.

@@ -173,6 +173,20 @@ impl Reading {
         Ok(())
     }
 
+    /// A column at a time, from the same pages.
+    pub(super) async fn fetch_before_dozing(
+        &mut self,
+        mut plan: Plan,
+        reach: &mut Reach,
+        pairing: &mut Pairing,
+    ) -> Result<(), Blame> {
+        (plan.from, plan.light.columns) = (self.cursor.unwrap_or(plan.from), 1);
+        for _ in 0..plan.light.further_fetches() {
+            self.finish_tick(&plan, reach, pairing, Vec::new()).await?;
+        }
+        Ok(())
+    }
+
     /// The places of the columns that the keeper wants first, and of random ones after those.
     fn choose(&mut self, track: Track, span: &Span<'_>, fetches: u8) -> Vec<usize> {
         let random = |_| self.rng.random_range(0..span.columns.len());
