@@ -30,7 +30,7 @@ mod worker;
 use lantern_protocol::clock::now_ms;
 
 pub use error::{Affected, Error, Flagged, Refusal};
-pub use interface::{Agent, EXPORT_HEADINGS, Import, Login, Restored, http};
+pub use interface::{Agent, EXPORT_HEADINGS, Import, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
 pub use options::Options;
 pub use outbox::alert::{
@@ -39,6 +39,7 @@ pub use outbox::alert::{
 };
 pub use outbox::audience::{Audience, Filter, Mix, any_of};
 pub use outbox::texts::{Texts, Variant};
+pub use profile::Login;
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
 pub use roster::names::{group_key, search_key, value_key};

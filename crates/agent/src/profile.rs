@@ -109,3 +109,13 @@ impl FromStr for Route {
         route.proxy().map(|_| route)
     }
 }
+
+/// Someone who has given a right passphrase. The default is the holder of the agent's own.
+#[derive(Clone, Default)]
+pub struct Login(pub(crate) Option<Credential>);
+
+impl Login {
+    pub fn name(&self) -> Option<&str> {
+        self.0.as_ref().map(|it| it.name.as_str())
+    }
+}

@@ -8,7 +8,6 @@ use lantern_protocol::founding::RequestError;
 use lantern_protocol::founding::address::AddressError;
 use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Release, Shard};
 
-use crate::change::SHORT_DELAY_S;
 use crate::doubt::ids;
 use crate::network::Unheard;
 
@@ -122,8 +121,8 @@ pub enum Error {
     NoCommittee(Shard),
     #[error("shard {0}'s replicas wait for relays {relays}, and would after a repair too; start one", relays = ids(.1))]
     AwaitsRelays(Shard, Vec<RelayId>),
-    #[error("a repair stops the shard until it takes effect, so --in is at most {SHORT_DELAY_S}")]
-    SlowRepair,
+    #[error("a repair stops the shard until it takes effect, so --in is at most {most_s}")]
+    SlowRepair { most_s: u32 },
     #[error("there is no such shard")]
     NoSuchShard,
     #[error("shard {0} has no majority that answers; start relays {relays} first", relays = ids(.1))]

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use lantern_protocol::DirectoryStore;
 use lantern_protocol::founding::Local;
 
-use super::{ClusterError, file_error};
+use crate::error::{ClusterError, file_error};
 
 pub fn directories(root: &Path) -> PathBuf {
     root.join("directories")

@@ -4,6 +4,7 @@
 //! fault that makes no sense, such as pausing a dead relay, does nothing. Relays are named by
 //! index, which is also their id, and an index that is out of range panics.
 
+mod error;
 mod family;
 pub mod folder;
 mod port;
@@ -22,6 +23,8 @@ use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{Directory, DirectoryError, Settings, sizing};
 use rustix::process::{Pid, Signal, kill_process};
 
+pub use error::ClusterError;
+use error::file_error;
 pub use family::{Family, catch_interrupts};
 pub use port::ReservedPort;
 pub use usage::Usage;
@@ -54,25 +57,6 @@ struct Relay {
     process: Option<Child>,
     /// Used by this relay's earlier processes.
     past_cpu_ms: u64,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum ClusterError {
-    #[error(transparent)]
-    Directory(#[from] DirectoryError),
-    #[error("cannot use {}", path.display())]
-    File { path: PathBuf, source: io::Error },
-    #[error("cannot open a socket or start a process")]
-    System(#[from] io::Error),
-    #[error("relay {relay} stopped by itself:\n{log}")]
-    Exited { relay: usize, log: String },
-    #[error("relay {0} served no page in time")]
-    NoPages(usize),
-}
-
-fn file_error(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
-    let path = path.to_owned();
-    |source| ClusterError::File { path, source }
 }
 
 impl Plan {

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use super::texts::Texts;
-use super::{Workload, writer};
 
 /// One member in this many is on `--busy-rosters` rosters, unless `--busy-members` says otherwise.
 const MEMBERS_FOR_EACH_BUSY: u32 = 2000;
@@ -147,12 +146,7 @@ fn percent(text: &str) -> Result<f64, &'static str> {
 }
 
 impl Recipe {
-    pub fn generate(&self) -> Result<Workload, RecipeError> {
-        self.check()?;
-        Ok(writer::write(self))
-    }
-
-    fn check(&self) -> Result<(), RecipeError> {
+    pub(crate) fn check(&self) -> Result<(), RecipeError> {
         let busy_rows = u64::from(self.busy_members()) * u64::from(self.busy_rosters);
         let notifications = self.notifications() as u64;
         let texts = match self.shape {

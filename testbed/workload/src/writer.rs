@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::people::{CLOSING, GREETING, LANGUAGES};
-use super::recipe::{Recipe, Senders, Shape, apportion};
+use super::recipe::{Recipe, RecipeError, Senders, Shape, apportion};
 use super::{
     Fault, FaultKind, Id, Kind, PhoneEvent, PhoneState, Recipients, Send, Workload, sort_distinct,
 };
@@ -21,7 +21,14 @@ const SENDS_BY_HOUR: [u32; 24] = [
     1, 1, 1, 1, 1, 2, 4, 8, 12, 12, 10, 9, 10, 9, 8, 8, 10, 13, 15, 13, 9, 6, 3, 2,
 ];
 
-pub(crate) fn write(recipe: &Recipe) -> Workload {
+impl Recipe {
+    pub fn generate(&self) -> Result<Workload, RecipeError> {
+        self.check()?;
+        Ok(write(self))
+    }
+}
+
+fn write(recipe: &Recipe) -> Workload {
     let mut writer = Writer {
         recipe,
         rng: ChaCha8Rng::seed_from_u64(recipe.seed),

@@ -6,22 +6,12 @@
 use tokio::sync::Semaphore;
 
 use super::{Agent, aside};
-use crate::profile::Credential;
+use crate::profile::{Credential, Login};
 use crate::roster::person::check_label;
 use crate::worker::Worker;
 use crate::{Error, Lock, group_key};
 
 const MAX_LOGINS: usize = 100;
-
-/// Someone who has given a right passphrase. The default is the holder of the agent's own.
-#[derive(Clone, Default)]
-pub struct Login(Option<Credential>);
-
-impl Login {
-    pub fn name(&self) -> Option<&str> {
-        self.0.as_ref().map(|it| it.name.as_str())
-    }
-}
 
 impl Agent {
     /// With no name, `lock` is tried against the store. A passphrase takes 64 MiB and a moment.

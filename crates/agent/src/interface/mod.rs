@@ -8,7 +8,8 @@ pub mod http;
 mod import;
 mod logins;
 mod people;
-pub(crate) mod setup;
+pub(crate) mod salvage;
+mod setup;
 mod upkeep;
 
 use std::path::Path;
@@ -20,13 +21,12 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::links::{self, Links};
-use crate::profile::{Credential, Profile};
+use crate::profile::{Credential, Login, Profile};
 use crate::store::Store;
 use crate::worker::{self, Job, Queues, Worker};
 use crate::{Error, Lock, Options, Status, device, threads};
 pub use export::EXPORT_HEADINGS;
 pub use import::Import;
-pub use logins::Login;
 pub use setup::Restored;
 
 /// Clones share one agent, which stops when the last is dropped. Its methods run on any runtime.
@@ -51,7 +51,7 @@ impl Agent {
         match Self::start_once(dir, lock, options.clone()).await {
             Err(damage @ Error::Damaged(_)) => {
                 let (folder, key) = (dir.to_owned(), lock.clone());
-                aside(move || setup::salvage(&folder, &key))
+                aside(move || salvage::salvage(&folder, &key))
                     .await
                     .or(Err(damage))?;
                 Self::start_once(dir, lock, options).await

@@ -129,13 +129,3 @@ pub struct Restored {
     pub name: Option<String>,
     pub people: u32,
 }
-
-/// Rebuilds a damaged store, unless that would lose the keys or what the organizer has set.
-pub(crate) fn salvage(dir: &Path, lock: &Lock) -> Result<(), Error> {
-    Store::salvage(dir, lock, |store| {
-        identity(store)?;
-        directories(store)?;
-        let mut profile: Profile = store.get(0)?;
-        profile.change(store, |it| it.salvaged = true)
-    })
-}

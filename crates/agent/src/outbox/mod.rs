@@ -12,11 +12,13 @@ mod doubts;
 pub mod express;
 mod listing;
 pub mod merge;
+mod recipients;
 pub mod source;
 mod stored;
 pub mod submission;
 mod table;
 pub mod texts;
+mod write_ahead;
 
 pub use stored::Stored;
 pub use table::{Counts, Outbox, encode};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::{AlertStatus, State};
 use super::audience::Audience;
-use super::texts::{Readers, Texts};
+use super::texts::{self, Readers, Texts};
 use crate::store::{Row, Table};
 
 /// An alert to no more people than this is written ahead as it starts, which costs no sync.
@@ -134,6 +134,14 @@ impl Stored {
     /// Whether it is a correction for whoever may have its original.
     pub fn follows(&self) -> bool {
         (self.corrects).is_some_and(|id| self.to == Audience::RecipientsOf(id))
+    }
+
+    pub fn all_texts(&self) -> impl Iterator<Item = &str> {
+        texts::all(self.texts.as_ref(), &self.text)
+    }
+
+    pub fn text(&self, number: usize) -> &str {
+        self.all_texts().nth(number).unwrap_or(&self.text)
     }
 
     pub fn content(&self, text: String) -> Content {

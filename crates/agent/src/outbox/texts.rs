@@ -10,8 +10,6 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::audience::any_of;
-use super::check::Checker;
-use super::stored::Stored;
 use crate::error::Error;
 use crate::roster::names::value_key;
 use crate::roster::person::check_label;
@@ -73,7 +71,7 @@ pub(super) fn check_text(what: &str, text: &str) -> Result<(), Error> {
 
 /// For each variant, who gets it. They have nobody in common.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Readers(Vec<RoaringBitmap>);
+pub struct Readers(pub(super) Vec<RoaringBitmap>);
 
 impl Readers {
     /// The number of her text.
@@ -92,30 +90,4 @@ impl Readers {
 pub fn all<'a>(texts: Option<&'a Texts>, own: &'a str) -> impl Iterator<Item = &'a str> {
     let variants = texts.into_iter().flat_map(|it| &it.variants);
     variants.map(|it| it.text.as_str()).chain([own])
-}
-
-impl Stored {
-    pub fn all_texts(&self) -> impl Iterator<Item = &str> {
-        all(self.texts.as_ref(), &self.text)
-    }
-
-    pub fn text(&self, number: usize) -> &str {
-        self.all_texts().nth(number).unwrap_or(&self.text)
-    }
-}
-
-impl Checker<'_> {
-    /// Which of `people` would get each variant, by their details now.
-    pub fn readers(&self, texts: Option<&Texts>, people: &RoaringBitmap) -> Result<Readers, Error> {
-        let Some(Texts { field, variants }) = texts else {
-            return Ok(Readers::default());
-        };
-        let holders =
-            |it: &Variant| Ok(self.roster.holders(self.store, field, &it.values)? & people);
-        variants
-            .iter()
-            .map(holders)
-            .collect::<Result<_, _>>()
-            .map(Readers)
-    }
 }

@@ -7,12 +7,12 @@ use indexmap::IndexMap;
 use lantern_protocol::{Bucket, Settings};
 use roaring::RoaringBitmap;
 
+use super::field_index::Values;
 use super::names::group_key;
 use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
 use super::uid::Uid;
-use super::values::Values;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
 

@@ -5,6 +5,7 @@
 
 mod edit;
 mod enrolment;
+mod field_index;
 pub mod import;
 mod index;
 mod listing;

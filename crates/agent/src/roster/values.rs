@@ -3,16 +3,12 @@
 //! Fields stay in the store, and most have a value for each person. So a field is indexed only once
 //! an alert asks for it, and from then on the index follows every edit.
 
-use std::collections::HashMap;
-
-use indexmap::IndexMap;
-use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::field_index::Field;
 use super::index::Roster;
 use super::names::{group_key, value_key};
-use super::person::Person;
 use super::rows;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
@@ -27,54 +23,6 @@ const SLICE: usize = 2_000;
 pub struct Tally {
     pub value: String,
     pub people: u64,
-}
-
-/// By the [`group_key`] of each field's name.
-#[derive(Default)]
-pub(super) struct Values(Mutex<IndexMap<String, Field>>);
-
-#[derive(Default)]
-struct Field {
-    /// Everyone with a lower number has been read.
-    unread: u32,
-    /// By [`value_key`]: the first spelling that was seen, and who has it. None is blank.
-    holders: HashMap<String, (String, RoaringBitmap)>,
-}
-
-impl Field {
-    fn add(&mut self, field: &str, number: u32, person: &Person) {
-        if let Some((key, value)) = value(person, field) {
-            let entry = self.holders.entry(key);
-            let (_, people) = entry.or_insert_with(|| (value.into(), RoaringBitmap::new()));
-            people.insert(number);
-        }
-    }
-}
-
-impl Values {
-    pub fn index(&mut self, number: u32, person: &Person) {
-        for (name, field) in self.0.get_mut() {
-            if number < field.unread {
-                field.add(name, number, person);
-            }
-        }
-    }
-
-    /// `person` is `None` if her row could not be read.
-    pub fn unindex(&mut self, number: u32, person: Option<&Person>) {
-        let Some(person) = person else {
-            return self.0.get_mut().clear();
-        };
-        for (name, field) in self.0.get_mut() {
-            if let Some((key, _)) = value(person, name)
-                && let Some((_, people)) = field.holders.get_mut(&key)
-                && people.remove(number)
-                && people.is_empty()
-            {
-                field.holders.remove(&key);
-            }
-        }
-    }
 }
 
 impl Roster {
@@ -156,11 +104,4 @@ impl Roster {
         fields.insert(name, field);
         Ok(seen)
     }
-}
-
-/// Her value's key and spelling, under any spelling of the field's name.
-fn value<'a>(person: &'a Person, field: &str) -> Option<(String, &'a str)> {
-    let spellings = person.fields.iter().filter(|it| group_key(it.0) == field);
-    let mut values = spellings.map(|(_, value)| (value_key(value), value.trim()));
-    values.find(|(key, _)| !key.is_empty())
 }

@@ -18,7 +18,6 @@ use crate::error::Error;
 
 const LABEL: &[u8; 16] = b"lantern backup 2";
 const TRAILER_BYTES: usize = 8 + 32 + 32 + LABEL.len();
-const COPY_PREFIX: &str = ".snapshot-";
 const DAMAGED: Error = Error::BadBackup("it is damaged; use another");
 const NOT_A_BACKUP: Error = Error::BadBackup(
     "it is cut short, or is not a backup; a copy of agent.db will not do, but `lantern org backup` \
@@ -41,7 +40,7 @@ impl Store {
     pub fn snapshot(&self) -> Result<Snapshot, Error> {
         let not_utf8 = || Error::Invalid("the path of the agent's folder is not UTF-8".into());
         let dir = self.db.path().and_then(|path| Path::new(path).parent());
-        let copy = NamedTempFile::with_prefix_in(COPY_PREFIX, dir.ok_or_else(not_utf8)?)?;
+        let copy = NamedTempFile::with_prefix_in(file::COPY_PREFIX, dir.ok_or_else(not_utf8)?)?;
         let path = copy.path().to_str().ok_or_else(not_utf8)?;
         self.db.execute("VACUUM INTO ?", [path])?;
         let vault = self.vault.clone();
@@ -91,15 +90,6 @@ impl Snapshot {
         file.write_all(&[&digest[..], &self.vault.tag("backup", &digest), LABEL].concat())?;
         file.rewind()?;
         Ok(file)
-    }
-}
-
-/// A crash in mid-backup leaves a copy of the store, which would outlast what is erased from it.
-pub(super) fn erase_left_copies(dir: &Path) {
-    for entry in dir.read_dir().into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(COPY_PREFIX) {
-            let _gone_or_stuck = std::fs::remove_file(entry.path());
-        }
     }
 }
 

@@ -10,6 +10,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 use super::vault::Vault;
 use crate::error::Error;
 
+pub(super) const COPY_PREFIX: &str = ".snapshot-";
 const NAME: &str = "agent.db";
 /// SQLite would apply any of these to a new database of the same name.
 const SIDE_FILES: [&str; 2] = ["agent.db-wal", "agent.db-journal"];
@@ -79,4 +80,18 @@ pub fn unreadable_places(db: &Connection, vault: &Vault) -> Result<Vec<i64>, Err
         }
     }
     Ok(places)
+}
+
+/// A crash in mid-backup leaves a copy of the store, which would outlast what is erased from it.
+pub(super) fn erase_left_copies(dir: &Path) {
+    for entry in dir.read_dir().into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(COPY_PREFIX) {
+            let _gone_or_stuck = std::fs::remove_file(entry.path());
+        }
+    }
+}
+
+pub(super) fn write_row(db: &Connection, place: i64, sealed: Vec<u8>) -> rusqlite::Result<()> {
+    let sql = "INSERT INTO rows VALUES (?1, ?2) ON CONFLICT DO UPDATE SET sealed = ?2";
+    db.prepare_cached(sql)?.execute((place, sealed)).map(drop)
 }

@@ -3,19 +3,19 @@
 //! A step works on bytes and not on today's types, so that it stays right as they change.
 
 mod people;
+mod rows;
 
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Transaction};
-use rusqlite_migration::{HookError, HookResult, M, Migrations};
+use rusqlite_migration::{HookResult, M, Migrations};
 
 use super::vault::{self, Vault};
 use crate::error::Error;
+use rows::{ALERTS, PEOPLE, rewrite};
 
 const LATEST: u32 = 5;
-const PEOPLE: i64 = 4;
-const ALERTS: i64 = 5;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -114,33 +114,4 @@ fn to_format_3(db: &Transaction, vault: &Vault) -> HookResult {
 /// Alerts gain four fields at the end, for mixed audiences and several texts. Each is empty.
 fn to_format_5(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, ALERTS, |_, it| Some([it, &[0; 4]].concat()))
-}
-
-/// Replaces each row of a table with what `change` makes of its number and its bytes. Damaged rows
-/// stay as they are.
-fn rewrite(
-    db: &Transaction,
-    vault: &Vault,
-    table: i64,
-    mut change: impl FnMut(u32, &[u8]) -> Option<Vec<u8>>,
-) -> HookResult {
-    let mut next = db.prepare("SELECT * FROM rows WHERE place > ? ORDER BY place LIMIT 1")?;
-    let mut last: i64 = (table << 32) - 1;
-    let read = |row: &rusqlite::Row| {
-        let sealed = row.get_ref(1)?.as_blob().unwrap_or_default();
-        Ok((row.get::<_, i64>(0)?, sealed.to_vec()))
-    };
-    while let Some((place, sealed)) = next.query_row([last], read).optional()?
-        && place >> 32 <= table
-    {
-        if place <= last {
-            return Err(HookError::Hook(Error::BROKEN_FILE.to_string()));
-        }
-        last = place;
-        let plain = vault.open_or_mend(&place.to_be_bytes(), &sealed);
-        if let Some(plain) = plain.and_then(|it| change(place as u32, &it)) {
-            super::write(db, place, vault.seal(&place.to_be_bytes(), plain))?;
-        }
-    }
-    Ok(())
 }

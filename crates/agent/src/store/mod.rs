@@ -7,6 +7,7 @@
 pub mod backup;
 mod file;
 pub mod folder;
+mod mark;
 mod migrations;
 mod salvage;
 mod stamp;
@@ -103,7 +104,7 @@ impl Store {
 
     pub fn open(dir: &Path, lock: &Lock) -> Result<Self, Error> {
         let store = Self::open_file(&file::find(dir)?, lock)?;
-        backup::erase_left_copies(dir);
+        file::erase_left_copies(dir);
         Ok(store)
     }
 
@@ -166,7 +167,7 @@ impl Store {
     pub fn put<R: Row>(&self, number: u32, row: &R) -> Result<(), Error> {
         let place = R::TABLE.place(number);
         let plain = postcard::to_stdvec(row).expect("rows are plain data");
-        write(
+        file::write_row(
             &self.db,
             place,
             self.vault.seal(&place.to_be_bytes(), plain),
@@ -243,7 +244,7 @@ impl Store {
             let (sound, plain) = vault::mend(sealed, open)?;
             self.mended.set(self.mended.get() + 1);
             // If this fails, the next read mends it again.
-            let _unwritten = write(&self.db, place, sound);
+            let _unwritten = file::write_row(&self.db, place, sound);
             Some(plain)
         });
         let row = plain.and_then(|plain| postcard::from_bytes(&plain).ok());
@@ -343,11 +344,6 @@ fn places<R: Row>(numbers: RangeInclusive<u32>) -> [i64; 2] {
     [*numbers.start(), *numbers.end()].map(|number| R::TABLE.place(number))
 }
 
-fn write(db: &Connection, place: i64, sealed: Vec<u8>) -> rusqlite::Result<()> {
-    let sql = "INSERT INTO rows VALUES (?1, ?2) ON CONFLICT DO UPDATE SET sealed = ?2";
-    db.prepare_cached(sql)?.execute((place, sealed)).map(drop)
-}
-
 fn wrapped_key(db: &Connection) -> Result<Vec<u8>, Error> {
     Ok(db.query_row("SELECT * FROM vault", [], |row| row.get(0))?)
 }
@@ -380,6 +376,6 @@ impl Store {
         );
         let mut sealed: Vec<u8> = self.db.query_row(sql, [place], |row| row.get(0)).unwrap();
         sealed[0] ^= mask;
-        write(&self.db, place, sealed).unwrap();
+        file::write_row(&self.db, place, sealed).unwrap();
     }
 }

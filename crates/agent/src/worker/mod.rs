@@ -7,6 +7,7 @@
 mod backups;
 mod clock;
 mod dispatch;
+mod erasing;
 mod health;
 mod intake;
 mod keys;
@@ -31,6 +32,7 @@ use std::time::Duration;
 use lantern_notification::Priority;
 use lantern_protocol::{Directories, Identity, Settings};
 use lantern_sending::Handoff;
+use tokio::sync::oneshot;
 
 use crate::links::Notice;
 use crate::outbox::Outbox;
@@ -38,9 +40,11 @@ use crate::outbox::source::Source;
 use crate::profile::Profile;
 use crate::roster::{Ratchet, Roster, import};
 use crate::store::{Store, unless_damaged};
-use crate::{Error, Options, device, sending};
+use crate::{Error, Options, Upserted, device, sending};
+use backups::Backups;
 use clock::{Clock, Stopwatch};
 use dispatch::Dispatch;
+use erasing::{Compaction, Erasing};
 use health::Health;
 use keys::Keys;
 use listing::Listing;
@@ -51,6 +55,16 @@ const SIGNING_SLICE: Duration = Duration::from_millis(30);
 
 type Chore = fn(&mut Worker) -> Result<(), Error>;
 
+/// Who waits for the import that is being applied, and its counts so far.
+type ImportWaiter = (oneshot::Sender<Result<Upserted, Error>>, Upserted);
+
+#[derive(Default)]
+struct Upkeep {
+    backups: Backups,
+    erasing: Erasing,
+    compaction: Compaction,
+}
+
 pub struct Worker {
     store: Store,
     options: Options,
@@ -60,11 +74,11 @@ pub struct Worker {
     profile: Profile,
     roster: Roster,
     ratchet: Ratchet,
-    import_waiter: Option<people::ImportWaiter>,
+    import_waiter: Option<ImportWaiter>,
     keys: Keys,
     outbox: Outbox,
     dispatch: Dispatch,
-    upkeep: upkeep::Upkeep,
+    upkeep: Upkeep,
 }
 
 impl Worker {
@@ -216,34 +230,6 @@ impl Worker {
 
     fn wants_signers(&self) -> bool {
         !self.health.troubled && self.dispatch.sender.has_work(Priority::Bulk)
-    }
-
-    /// Does the jobs, and all else that is due but bulk signing.
-    pub fn step(&mut self, jobs: Vec<Job>) {
-        self.clock.read();
-        let (mut drafts, mut senders, mut calls) = (Vec::new(), Vec::new(), Vec::new());
-        for job in jobs {
-            match job {
-                Job::Send(more, sender) => {
-                    senders.push((more.len(), sender));
-                    drafts.extend(more);
-                }
-                Job::Call(call) => calls.push(call),
-            }
-        }
-        let mut outcomes = self.accept(drafts).into_iter();
-        for (count, sender) in senders {
-            let _gone = sender.send(outcomes.by_ref().take(count).collect());
-        }
-        self.attempt(Self::work);
-        self.dispatch.pay_claims(&self.store, self.clock.wall_ms());
-        for call in calls {
-            self.clock.read();
-            call(self);
-        }
-        if self.health.flush_is_due(self.clock.instant()) {
-            self.flush();
-        }
     }
 
     fn sign_bulk(&mut self, threads: usize) {

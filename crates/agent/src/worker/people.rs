@@ -17,9 +17,6 @@ use crate::{
 const NOTICE_BATCH: usize = 256;
 const LISTED_VALUES: usize = 1_000;
 
-/// Who waits for the import that is being applied, and its counts so far.
-pub type ImportWaiter = (oneshot::Sender<Result<Upserted, Error>>, Upserted);
-
 impl Worker {
     pub fn person(&self, id: &str) -> Result<Listed, Error> {
         self.roster.person(&self.store, id)

@@ -99,6 +99,34 @@ impl Worker {
         }
     }
 
+    /// Does the jobs, and all else that is due but bulk signing.
+    pub fn step(&mut self, jobs: Vec<Job>) {
+        self.clock.read();
+        let (mut drafts, mut senders, mut calls) = (Vec::new(), Vec::new(), Vec::new());
+        for job in jobs {
+            match job {
+                Job::Send(more, sender) => {
+                    senders.push((more.len(), sender));
+                    drafts.extend(more);
+                }
+                Job::Call(call) => calls.push(call),
+            }
+        }
+        let mut outcomes = self.accept(drafts).into_iter();
+        for (count, sender) in senders {
+            let _gone = sender.send(outcomes.by_ref().take(count).collect());
+        }
+        self.attempt(Self::work);
+        self.dispatch.pay_claims(&self.store, self.clock.wall_ms());
+        for call in calls {
+            self.clock.read();
+            call(self);
+        }
+        if self.health.flush_is_due(self.clock.instant()) {
+            self.flush();
+        }
+    }
+
     fn pass(&mut self, prompt: Vec<Job>, long: Option<Job>, permit: Option<SigningPermit>) {
         self.step(prompt);
         if let Some(job) = long {

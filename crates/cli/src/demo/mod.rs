@@ -80,7 +80,7 @@ impl Demo<'_> {
         MEMBERS.iter().try_for_each(|member| self.enrol(member))?;
         let phone = self.root.join(MEMBERS[0]);
         let bucket = Phone::open(&phone)?.status().bucket;
-        let mut view = relay_view::View::new(&directory, bucket);
+        let mut view = relay_view::View::new(&directory, bucket, TIMEOUT);
         self.wait("cover traffic", |_| Ok(view.has_history()))?;
 
         println!(

@@ -1,5 +1,7 @@
 //! One bucket as a relay holds it, pulled from that relay.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use lantern_phone::Client;
 use lantern_protocol::{Bucket, Directory, PageNumber, RelayId};
@@ -15,7 +17,7 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(directory: &Directory, bucket: Bucket) -> Self {
+    pub fn new(directory: &Directory, bucket: Bucket, timeout: Duration) -> Self {
         let shard = directory
             .settings
             .shard_of(bucket)
@@ -25,7 +27,7 @@ impl View {
         Self {
             relay,
             bucket,
-            client: Client::new(entry, super::TIMEOUT),
+            client: Client::new(entry, timeout),
         }
     }
 

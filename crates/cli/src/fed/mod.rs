@@ -4,6 +4,7 @@
 //! and no key, so the key can stay on a machine that is never online.
 
 mod change;
+mod confirm;
 mod cost;
 mod describe;
 mod found;
@@ -54,7 +55,7 @@ enum Command {
     /// Bring a shard whose replicas differ back to one log, and name the liar. It signs and publishes.
     Repair(repair::Args),
     /// Send the signed directories to the relays, which pass them on.
-    Publish(signing::Confirm),
+    Publish(confirm::Confirm),
     /// Get the versions that the relays hold and this folder lacks.
     Fetch(sync::Fetch),
     /// Show each shard's margin, and each relay's and organizer's last contact. Exits 0 if all is well,

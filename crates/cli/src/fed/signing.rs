@@ -1,12 +1,11 @@
 //! The way of every change at the terminal: ask about its doubts, sign it, and say what it does.
 
-use std::io::IsTerminal;
-
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use lantern_federation::change::fitted;
-use lantern_federation::{Amendment, Change, Doubt, Folder, Remark, Session, Survey};
+use lantern_federation::{Amendment, Change, Folder, Remark, Session, Survey};
 use lantern_protocol::Directories;
 
+use super::confirm::Confirm;
 use super::http::Http;
 use super::{cost, describe, sync};
 use crate::terminal;
@@ -19,13 +18,6 @@ pub struct How {
     pub delay_s: Option<u32>,
     #[command(flatten)]
     pub confirm: Confirm,
-}
-
-#[derive(clap::Args)]
-pub struct Confirm {
-    /// Go on without asking, where the change looks like a slip.
-    #[arg(long)]
-    yes: bool,
 }
 
 pub fn begin(folder: &Folder, offline: bool) -> Result<Session<'_>> {
@@ -42,25 +34,6 @@ pub fn make(folder: &Folder, session: &Session, change: Change, how: &How) -> Re
     print_signed(folder, &session.survey, &directories);
     (amendment.remarks.iter()).for_each(|remark| print_remark(remark, &session.survey));
     Ok(directories)
-}
-
-impl Confirm {
-    /// Goes on only if the administrator says so, at the terminal or with `--yes`.
-    pub fn despite(&self, doubts: &[Doubt]) -> Result<()> {
-        if self.yes || doubts.is_empty() {
-            return Ok(());
-        }
-        let doubts = Vec::from_iter(doubts.iter().map(|it| terminal::plain(&it.to_string())));
-        if !std::io::stdin().is_terminal() {
-            bail!("{}; if you mean it, pass --yes", doubts.join("; also, "));
-        }
-        let mut answer = String::new();
-        eprintln!("Careful: {}. Go on? [y/N]", doubts.join(".\nCareful: "));
-        std::io::stdin().read_line(&mut answer)?;
-        let agreed = ["y", "yes"].contains(&answer.trim().to_lowercase().as_str());
-        ensure!(agreed, "nothing was done");
-        Ok(())
-    }
 }
 
 fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {

@@ -4,9 +4,9 @@ use anyhow::{Result, ensure};
 use lantern_federation::{Folder, Survey, sync};
 use lantern_protocol::{Directories, PublicKey};
 
+use super::confirm::Confirm;
 use super::describe;
 use super::http::Http;
-use super::signing::Confirm;
 use crate::terminal::plain;
 
 #[derive(clap::Args)]

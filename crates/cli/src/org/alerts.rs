@@ -51,7 +51,7 @@ pub struct Send {
     #[arg(long, value_name = "ALERT")]
     corrects: Option<AlertId>,
     /// vote, eviction or safety [default: that of the corrected alert, or else safety].
-    #[arg(long, value_parser = super::word::<Kind>)]
+    #[arg(long, value_parser = super::word::parse::<Kind>)]
     kind: Option<Kind>,
     /// Go ahead of your other alerts. An urgent alert's correction always does.
     #[arg(long)]
@@ -88,7 +88,7 @@ pub struct Edit {
     /// Drop its other texts, before adding any that --text-for gives.
     #[arg(long)]
     one_text: bool,
-    #[arg(long, value_parser = super::word::<Kind>)]
+    #[arg(long, value_parser = super::word::parse::<Kind>)]
     kind: Option<Kind>,
     #[arg(long)]
     merge: bool,

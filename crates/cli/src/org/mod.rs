@@ -11,6 +11,7 @@ mod show;
 mod status;
 mod time;
 mod upkeep;
+mod word;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -82,9 +83,4 @@ pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
             _ => Err(error),
         },
     )
-}
-
-/// A value that is written as the HTTP interface writes it.
-fn word<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
-    Ok(serde_json::from_value(text.replace('-', "_").into())?)
 }

@@ -33,7 +33,7 @@ pub enum Command {
         #[arg(required = true)]
         ids: Vec<String>,
         /// What becomes of others who are enrolled on the same phone.
-        #[arg(long, value_name = "cut-off|keep", value_parser = super::word::<Others>)]
+        #[arg(long, value_name = "cut-off|keep", value_parser = super::word::parse::<Others>)]
         others: Option<Others>,
     },
     /// Mark people as wanting no alerts. They cannot be invited, and no import undoes that.
@@ -105,7 +105,7 @@ struct Naming {
     name: Option<String>,
     /// If the id had another name: `same` for the same person, who keeps the phone, or `new` for
     /// someone else, who gets nothing of the earlier holder's.
-    #[arg(long, value_name = "same|new", requires = "name", value_parser = super::word::<Renamed>)]
+    #[arg(long, value_name = "same|new", requires = "name", value_parser = super::word::parse::<Renamed>)]
     renamed: Option<Renamed>,
 }
 

@@ -67,7 +67,7 @@ pub struct Verdicts {
     #[arg(long, value_name = "ALERT")]
     cancel: Vec<AlertId>,
     /// For all other open alerts.
-    #[arg(long, value_name = "send|cancel", value_parser = super::word::<AlertDecision>)]
+    #[arg(long, value_name = "send|cancel", value_parser = super::word::parse::<AlertDecision>)]
     alerts: Option<AlertDecision>,
     /// A person whose unanswered invitation is still to work.
     #[arg(long, value_name = "ID")]
@@ -75,7 +75,7 @@ pub struct Verdicts {
     #[arg(long, value_name = "ID")]
     withdraw: Vec<String>,
     /// For all other unanswered invitations.
-    #[arg(long, value_name = "keep|withdraw", value_parser = super::word::<InvitationDecision>)]
+    #[arg(long, value_name = "keep|withdraw", value_parser = super::word::parse::<InvitationDecision>)]
     invitations: Option<InvitationDecision>,
 }
 

@@ -3,24 +3,11 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
-use lantern_agent::{Person, search_key};
+use lantern_agent::Person;
 
 use super::cell::is_number;
+use super::names::words;
 use super::{Entry, Error, List, quote};
-
-pub fn is_part_of_name(part: &str, name: &str) -> bool {
-    let name = words(name);
-    words(part).iter().all(|it| name.contains(it))
-}
-
-fn words(text: &str) -> Vec<String> {
-    let text = search_key(text).replace('\'', "");
-    let words = text.split(|it: char| !it.is_alphanumeric());
-    words
-        .filter(|it| !it.is_empty())
-        .map(str::to_owned)
-        .collect()
-}
 
 /// The file's new ids, less all that a spreadsheet or a typist changes. Saving a CSV file again
 /// turns 00123 into 123, who would be a second person, neither enrolled nor opted out.

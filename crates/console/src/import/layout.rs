@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
 use lantern_agent::{EXPORT_HEADINGS, group_key};
-use serde::{Deserialize, Serialize};
 
 use super::cell::{self, FAULT_MARK};
 use super::headings::{self, Consent, id_rank, same};
 use super::table::{Row, STATUS_HEADING, Table};
+use super::{Column, Role};
 use super::{Error, Options, Report, TOP_ROWS, quote};
 
 /// The roles of the [`EXPORT_HEADINGS`]. An export's other columns are fields, whatever they are called.
@@ -20,26 +20,6 @@ const EXPORTED: [Role; 6] = [
     Role::Skip,
     Role::Field,
 ];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Id,
-    Name,
-    Groups,
-    /// Says who has opted out.
-    OptOut,
-    Field,
-    Skip,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Column {
-    /// Unique in the file. A field takes it as its name, unless the file is the agent's own export.
-    pub heading: String,
-    pub role: Role,
-    pub example: String,
-}
 
 pub struct Layout {
     /// The index of the first row below the headings.

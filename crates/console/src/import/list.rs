@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use lantern_agent::{Group, Person, group_key};
 use string_interner::{DefaultStringInterner, Symbol};
 
+use super::Role;
 use super::groups::{self, Spellings};
-use super::identity::is_part_of_name;
-use super::layout::{Layout, Role};
+use super::layout::Layout;
+use super::names::is_part_of_name;
 use super::report::LISTED;
 use super::rows::{Kind, Survey};
 use super::table::{Row, Table};

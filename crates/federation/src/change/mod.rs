@@ -64,7 +64,9 @@ impl Change {
         let directories = outline.directories();
         if let Self::Repair(mendings) = self {
             if outline.from > outline.survey.round_in(SHORT_DELAY_S) {
-                return Err(Error::SlowRepair);
+                return Err(Error::SlowRepair {
+                    most_s: SHORT_DELAY_S,
+                });
             }
             outline.from = repair::earliest(mendings).max(outline.from);
         }

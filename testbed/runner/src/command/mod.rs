@@ -1,18 +1,18 @@
 //! The `lantern-testbed` program, to which `lantern` hands `check`, `replay` and `workload`.
 
 mod check;
+mod program;
 mod replay;
 mod workload;
 
 use std::ffi::OsString;
-use std::io;
-use std::path::PathBuf;
 use std::process::{self, ExitCode};
 
 use anyhow::Context;
 use clap::Parser;
 
 use crate::network::router::{self, Paths};
+use program::lantern;
 
 /// Puts a federation under load and faults, and judges it.
 #[derive(Parser)]
@@ -49,9 +49,4 @@ fn run_lossy(command: &[OsString]) -> anyhow::Result<ExitCode> {
         .status();
     let status = status.with_context(|| format!("cannot run {}", command[0].display()))?;
     Ok(ExitCode::from(status.code().unwrap_or(1) as u8))
-}
-
-/// The program under test, which is built and installed beside this one.
-fn lantern() -> io::Result<PathBuf> {
-    Ok(std::env::current_exe()?.with_file_name("lantern"))
 }

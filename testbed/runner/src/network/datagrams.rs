@@ -14,7 +14,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::proxy::{Route, Transport, Wire};
+use super::wire::{Route, Transport, Wire};
 use lantern_judge::record::Node;
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;

@@ -18,6 +18,7 @@ mod proxy;
 pub mod router;
 mod streams;
 mod uplinks;
+mod wire;
 
 use std::net::Ipv4Addr;
 

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use super::proxy::{Route, Transport, Wire};
+use super::wire::{Route, Transport, Wire};
 use lantern_judge::record::Node;
 
 const TLS_HEADER_BYTES: usize = 5;

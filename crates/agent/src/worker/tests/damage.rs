@@ -106,7 +106,8 @@ fn any_flipped_bit_in_the_file_is_harmless_or_reported() {
         std::fs::write(&path, damaged).unwrap();
         let restarted = bench.try_restart().or_else(|damage| {
             bench.worker = None;
-            crate::interface::setup::salvage(bench.dir.path(), &Lock::key(LOCK)).or(Err(damage))?;
+            crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK))
+                .or(Err(damage))?;
             bench.try_restart()
         });
         let outcome = match restarted {

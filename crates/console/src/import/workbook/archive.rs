@@ -9,7 +9,7 @@ use quick_xml::events::{BytesStart, Event};
 use quick_xml::{Reader, XmlVersion};
 use zip::ZipArchive;
 
-use super::damaged;
+use super::book::damaged;
 use crate::import::{Error, MAX_ROW_BYTES};
 
 const MAX_UNPACKED_BYTES: u64 = 512 << 20;

@@ -1,6 +1,6 @@
 //! Cells, which come one by one with their places, as rows of a table.
 
-use super::damaged;
+use super::book::damaged;
 use crate::import::table::{Table, is_blank};
 use crate::import::{Error, MAX_COLUMNS, MAX_FILE_BYTES};
 

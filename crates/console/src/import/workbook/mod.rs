@@ -1,36 +1,17 @@
 //! Workbooks, xlsx and ods, read as a stream of cells in the form that the sheet shows them.
 
 mod archive;
+mod book;
 mod grid;
 mod number;
 mod ods;
 mod xlsx;
 
-use std::fmt::Display;
-
 use super::headings::id_rank;
 use super::table::Table;
-use super::{Error, Options, TOP_ROWS, contain_panics, layout, quote};
+use super::{Error, Options, contain_panics, layout, quote};
 use archive::Archive;
-
-const MAX_SHEETS: usize = 100;
-
-/// Which visible sheets to read.
-#[derive(Clone, Copy)]
-enum Wanted<'a> {
-    /// The first [`TOP_ROWS`] of each.
-    Tops,
-    /// None of any, so that no other sheet can stop the one that she has chosen.
-    Names,
-    Whole(&'a str),
-}
-
-/// Takes a sheet's name and rows.
-type Visitor<'a> = &'a mut dyn FnMut(&str, Table) -> Result<(), Error>;
-
-trait Book {
-    fn visit(&mut self, wanted: Wanted, visitor: Visitor) -> Result<(), Error>;
-}
+use book::{Book, MAX_SHEETS, Wanted, damaged};
 
 pub fn read(file: &[u8], options: &Options, sheets: &mut Vec<String>) -> Result<Table, Error> {
     refuse_on_panic(|| read_list(file, options, sheets))
@@ -75,28 +56,9 @@ fn read_list(file: &[u8], options: &Options, sheets: &mut Vec<String>) -> Result
     list.ok_or_else(|| choose(&format!("no sheet is called {}", quote(sheet)), sheets))
 }
 
-impl Wanted<'_> {
-    /// How many rows to read of this sheet.
-    fn rows_of(self, sheet: &str) -> Option<usize> {
-        match self {
-            Self::Tops => Some(TOP_ROWS),
-            Self::Names => Some(0),
-            Self::Whole(name) => (name == sheet).then_some(usize::MAX),
-        }
-    }
-}
-
 fn choose(trouble: &str, sheets: &[String]) -> Error {
     let names = Vec::from_iter(sheets.iter().map(|name| quote(name))).join(", ");
     Error::Ambiguous(format!("{trouble}; choose the sheet from {names}"))
-}
-
-fn damaged(error: impl Display) -> Error {
-    Error::Unreadable(format!(
-        "this is not an xlsx or ods workbook, or it is damaged or has a password ({:.200}); \
-         save it again as xlsx, ods or CSV",
-        error.to_string()
-    ))
 }
 
 #[cfg(test)]

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::mem::take;
 
 use super::archive::{Archive, Next, Node, Tag, append, parse};
+use super::book::{Book, Visitor, Wanted};
 use super::grid::Grid;
-use super::{Book, Visitor, Wanted};
 use crate::import::cell::{FAULT_MARK, UNCALCULATED};
 use crate::import::table::is_blank;
 use crate::import::{Error, MAX_COLUMNS};

@@ -6,9 +6,9 @@ use std::collections::HashMap;
 use ssfmt::DateSystem;
 
 use super::archive::{Archive, Next, Node, Tag, append};
+use super::book::{Book, MAX_SHEETS, Visitor, Wanted, damaged};
 use super::grid::Grid;
 use super::number::Format;
-use super::{Book, MAX_SHEETS, Visitor, Wanted, damaged};
 use crate::import::cell::{FAULT_MARK, UNCALCULATED};
 use crate::import::table::{Table, Texts};
 use crate::import::{Error, MAX_FILE_BYTES, MAX_ROWS};

@@ -1,0 +1,182 @@
+//! Keeping [`Stored::unsure`] ahead of what is offered, and narrowing it when receipts allow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use lantern_protocol::Bucket;
+use lantern_sending::Exposure;
+use roaring::RoaringBitmap;
+
+use super::stored::Stored;
+use super::table::Outbox;
+use crate::error::Error;
+use crate::roster::Roster;
+use crate::store::Store;
+
+/// The fewest of each bucket who are written ahead at a time. A roster of 2,000 then takes one sync.
+const LEAST_AHEAD: usize = 20;
+
+impl Outbox {
+    /// Puts on disk that these may have their alerts. Buckets move at about one pace, so as many of
+    /// every other bucket go with them, and a round costs about one sync.
+    pub fn write_ahead(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        drafted: Vec<Exposure>,
+    ) -> Result<(), Error> {
+        let mut is_wider = false;
+        for (number, (mut people, cohorts)) in by_alert(drafted) {
+            if !self.has(store, number)? {
+                continue;
+            }
+            let alert = self.get(store, number)?;
+            people &= &alert.unsaved;
+            let is_written = match cohorts.is_empty() {
+                true => people.is_subset(&alert.unsure),
+                false => alert.unsure.len() == alert.unsaved.len(),
+            };
+            if alert.is_notice || is_written {
+                continue;
+            }
+            if cohorts.is_empty() {
+                let depths = roster.by_bucket(&people).map(|it| it.1.len());
+                let depth = depths.fold(LEAST_AHEAD, usize::max);
+                let buckets = roster.by_bucket(&alert.unsaved);
+                people |=
+                    RoaringBitmap::from_iter(buckets.flat_map(|it| it.1.into_iter().take(depth)));
+            } else {
+                // Cohorts show it to nearly everyone in one round.
+                people = alert.unsaved.clone();
+            }
+            self.change(store, number, |alert| alert.unsure |= people)?;
+            self.doubts.written_ahead.insert(number);
+            is_wider = true;
+        }
+        // A full disk must not stop an alert. The next flush tries again, and reports it.
+        let _unwritten = is_wider.then(|| self.flush(store));
+        Ok(())
+    }
+
+    /// No receipt will say that these lack their alerts.
+    pub fn note_lasting(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        exposures: Vec<Exposure>,
+    ) -> Result<(), Error> {
+        for (number, people) in self.people(store, roster, exposures)? {
+            self.doubts.handle_lasting(number, &people);
+        }
+        Ok(())
+    }
+
+    /// Narrows the rows of the alerts that have ended. Every receipt that was heard must be in them.
+    pub fn settle_doubts(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        unanswered: Vec<Exposure>,
+    ) -> Result<(), Error> {
+        self.doubts.polled = Some(Instant::now());
+        self.doubts.waiting.clear();
+        let ended = RoaringBitmap::from_iter(self.doubts.settling.keys());
+        let theirs = unanswered
+            .into_iter()
+            .filter(|it| ended.contains(it.1.alert));
+        let mut unanswered = self.people(store, roster, theirs.collect())?;
+        for number in ended {
+            let people = unanswered.remove(&number).unwrap_or_default();
+            if !self.narrow(store, number, people)? {
+                self.doubts.forget(number);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a stop, once all that is unanswered has been [noted](Self::note_lasting).
+    pub fn narrow_open(&mut self, store: &Store) -> Result<(), Error> {
+        for number in std::mem::take(&mut self.doubts.written_ahead) {
+            self.narrow(store, number, RoaringBitmap::new())?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a receipt may narrow it further.
+    fn narrow(
+        &mut self,
+        store: &Store,
+        number: u32,
+        unanswered: RoaringBitmap,
+    ) -> Result<bool, Error> {
+        if self.doubts.wholly_lasting.contains(number) || !self.has(store, number)? {
+            return Ok(false);
+        }
+        let lasting = self
+            .doubts
+            .lasting
+            .get(&number)
+            .cloned()
+            .unwrap_or_default();
+        let is_final = unanswered.is_subset(&lasting);
+        let (unsure, kept) = (&self.get(store, number)?.unsure, lasting | unanswered);
+        if !unsure.is_subset(&kept) {
+            self.change(store, number, |alert| alert.unsure &= kept)?;
+        }
+        Ok(!is_final)
+    }
+
+    /// By alert, those for whom it is unsaved. A cohort stands for all the cohorts of its bucket and
+    /// its text, since one column has room for them.
+    fn people(
+        &mut self,
+        store: &Store,
+        roster: &Roster,
+        exposures: Vec<Exposure>,
+    ) -> Result<BTreeMap<u32, RoaringBitmap>, Error> {
+        let mut found = BTreeMap::new();
+        for (number, (people, cohorts)) in by_alert(exposures) {
+            if !self.has(store, number)? {
+                continue;
+            }
+            let keyed = (self
+                .doubts
+                .keyed
+                .get(&number)
+                .filter(|_| !cohorts.is_empty()))
+            .cloned();
+            let Stored {
+                unsaved, readers, ..
+            } = self.get(store, number)?;
+            let places = cohorts.iter().map(|it| (it.0, readers.text_of(it.1)));
+            let places = BTreeSet::from_iter(places);
+            let is_there = |it: &u32| {
+                (roster.bucket(*it)).is_some_and(|at| places.contains(&(at, readers.text_of(*it))))
+            };
+            let keyed = keyed.map(|it| it & unsaved);
+            let all = keyed
+                .as_ref()
+                .unwrap_or(unsaved)
+                .iter()
+                .take_while(|_| !places.is_empty());
+            found.insert(
+                number,
+                RoaringBitmap::from_iter(all.filter(is_there)) | (people & unsaved),
+            );
+        }
+        Ok(found)
+    }
+}
+
+/// For each alert, the people, and for each cohort someone with its bucket and its text.
+fn by_alert(exposures: Vec<Exposure>) -> BTreeMap<u32, (RoaringBitmap, BTreeSet<(Bucket, u32)>)> {
+    let mut named = BTreeMap::<u32, (RoaringBitmap, BTreeSet<_>)>::new();
+    for (bucket, it) in exposures {
+        let (people, cohorts) = named.entry(it.alert).or_default();
+        match it.cohort_of() {
+            Some(person) => cohorts.insert((bucket, person)),
+            None => people.insert(it.person),
+        };
+    }
+    named
+}

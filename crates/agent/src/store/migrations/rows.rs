@@ -1,0 +1,41 @@
+//! Rewriting every row of one table.
+
+use rusqlite::{OptionalExtension, Transaction};
+use rusqlite_migration::{HookError, HookResult};
+
+use crate::error::Error;
+use crate::store::file;
+use crate::store::vault::Vault;
+
+pub(super) const PEOPLE: i64 = 4;
+
+pub(super) const ALERTS: i64 = 5;
+
+/// Replaces each row of a table with what `change` makes of its number and its bytes. Damaged rows
+/// stay as they are.
+pub(super) fn rewrite(
+    db: &Transaction,
+    vault: &Vault,
+    table: i64,
+    mut change: impl FnMut(u32, &[u8]) -> Option<Vec<u8>>,
+) -> HookResult {
+    let mut next = db.prepare("SELECT * FROM rows WHERE place > ? ORDER BY place LIMIT 1")?;
+    let mut last: i64 = (table << 32) - 1;
+    let read = |row: &rusqlite::Row| {
+        let sealed = row.get_ref(1)?.as_blob().unwrap_or_default();
+        Ok((row.get::<_, i64>(0)?, sealed.to_vec()))
+    };
+    while let Some((place, sealed)) = next.query_row([last], read).optional()?
+        && place >> 32 <= table
+    {
+        if place <= last {
+            return Err(HookError::Hook(Error::BROKEN_FILE.to_string()));
+        }
+        last = place;
+        let plain = vault.open_or_mend(&place.to_be_bytes(), &sealed);
+        if let Some(plain) = plain.and_then(|it| change(place as u32, &it)) {
+            file::write_row(db, place, vault.seal(&place.to_be_bytes(), plain))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! Erasing old alerts a slice at a time, and writing the file afresh afterwards.
+
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use super::backups::DAY_MS;
+use super::clock::{Clock, Stopwatch};
+use crate::Error;
+use crate::outbox::{Outbox, Stored};
+use crate::profile::Profile;
+use crate::store::Store;
+
+pub(super) const ERASE_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// Alerts that one step looks at.
+pub(super) const ERASE_SLICE: usize = 2_000;
+
+/// A pass over the alerts that erases those that are older than the organizer keeps.
+#[derive(Default)]
+pub struct Erasing {
+    pub(super) next: u32,
+    pub(super) not_before: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Compaction {
+    /// Something has been erased, of which pieces may be left in the file.
+    pub is_wanted: bool,
+    pub(super) not_before: Option<Instant>,
+}
+
+impl Erasing {
+    pub fn is_due(&self, profile: &Profile, clock: &Clock) -> bool {
+        profile.preferences.erase_after_days.is_some() && clock.has_reached(self.not_before)
+    }
+
+    /// Returns whether it has erased any.
+    pub(super) fn step(
+        &mut self,
+        (store, outbox): (&Store, &mut Outbox),
+        profile: &Profile,
+        clock: &Clock,
+    ) -> Result<bool, Error> {
+        let days = profile.preferences.erase_after_days.unwrap_or(u16::MAX);
+        let before_ms = clock.now_ms().saturating_sub(u64::from(days) * DAY_MS);
+        let (erased, next) = erase_slice((store, outbox), before_ms, self.next)?;
+        self.next = next.unwrap_or(0);
+        self.not_before = next.is_none().then(|| clock.instant() + ERASE_INTERVAL);
+        Ok(erased > 0)
+    }
+}
+
+impl Compaction {
+    pub fn is_due(&self, clock: &Clock) -> bool {
+        self.is_wanted && clock.has_reached(self.not_before)
+    }
+
+    /// Alerts wait while it runs, so it takes a thousandth of the time at most. It needs room for a
+    /// copy of the store, and nothing else stops if there is none.
+    pub fn run(&mut self, store: &Store, clock: &Clock) {
+        let stopwatch = Stopwatch::start();
+        let compacted = store.compact();
+        self.is_wanted = compacted.is_err();
+        self.not_before = Some(clock.instant() + 1000 * stopwatch.elapsed());
+        compacted
+            .unwrap_or_else(|error| tracing::warn!(%error, "pieces of erased rows may remain"));
+    }
+}
+
+pub(super) fn erase_slice(
+    (store, outbox): (&Store, &mut Outbox),
+    before_ms: u64,
+    from: u32,
+) -> Result<(u64, Option<u32>), Error> {
+    outbox.flush(store)?;
+    let (mut old, mut read, mut next) = (Vec::new(), 0, None);
+    store.scan(from, |number, alert: Option<Stored>| {
+        if read == ERASE_SLICE {
+            next = Some(number);
+            return ControlFlow::Break(());
+        }
+        read += 1;
+        let is_old = |it: &Stored| it.ended_ms.is_some_and(|ended_ms| ended_ms < before_ms);
+        old.extend(alert.filter(is_old).map(|alert| (number, alert)));
+        ControlFlow::Continue(())
+    })?;
+    Ok((outbox.erase(store, old)?, next))
+}
