@@ -6,18 +6,20 @@ use serde::{Deserialize, Serialize};
 use super::kinds::Fault;
 
 /// The most that a frame, or a QUIC stream, adds to its message.
-pub const MOST_HEADER_BYTES: usize = 21;
+pub const MOST_HEADER_BYTES: usize = 31;
 
 /// The connection id with which a dialler may begin one QUIC handshake.
 pub type Ticket = [u8; 16];
 
 /// What goes before a message, on either path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     /// Messages are numbered from 1.
     pub number: u64,
     /// How many messages back is the one that it must follow. 0 if there is none.
     pub back: u64,
+    /// The sender has all of the receiver's messages up to this one.
+    pub has: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

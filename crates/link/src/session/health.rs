@@ -64,7 +64,7 @@ pub struct Health {
     echo_sent_at: Instant,
     pub tcp_round_trip: Option<Duration>,
     quickest_echo: Duration,
-    quic_state: Option<QuicState>,
+    pub quic_state: Option<QuicState>,
     race: Option<Race>,
 }
 

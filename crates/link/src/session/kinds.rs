@@ -15,6 +15,9 @@ pub enum Order {
     Any,
     /// Delivered after the earlier messages of this sequence, and waits for no others.
     Within(u32),
+    /// As `Any`, at a fraction of the cost if it is short and the peer sends messages too. But if its
+    /// packet is lost it waits for the link's next note, or for up to 3 s.
+    Note,
 }
 
 /// What a link carries. Both ends must say the same.

@@ -13,6 +13,7 @@ mod frame;
 mod health;
 mod incoming;
 mod kinds;
+mod notes;
 mod outgoing;
 mod parity;
 mod port;
@@ -35,6 +36,7 @@ pub use frame::{Header, MOST_HEADER_BYTES, TcpFrame, encode};
 use health::{Health, Limits, QuicState, Verdict};
 use incoming::Incoming;
 pub use kinds::{Fault, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Order, Stats, Traffic};
+use notes::{MOST_NOTE_BYTES, Unconfirmed};
 use outgoing::Outgoing;
 pub use outgoing::Room;
 pub use parity::Part;
@@ -50,6 +52,7 @@ const TURN_PERIOD: Duration = Duration::from_millis(20);
 pub struct Session {
     traffic: Traffic,
     outgoing: Outgoing,
+    notes: Unconfirmed,
     incoming: Incoming,
     health: Health,
     attempts: Attempts,
@@ -71,6 +74,7 @@ impl Session {
         Self {
             traffic: Traffic::Agent,
             outgoing: Outgoing::new(uplink.claim()),
+            notes: Unconfirmed::default(),
             incoming: Incoming::default(),
             health: Health::new(now, limits),
             attempts: Attempts::new((id, peer), side),
@@ -103,7 +107,7 @@ impl Session {
 
     /// Leaves `sent_bytes` to whoever sends them.
     pub fn stats(&self) -> Stats {
-        let quic_state = self.quic_state();
+        let quic_state = self.carrier().and(self.health.quic_state);
         Stats {
             round_trip: quic_state
                 .map(|it| it.round_trip)
@@ -121,8 +125,22 @@ impl Session {
 
     /// False if there is no room, or the message is too long for any link.
     pub fn push(&mut self, now: Instant, room: Room, order: Order, message: Bytes) -> bool {
-        let allowed = self.fault.is_none() && message.len() <= MAX_FRAME_BYTES;
-        allowed && (self.outgoing).push(now, self.traffic, (room, order), message)
+        if self.fault.is_some() || message.len() > MAX_FRAME_BYTES {
+            return false;
+        }
+        let order = match order {
+            Order::Note if message.len() > MOST_NOTE_BYTES || !self.takes_notes(now) => Order::Any,
+            _ => order,
+        };
+        let message = (self.incoming.floor(), message);
+        let number = (self.outgoing).push(now, self.traffic, (room, order), message);
+        if let (Some(number), Order::Note) = (number, order) {
+            self.notes.add(now, number);
+        }
+        if self.outgoing.is_filling(self.traffic) {
+            self.notes.recall(now, &mut self.outgoing);
+        }
+        number.is_some()
     }
 
     pub fn has_backlog_room(&self) -> bool {
@@ -153,6 +171,7 @@ impl Session {
         match (kind, &mut self.quic) {
             (Kind::Packet(event), Some(quic)) => quic.handle_packet(event),
             (Kind::Packet(_), None) => {}
+            (Kind::Notes(opened), _) => self.handle_notes(now, opened.into()),
             (Kind::Handshake(incoming), _) => {
                 let link = context(self.traffic, &self.outgoing, &self.health);
                 self.quic = self
@@ -223,8 +242,11 @@ impl Session {
         if let Some(port) = port.as_deref_mut() {
             self.poll_attempts(now, port);
         }
-        self.receive(now);
-        self.health.handle_quic_state(now, self.quic_state());
+        if self.quic.as_ref().is_none_or(|quic| quic.is_due(now)) {
+            self.receive(now);
+            self.health.handle_quic_state(now, self.quic_state());
+        }
+        (self.notes).settle(now, self.incoming.peer_has, &mut self.outgoing);
         let verdict = self.health.poll(now);
         if verdict == Some(Verdict::Dead) {
             self.fault = self.fault.or(Some(Fault::Silent));
@@ -239,17 +261,24 @@ impl Session {
             if verdict == Some(Verdict::Ping) {
                 quic.ping();
             }
+            if let Some(notes) = self.notes.take_new(&self.outgoing) {
+                quic.send_notes(notes, port, outlet);
+            }
+            if !quic.is_due(now) && !self.outgoing.has_unsent() {
+                return;
+            }
             quic.send(now, port, (&mut self.outgoing, self.traffic), outlet);
         }
         self.health.handle_quic_state(now, self.quic_state());
     }
 
     /// `now` is that of the last `poll`.
-    pub fn next_wake(&mut self, now: Instant) -> Option<Instant> {
+    pub fn next_wake(&self, now: Instant) -> Option<Instant> {
         let wakes = [
             Some(self.health.next_wake()),
             self.attempts.next_wake(),
-            self.quic.as_mut().and_then(|quic| quic.next_wake()),
+            self.quic.as_ref().and_then(|quic| quic.next_wake()),
+            self.notes.next_wake(),
             self.outgoing.awaits_turn().then(|| now + TURN_PERIOD),
         ];
         (wakes.into_iter().flatten().min()).filter(|_| self.has_begun && self.fault.is_none())
@@ -279,6 +308,25 @@ impl Session {
         self.owed.push_back(frame);
     }
 
+    fn takes_notes(&self, now: Instant) -> bool {
+        self.notes.has_room(now) && self.carrier().is_some_and(Quic::takes_notes)
+    }
+
+    /// One that finds no room is not confirmed, so it comes again.
+    fn handle_notes(&mut self, now: Instant, opened: Bytes) {
+        self.health.handle_heard(now);
+        for (number, bytes) in notes::parse(&opened) {
+            if self.incoming.has_room(self.traffic, 0) {
+                let header = Header {
+                    number,
+                    ..Header::default()
+                };
+                let outcome = (self.incoming).handle_message(header, opened.slice_ref(bytes));
+                self.fault = self.fault.or(outcome.err());
+            }
+        }
+    }
+
     fn receive(&mut self, now: Instant) {
         let Some(quic) = &mut self.quic else { return };
         match quic.receive(now, (&mut self.incoming, &mut self.outgoing), self.traffic) {
@@ -295,6 +343,7 @@ impl Session {
             self.fault = self.fault.or(quic.abandon(port, &mut self.incoming).err());
         }
         self.outgoing.recall();
+        self.notes.recall(now, &mut self.outgoing);
         self.attempts.handle_failure(now, port, began);
     }
 

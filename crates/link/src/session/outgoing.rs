@@ -3,10 +3,11 @@
 //! A message keeps its room until all before it have arrived too. That bounds what an honest sender
 //! can make the receiver hold.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
+use foldhash::{HashMap, HashMapExt};
 
 use super::frame::Header;
 use super::kinds::{Order, Traffic};
@@ -25,7 +26,7 @@ pub enum Room {
 }
 
 /// The least goes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank {
     pub is_bulk: bool,
     pub class: u8,
@@ -60,6 +61,8 @@ pub struct Message {
 enum State {
     Unsent,
     Flying,
+    /// Sent as a note. It is charged to the uplink only if it is recalled.
+    Noted,
     Arrived,
 }
 
@@ -98,47 +101,52 @@ impl Outgoing {
         self.used_bytes[Room::Backlog as usize] < traffic.backlog_bytes()
     }
 
-    /// False if there is no room.
+    /// Whether what waits behind unconfirmed notes could soon leave no room.
+    pub fn is_filling(&self, traffic: Traffic) -> bool {
+        let [live_bytes, backlog_bytes] = self.used_bytes;
+        2 * live_bytes > traffic.queue_bytes() || 2 * backlog_bytes > traffic.backlog_bytes()
+    }
+
+    /// The message's number, or `None` if there is no room. `has` is for its header.
     pub fn push(
         &mut self,
         now: Instant,
         traffic: Traffic,
         (room, order): (Room, Order),
-        bytes: Bytes,
-    ) -> bool {
+        (has, bytes): (u64, Bytes),
+    ) -> Option<u64> {
         let (used, cost_bytes) = (self.used_bytes[room as usize], traffic.cost(bytes.len()));
         let fits = match room {
             Room::Live => used + cost_bytes <= traffic.queue_bytes(),
             Room::Backlog => self.has_backlog_room(traffic),
         };
-        if !fits {
-            return false;
-        }
+        fits.then_some(())?;
         self.used_bytes[room as usize] += cost_bytes;
         self.queued_bytes += bytes.len();
         let number = self.retired + self.queue.len() as u64 + 1;
         let (pool, after) = match order {
-            Order::Any => (Pool::Unordered, None),
+            Order::Any | Order::Note => (Pool::Unordered, None),
             Order::Within(sequence) => (Pool::Ordered, self.last_within.insert(sequence, number)),
         };
+        let is_note = order == Order::Note;
         let own_rank = Rank {
-            is_bulk: !self.claim.charge(now, pool, bytes.len()),
+            is_bulk: !is_note && !self.claim.charge(now, pool, bytes.len()),
             class: CLASS_BYTES.partition_point(|limit| *limit < bytes.len()) as u8,
         };
         let earlier = after.and_then(|after| self.message(after));
         let rank = earlier.map_or(own_rank, |earlier| own_rank.max(earlier.rank));
-        self.unsent.insert((rank, number));
+        self.unsent.extend((!is_note).then_some((rank, number)));
         let back = after.map_or(0, |after| number - after);
         self.queue.push_back(Message {
-            header: Header { number, back },
+            header: Header { number, back, has },
             bytes,
             rank,
             room,
             pool,
             cost_bytes,
-            state: State::Unsent,
+            state: if is_note { State::Noted } else { State::Unsent },
         });
-        true
+        Some(number)
     }
 
     pub fn may_take_oldest(&mut self) -> bool {
@@ -185,7 +193,8 @@ impl Outgoing {
             return;
         };
         let message = &mut self.queue[at];
-        if std::mem::replace(&mut message.state, State::Arrived) == State::Flying {
+        let state = std::mem::replace(&mut message.state, State::Arrived);
+        if state == State::Flying {
             self.flying_bytes[usize::from(message.rank.is_bulk)] -= message.bytes.len().max(1);
         }
         let has_more = self.unsent.last().is_some_and(|(rank, _)| rank.is_bulk);
@@ -193,7 +202,9 @@ impl Outgoing {
             self.claim.end_turn();
         }
         self.queued_bytes -= std::mem::take(&mut message.bytes).len();
-        self.claim.settle(now, message.pool);
+        if state != State::Noted {
+            self.claim.settle(now, message.pool);
+        }
         while let Some(message) = self.queue.pop_front_if(|it| it.state == State::Arrived) {
             self.used_bytes[message.room as usize] -= message.cost_bytes;
             self.retired += 1;
@@ -208,6 +219,16 @@ impl Outgoing {
         }
         self.flying_bytes = [0; 2];
         self.claim.end_turn();
+    }
+
+    pub fn recall_note(&mut self, now: Instant, number: u64) {
+        let at = self
+            .position(number)
+            .expect("a note stays until it is settled");
+        let message = &mut self.queue[at];
+        message.state = State::Unsent;
+        message.rank.is_bulk = !self.claim.charge(now, message.pool, message.bytes.len());
+        self.unsent.insert((message.rank, number));
     }
 
     pub fn message(&self, number: u64) -> Option<&Message> {

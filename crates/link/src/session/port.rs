@@ -20,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::frame::Ticket;
 use super::kinds::{MAX_DATAGRAM_BYTES, Traffic};
+use super::notes::{self, NoteId, Opener};
 use super::window::Window;
 use crate::Credentials;
 
@@ -47,6 +48,7 @@ pub struct Arrival(pub(super) Kind);
 pub(super) enum Kind {
     Packet(ConnectionEvent),
     Handshake(Incoming),
+    Notes(Vec<u8>),
 }
 
 pub struct Port {
@@ -54,6 +56,7 @@ pub struct Port {
     me: Credentials,
     links: HashMap<ConnectionHandle, LinkId>,
     tickets: HashMap<Ticket, LinkId>,
+    openers: HashMap<NoteId, (LinkId, Opener)>,
     pub(super) rng: StdRng,
     /// For datagrams on their way out.
     pub(super) buffer: Vec<u8>,
@@ -72,6 +75,7 @@ impl Port {
             me: me.clone(),
             links: HashMap::new(),
             tickets: HashMap::new(),
+            openers: HashMap::new(),
             rng,
             buffer: Vec::new(),
             most_segments,
@@ -84,6 +88,12 @@ impl Port {
         from: Route,
         datagram: &[u8],
     ) -> Option<(LinkId, Arrival)> {
+        // A connection may have the same id by chance, so quinn gets whatever does not open.
+        if let Some((link, opener)) = notes::id_of(datagram).and_then(|id| self.openers.get_mut(id))
+            && let Some(opened) = opener.open(datagram)
+        {
+            return Some((*link, Arrival(Kind::Notes(opened))));
+        }
         self.buffer.clear();
         let (Route { peer, local }, unsent) = (from, &mut self.buffer);
         match (self.endpoint).handle(now, peer, local, None, datagram.into(), unsent)? {
@@ -146,7 +156,25 @@ impl Port {
         Some(made)
     }
 
-    pub(super) fn forget(&mut self, handle: ConnectionHandle) {
+    /// `None` if another link's notes have that id. This one's then time out, and go as messages.
+    pub(super) fn take_notes(
+        &mut self,
+        handle: ConnectionHandle,
+        opener: Opener,
+    ) -> Option<NoteId> {
+        let (id, link) = (opener.id, *self.links.get(&handle)?);
+        (!self.openers.contains_key(&id)).then_some(())?;
+        self.openers.insert(id, (link, opener));
+        Some(id)
+    }
+
+    #[cfg(test)]
+    pub(super) fn forget_notes(&mut self) {
+        self.openers.clear();
+    }
+
+    pub(super) fn forget(&mut self, handle: ConnectionHandle, notes: Option<NoteId>) {
+        notes.and_then(|id| self.openers.remove(&id));
         self.links.remove(&handle);
         self.endpoint.handle_event(handle, EndpointEvent::drained());
     }

@@ -9,6 +9,7 @@ use quinn_proto::{
 
 use super::incoming::Incoming;
 use super::kinds::{Fault, Traffic};
+use super::notes::{self, NoteId, Sealer};
 use super::outgoing::Outgoing;
 use super::port::Port;
 use super::reader::Reader;
@@ -49,6 +50,13 @@ pub struct Quic {
     pub keyed_at: Instant,
     /// How many probes quinn's timeouts had sent when last looked at.
     probes: u64,
+    sealer: Option<Sealer>,
+    /// That of the peer's notes.
+    note_id: Option<NoteId>,
+    /// When quinn next has something to do. Its state is large and seldom in the cache, so it is left
+    /// alone until then.
+    wake: Option<Instant>,
+    has_news: bool,
 }
 
 impl Quic {
@@ -69,6 +77,10 @@ impl Quic {
             began: now,
             keyed_at: now,
             probes: 0,
+            sealer: None,
+            note_id: None,
+            wake: None,
+            has_news: true,
         }
     }
 
@@ -90,10 +102,33 @@ impl Quic {
 
     pub fn ping(&mut self) {
         self.connection.ping();
+        self.has_news = true;
     }
 
     pub fn handle_packet(&mut self, event: ConnectionEvent) {
         self.connection.handle_event(event);
+        self.has_news = true;
+    }
+
+    /// Whether `receive` and `send` have anything to do, new messages aside.
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.has_news || self.has_unread() || self.wake.is_some_and(|at| at <= now)
+    }
+
+    pub fn takes_notes(&self) -> bool {
+        self.sealer.as_ref().is_some_and(Sealer::is_usable)
+    }
+
+    pub fn send_notes<'a>(
+        &mut self,
+        notes: impl Iterator<Item = (u64, &'a [u8])>,
+        port: &mut Port,
+        outlet: Outlet<'_>,
+    ) {
+        let sealer = self.sealer.as_mut().filter(|it| it.is_usable());
+        if let Some(transmit) = sealer.and_then(|it| it.seal(notes, &mut port.buffer)) {
+            outlet(transmit, &port.buffer);
+        }
     }
 
     /// Takes in what has arrived. True if the peer has sent any of a message.
@@ -170,6 +205,7 @@ impl Quic {
         (outgoing, traffic): (&mut Outgoing, Traffic),
         outlet: Outlet<'_>,
     ) {
+        self.prepare_notes(port);
         let is_due = self.connection.poll_timeout().is_some_and(|at| at <= now);
         if is_due {
             self.connection.handle_timeout(now);
@@ -204,6 +240,18 @@ impl Quic {
             self.writer.probe(&mut self.connection, outgoing);
             self.transmit(now, port, outlet);
         }
+        let wakes = self.connection.poll_timeout().into_iter();
+        (self.wake, self.has_news) = (wakes.chain(self.proof_due()).min(), false);
+    }
+
+    fn prepare_notes(&mut self, port: &mut Port) {
+        if let Some(sealer) = &mut self.sealer {
+            sealer.follow(&self.connection);
+        } else if self.stage != Stage::Handshake
+            && let Some((sealer, opener)) = notes::keys(&self.connection)
+        {
+            (self.sealer, self.note_id) = (Some(sealer), port.take_notes(self.handle, opener));
+        }
     }
 
     fn has_sent_probes(&mut self) -> bool {
@@ -220,17 +268,13 @@ impl Quic {
         }
     }
 
-    pub fn next_wake(&mut self) -> Option<Instant> {
-        self.connection
-            .poll_timeout()
-            .into_iter()
-            .chain(self.proof_due())
-            .min()
+    pub fn next_wake(&self) -> Option<Instant> {
+        self.wake
     }
 
     /// The peer will not send again what quinn has acknowledged, so all of that is read first.
     pub fn abandon(mut self, port: &mut Port, incoming: &mut Incoming) -> Result<(), Fault> {
-        port.forget(self.handle);
+        port.forget(self.handle, self.note_id);
         self.reader.read(&mut self.connection, incoming, None)
     }
 
@@ -241,6 +285,6 @@ impl Quic {
             self.connection.close(now, code.into(), Bytes::new());
             self.transmit(now, port, outlet);
         }
-        port.forget(self.handle);
+        port.forget(self.handle, self.note_id);
     }
 }

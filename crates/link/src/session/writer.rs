@@ -39,16 +39,12 @@ impl Writer {
 
     pub fn begin_trial(&mut self, connection: &mut Connection) {
         if let Some(stream) = connection.streams().open(Dir::Uni) {
-            let (number, back, is_bulk, class) = (TRIAL, 0, false, 0);
-            let chunks = [
-                encode(&Header { number, back }),
-                vec![0; TRIAL_BYTES].into(),
-            ];
-            self.unwritten
-                .insert((Rank { is_bulk, class }, stream), chunks);
-            let may_probe = false;
-            self.flying
-                .insert(stream.index(), Flying { number, may_probe });
+            let (rank, padding) = (Rank::default(), vec![0; TRIAL_BYTES].into());
+            let header = Header {
+                number: TRIAL,
+                ..Header::default()
+            };
+            self.enqueue((rank, stream), (header, padding), false);
         }
     }
 
@@ -77,19 +73,27 @@ impl Writer {
                 send_parity(connection, stream.index(), message, false);
                 has_parity = true;
             }
-            let (number, may_probe) = (
-                header.number,
-                !with_parity && rank.class == 0 && !rank.is_bulk,
-            );
-            self.flying
-                .insert(stream.index(), Flying { number, may_probe });
-            self.unwritten
-                .insert((*rank, stream), [encode(header), bytes.clone()]);
+            let may_probe = !with_parity && *rank == Rank::default();
+            self.enqueue((*rank, stream), (*header, bytes.clone()), may_probe);
         }
         has_parity
     }
 
+    fn enqueue(
+        &mut self,
+        place: (Rank, StreamId),
+        (header, bytes): (Header, Bytes),
+        may_probe: bool,
+    ) {
+        let number = header.number;
+        (self.flying).insert(place.1.index(), Flying { number, may_probe });
+        self.unwritten.insert(place, [encode(&header), bytes]);
+    }
+
     pub fn write(&mut self, connection: &mut Connection) {
+        if self.unwritten.is_empty() {
+            return;
+        }
         self.unwritten.retain(|(_, id), chunks| {
             let mut stream = connection.send_stream(*id);
             stream.write_chunks(chunks).ok();

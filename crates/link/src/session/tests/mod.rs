@@ -1,5 +1,6 @@
 mod faults;
 mod mending;
+mod notes;
 mod path;
 
 use rand::{Rng, RngExt, SeedableRng};
@@ -34,7 +35,8 @@ fn every_message_arrives_once_and_in_its_order_whatever_the_path_does() {
             let mut message = vec![0; 1 + rng.random_range(0..1 << bits)];
             rng.fill_bytes(&mut message);
             message[0] = sequence;
-            let order = [Order::Any, Order::Within(1), Order::Within(2)][usize::from(sequence)];
+            let loose = [Order::Any, Order::Note][step % 2];
+            let order = [loose, Order::Within(1), Order::Within(2)][usize::from(sequence)];
             if path.push(order, message.clone()) {
                 sent[usize::from(sequence)].push(message);
             }
@@ -182,7 +184,14 @@ fn a_peer_that_withholds_one_message_cannot_pile_up_others() {
     let (now, session) = (path.now, &mut path.ends[1].session);
     session.limit_messages(10_000);
     let taken = (2..10_000).take_while(|&number| {
-        let frame = TcpFrame::Message(Header { number, back: 1 }, vec![0; 10_000].into());
+        let frame = TcpFrame::Message(
+            Header {
+                number,
+                back: 1,
+                has: 0,
+            },
+            vec![0; 10_000].into(),
+        );
         session.handle_tcp(now, None, frame);
         session.poll_message() == Ok(None)
     });
