@@ -1,7 +1,7 @@
 //! Feeding one shard's receipts to one agent, in order of page number.
 
 use bytes::Bytes;
-use lantern_link::{Sender, encode};
+use lantern_link::{Order, Sender, encode};
 use lantern_protocol::{PageNumber, Shard};
 use lantern_relay_core::{Due, Feed, Wanted};
 use lantern_round::{Refusal, ToAgent};
@@ -29,6 +29,10 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, sender: &Sender) -> R
     let archive = held.replica.archive();
     let mut changes = held.progress.clone();
     let mut feed = Feed::new(wanted, archive.pages());
+    let order = match wanted {
+        Wanted::Receipts(_) => in_shard_order(shard),
+        Wanted::Numbers => Order::Note,
+    };
     loop {
         let progress = changes.borrow_and_update().clone();
         while let Some(due) = feed.poll(archive.pages()) {
@@ -40,7 +44,7 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, sender: &Sender) -> R
                 (Due::Receipt(number), _) => read(held, number).await,
             };
             match frame {
-                Some(frame) if sender.feed(in_shard_order(shard), frame.clone()).await => {}
+                Some(frame) if sender.feed(order, frame.clone()).await => {}
                 _ => return Refusal::CatchingUp,
             }
         }
