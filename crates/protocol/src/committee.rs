@@ -110,7 +110,10 @@ impl Absent {
 
     /// `None` if the directory does not list her.
     pub fn includes(&self, directory: &Directory, organizer: OrganizerId) -> Option<bool> {
-        let place = (directory.organizers.iter()).position(|it| it.id == organizer)?;
+        let place = directory
+            .organizers
+            .binary_search_by_key(&organizer, |it| it.id)
+            .ok()?;
         let byte = self.0.get(place / 8).unwrap_or(&0);
         Some(byte >> (place % 8) & 1 == 1)
     }
@@ -141,17 +144,27 @@ impl Directory {
     /// Every round shuffles the relays afresh, so that no pair sits together more than others. Within
     /// a round, each relay is a first choice equally often, at evenly spaced times.
     pub fn candidates(&self, shard: Shard, round: Round) -> Vec<RelayId> {
-        let mut relays = Vec::from_iter(self.working_relays());
-        relays.sort_by_cached_key(|relay| {
-            let (round, id) = (round.0.to_be_bytes(), relay.id.0.to_be_bytes());
+        self.candidates_in(&self.shuffle(round), shard)
+    }
+
+    /// The working relays' places in the list, in the round's order.
+    pub(crate) fn shuffle(&self, round: Round) -> Vec<usize> {
+        let mut places =
+            Vec::from_iter((0..self.relays.len()).filter(|at| !self.relays[*at].joining));
+        places.sort_by_cached_key(|at| {
+            let (round, id) = (round.0.to_be_bytes(), self.relays[*at].id.0.to_be_bytes());
             Hash::of(&[b"lantern candidates\0", &round, &id]).0
         });
-        let count = relays.len();
+        places
+    }
+
+    pub(crate) fn candidates_in(&self, shuffle: &[usize], shard: Shard) -> Vec<RelayId> {
+        let count = shuffle.len();
         let first = usize::from(shard.0) * count / usize::from(self.settings.shards);
         let offset = |nth: usize| nth % HELPERS * count / HELPERS + nth / HELPERS;
         let mut cooperatives = Vec::new();
         (0..HELPERS * count)
-            .map(|nth| relays[(first + offset(nth)) % count])
+            .map(|nth| &self.relays[shuffle[(first + offset(nth)) % count]])
             .filter(|relay| {
                 let is_new = !cooperatives.contains(&&relay.cooperative);
                 cooperatives.extend(is_new.then_some(&relay.cooperative));
@@ -200,6 +213,15 @@ impl Directory {
 impl Duty {
     /// `directory` is the version in force in the duty's round.
     pub fn check(&self, directory: &Directory) -> Result<(), DutyError> {
+        self.check_among(directory, &directory.candidates(self.shard, self.round))
+    }
+
+    /// `candidates` are those of the duty's shard and round.
+    pub fn check_among(
+        &self,
+        directory: &Directory,
+        candidates: &[RelayId],
+    ) -> Result<(), DutyError> {
         if self.directory != directory.version {
             return Err(DutyError::WrongDirectory);
         }
@@ -207,7 +229,7 @@ impl Duty {
         if !(MIN_COLUMNS.min(pace)..=pace).contains(&self.columns) {
             return Err(DutyError::WrongSize);
         }
-        let (candidates, Seats(seats)) = (directory.candidates(self.shard, self.round), self.seats);
+        let Seats(seats) = self.seats;
         let may_help = |seat: usize| {
             let is_independent = |other: &RelayId| directory.are_independent(seats[seat], *other);
             candidates.contains(&seats[seat]) && seats[..seat].iter().all(is_independent)

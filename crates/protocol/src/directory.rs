@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::index::Index;
 use crate::{
     Card, Hash, Identity, OrganizerId, PublicKey, RelayId, Repair, Round, Selection, Settings,
     Shard, Signature,
@@ -118,6 +119,7 @@ pub struct OrganizerEntry {
 #[derive(Clone, Debug)]
 pub struct SignedDirectory {
     directory: Arc<Directory>,
+    pub(crate) index: Arc<Index>,
     file: Bytes,
     is_abridged: bool,
     abridged_signature: Option<Signature>,
@@ -410,6 +412,7 @@ impl SignedDirectory {
             serde_json::from_slice(json).map_err(DirectoryError::Malformed)?;
         directory.check().map_err(DirectoryError::Invalid)?;
         Ok(Self {
+            index: Index::new(&directory).into(),
             directory: Arc::new(directory),
             is_abridged: edition.prefix == Edition::ABRIDGED.prefix,
             id: Hash::of(&[&abridged_signature.unwrap_or(signature).0]),

@@ -21,6 +21,7 @@ mod half_aggregate;
 mod history;
 mod identity;
 mod ids;
+mod index;
 pub mod light;
 pub mod merkle;
 pub mod page;

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lantern_protocol::committee::{Absent, Attestation, Duty, DutyError, Seats, apply};
 use lantern_protocol::founding::{self, Local};
-use lantern_protocol::{Hash, RelayId, Round, Settings, Shard};
+use lantern_protocol::{Directory, Hash, RelayId, Round, Settings, Shard};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -124,4 +124,15 @@ fn an_attestation_fits_only_its_own_pages_round_and_pads() {
     let others = Vec::from_iter(padded.chunks(pages[0].len()).map(Bytes::copy_from_slice));
     let verdict = attestation.verify(directory, shard, round, &others);
     assert_eq!(verdict, Err(DutyError::Unsigned(duty.seats.0[2])));
+}
+
+#[test]
+fn a_signed_directory_remembers_the_candidates_of_the_right_round() {
+    let signed = federation(48).directory;
+    for round in [1, 2, 1, 3, 4, 5, 6, 2, 6, 1].map(Round) {
+        for shard in signed.settings.all_shards() {
+            let fresh = Directory::candidates(&signed, shard, round);
+            assert_eq!(signed.candidates(shard, round), fresh);
+        }
+    }
 }
