@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lantern_protocol::committee::DutyError;
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
-    Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Shard,
+    Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Shard, SignedDirectory,
 };
 use lantern_round::{Invite, Schedule, Task};
 
@@ -19,6 +19,8 @@ pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
 const HELPERS_NEEDED: usize = 2;
 /// No lease reaches this far past a round that is running, whatever errors of the clock are tolerated.
 const FALSE_ROUND_MS: u64 = 60_000;
+/// How often the invites that no second helper has confirmed are looked through.
+const SWEEP_MS: u64 = 250;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -40,6 +42,9 @@ pub struct Invites {
     key: PublicKey,
     shards: Vec<ShardState>,
     pending: BTreeMap<(Shard, Round), Vec<Pending>>,
+    /// When each of those is due, if it has been confirmed.
+    due: BTreeSet<(u64, Shard, Round)>,
+    swept_ms: u64,
     /// The relays that have named rounds far from her clock since she last answered one.
     untimely: BTreeSet<RelayId>,
 }
@@ -88,6 +93,8 @@ impl Invites {
             key,
             shards: vec![state; shards.into()],
             pending: BTreeMap::new(),
+            due: BTreeSet::new(),
+            swept_ms: 0,
             untimely: BTreeSet::new(),
         }
     }
@@ -144,6 +151,7 @@ impl Invites {
             arrival_ms.saturating_sub(making_ms + trip_ms.min(round_ms / 2))
         };
         let rivals = self.pending.entry((shard, round)).or_default();
+        due_ms(rivals).map(|it| self.due.remove(&(it, shard, round)));
         let place = known.unwrap_or_else(|| {
             let estimates_ms = vec![start(offer_ms, round_trip_ms / 2)];
             rivals.push(Pending {
@@ -164,6 +172,7 @@ impl Invites {
             round_trip_ms,
         ));
         estimates_ms.sort_unstable();
+        self.due.extend(due_ms(rivals).map(|it| (it, shard, round)));
         Ok(())
     }
 
@@ -181,31 +190,22 @@ impl Invites {
 
     /// When [`Self::poll`] next has something.
     pub fn next_due_ms(&self) -> Option<u64> {
-        self.pending
-            .values()
-            .flatten()
-            .filter_map(Pending::due_ms)
-            .min()
+        self.due.first().map(|(due_ms, ..)| *due_ms)
     }
 
     /// The next round to offer in now. Those that have closed are skipped.
     pub fn poll(&mut self, directories: &Directories, now_ms: u64) -> Option<Assignment> {
         let directory = directories.latest();
-        self.pending.retain(|(shard, round), rivals| {
-            let schedule = Schedule::of(directory, *shard, *round);
-            let open_ms = schedule.last_close_ms - schedule.offer_ms;
-            let is_open =
-                |it: &Pending| it.estimates_ms.last() > Some(&now_ms.saturating_sub(open_ms));
-            let is_near = schedule.offer_ms.abs_diff(now_ms)
-                <= 2 * CLOCK_TOLERANCE_MS + 8 * schedule.eighth_ms;
-            is_near && rivals.iter().any(is_open)
-        });
+        if now_ms.abs_diff(self.swept_ms) >= SWEEP_MS {
+            self.sweep(directory, now_ms);
+        }
         loop {
-            let is_due = |it: &Pending| it.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
-            let mut due = self
-                .pending
-                .extract_if(.., |_, rivals| rivals.iter().any(is_due));
-            let ((shard, round), rivals) = due.next()?;
+            self.next_due_ms().filter(|due_ms| *due_ms <= now_ms)?;
+            let (_, shard, round) = self.due.pop_first()?;
+            let rivals = self.pending.remove(&(shard, round))?;
+            if !is_open(directory, (shard, round), &rivals, now_ms) {
+                continue;
+            }
             let state = &mut self.shards[usize::from(shard.0)];
             if let Some(chosen) = state.choose(round, rivals, directory) {
                 self.untimely.clear();
@@ -231,6 +231,14 @@ impl Invites {
                     lanes,
                 });
             }
+        }
+    }
+
+    fn sweep(&mut self, directory: &Directory, now_ms: u64) {
+        self.swept_ms = now_ms;
+        let is_closed = |key: &_, rivals: &mut Vec<_>| !is_open(directory, *key, rivals, now_ms);
+        for ((shard, round), rivals) in self.pending.extract_if(.., is_closed) {
+            due_ms(&rivals).map(|it| self.due.remove(&(it, shard, round)));
         }
     }
 }
@@ -263,7 +271,24 @@ impl ShardState {
     }
 }
 
-fn check_role(directory: &Directory, task: &Task, from: RelayId) -> Result<(), Rejection> {
+fn due_ms(rivals: &[Pending]) -> Option<u64> {
+    rivals.iter().filter_map(Pending::due_ms).min()
+}
+
+fn is_open(
+    directory: &Directory,
+    (shard, round): (Shard, Round),
+    rivals: &[Pending],
+    now_ms: u64,
+) -> bool {
+    let schedule = Schedule::of(directory, shard, round);
+    let opened_ms = now_ms.saturating_sub(schedule.last_close_ms - schedule.offer_ms);
+    let is_near =
+        schedule.offer_ms.abs_diff(now_ms) <= 2 * CLOCK_TOLERANCE_MS + 8 * schedule.eighth_ms;
+    is_near && (rivals.iter()).any(|it| it.estimates_ms.last() > Some(&opened_ms))
+}
+
+fn check_role(directory: &SignedDirectory, task: &Task, from: RelayId) -> Result<(), Rejection> {
     let inviters = match (task, directory.selection()) {
         (Task::Committee(duty), Selection::Committee) => duty.seats.helpers(),
         (Task::Rota { shard, .. }, Selection::Rota) => directory.replicas(*shard),
@@ -275,9 +300,11 @@ fn check_role(directory: &Directory, task: &Task, from: RelayId) -> Result<(), R
         .ok_or(Rejection::WrongRole)
 }
 
-fn check_task(directory: &Directory, task: &Task, key: &PublicKey) -> Result<(), Rejection> {
+fn check_task(directory: &SignedDirectory, task: &Task, key: &PublicKey) -> Result<(), Rejection> {
     match task {
-        Task::Committee(duty) => duty.check(directory)?,
+        Task::Committee(duty) => {
+            duty.check_among(directory, &directory.candidates(duty.shard, duty.round))?
+        }
         Task::Rota {
             directory: version, ..
         } if *version == directory.version => {}
