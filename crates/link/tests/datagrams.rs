@@ -8,7 +8,7 @@ use lantern_link::{Acceptor, Credentials, Dialler, Link, Order, bind, encode, is
 use lantern_protocol::{Identity, PublicKey};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 struct Relay {
     address: String,
@@ -89,6 +89,41 @@ async fn datagrams_carry_messages_both_ways() {
     assert_carries_a_backlog(&far, &mut near).await;
     let stats = near.sender.stats();
     assert!(stats.over_udp && stats.round_trip.is_some());
+}
+
+#[tokio::test]
+async fn a_shortcut_that_refuses_some_messages_keeps_their_order() {
+    let (mut near, mut far) = Relay::start(true).0.link().await;
+    settle(&mut near, &mut far).await;
+    let (heard, mut numbers) = mpsc::unbounded_channel();
+    let quick = heard.clone();
+    (near.receiver)
+        .shortcut(move |it: u8| !it.is_multiple_of(10) && quick.send((it, true)).is_ok());
+    let read = async {
+        loop {
+            let number = near.receiver.receive().await.unwrap();
+            sleep(Duration::from_millis(2)).await;
+            heard.send((number, false)).unwrap();
+        }
+    };
+    let check = async {
+        let mut taken = 0;
+        for three in Vec::from_iter(0..201u8).chunks(3) {
+            for number in three {
+                far.sender.send(number).await.unwrap();
+            }
+            for number in three {
+                let (got, was_taken) = numbers.recv().await.unwrap();
+                assert_eq!(got, *number);
+                taken += usize::from(was_taken);
+            }
+        }
+        assert!((100..=180).contains(&taken), "{taken}");
+    };
+    tokio::select! {
+        () = read => {}
+        () = check => {}
+    }
 }
 
 #[tokio::test]

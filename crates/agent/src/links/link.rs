@@ -51,6 +51,11 @@ impl RelayLink {
 
     async fn read(&self, mut receiver: Receiver) -> io::Result<Infallible> {
         receiver.limit_frames(self.max_frame_bytes);
+        let (relay, events) = (self.relay, self.events.clone());
+        receiver.shortcut(move |frame| {
+            !matches!(frame, ToAgent::Directory(_))
+                && events.try_send((relay, LinkEvent::Frame(frame))).is_ok()
+        });
         loop {
             let frame = receiver.receive().await?;
             let is_directory = matches!(frame, ToAgent::Directory(_));

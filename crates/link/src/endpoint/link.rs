@@ -218,6 +218,17 @@ impl Receiver {
         (self.link).inspect(|entry| entry.session.limit_messages(max_bytes));
     }
 
+    /// Offers `take` the messages that arrive while [`Self::receive`] waits, which spares waking this
+    /// link's task for each. Their order is kept: `receive` gets any that it refuses, and until that is
+    /// called again, those after it. `take` must not block or use the endpoint.
+    pub fn shortcut<T: DeserializeOwned>(
+        &mut self,
+        mut take: impl FnMut(T) -> bool + Send + 'static,
+    ) {
+        let decode = move |bytes: &[u8]| postcard::from_bytes(bytes).is_ok_and(&mut take);
+        (self.link).inspect(|entry| entry.shortcut = Some(Box::new(decode)));
+    }
+
     /// The next message. Any error, the link's end included, is final. Safe to cancel.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         postcard::from_bytes(&self.next_message().await?).map_err(|error| {

@@ -26,6 +26,9 @@ const READ_AHEAD: Duration = Duration::from_millis(100);
 /// Told of the bytes that an endpoint sends, headers included. It must not block or use the endpoint.
 pub type Meter = Arc<dyn Fn(usize) + Send + Sync>;
 
+/// Returns whether it took the message.
+pub type Shortcut = Box<dyn FnMut(&[u8]) -> bool + Send>;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Dialler,
@@ -59,6 +62,9 @@ struct Shared {
 pub struct Entry {
     pub session: Session,
     pub sent_bytes: u64,
+    pub shortcut: Option<Shortcut>,
+    /// The link's reader has dealt with all earlier messages, and has not been woken since.
+    is_awaited: bool,
     wake: Option<Instant>,
     key: Arc<Key>,
 }
@@ -111,6 +117,8 @@ impl Links {
         let entry = Entry {
             session: Session::new(now, key.id, peer, side, &uplink),
             sent_bytes: 0,
+            shortcut: None,
+            is_awaited: false,
             wake: None,
             key: key.clone(),
         };
@@ -153,9 +161,11 @@ impl Links {
     }
 
     pub fn poll_message(&self, key: &Key) -> Option<Result<Option<Bytes>, Fault>> {
-        self.change(key, |Entry { session, .. }, port, now| {
-            let must_flush = session.begin(now, port.is_some()) || session.has_unread();
-            (session.poll_message(), must_flush)
+        self.change(key, |entry, port, now| {
+            let must_flush = entry.session.begin(now, port.is_some()) || entry.session.has_unread();
+            let polled = entry.session.poll_message();
+            entry.is_awaited = polled == Ok(None);
+            (polled, must_flush)
         })
     }
 
@@ -210,7 +220,11 @@ impl Links {
             shared.wakes.extend(wake.map(|wake| (wake, key.id)));
             entry.wake = wake;
         }
+        if let Some(shortcut) = entry.shortcut.as_mut().filter(|_| entry.is_awaited) {
+            session.drain(shortcut);
+        }
         if session.is_readable() {
+            entry.is_awaited = false;
             key.readable.notify_one();
         }
         if session.owes_tcp() {

@@ -45,6 +45,10 @@ impl Incoming {
         !self.ready.is_empty()
     }
 
+    pub fn peek(&self) -> Option<&Bytes> {
+        self.ready.front()
+    }
+
     pub fn pop(&mut self) -> Option<Bytes> {
         let message = self.ready.pop_front()?;
         self.ready_bytes -= cost(&message);

@@ -157,6 +157,13 @@ impl Session {
         self.quic.as_ref().is_some_and(|quic| quic.has_unread())
     }
 
+    /// Gives `take` the messages that can be read with no `poll` to follow, until it refuses one.
+    pub fn drain(&mut self, mut take: impl FnMut(&[u8]) -> bool) {
+        while (self.incoming.peek()).is_some_and(|it| !self.has_unread() && take(it)) {
+            self.incoming.pop();
+        }
+    }
+
     pub fn poll_message(&mut self) -> Result<Option<Bytes>, Fault> {
         let message = self.incoming.pop();
         (self.fault.filter(|_| message.is_none())).map_or(Ok(message), Err)
