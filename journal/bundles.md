@@ -183,4 +183,4 @@ crates/notification/src/tests/fates.rs does, and gives each copy of each column 
 | Readers keep a bundle until its text is whole, and follow every voucher | Saves that column, but changes what every reader stores and what a light reader fetches |
 | Empty the handoff before taking a draft back | Closes one of the three ways, and loses offers while tables are signed |
 
-**The rule:** whatever has been signed may be published. A miss says only that nothing may count on it.
+**The rule:** whatever a relay may have seen may be published. A miss says only that nothing may count on it. We first said "whatever has been signed", which cost many columns: see [lost-rounds.md](lost-rounds.md).

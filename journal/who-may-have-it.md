@@ -32,11 +32,25 @@ A column can show an alert to more than its own records, since published records
 | A crash in the first round | All | Under half: that offer, and the next, which was ready |
 | One bucket's cohorts saved, of 300 recipients (`keys.rs`) | All | Exactly that bucket |
 
+## Columns that no receipt accounts for
+
+The packer took a missed head for one that no page had, and cleared those who waited for it. That was wrong in three ways, and each left people with an alert and without its correction:
+
+| How a missed column was published | The fix |
+| --- | --- |
+| Its receipt was skipped, as after a gap | The table tells the packer whether a relay may have seen a copy (`missed`) or not (`withdraw`) |
+| A lost round's leader published it later | The same. From the first such *stray*, every record of that alert and bucket that waits for another column is unsure |
+| The links took it from the handoff while the table gave it back | A column leaves the handoff first, and the table in a later step |
+
+The unsure were also collected only when some column was saved, so a cancel could discard them. The price is that all who were offered in a lost round count as unsure until they are saved, though most were not in its page.
+Watching later receipts for the lost columns' hashes would be exact only after the correction has gone. [lost-rounds.md](lost-rounds.md) has the tests.
+
 ## What is left
 
 - A cohort's record stands for its whole bucket. A newcomer there who is in no cohort is counted although her own record may have missed.
 - A full disk must not stop an accepted alert, so it goes without the write. If the agent then crashes, and the alert is cancelled before it has gone again,
   a correction can miss those of the last offers.
+- On a rota, a column that its own round's page lacks makes nobody unsure, since that is any late offer. A leader that lies can publish it after the correction has gone. It could as well withhold the correction.
 - A restored store cannot know, and counts everyone.
 
 In each case of too many, the phone says that it lacks the original.

@@ -21,8 +21,12 @@ pub enum Role {
     Key,
 }
 
+/// One copy of a draft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct DraftId(pub(crate) u64);
+pub struct DraftId {
+    pub(crate) draft: u64,
+    pub(crate) copy: u64,
+}
 
 /// A signed and masked column.
 #[derive(Debug)]

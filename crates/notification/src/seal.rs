@@ -30,6 +30,7 @@ pub(crate) enum Plan<'a> {
 }
 
 /// What others need to refer to a column.
+#[derive(Clone)]
 pub(crate) enum Named {
     /// The key that masks its first segment.
     Segment(Name),

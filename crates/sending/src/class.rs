@@ -50,17 +50,34 @@ impl Claim {
             (Role::Show, _) => SHOW_START,
             (Role::Follow, _) => FOLLOW_START,
         };
-        let waited_s = offer_ms.saturating_sub(self.since_ms) as f32 / 1000.0;
-        let age_s = waited_s + f32::from(self.priority != Priority::Bulk) * URGENT_HEAD_START_S;
-        let age = AGE_CLASSES * (1.0 + age_s / AGE_KNEE_S).log2();
-        let gained = start + age + self.worth.clamp(WORTH.0, WORTH.1).log2();
+        let gained = start + self.age_classes(offer_ms) + self.worth.clamp(WORTH.0, WORTH.1).log2();
         let gained = match has_begun && self.role == Role::Show {
             true => (gained + BEGUN_CLASSES).min(BEGUN_MOST).max(gained),
             false => gained,
         };
-        let back = Class::LAST.number() - 1;
-        Class::new(back - (gained as u8).min(back - 1))
+        from_back(gained)
     }
+
+    /// For a column that may prove needless, which should take only room that no other like it wants.
+    /// If it shows an alert, it goes just ahead of following records of its age.
+    pub fn spare_class(self, offer_ms: u64) -> Class {
+        let following = FOLLOW_START + self.age_classes(offer_ms) + WORTH.1.log2();
+        match self.role {
+            Role::Show => from_back(following.max(0.0) + 1.0),
+            Role::Follow | Role::Key => Class::LAST,
+        }
+    }
+
+    fn age_classes(self, offer_ms: u64) -> f32 {
+        let waited_s = offer_ms.saturating_sub(self.since_ms) as f32 / 1000.0;
+        let age_s = waited_s + f32::from(self.priority != Priority::Bulk) * URGENT_HEAD_START_S;
+        AGE_CLASSES * (1.0 + age_s / AGE_KNEE_S).log2()
+    }
+}
+
+fn from_back(gained: f32) -> Class {
+    let back = Class::LAST.number() - 1;
+    Class::new(back - (gained as u8).min(back - 1))
 }
 
 #[cfg(test)]
@@ -104,6 +121,21 @@ mod tests {
             assert!(class(Show, Bulk, 1.0, waited_s) < class(Follow, Bulk, 9.0, waited_s));
         }
         assert!(class(Follow, Bulk, 1.0, 240) < class(Show, Bulk, 9.0, 0));
+    }
+
+    #[test]
+    fn a_spare_column_goes_between_the_texts_and_the_following_records_of_its_age() {
+        let claim = Claim {
+            role: Show,
+            priority: Bulk,
+            worth: 9.0,
+            since_ms: 0,
+        };
+        for waited_s in 0..200 {
+            let spare = claim.spare_class(waited_s * 1000);
+            assert!(class(Show, Bulk, 1.0, waited_s) < spare);
+            assert!(spare < class(Follow, Bulk, 9.0, waited_s));
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@
 //! [`Followers`] get each shard's receipts.
 
 mod class;
+mod column;
 mod credit;
 mod downlink;
 mod follow;

@@ -300,20 +300,14 @@ impl Sender {
             };
             table.handle_receipt(&page, &mut saved);
             let cohorts = saved[first..].iter().filter(|it| it.cohort_of().is_some());
-            let requeued = table
-                .queue
-                .packer
-                .take_unsure()
-                .into_iter()
-                .map(Notification::from);
-            self.unsure
-                .extend(requeued.chain(cohorts.copied()).map(|it| (bucket, it)));
+            self.unsure.extend(cohorts.map(|it| (bucket, *it)));
         }
         self.plan(receipt.shard, now_ms);
         saved
     }
 
-    /// Those whom the receipts since the last call may have shown an alert to, without saving it.
+    /// Those who, since the last call, may have been shown an alert that is not saved for them, or may
+    /// be by a column that no receipt will account for.
     pub fn take_unsure(&mut self) -> Vec<Exposure> {
         std::mem::take(&mut self.unsure)
     }
@@ -336,13 +330,13 @@ impl Sender {
             Vec::from_iter(due.map(|(it, _)| (*it, self.coming(self.shard_of(*it), now_ms))));
         due.sort_by_key(|(_, coming)| coming.offer_ms);
         due.truncate(most);
-        let (chosen, mut repacked) = (BTreeMap::from_iter(due), BTreeSet::new());
-        for bucket in chosen.keys() {
-            if self.tables[usize::from(bucket.0)].withdraw_for_repacking() {
-                repacked.insert(*bucket);
+        let (chosen, mut withdrawn) = (BTreeMap::from_iter(due), BTreeSet::new());
+        for (bucket, coming) in &chosen {
+            if self.tables[usize::from(bucket.0)].withdraw(*coming) {
+                withdrawn.insert(*bucket);
             }
         }
-        (self.shards_of(&repacked))
+        (self.shards_of(&withdrawn))
             .into_iter()
             .for_each(|shard| self.plan(shard, now_ms));
         let tables = (0..).map(Bucket).zip(&mut self.tables);
@@ -391,7 +385,10 @@ impl Sender {
         self.overdue_ms[usize::from(shard.0)] =
             tables.filter_map(|it| it.next_overdue_ms(now_ms)).min();
         for bucket in self.directory.settings.buckets_of(shard) {
-            match self.tables[usize::from(bucket.0)].need(coming) {
+            let table = &mut self.tables[usize::from(bucket.0)];
+            let unsure = table.queue.packer.take_unsure().into_iter();
+            self.unsure.extend(unsure.map(|it| (bucket, it.into())));
+            match table.need(coming) {
                 Some(need) => self.needs.insert(bucket, need),
                 None => self.needs.remove(&bucket),
             };

@@ -1,25 +1,15 @@
-//! One bucket's signed columns, and what has become of each.
+//! One bucket's signed columns: which to sign, and which to offer.
 //!
-//! | A column is | When | Next |
-//! | --- | --- | --- |
-//! | ready | It has bytes that no relay can have seen | Offered |
-//! | offered | Its round has no receipt yet | One of the three below |
-//! | saved | A receipt has its hash | It leaves the table |
-//! | passed over | The committee that got it chose a page without it | Ready, with the same bytes |
-//! | unknown | A receipt has gone past its round in any other way | Back to the packer |
-//!
-//! A ready column goes only on a try of one of its alerts.
-//!
-//! **Bytes that a relay may have seen are never offered again.** Otherwise a leader could lose a page
-//! on purpose, and know the columns that come back for real ones.
+//! A ready column goes only on a try of one of its alerts. While a receipt is missing, nobody knows
+//! whether its round was lost. A column that is needless in one of the two cases is a *spare*, and
+//! takes only room that no other wants. journal/lost-rounds.md has the measurements.
 
-use bytes::Bytes;
 use lantern_notification::{AlertId, DraftId, Priority};
 use lantern_protocol::committee::Seats;
 use lantern_protocol::{PageHashes, PageNumber, ReceiptKey, Round};
 use rand::CryptoRng;
 
-use crate::class::Claim;
+use crate::column::{Column, Offer, Salted, State};
 use crate::handoff::RealColumn;
 use crate::queue::{Coming, Notification, Outlook, Queue, Source, Spent};
 use crate::timetable::Rank;
@@ -28,33 +18,14 @@ use crate::timetable::Rank;
 const MOST_UNANSWERED: usize = 8;
 /// For express and urgent alerts, which must be ready when a stall ends: an hour of one's tries.
 const MOST_UNANSWERED_PRESSING: usize = 1024;
+/// After this many losses a column's copies are spares no more, or a leader that lost every other round
+/// could keep it out of full pages.
+const MOST_SPARED_LOSSES: u8 = 2;
 
 pub(crate) struct Table {
     pub queue: Queue,
     /// In the order in which they should go.
     columns: Vec<Column>,
-}
-
-struct Column {
-    draft: DraftId,
-    alerts: Vec<AlertId>,
-    rank: Rank,
-    claim: Claim,
-    /// It was drafted from all that there was, so later work may fit in too.
-    has_room: bool,
-    ready: Option<Bytes>,
-    /// It is about to go back to the packer, and must not be offered.
-    is_withdrawn: bool,
-    offered: Vec<Offered>,
-}
-
-struct Offered {
-    round: Round,
-    /// `None` on a rota.
-    seats: Option<Seats>,
-    bytes: Bytes,
-    /// When its round is taken for lost, if there is still no receipt.
-    overdue_ms: u64,
 }
 
 /// What a receipt says of one bucket.
@@ -68,22 +39,6 @@ pub(crate) struct Published<'a> {
     pub has_left_her_out: bool,
 }
 
-impl Column {
-    fn is_waiting(&self) -> bool {
-        self.ready.is_some() && !self.is_withdrawn
-    }
-
-    /// Express columns go oldest first, so that none can tell by its wait of one that was sent later.
-    fn order(&self) -> (Rank, Option<u64>) {
-        let is_express = self.rank == Rank::Express;
-        (self.rank, is_express.then_some(self.claim.since_ms))
-    }
-
-    fn overdue_ms(&self) -> Option<u64> {
-        self.offered.last().map(|it| it.overdue_ms)
-    }
-}
-
 impl Table {
     pub fn new(queue: Queue) -> Self {
         Self {
@@ -94,22 +49,26 @@ impl Table {
 
     /// What to offer in the coming round, or so many rounds after it, best first.
     pub fn lanes(&self, coming: Coming, ahead: usize) -> Vec<RealColumn> {
-        let sound = |it: &&Column| it.is_waiting() && self.is_current(it, coming);
-        let (columns, spent) = (self.columns.iter(), &mut Spent::in_round(ahead));
-        let columns = columns.filter(|it| sound(it) && self.queue.spend(&it.alerts, spent));
-        let columns = columns.take(coming.lanes);
-        let mut lanes = Vec::from_iter(columns.filter_map(|it| {
-            Some(RealColumn {
-                class: (it.claim).class(coming.offer_ms, self.queue.has_begun(&it.alerts)),
-                draft: it.draft,
-                bytes: it.ready.clone()?,
-            })
-        }));
+        let waiting = self.waiting(coming).map(|it| (it, self.is_spare(it)));
+        let (mut waiting, spent) = (Vec::from_iter(waiting), &mut Spent::in_round(ahead));
+        waiting.sort_by_key(|(it, is_spare)| (it.rank, *is_spare));
+        waiting.retain(|it| spent.lanes() < coming.lanes && self.queue.spend(&it.0.alerts, spent));
         // The lanes keep their classes, and an earlier column never loses to a later one.
-        let mut classes = Vec::from_iter(lanes.iter().map(|lane| lane.class));
-        classes.sort_unstable();
-        (lanes.iter_mut().zip(classes)).for_each(|(lane, class)| lane.class = class);
-        lanes
+        let class =
+            |it: &Column| (it.claim).class(coming.offer_ms, self.queue.has_begun(&it.alerts));
+        let mut classes = Vec::from_iter(waiting.iter().filter(|it| !it.1).map(|it| class(it.0)));
+        classes.sort_unstable_by(|a, b| b.cmp(a));
+        Vec::from_iter(waiting.into_iter().filter_map(|(it, is_spare)| {
+            let copy = it.ready()?;
+            Some(RealColumn {
+                class: match is_spare {
+                    true => it.claim.spare_class(coming.offer_ms),
+                    false => classes.pop()?,
+                },
+                draft: copy.id,
+                bytes: copy.bytes.clone(),
+            })
+        }))
     }
 
     pub fn handle_offer(
@@ -118,50 +77,68 @@ impl Table {
         lanes: &[RealColumn],
         overdue_ms: u64,
     ) {
-        for RealColumn { draft, bytes, .. } in lanes {
-            if let Some(column) = self.columns.iter_mut().find(|it| it.draft == *draft) {
-                column.ready.take_if(|ready| ready == bytes);
-                self.queue.handle_offer(&column.alerts, round);
-                let bytes = bytes.clone();
-                column.offered.push(Offered {
+        let is_taken = |it: &&mut Salted| lanes.iter().any(|lane| lane.draft == it.id);
+        for column in &mut self.columns {
+            if let Some(copy) = column.copies.iter_mut().find(is_taken) {
+                copy.state = State::Offered(Offer {
                     round,
                     seats,
-                    bytes,
                     overdue_ms,
                 });
+                self.queue.handle_offer(&column.alerts, round);
             }
         }
     }
 
     /// Adds to `saved` the notifications that a phone can now show.
     pub fn handle_receipt(&mut self, page: &Published, saved: &mut Vec<Notification>) {
-        let (packer, mut advanced, mut passed) = (&mut self.queue.packer, Vec::new(), Vec::new());
-        self.columns.retain_mut(|column| {
-            for offered in column.offered.extract_if(.., |it| it.round <= page.round) {
-                if page.hashes.includes(page.key, &offered.bytes) {
-                    let tokens = packer.saved(column.draft, page.number.0, page.start_ms);
-                    saved.extend(tokens.into_iter().map(|(_, it)| Notification::from(it)));
-                    advanced.append(&mut column.alerts);
+        let (packer, mut published, mut passed) = (&mut self.queue.packer, Vec::new(), Vec::new());
+        // From the back, so that what returns to the packer keeps its order.
+        for column in self.columns.iter_mut().rev() {
+            let mut found = None;
+            column.copies.retain_mut(|copy| {
+                let Some(offer) = copy.offer().filter(|it| it.round <= page.round) else {
+                    return true;
+                };
+                if page.hashes.includes(page.key, &copy.bytes) {
+                    found = Some(copy.id);
+                } else if (offer.round, offer.seats) == (page.round, page.seats)
+                    && page.seats.is_some()
+                {
+                    copy.state = State::Ready;
+                    passed.extend(column.alerts.iter().filter(|_| !page.has_left_her_out));
+                } else {
+                    match offer.round == page.round && page.seats.is_none() {
+                        true => packer.withheld(copy.id),
+                        false => packer.missed(copy.id),
+                    }
+                    column.losses = column.losses.saturating_add(1);
                     return false;
                 }
-                let chose = offered.round == page.round && offered.seats == page.seats;
-                if chose && page.seats.is_some() {
-                    column.ready.get_or_insert(offered.bytes);
-                    passed.extend(column.alerts.iter().filter(|_| !page.has_left_her_out));
-                }
+                true
+            });
+            if let Some(id) = found {
+                published.push((id, std::mem::take(&mut column.alerts)));
+                column.copies.clear();
             }
-            true
-        });
+        }
+        self.columns.retain(|it| !it.copies.is_empty());
+        for (id, _) in published.iter().rev() {
+            let tokens = packer.saved(*id, page.number.0, page.start_ms);
+            saved.extend(tokens.into_iter().map(|(_, it)| Notification::from(it)));
+        }
+        let advanced = Vec::from_iter(published.into_iter().flat_map(|it| it.1));
         self.queue.handle_answer(&passed);
         self.queue.handle_answer(&advanced);
         (advanced.into_iter()).for_each(|it| self.queue.handle_saved(it));
     }
 
-    /// Those whom the columns could show an alert to: all columns, or only those that await receipts.
+    /// Those whom the columns could show an alert to: all columns, or only those that relays may have.
     pub fn could_show(&self, only_offered: bool) -> impl Iterator<Item = Notification> {
-        let columns =
-            (self.columns.iter()).filter(move |it| !(only_offered && it.offered.is_empty()));
-        let tokens = columns.flat_map(|it| self.queue.packer.could_show(it.draft));
+        let is_out = |it: &Salted| it.offer().is_some() || it.state == State::Spoilt;
+        let columns = self.columns.iter();
+        let columns = columns.filter(move |it| !only_offered || it.copies.iter().any(is_out));
+        let tokens = columns.flat_map(|it| self.queue.packer.could_show(it.id()));
         tokens.map(Notification::from)
     }
 
@@ -177,7 +154,7 @@ impl Table {
 
     /// Has every column that waits signed again.
     pub fn discard_ready(&mut self) {
-        self.columns.iter_mut().for_each(|it| it.ready = None);
+        (self.columns.iter_mut()).for_each(|it| _ = it.set_aside(State::Spoilt));
     }
 
     pub fn cancel(&mut self, alert: AlertId) {
@@ -187,9 +164,9 @@ impl Table {
     /// The most pressing priority for which [`Self::refill`] has something to do.
     pub fn need(&self, coming: Coming) -> Option<Priority> {
         let is_due = |it: &&Column| {
-            let is_unsound = it.is_withdrawn || it.ready.is_none() || !self.is_current(it, coming);
-            (it.offered.is_empty() && is_unsound)
-                || (self.wants_copy(it, coming) && self.is_current(it, coming))
+            it.copies.iter().any(Salted::is_leaving)
+                || self.is_stale(it, coming)
+                || self.wants_copy(it, coming)
         };
         let mending = self.columns.iter().filter(is_due).map(|it| it.rank);
         let drafting = self.wanted(coming).map(|(rank, _)| rank);
@@ -201,13 +178,17 @@ impl Table {
             .map(Rank::priority)
     }
 
-    /// Withdraws a column that has room for work that came after it, and those that follow it. They
-    /// must be out of the handoff before [`Self::refill`] takes them apart.
-    pub fn withdraw_for_repacking(&mut self) -> bool {
-        let first = self.first_to_repack();
-        let columns = self.columns.iter_mut().skip(first.unwrap_or(usize::MAX));
-        columns.for_each(|it| it.is_withdrawn = it.offered.is_empty());
-        first.is_some()
+    /// Withdraws what is stale, a column that has room for work that came after it, and those that
+    /// follow that one. If there are any, they must be out of the handoff before [`Self::refill`].
+    pub fn withdraw(&mut self, coming: Coming) -> bool {
+        let (first, mut has_withdrawn) = (self.first_to_repack().unwrap_or(usize::MAX), false);
+        for nth in 0..self.columns.len() {
+            let column = &self.columns[nth];
+            if self.is_stale(column, coming) || (nth >= first && !column.is_offered()) {
+                has_withdrawn |= self.columns[nth].set_aside(State::Withdrawn);
+            }
+        }
+        has_withdrawn
     }
 
     /// Signs what the next offer lacks.
@@ -218,16 +199,19 @@ impl Table {
         rng: &mut impl CryptoRng,
     ) -> Result<(), S::Error> {
         self.queue.handle_round(coming.round);
-        self.take_back(coming);
+        (self.columns.iter_mut().rev()).for_each(|it| it.take_back(&mut self.queue.packer));
+        self.columns.retain(|it| !it.copies.is_empty());
+        // That can outdate others, which the links may be taking now. They go back in the next refill.
+        if self.columns.iter().any(|it| self.is_stale(it, coming)) {
+            return Ok(());
+        }
         for nth in 0..self.columns.len() {
-            self.columns[nth].is_withdrawn = false;
             if self.wants_copy(&self.columns[nth], coming) {
                 let column = &mut self.columns[nth];
-                let copy = self.queue.packer.resalt(column.draft, coming.start_ms, rng);
-                column.ready = copy.map(Bytes::from);
+                let copy = self.queue.packer.resalt(column.id(), coming.start_ms, rng);
+                column.copies.extend(copy.map(Salted::new));
             }
         }
-        self.take_back(coming);
         while let Some((_, ids)) = self.wanted(coming) {
             if self.queue.feed(&ids, source)? {
                 continue;
@@ -236,50 +220,51 @@ impl Table {
             let Some(draft) = packer.draft_among(may_go, coming.start_ms, rng) else {
                 break;
             };
-            let rank = Rank::of(draft.role, draft.priority);
-            let column = Column {
-                draft: draft.id,
-                rank,
-                claim: Claim::of(&draft),
-                has_room: rank != Rank::Key && !self.queue.has_alerts(),
-                alerts: draft.alerts,
-                ready: Some(draft.column.into()),
-                is_withdrawn: false,
-                offered: Vec::new(),
-            };
+            let column = Column::new(draft, !self.queue.has_alerts());
             let place = (self.columns).partition_point(|it| it.order() <= column.order());
             self.columns.insert(place, column);
         }
         Ok(())
     }
 
-    /// The one way back to the packer. Taking one draft back can outdate another.
-    fn take_back(&mut self, coming: Coming) {
-        let is_spent = |table: &Self, it: &Column| {
-            it.offered.is_empty() && !(it.is_waiting() && table.is_current(it, coming))
-        };
-        while let Some(last) = self.columns.iter().rposition(|it| is_spent(self, it)) {
-            self.queue.packer.missed(self.columns.remove(last).draft);
-        }
+    fn is_current(&self, column: &Column, coming: Coming) -> bool {
+        self.queue.packer.is_current(column.id(), coming.start_ms)
     }
 
-    fn is_current(&self, column: &Column, coming: Coming) -> bool {
-        self.queue.packer.is_current(column.draft, coming.start_ms)
+    fn is_stale(&self, column: &Column, coming: Coming) -> bool {
+        column.ready().is_some() && !self.is_current(column, coming)
+    }
+
+    fn waiting(&self, coming: Coming) -> impl Iterator<Item = &Column> {
+        (self.columns.iter()).filter(move |it| it.ready().is_some() && self.is_current(it, coming))
+    }
+
+    /// Whether its first copy is unanswered, or a head or a bundle that it is no use without.
+    fn is_spare(&self, column: &Column) -> bool {
+        let is_unanswered = |id: DraftId| {
+            (self.columns.iter()).any(|it| it.id() == id && it.copies[0].offer().is_some())
+        };
+        let is_copy = column.copies[0].offer().is_some() && column.losses < MOST_SPARED_LOSSES;
+        column.rank != Rank::Express
+            && (is_copy || self.queue.packer.awaited(column.id()).any(is_unanswered))
     }
 
     /// A lost round leaves no receipt, and the next one's comes too late for the next offer. So a fresh
     /// copy of an express column stands by, and of another once it is overdue and nothing else waits.
     /// Otherwise a leader that lost every other round would never publish it. At worst a phone drops a
     /// repeat. A relay's word that a round failed counts for nothing, or it could steer one chosen agent.
+    ///
+    /// A column that refers to an unsaved one has no copy: if it was lost, so most likely was the other.
     fn wants_copy(&self, column: &Column, coming: Coming) -> bool {
         let is_overdue = || {
             column.rank != Rank::Key
                 && column.overdue_ms() <= Some(coming.now_ms)
                 && self.queue.next(column.rank, &Spent::default()).is_none()
         };
-        column.ready.is_none()
-            && !column.offered.is_empty()
+        column.copies.iter().all(|it| it.offer().is_some())
             && (column.rank == Rank::Express || is_overdue())
+            && self.is_current(column, coming)
+            && self.queue.packer.awaited(column.id()).next().is_none()
             && self.may_sign(column.rank, coming)
     }
 
@@ -289,28 +274,28 @@ impl Table {
             Rank::Express | Rank::Urgent => MOST_UNANSWERED_PRESSING,
             Rank::Text | Rank::Following | Rank::Key => MOST_UNANSWERED * coming.lanes,
         };
-        as_good.map(|it| it.offered.len()).sum::<usize>() < most
+        as_good.map(|it| it.offers().count()).sum::<usize>() < most
     }
 
     /// The best rank that has a lane, a try and something to carry, and the alerts to draft it from.
     fn wanted(&self, coming: Coming) -> Option<(Rank, Vec<AlertId>)> {
         let mut spent = Spent::default();
         for rank in Rank::ALL.into_iter().filter(|_| !self.queue.is_empty()) {
-            for column in (self.columns.iter()).filter(|it| it.rank == rank && it.is_waiting()) {
-                self.queue.spend(&column.alerts, &mut spent);
-                (spent.lanes() < coming.lanes).then_some(())?;
-            }
+            let waiting = self.waiting(coming).filter(|it| it.rank == rank);
+            let (spares, others) = waiting.partition::<Vec<_>, _>(|it| self.is_spare(it));
+            (others.iter()).for_each(|it| _ = self.queue.spend(&it.alerts, &mut spent));
+            (spent.lanes() < coming.lanes).then_some(())?;
             if let Some(ids) = self.queue.next(rank, &spent) {
-                let may_sign = spent.lanes() < coming.lanes && self.may_sign(rank, coming);
-                return may_sign.then_some((rank, ids));
+                return self.may_sign(rank, coming).then_some((rank, ids));
             }
+            (spares.iter()).for_each(|it| _ = self.queue.spend(&it.alerts, &mut spent));
         }
         None
     }
 
     fn first_to_repack(&self) -> Option<usize> {
         let is_free =
-            |it: &Column| it.offered.is_empty() && ![Rank::Express, Rank::Key].contains(&it.rank);
+            |it: &Column| !it.is_offered() && ![Rank::Express, Rank::Key].contains(&it.rank);
         let first = self
             .columns
             .iter()

@@ -11,7 +11,7 @@ use lantern_protocol::founding::Local;
 use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{
-    Batch, Bookings, Dice, LinkState, Links, Notice, Notification, Now, Opening, Output,
+    Batch, Bookings, Dice, Handoff, LinkState, Links, Notice, Notification, Now, Opening, Output,
     Recipients, Sender, Source, Timetables, Transport, Trouble,
 };
 use rand::SeedableRng;
@@ -27,6 +27,8 @@ pub struct Agent {
     pub real: BTreeMap<(Bucket, Round), usize>,
     /// When each notification was sent, and when it was saved.
     pub fates: BTreeMap<Notification, (u64, Option<u64>)>,
+    /// Those who may have been shown an alert that no receipt has saved for them.
+    unsure: BTreeSet<Notification>,
     pub(crate) members: Vec<Member>,
     pub(crate) outgoing: Vec<(RelayId, ToRelay)>,
     disk: Disk,
@@ -44,6 +46,9 @@ struct Disk {
     device: Arc<SigningKey>,
     directories: Directories,
     alerts: Vec<(Alert, Priority, Timetables)>,
+    cancelled: BTreeSet<u32>,
+    /// All whom a column that was signed could show an alert to.
+    written_ahead: BTreeSet<Notification>,
     bookings: Bookings,
     lease: Round,
 }
@@ -122,6 +127,8 @@ impl Agent {
             device: Arc::new(SigningKey::from_bytes(keys.organizers[id].seed())),
             directories: Directories::clone(&directories),
             alerts: Vec::new(),
+            cancelled: BTreeSet::new(),
+            written_ahead: BTreeSet::new(),
             bookings: Bookings::default(),
             lease: Round(0),
         };
@@ -140,6 +147,7 @@ impl Agent {
             offered: Vec::new(),
             real: BTreeMap::new(),
             fates: BTreeMap::new(),
+            unsure: BTreeSet::new(),
             members,
             outgoing: Vec::new(),
             disk,
@@ -178,6 +186,30 @@ impl Agent {
                 .book(directory, lanes, (send_ms, Opening::Prompt), needs);
         self.disk.alerts.push((alert, priority, timetables));
         self.enqueue(number);
+    }
+
+    pub fn cancel(&mut self, nth: u32, now_ms: u64) {
+        let (id, now) = (self.disk.alerts[nth as usize].0.id(), self.now(now_ms));
+        let buckets = BTreeSet::from_iter(self.unsaved(nth).into_keys());
+        self.disk.cancelled.insert(nth);
+        self.sender.cancel(id, &buckets, now.unix_ms);
+    }
+
+    /// Those whom a correction of her `nth` alert would go to.
+    pub fn may_have(&mut self, nth: u32) -> BTreeSet<u32> {
+        self.unsure
+            .extend(self.sender.take_unsure().into_iter().map(|it| it.1));
+        let unanswered = self.sender.unanswered().into_iter().map(|it| it.1);
+        let unsure = unanswered.chain(self.unsure.iter().copied());
+        let unsure = unsure.filter(|it| self.disk.written_ahead.contains(it));
+        let saved = self.fates.iter().filter(|it| it.1.1.is_some());
+        let all = saved.map(|it| *it.0).chain(unsure);
+        BTreeSet::from_iter(all.filter(|it| it.alert == nth).map(|it| it.person))
+    }
+
+    /// Whether all is saved that she has not cancelled.
+    pub fn is_done(&self) -> bool {
+        (self.fates.iter()).all(|it| it.1.1.is_some() || self.disk.cancelled.contains(&it.0.alert))
     }
 
     /// Under a budget, has the links claim so many units.
@@ -238,6 +270,7 @@ impl Agent {
     pub(crate) fn restart(&mut self, true_ms: u64) {
         (self.links, self.sender) = self.disk.start(self.now(true_ms));
         self.wires = Wires::default();
+        self.unsure.extend(&self.disk.written_ahead);
         (0..self.disk.alerts.len() as u32).for_each(|it| self.enqueue(it));
     }
 
@@ -264,21 +297,33 @@ impl Agent {
         if in_force.version != self.sender.directory().version && !self.sender.adopt(in_force) {
             self.requeue(now);
         }
-        self.sender.handle_time(now);
-        let outbox = Outbox(&self.disk, &self.members);
-        while self.sender.has_work(Priority::Bulk) {
-            let Ok(()) = self.sender.refill(16, now.unix_ms, |refills, _| {
-                refills.into_iter().try_for_each(|it| {
-                    let rng = &mut self.secret_rngs[usize::from(it.bucket().0)];
-                    it.run(&outbox, rng).map(drop)
-                })
-            });
-        }
+        self.sign(true_ms, |_| {});
         while self.links.poll(&self.wires, now, &mut self.visible_rng) {
             self.note_real();
             self.carry_out(true_ms);
         }
         self.carry_out(true_ms);
+    }
+
+    /// `meanwhile` is what the links' thread does while tables are being signed.
+    pub(crate) fn sign(&mut self, true_ms: u64, mut meanwhile: impl FnMut(&Handoff)) {
+        let now = self.now(true_ms);
+        self.sender.handle_time(now);
+        while self.sender.has_work(Priority::Bulk) {
+            let Ok(()) = self.sender.refill(16, now.unix_ms, |refills, _| {
+                for refill in refills {
+                    let rng = &mut self.secret_rngs[usize::from(refill.bucket().0)];
+                    let Ok(drafted) = refill.run(&Outbox(&self.disk, &self.members), rng);
+                    (self.disk.written_ahead).extend(drafted.into_iter().map(|it| it.1));
+                }
+                meanwhile(&self.links.shared().handoff);
+                Ok::<_, Infallible>(())
+            });
+        }
+    }
+
+    pub(crate) fn handoff(&self) -> &Handoff {
+        &self.links.shared().handoff
     }
 
     fn carry_out(&mut self, true_ms: u64) {
@@ -297,7 +342,7 @@ impl Agent {
         }
     }
 
-    fn hear(&mut self, notice: Notice, true_ms: u64) {
+    pub(crate) fn hear(&mut self, notice: Notice, true_ms: u64) {
         let now = self.now(true_ms);
         match notice {
             Notice::Offered(task) => {
@@ -360,6 +405,9 @@ impl Agent {
     }
 
     fn enqueue(&mut self, number: u32) {
+        if self.disk.cancelled.contains(&number) {
+            return;
+        }
         let (alert, priority, timetables) = &self.disk.alerts[number as usize];
         for (bucket, recipients) in self.unsaved(number) {
             (self.sender).enqueue((alert.id(), *priority), bucket, [recipients], timetables);

@@ -3,8 +3,10 @@
 //! Only the shells are models: sockets, disks and processors. A [`World`] runs
 //! them in steps of a few milliseconds, and one seed always gives the same run. An [`Alteration`]
 //! stands between one relay's honest code and the network, and can do anything with what passes.
+//! A [`Contest`] has only one bucket's senders and readers, and so can hold a whole city's organizers.
 
 mod agent;
+mod contest;
 mod members;
 mod network;
 mod prober;
@@ -13,6 +15,7 @@ mod relay;
 mod world;
 
 pub use agent::Agent;
+pub use contest::{Contest, Mishaps};
 pub use lantern_fake_network::Weather;
 pub use network::{Frame, Party};
 pub use puppet::{Orders, Puppet, Read};

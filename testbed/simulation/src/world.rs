@@ -24,7 +24,7 @@ use crate::relay::{Alteration, Relay};
 pub const ROUND_MS: u64 = 2000;
 const STEP_MS: u64 = 10;
 /// Forty seconds before a midnight, when every pair's keys change.
-const START_MS: u64 = 20_000 * 86_400_000 - 40_000;
+pub(crate) const START_MS: u64 = 20_000 * 86_400_000 - 40_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -258,11 +258,10 @@ impl World {
     /// Runs until everything sent is saved, and says whether that took at most `limit_ms`.
     pub fn drains_within(&mut self, limit_ms: u64) -> bool {
         let end_ms = self.now_ms + limit_ms;
-        let is_unsaved = |agent: &Agent| agent.fates.values().any(|fate| fate.1.is_none());
-        while self.agents.iter().any(is_unsaved) && self.now_ms < end_ms {
+        while !self.agents.iter().all(Agent::is_done) && self.now_ms < end_ms {
             self.run(10 * STEP_MS);
         }
-        !self.agents.iter().any(is_unsaved)
+        self.agents.iter().all(Agent::is_done)
     }
 
     fn step(&mut self) {

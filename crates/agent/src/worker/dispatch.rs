@@ -20,7 +20,7 @@ pub struct Dispatch {
     paid_claims: Arc<AtomicU64>,
     /// What receipts have said that the outbox has yet to take.
     pub saved: Vec<Notification>,
-    pub unsure: Vec<Exposure>,
+    unsure: Vec<Exposure>,
     /// The sender was given nothing, so that only cover is offered.
     pub paused: bool,
     /// Someone's details have changed while a merged text for her is unsaved.
@@ -49,6 +49,7 @@ impl Dispatch {
 
     /// Forgets all work in progress.
     pub fn reset(&mut self, listing: &Listing, paused: bool, now_ms: u64) {
+        self.unsure.extend(self.sender.take_unsure());
         self.sender = sender(listing, &self.handoff, now_ms);
         (self.paused, self.stale_texts) = (paused, false);
     }
@@ -57,6 +58,11 @@ impl Dispatch {
         let saved = (self.sender).handle_receipt(receipt, &listing.directories, now_ms);
         self.saved.extend(saved);
         self.unsure.extend(self.sender.take_unsure());
+    }
+
+    /// The sender finds some between receipts too.
+    pub fn take_unsure(&mut self) -> Vec<Exposure> {
+        [std::mem::take(&mut self.unsure), self.sender.take_unsure()].concat()
     }
 
     pub fn has_news(&self) -> bool {

@@ -164,7 +164,7 @@ impl Worker {
     }
 
     pub(super) fn settle(&mut self) -> Result<(), Error> {
-        let unsure = std::mem::take(&mut self.dispatch.unsure);
+        let unsure = self.dispatch.take_unsure();
         self.outbox
             .note_lasting(&self.store, &self.roster, unsure)?;
         let mut saved = std::mem::take(&mut self.dispatch.saved);

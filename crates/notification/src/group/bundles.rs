@@ -3,112 +3,99 @@
 use std::collections::BTreeMap;
 
 use super::load::{Recipient, SavedAt, Textless};
+use crate::draft::DraftId;
 use crate::pending::LOOKBACK_PAGES;
 use crate::segment::Name;
 use crate::unvouched::VOUCHER_PAGES;
 
+/// By the one copy of each that has a voucher.
 #[derive(Default)]
-pub(super) struct Bundles {
-    open: BTreeMap<u64, Progress>,
-    serial: u64,
-}
+pub(super) struct Bundles(BTreeMap<DraftId, Progress>);
 
 #[derive(Default)]
 struct Progress {
     tokens: Vec<u64>,
-    /// A voucher for it has been in a draft, so its members may come to see the alert.
+    /// Its voucher has been in a draft, so its members may come to see the alert.
     is_signed: bool,
-    /// Each freshly salted copy has a voucher of its own, and any of them may be the one published.
-    copies: usize,
-    /// Where each voucher is saved.
-    vouchers: Vec<SavedAt>,
-    /// Each head that a voucher has been signed with a link to. A reader follows only the first voucher
-    /// that she finds, and that may be from a draft that was taken back.
-    heads: Vec<Name>,
+    voucher: Option<SavedAt>,
+    /// The head that a saved or stray copy of its voucher links to. A reader follows only the first
+    /// voucher that she finds, so the bundle is of no use without that head.
+    head: Option<Name>,
     published: Option<(Vec<Recipient>, SavedAt)>,
 }
 
 impl Bundles {
-    pub fn begin(&mut self, records: &[Recipient]) -> u64 {
-        self.serial += 1;
-        let tokens = records.iter().filter_map(Recipient::token).collect();
-        self.open.insert(
-            self.serial,
-            Progress {
-                tokens,
-                ..Progress::default()
-            },
-        );
-        self.serial
+    pub fn begin(&mut self, bundle: DraftId, records: &[Recipient]) {
+        self.0.entry(bundle).or_default().tokens =
+            records.iter().filter_map(Recipient::token).collect();
     }
 
-    pub fn has(&self, bundle: u64) -> bool {
-        self.open.contains_key(&bundle)
+    pub fn has(&self, bundle: DraftId) -> bool {
+        self.0.contains_key(&bundle)
     }
 
-    pub fn handle_copy(&mut self, bundle: u64) {
-        self.open.entry(bundle).and_modify(|it| it.copies += 1);
+    pub fn is_saved(&self, bundle: DraftId) -> bool {
+        self.0.get(&bundle).is_some_and(|it| it.published.is_some())
     }
 
-    pub fn handle_missed(&mut self, bundle: u64) {
-        self.open.remove(&bundle);
+    /// Returns its records, if it was published.
+    pub fn handle_missed(&mut self, bundle: DraftId) -> Vec<Recipient> {
+        let published = self.0.remove(&bundle).and_then(|it| it.published);
+        published.map(|it| it.0).unwrap_or_default()
     }
 
-    pub fn handle_saved(&mut self, bundle: u64, records: Vec<Recipient>, at: SavedAt) {
-        (self.open.entry(bundle)).and_modify(|it| it.published = Some((records, at)));
+    pub fn handle_saved(&mut self, bundle: DraftId, records: Vec<Recipient>, at: SavedAt) {
+        (self.0.entry(bundle)).and_modify(|it| it.published = Some((records, at)));
     }
 
-    pub fn handle_voucher(&mut self, bundle: u64, at: SavedAt) {
-        (self.open.entry(bundle)).and_modify(|it| it.vouchers.push(at));
+    pub fn handle_voucher(&mut self, bundle: DraftId, at: SavedAt) {
+        self.0.entry(bundle).and_modify(|it| it.voucher = Some(at));
     }
 
-    pub fn handle_signed(&mut self, bundle: u64, head: Option<&Name>) {
-        if let Some(it) = self.open.get_mut(&bundle) {
-            it.is_signed = true;
-            let new = head.filter(|head| !it.heads.contains(head));
-            it.heads.extend(new.cloned());
+    pub fn handle_signed(&mut self, bundle: DraftId) {
+        self.0.entry(bundle).and_modify(|it| it.is_signed = true);
+    }
+
+    /// A voucher that is published, or may be, links to `head`. The bundle must be given up before
+    /// its voucher is signed under another.
+    pub fn handle_link(&mut self, bundle: DraftId, head: Option<&Name>) {
+        if let Some((it, head)) = self.0.get_mut(&bundle).zip(head) {
+            it.head.get_or_insert_with(|| head.clone());
         }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = (DraftId, &Name)> {
+        (self.0.iter()).filter_map(|(bundle, it)| Some((*bundle, it.head.as_ref()?)))
+    }
+
+    pub fn members(&self, bundle: DraftId) -> &[u64] {
+        &self.0[&bundle].tokens
     }
 
     /// The tokens of the members whose vouchers have been signed.
     pub fn vouched_for(&self) -> impl Iterator<Item = u64> {
-        let signed = self.open.values().filter(|it| it.is_signed);
+        let signed = self.0.values().filter(|it| it.is_signed);
         signed.flat_map(|it| it.tokens.iter().copied())
     }
 
-    /// The records of each bundle that is saved with all its vouchers. They are an error if a reader
+    /// The records of each bundle that is saved with its voucher. They are an error if a reader
     /// might not put the two together.
     pub fn take_whole(&mut self, lacking: usize) -> Vec<Result<Textless, Vec<Recipient>>> {
-        let is_whole =
-            |_: &u64, it: &mut Progress| it.published.is_some() && it.vouchers.len() == it.copies;
-        let whole = self.open.extract_if(.., is_whole);
-        let join = |(
-            _,
-            Progress {
-                vouchers,
-                mut heads,
-                published,
-                ..
-            },
-        )| {
-            let (records, at) = published?;
-            let head = heads.pop();
+        let is_whole = |_: &_, it: &mut Progress| it.published.is_some() && it.voucher.is_some();
+        let join = |(_, it): (_, Progress)| {
+            let ((records, at), voucher) = it.published.zip(it.voucher)?;
             let near = at.page.saturating_sub(LOOKBACK_PAGES)..=at.page + VOUCHER_PAGES;
-            let is_found = |voucher: &SavedAt| {
-                near.contains(&voucher.page) && voucher.day <= at.day.patience()
-            };
-            if !heads.is_empty() || !vouchers.iter().all(is_found) {
+            if !near.contains(&voucher.page) || voucher.day > at.day.patience() {
                 return Some(Err(records));
             }
-            let pages = vouchers.iter().map(|voucher| voucher.page);
             Some(Ok(Textless {
                 records,
                 day: at.day,
-                head,
+                head: it.head,
                 lacking,
-                reached: pages.fold(at.page, u64::max),
+                reached: at.page.max(voucher.page),
             }))
         };
-        whole.filter_map(join).collect()
+        self.0.extract_if(.., is_whole).filter_map(join).collect()
     }
 }

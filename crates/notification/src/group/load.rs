@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::cohort::CohortKey;
-use crate::draft::Role;
+use crate::draft::{DraftId, Role};
 use crate::pair::{Day, DayKey, Ratchet};
 use crate::segment::Name;
 
@@ -14,7 +14,7 @@ pub(crate) enum Recipient {
         members: usize,
     },
     Voucher {
-        bundle: u64,
+        bundle: DraftId,
         key: DayKey,
         /// How many of the bundle's members wait for it to see the alert.
         shows: usize,
@@ -34,7 +34,6 @@ pub(crate) enum Load {
     Head {
         records: Vec<Recipient>,
         shared: bool,
-        name: Option<Name>,
     },
     /// Without a head, the whole message is in tails, and the link is to the first.
     Follower {
@@ -44,7 +43,6 @@ pub(crate) enum Load {
     /// It has the column to itself.
     Bundle {
         records: Vec<Recipient>,
-        bundle: u64,
     },
 }
 
@@ -110,7 +108,7 @@ impl Recipient {
     }
 
     /// The bundle that it is the voucher of.
-    pub fn bundle(&self) -> Option<u64> {
+    pub fn bundle(&self) -> Option<DraftId> {
         match self {
             Self::Voucher { bundle, .. } => Some(*bundle),
             _ => None,
@@ -128,7 +126,20 @@ impl Load {
             Self::Tail(_) => &[],
             Self::Head { records, .. }
             | Self::Follower { records, .. }
-            | Self::Bundle { records, .. } => records,
+            | Self::Bundle { records } => records,
+        }
+    }
+
+    /// The bundles that it has the vouchers of.
+    pub(super) fn vouchers(&self) -> impl Iterator<Item = DraftId> {
+        self.records().iter().filter_map(Recipient::bundle)
+    }
+
+    /// The head that it links to.
+    pub(super) fn head(&self) -> Option<&Name> {
+        match self {
+            Self::Follower { head, .. } => head.as_ref(),
+            _ => None,
         }
     }
 }
@@ -158,7 +169,7 @@ impl Queues {
         records
     }
 
-    pub fn drop_vouchers(&mut self, bundle: u64) {
+    pub fn drop_vouchers(&mut self, bundle: DraftId) {
         for queue in [Queue::ShowingVouchers, Queue::FollowingVouchers] {
             self.of(queue).retain(|it| it.bundle() != Some(bundle));
         }

@@ -9,6 +9,7 @@
 //! Where it saves a column, members' records go in bundles, and signed segments hold the vouchers.
 
 mod bundles;
+mod fates;
 mod load;
 mod tails;
 
@@ -16,14 +17,14 @@ use ed25519_dalek::VerifyingKey;
 use rand::CryptoRng;
 
 use crate::alert::Alert;
-use crate::draft::Role;
+use crate::draft::{DraftId, Role};
 use crate::layout::Layout;
 use crate::pair::Day;
-use crate::pending::LOOKBACK_PAGES;
 use crate::room::{self, Packing, Room};
-use crate::seal::{Named, Plan};
+use crate::seal::Plan;
 use crate::segment::{Name, Shape};
 use bundles::Bundles;
+pub(crate) use fates::Dropped;
 use load::Queue::{self, Cohorts, Following, FollowingVouchers, Showing, ShowingVouchers};
 pub(crate) use load::{Load, Recipient, SavedAt};
 use load::{Queues, Textless};
@@ -45,6 +46,7 @@ const SHARED: &[Queue] = &[Cohorts, ShowingVouchers, FollowingVouchers];
 
 /// The head that new records link to. A new salt gives a head a new name, so it is never sent twice.
 struct Head {
+    draft: DraftId,
     name: Name,
     saved_at: Option<SavedAt>,
     /// It has a record that someone waits for, and so goes ahead of following records.
@@ -68,9 +70,10 @@ pub(crate) struct Group {
     /// Members who cannot see the alert yet, as far as is known here.
     unshown: usize,
     pub cancelled: bool,
-    /// The tokens of published records that are to go again. Some may have been read all the same,
-    /// with a copy of their head.
-    pub requeued_published: Vec<u64>,
+    /// Some copy may be published with no receipt to say so, and may complete any record that waits.
+    has_strays: bool,
+    /// The tokens of those who may have been shown the alert, although it is not saved for them.
+    pub unsure: Vec<u64>,
 }
 
 impl Group {
@@ -90,7 +93,8 @@ impl Group {
             unsaved: 0,
             unshown: 0,
             cancelled: false,
-            requeued_published: Vec::new(),
+            has_strays: false,
+            unsure: Vec::new(),
         }
     }
 
@@ -171,7 +175,7 @@ impl Group {
         let is_behind = |head: &Head| !head.shows && head.saved_at.is_none();
         self.role()?;
         if self.queues.count(SHOWING) > 0 && self.head.as_ref().is_some_and(is_behind) {
-            self.drop_head();
+            self.give_up_head();
         }
         if self.tails.count() == 0 && self.head.is_none() {
             self.cut(*room, may_split, rng);
@@ -237,15 +241,11 @@ impl Group {
         let count = Some(free.records(shape).min(queued)).filter(|count| *count > 0)?;
         *room = free.after(shape, count);
         let records = self.queues.take(queues, count);
-        let head = self.head.as_ref().map(|head| head.name.clone());
         (records.iter().filter_map(Recipient::bundle))
-            .for_each(|it| self.bundles.handle_signed(it, head.as_ref()));
+            .for_each(|it| self.bundles.handle_signed(it));
+        let head = self.head.as_ref().map(|head| head.name.clone());
         Some(match is_head {
-            true => Load::Head {
-                records,
-                shared,
-                name: None,
-            },
+            true => Load::Head { records, shared },
             false => Load::Follower { records, head },
         })
     }
@@ -254,8 +254,7 @@ impl Group {
         (*room == Room::new(self.layout)).then_some(())?;
         *room = Room::NONE;
         let records = (self.queues).take(&[Showing, Following], self.packing.bundled());
-        let bundle = self.bundles.begin(&records);
-        Some(Load::Bundle { records, bundle })
+        Some(Load::Bundle { records })
     }
 
     /// A cohort's record gains nothing if its members' own would fit in the same segment.
@@ -325,180 +324,5 @@ impl Group {
             link,
             data,
         }
-    }
-
-    /// A column's first segment has been signed, and so has a name, or its bundle has a key.
-    pub fn named(&mut self, load: &mut Load, given: Named) {
-        let shows = load.records().iter().map(Recipient::shows).sum();
-        match (load, given) {
-            (
-                Load::Head {
-                    shared: true, name, ..
-                },
-                Named::Segment(given),
-            ) => {
-                *name = Some(given.clone());
-                self.head = Some(Head {
-                    name: given,
-                    saved_at: None,
-                    shows: shows > 0,
-                });
-            }
-            (&mut Load::Bundle { bundle, .. }, Named::Bundle(key)) => {
-                self.bundles.handle_copy(bundle);
-                self.queues.push(Recipient::Voucher { bundle, key, shows });
-            }
-            _ => {}
-        }
-    }
-
-    /// Whether readers could still complete what `load` links to.
-    pub fn is_current(&self, load: &Load) -> bool {
-        let linked = match load {
-            Load::Follower {
-                head: Some(name), ..
-            } => self.is_head(name),
-            _ => true,
-        };
-        linked && !self.cancelled && load.records().iter().all(|it| self.is_needed(it))
-    }
-
-    /// A voucher is of no use once its bundle has been taken back.
-    fn is_needed(&self, record: &Recipient) -> bool {
-        record.bundle().is_none_or(|it| self.bundles.has(it))
-    }
-
-    fn is_head(&self, name: &Name) -> bool {
-        self.head.as_ref().is_some_and(|head| head.name == *name)
-    }
-
-    /// Nothing may count on `load` being published under the name that it has.
-    pub fn unname(&mut self, load: &mut Load) {
-        if let Load::Head { name, .. } = load
-            && name.take().is_some_and(|name| self.is_head(&name))
-        {
-            self.drop_head();
-        }
-    }
-
-    fn drop_head(&mut self) {
-        self.head = None;
-        let orphans = Vec::from_iter(self.textless.extract_if(.., |it| it.head.is_some()));
-        (orphans.into_iter()).for_each(|it| self.requeue_published(it.records));
-    }
-
-    fn requeue_published(&mut self, records: Vec<Recipient>) {
-        (self.requeued_published).extend(records.iter().filter_map(Recipient::token));
-        self.requeue(records);
-    }
-
-    /// The tokens of those who may see the alert once `load` is published: its own records, and any
-    /// that are published and lack their text. A bundle's count from when its voucher is signed.
-    pub fn could_show<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = u64> {
-        let textless = self.textless.iter().flat_map(|it| &it.records);
-        let signed = (load.records().iter()).filter(|_| !matches!(load, Load::Bundle { .. }));
-        let tokens = signed.chain(textless).filter_map(Recipient::token);
-        (tokens.chain(self.bundles.vouched_for())).chain(self.requeued_published.iter().copied())
-    }
-
-    fn requeue(&mut self, records: Vec<Recipient>) {
-        for recipient in records.into_iter().rev() {
-            if self.is_needed(&recipient) {
-                self.queues.put_back(recipient);
-            }
-        }
-    }
-
-    pub fn missed(&mut self, mut load: Load) {
-        self.loads_out -= 1;
-        // No page has this head, so the records that waited for it have shown nothing.
-        let earlier = self.requeued_published.len();
-        self.unname(&mut load);
-        self.requeued_published.truncate(earlier);
-        match load {
-            Load::Tail(index) => self.tails.handle_missed(index),
-            Load::Head { records, .. } | Load::Follower { records, .. } => self.requeue(records),
-            Load::Bundle { records, bundle } => {
-                self.bundles.handle_missed(bundle);
-                self.queues.drop_vouchers(bundle);
-                self.requeue(records);
-            }
-        }
-    }
-
-    /// Returns the tokens of the notifications that are now wholly saved.
-    pub fn saved(&mut self, load: Load, at: SavedAt) -> Vec<u64> {
-        self.loads_out -= 1;
-        match load {
-            Load::Tail(index) => self.tails.handle_saved(index, at),
-            Load::Head { records, name, .. } => {
-                if let Some(head) = self
-                    .head
-                    .as_mut()
-                    .filter(|head| Some(&head.name) == name.as_ref())
-                {
-                    head.saved_at = Some(at);
-                }
-                self.signed_saved(records, None, at);
-            }
-            Load::Follower { records, head } => self.signed_saved(records, head, at),
-            Load::Bundle { records, bundle } => self.bundles.handle_saved(bundle, records, at),
-        }
-        for whole in self.bundles.take_whole(self.tails.count()) {
-            match whole {
-                Ok(records) => self.textless.push(records),
-                Err(records) => self.requeue_published(records),
-            }
-        }
-        let (mut tokens, mut head_is_old) = (Vec::new(), false);
-        for mut records in std::mem::take(&mut self.textless) {
-            if !self.follow_links(&mut records, &mut head_is_old) {
-                self.requeue_published(records.records);
-            } else if records.head.is_none() && records.lacking == 0 {
-                self.unshown -= records.records.iter().map(Recipient::shows).sum::<usize>();
-                tokens.extend(records.records.iter().filter_map(Recipient::token));
-            } else {
-                self.textless.push(records);
-            }
-        }
-        if head_is_old {
-            self.drop_head();
-        }
-        self.unsaved -= tokens.len();
-        tokens
-    }
-
-    fn signed_saved(&mut self, mut records: Vec<Recipient>, head: Option<Name>, at: SavedAt) {
-        for bundle in records.iter().filter_map(Recipient::bundle) {
-            self.bundles.handle_voucher(bundle, at);
-        }
-        records.retain(|it| it.bundle().is_none());
-        self.textless
-            .extend((!records.is_empty()).then_some(Textless {
-                records,
-                day: at.day,
-                head,
-                lacking: self.tails.count(),
-                reached: at.page,
-            }));
-    }
-
-    /// As [`Tails::follow`], but first through the head, if they lack that.
-    fn follow_links(&mut self, records: &mut Textless, head_is_old: &mut bool) -> bool {
-        if let Some(name) = &records.head {
-            let Some(head) = self.head.as_ref().filter(|head| head.name == *name) else {
-                return false;
-            };
-            let Some(at) = head.saved_at else {
-                return true;
-            };
-            let is_old = at.page < records.reached.saturating_sub(LOOKBACK_PAGES);
-            *head_is_old |= is_old;
-            if is_old || at.day > records.day.patience() {
-                return false;
-            }
-            (records.head, records.reached) = (None, records.reached.max(at.page));
-        }
-        self.tails.follow(records)
     }
 }

@@ -187,7 +187,7 @@ fn alerts_to_one_list_and_their_copies_share_no_bytes() {
     for id in 0..20 {
         world.push(&content(id, "Meet at six."), Priority::Bulk, 0..40);
         for draft in world.draft_all() {
-            let copy = world.packer.resalt(draft.id, NOW_MS, &mut world.rng);
+            let copy = world.copy(&draft).map(|it| it.column);
             for column in copy.iter().chain([&draft.column]) {
                 assert!(column.windows(8).all(|it| seen.insert(it.to_vec())));
             }

@@ -289,15 +289,14 @@ fn members_are_sent_again_only_if_a_reader_may_not_join_bundle_and_voucher() {
 
 #[test]
 fn whichever_copy_of_a_bundle_is_published_it_is_saved_only_once_it_shows() {
-    for published in 0..2 {
-        let (mut world, _, mut bundle, head) = drafted(10);
-        let copy = world
-            .packer
-            .resalt(bundle.id, NOW_MS, &mut world.rng)
-            .unwrap();
-        bundle.column = [bundle.column, copy][published].clone();
-        assert_eq!(world.save(head).len() + world.save(bundle).len(), 1);
-        assert_eq!((world.drain().len(), world.shown()), (BUNDLED, RECIPIENTS));
+    for (is_copy, saved) in [(false, RECIPIENTS), (true, 1)] {
+        let (mut world, _, bundle, head) = drafted(10);
+        let copy = world.copy(&bundle).unwrap();
+        let bundle = if is_copy { copy } else { bundle };
+        assert_eq!(world.save(head).len() + world.save(bundle).len(), saved);
+        assert_eq!(world.shown(), saved);
+        assert_eq!(saved + world.drain().len(), RECIPIENTS);
+        assert_eq!(world.shown(), RECIPIENTS);
     }
 }
 

@@ -197,14 +197,13 @@ fn after_a_lost_round_no_cohort_waits_for_following_records() {
     for (key, members) in cohorts {
         world.push_cohort(&alert, &key, members);
     }
-    let [mut head, second] = [(); 2].map(|()| world.draft().unwrap());
+    let [head, second] = [(); 2].map(|()| world.draft().unwrap());
     assert_eq!([head.role, second.role], [Role::Show; 2]);
-    // The copy has another name, so the following records get a head of their own.
-    let copy = world.packer.resalt(head.id, world.time_ms, &mut world.rng);
-    head.column = copy.unwrap();
+    let copy = world.copy(&head).unwrap();
+    world.packer.missed(head.id);
     assert_eq!(world.draft().unwrap().role, Role::Follow);
     world.packer.missed(second.id);
-    world.save(head);
+    world.save(copy);
     while let Some(draft) = world.draft().filter(|it| it.role == Role::Show) {
         world.save(draft);
     }

@@ -79,9 +79,13 @@ fn saved_means_shown_under_contention() {
             out.shuffle(&mut world.rng);
             for draft in out.split_off(out.len() / 3) {
                 let mut draft = draft;
-                if world.rng.random_bool(0.1) {
-                    let copy = world.packer.resalt(draft.id, NOW_MS, &mut world.rng);
-                    draft.column = copy.filter(|_| world.rng.random()).unwrap_or(draft.column);
+                if world.rng.random_bool(0.1)
+                    && let Some(mut copy) = world.copy(&draft)
+                {
+                    if world.rng.random() {
+                        std::mem::swap(&mut draft, &mut copy);
+                    }
+                    world.packer.missed(copy.id);
                 }
                 match world.rng.random_bool(0.3) {
                     true => published.push((draft.id, world.publish(draft.column))),
@@ -297,11 +301,8 @@ fn records_are_sent_again_if_the_head_that_they_link_to_is_lost_or_salted_afresh
         assert_eq!(world.save(early), []);
         let mut saved = Vec::new();
         if resalted {
-            let column = world
-                .packer
-                .resalt(head.id, NOW_MS, &mut world.rng)
-                .unwrap();
-            saved = world.save(Draft { column, ..head });
+            let copy = world.copy(&head).unwrap();
+            saved = world.save(copy);
         } else {
             world.packer.missed(head.id);
         }
@@ -386,9 +387,9 @@ fn a_resalted_copy_does_for_the_draft_until_midnight() {
     let draft = world.draft().unwrap();
     let mut resalt = |time_ms| world.packer.resalt(draft.id, time_ms, &mut world.rng);
     assert_eq!(resalt(NOW_MS + RATCHET_MS), None);
-    let column = resalt(NOW_MS).unwrap();
-    assert_ne!(column, draft.column);
-    assert_eq!(world.save(Draft { column, ..draft }).len(), 1);
+    let copy = world.copy(&draft).unwrap();
+    assert_ne!(copy.column, draft.column);
+    assert_eq!(world.save(copy).len(), 1);
     assert_eq!(world.shown(), 1);
 }
 
@@ -398,14 +399,14 @@ fn records_that_were_published_before_their_head_was_salted_afresh_may_have_been
     world.push(&content(1, "for all of you"), Priority::Bulk, 0..12);
     let [head, follower] = world.draft_all().try_into().unwrap();
     world.save(follower);
-    world
-        .packer
-        .resalt(head.id, NOW_MS, &mut world.rng)
-        .unwrap();
+    let copy = world.copy(&head).unwrap();
     world.packer.cancel(AlertId(1));
-    let mut tokens = Vec::from_iter(world.save(head).into_iter().map(|it| it.1));
+    world.publish(head.column);
+    let mut tokens = Vec::from_iter(world.save(copy).into_iter().map(|it| it.1));
     assert!(tokens.len() < 12);
     tokens.extend(world.packer.take_unsure());
     tokens.sort();
-    assert_eq!((world.shown(), tokens), (12, Vec::from_iter(0..12)));
+    tokens.dedup();
+    assert!(world.members.iter().all(|it| !it.inbox.is_empty()));
+    assert_eq!(tokens, Vec::from_iter(0..12));
 }

@@ -1,4 +1,5 @@
-//! Whatever becomes of each copy of each column, those who are called saved have been shown the alert.
+//! Whatever becomes of each copy of each column, those who are called saved have been shown the alert,
+//! and all others who are shown it were named as unsure beforehand.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,11 +9,12 @@ use super::*;
 
 const MEMBERS: usize = 45;
 
-/// A draft that is out, with the copies that a page may yet take, and the pages that have taken one.
+/// One copy of a draft that is out.
 struct Out {
-    id: DraftId,
-    copies: Vec<Vec<u8>>,
-    pages: Vec<(u64, u64)>,
+    draft: Draft,
+    is_offered: bool,
+    /// Its page's number and time.
+    page: Option<(u64, u64)>,
 }
 
 /// An alert, and those of its recipients who have yet to be pushed.
@@ -27,6 +29,17 @@ struct Run {
     sent: BTreeMap<(AlertId, u64), Content>,
     saved: BTreeSet<(AlertId, u64)>,
     unfed: Vec<Unfed>,
+    /// Each alert as it was sent, for a restart.
+    open: Vec<Unfed>,
+    cancelled: BTreeSet<AlertId>,
+    /// As an agent writes them to her disk.
+    drafted: BTreeSet<u64>,
+    unsure: BTreeSet<u64>,
+}
+
+/// Members' tokens differ from one alert to the next.
+fn token(alert: AlertId, member: usize) -> u64 {
+    alert.0 * MEMBERS as u64 + member as u64
 }
 
 impl Run {
@@ -58,11 +71,36 @@ impl Run {
         };
         for &member in &to {
             let sent = content(id, &format!("{text}{}", value(member)));
-            self.sent.insert((sent.id, member as u64), sent);
+            self.sent.insert((sent.id, token(sent.id, member)), sent);
         }
         let priority = [Priority::Bulk, Priority::Express][usize::from(world.rng.random_bool(0.1))];
-        let to = to.into_iter().map(|it| (it, fields(it))).collect();
+        let to = Vec::from_iter(to.into_iter().map(|it| (it, fields(it))));
+        self.open.push((alert.clone(), priority, to.clone()));
         self.unfed.push((alert, priority, to));
+    }
+
+    fn cancel(&mut self) {
+        if let Some((alert, ..)) = self.open.pop() {
+            self.unfed.retain(|it| it.0.id() != alert.id());
+            self.world.packer.cancel(alert.id());
+            self.cancelled.insert(alert.id());
+        }
+    }
+
+    fn restart(&mut self) {
+        self.world.packer = Packer::new(self.world.device.clone(), self.world.layout);
+        let offered = self.out.drain(..).filter(|it| it.is_offered);
+        self.strays.extend(offered.map(|it| it.draft.column));
+        self.unsure.extend(&self.drafted);
+        self.unfed = self.open.clone();
+        for (alert, _, to) in &mut self.unfed {
+            to.retain(|it| !self.saved.contains(&(alert.id(), token(alert.id(), it.0))));
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        let mut sent = self.sent.keys();
+        sent.all(|it| self.saved.contains(it) || self.cancelled.contains(&it.0))
     }
 
     fn feed(&mut self) {
@@ -75,7 +113,7 @@ impl Run {
         for (alert, priority, to) in &mut self.unfed {
             let count = rng.random_range(0..=MEMBERS).min(to.len());
             for (member, fields) in to.drain(..count) {
-                let (token, pair) = (member as u64, &members[member].pair);
+                let (token, pair) = (token(alert.id(), member), &members[member].pair);
                 match fields {
                     Some(fields) => packer.push_merged(alert, *priority, [(token, pair, &fields)]),
                     None => packer.push(alert, *priority, [(token, pair)]),
@@ -87,28 +125,33 @@ impl Run {
 
     fn sign(&mut self, copy_odds: f64) {
         let world = &mut self.world;
-        for out in &mut self.out {
+        let mut drafts = Vec::new();
+        for out in &self.out {
             if world.rng.random_bool(copy_odds) {
-                let copy = world.packer.resalt(out.id, world.time_ms, &mut world.rng);
-                out.copies.extend(copy);
+                drafts.extend(world.copy(&out.draft));
             }
         }
         let lanes = world.rng.random_range(0..=6);
-        let drafts = (0..lanes).map_while(|_| world.draft());
-        self.out.extend(drafts.map(|it| Out {
-            id: it.id,
-            copies: vec![it.column],
-            pages: Vec::new(),
+        drafts.extend((0..lanes).map_while(|_| world.draft()));
+        self.out.extend(drafts.into_iter().map(|draft| Out {
+            draft,
+            is_offered: false,
+            page: None,
         }));
+        let shows = |it: &Out| world.packer.could_show(it.draft.id);
+        self.drafted.extend(self.out.iter().flat_map(shows));
     }
 
+    /// A copy is offered only while it is current, but a page may take it at any time after.
     fn publish(&mut self, odds: f64) {
         let (world, mut columns) = (&mut self.world, Vec::new());
         let page = (world.pages.len() as u64, world.time_ms);
-        for out in &mut self.out {
-            for copy in out.copies.extract_if(.., |_| world.rng.random_bool(odds)) {
-                out.pages.push(page);
-                columns.push(copy);
+        for out in self.out.iter_mut().filter(|it| it.page.is_none()) {
+            out.is_offered |=
+                world.packer.is_current(out.draft.id, world.time_ms) && world.rng.random_bool(0.8);
+            if out.is_offered && world.rng.random_bool(odds) {
+                out.page = Some(page);
+                columns.push(out.draft.column.clone());
             }
         }
         columns.extend(self.strays.extract_if(.., |_| world.rng.random_bool(0.2)));
@@ -124,30 +167,51 @@ impl Run {
         }
     }
 
-    /// A receipt may be for any copy that was published, or may never come.
+    /// A receipt may come in any order, twice or never.
     fn answer(&mut self, odds: f64, lost_odds: f64) {
         let world = &mut self.world;
         self.out.shuffle(&mut world.rng);
         let answered = Vec::from_iter(self.out.extract_if(.., |_| world.rng.random_bool(odds)));
-        for mut out in answered {
-            out.pages.shuffle(&mut world.rng);
-            if world.rng.random_bool(lost_odds) {
-                out.pages.clear();
-            }
-            for (page, time_ms) in out.pages {
-                for saved in world.packer.saved(out.id, page, time_ms) {
+        for out in answered {
+            let id = out.draft.id;
+            let receipt = out.page.filter(|_| !world.rng.random_bool(lost_odds));
+            let receipts = std::iter::repeat_n(receipt, world.rng.random_range(1..=2));
+            for (page, time_ms) in receipts.flatten() {
+                for saved in world.packer.saved(id, page, time_ms) {
                     assert!(self.saved.insert(saved), "seed {}: twice", self.seed);
-                    let sent = &self.sent[&saved];
-                    let inbox = &world.members[saved.1 as usize].inbox;
-                    assert!(inbox.contains(sent), "seed {}: {saved:?}", self.seed);
+                    let inbox = &world.members[saved.1 as usize % MEMBERS].inbox;
+                    let is_shown = inbox.contains(&self.sent[&saved]);
+                    assert!(is_shown, "seed {}: {saved:?} is not shown", self.seed);
                 }
             }
-            world.packer.missed(out.id);
-            (self.strays).extend(
-                out.copies
-                    .into_iter()
-                    .filter(|_| world.rng.random_bool(0.3)),
-            );
+            match out.is_offered {
+                true => world.packer.missed(id),
+                false => world.packer.withdraw(id),
+            }
+            let is_stray = out.is_offered && world.rng.random_bool(0.3);
+            self.strays.extend(is_stray.then_some(out.draft.column));
+        }
+    }
+
+    /// Whoever has been shown an alert has her own text, and a correction would reach her.
+    fn check(&mut self) {
+        self.unsure.extend(self.world.packer.take_unsure());
+        let offered = self.out.iter().filter(|it| it.is_offered);
+        let shows = offered.flat_map(|it| self.world.packer.could_show(it.draft.id));
+        let unanswered = BTreeSet::from_iter(shows);
+        for (nth, member) in self.world.members.iter().enumerate() {
+            for shown in &member.inbox {
+                let (token, seed) = (token(shown.id, nth), self.seed);
+                assert_eq!(
+                    self.sent.get(&(shown.id, token)),
+                    Some(shown),
+                    "seed {seed}"
+                );
+                let is_doubted = self.unsure.contains(&token) || unanswered.contains(&token);
+                let is_known = self.saved.contains(&(shown.id, token))
+                    || (is_doubted && self.drafted.contains(&token));
+                assert!(is_known, "seed {seed}: {token} is shown unawares");
+            }
         }
     }
 }
@@ -165,11 +229,15 @@ fn run(seed: u64) {
         sent: BTreeMap::new(),
         saved: BTreeSet::new(),
         unfed: Vec::new(),
+        open: Vec::new(),
+        cancelled: BTreeSet::new(),
+        drafted: BTreeSet::new(),
+        unsure: BTreeSet::new(),
     };
     let [copy, publish, answer, lost] =
         [0.0..0.25, 0.4..0.9, 0.3..0.7, 0.0..0.4].map(|it| run.world.rng.random_range(it));
     let mut ids = 0..3;
-    while !(ids.is_empty() && run.saved.len() == run.sent.len()) {
+    while !(ids.is_empty() && run.is_done() && run.out.is_empty() && run.strays.is_empty()) {
         assert!(
             run.world.pages.len() < 20_000,
             "seed {seed} does not finish"
@@ -183,36 +251,80 @@ fn run(seed: u64) {
         run.sign(copy);
         run.publish(publish);
         run.answer(answer, lost);
+        run.check();
+        match run.world.rng.random_range(0..100) {
+            0..4 => run.cancel(),
+            4 => run.restart(),
+            _ => {}
+        }
     }
-    for (token, member) in (0..).zip(&run.world.members) {
-        let is_hers = |it: &Content| run.sent.get(&(it.id, token)) == Some(it);
-        assert!(member.inbox.iter().all(is_hers), "seed {seed}");
-    }
+}
+
+/// A head, the bundles after it, and the two followers that have their vouchers and the last records.
+fn long_list() -> (World, Draft, Vec<Draft>, Vec<Draft>) {
+    let mut world = World::of(1, 60, bundled(204));
+    let sent = content(1, &world.noise(100));
+    world.push(&sent, Priority::Bulk, 0..60);
+    let mut drafts = world.draft_all();
+    let (followers, head) = (drafts.split_off(5), drafts.remove(0));
+    assert_eq!(followers.len(), 2);
+    (world, head, drafts, followers)
 }
 
 #[test]
 fn a_bundle_is_sent_again_if_a_voucher_that_was_taken_back_links_to_a_lost_head() {
-    let mut world = World::of(1, 30, bundled(204));
-    let sent = content(1, &world.noise(100));
-    world.push(&sent, Priority::Bulk, 0..30);
-    let [first, second, head] = [(); 3].map(|()| world.draft().unwrap());
-    let copy = world.packer.resalt(first.id, NOW_MS, &mut world.rng);
-    let follower = world.draft().unwrap();
-    let mut saved = world.save(Draft {
-        column: copy.unwrap(),
-        ..first
-    });
-    saved.extend(world.save(second));
+    let (mut world, head, bundles, followers) = long_list();
+    let mut saved = Vec::from_iter(bundles.into_iter().flat_map(|it| world.save(it)));
     world.packer.missed(head.id);
-    world.packer.missed(follower.id);
-    world.publish(follower.column);
+    followers.iter().for_each(|it| world.packer.missed(it.id));
+    world.publish(joined(&followers));
     saved.extend(world.drain());
-    assert_eq!(saved.len(), 30);
-    let is_shown = |it: &&Member| it.inbox.contains(&sent);
-    assert_eq!(world.members.iter().filter(is_shown).count(), 30);
+    assert_eq!(saved.len(), 60);
+    assert!(world.members.iter().all(|it| !it.inbox.is_empty()));
+}
+
+#[test]
+fn a_voucher_that_no_relay_saw_costs_its_bundle_nothing() {
+    let (mut world, head, bundles, followers) = long_list();
+    bundles.into_iter().for_each(|it| _ = world.save(it));
+    let pages = world.pages.len();
+    world.packer.missed(head.id);
+    followers.iter().for_each(|it| world.packer.withdraw(it.id));
+    assert_eq!((world.drain().len(), world.shown()), (60, 60));
+    assert_eq!(world.pages.len(), pages + 3);
+}
+
+#[test]
+fn copies_that_prove_needless_cost_no_column() {
+    let (mut world, head, bundles, followers) = long_list();
+    let drafts = Vec::from_iter([head].into_iter().chain(followers).chain(bundles));
+    assert!(drafts.iter().all(|it| world.copy(it).is_some()));
+    let saved = drafts.into_iter().flat_map(|it| world.save(it));
+    assert_eq!(saved.count(), 60);
+    assert!(world.packer.is_empty() && world.packer.take_unsure().is_empty());
+}
+
+#[test]
+fn those_who_wait_for_a_head_are_unsure_if_it_is_missed_and_not_if_it_is_withdrawn() {
+    for is_missed in [true, false] {
+        let (mut world, head, bundles, followers) = long_list();
+        (bundles.into_iter().chain(followers)).for_each(|it| _ = world.save(it));
+        world.packer.cancel(AlertId(1));
+        if is_missed {
+            world.packer.missed(head.id);
+            world.publish(head.column);
+        } else {
+            world.packer.withdraw(head.id);
+        }
+        let unsure = BTreeSet::from_iter(world.packer.take_unsure());
+        let everyone = 60 * usize::from(is_missed);
+        assert_eq!((unsure.len(), world.shown()), (everyone, everyone));
+    }
 }
 
 #[test]
 fn saved_means_shown_whatever_becomes_of_each_copy() {
-    (0..60).for_each(run);
+    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..100".into());
+    let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is FIRST..END");
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(run);
 }

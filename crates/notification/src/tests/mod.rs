@@ -143,6 +143,17 @@ impl World {
         std::iter::from_fn(|| self.draft()).collect()
     }
 
+    fn copy(&mut self, draft: &Draft) -> Option<Draft> {
+        let (id, column) = self.packer.resalt(draft.id, self.time_ms, &mut self.rng)?;
+        let alerts = draft.alerts.clone();
+        Some(Draft {
+            id,
+            column,
+            alerts,
+            ..*draft
+        })
+    }
+
     /// Publishes a page, which every member scans, and returns its number.
     fn publish(&mut self, columns: Vec<u8>) -> u64 {
         let number = self.pages.len() as u64;

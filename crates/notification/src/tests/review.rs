@@ -14,7 +14,7 @@ struct Storm {
     world: World,
     keys: [CohortKey; 2],
     /// Each draft that is out, with all its copies.
-    out: Vec<(DraftId, Vec<Vec<u8>>)>,
+    out: Vec<Vec<Draft>>,
     sent: BTreeMap<(AlertId, usize), Content>,
     saved: BTreeSet<(AlertId, usize)>,
     /// The alert that was pushed last, unless it was merged.
@@ -87,24 +87,23 @@ impl Storm {
     fn draft(&mut self) {
         if let Some(draft) = self.world.draft() {
             assert!(self.salts.insert(draft.column[..8].to_vec()));
-            self.out.push((draft.id, vec![draft.column]));
+            self.out.push(vec![draft]);
         }
     }
 
     fn resalt(&mut self, index: usize) {
-        let (world, (id, copies)) = (&mut self.world, &mut self.out[index]);
-        if let Some(copy) = world.packer.resalt(*id, world.time_ms, &mut world.rng) {
-            assert!(self.salts.insert(copy[..8].to_vec()));
+        let copies = &mut self.out[index];
+        if let Some(copy) = self.world.copy(&copies[0]) {
+            assert!(self.salts.insert(copy.column[..8].to_vec()));
             copies.push(copy);
         }
     }
 
     /// Publishes any one copy, even of a draft that is no longer current.
     fn save(&mut self, index: usize) {
-        let (world, (id, mut copies)) = (&mut self.world, self.out.remove(index));
+        let (world, mut copies) = (&mut self.world, self.out.remove(index));
         let copy = copies.swap_remove(world.rng.random_range(0..copies.len()));
-        let page = world.publish(copy);
-        for (alert, token) in world.packer.saved(id, page, world.time_ms) {
+        for (alert, token) in world.save(copy) {
             if token != COHORT {
                 let key = (alert, token as usize);
                 assert!(world.members[key.1].inbox.contains(&self.sent[&key]));
@@ -131,7 +130,9 @@ impl Storm {
             (14..16, _) => self.next_day(),
             (16..18, _) => (0..LOOKBACK_PAGES - 2).for_each(|_| _ = self.world.publish(Vec::new())),
             (18..30, Some(index)) => self.resalt(index),
-            (30..40, Some(index)) => self.world.packer.missed(self.out.remove(index).0),
+            (30..40, Some(index)) => {
+                (self.out.remove(index).iter()).for_each(|it| self.world.packer.missed(it.id))
+            }
             (40..65, Some(index)) => self.save(index),
             _ => self.draft(),
         }
@@ -180,7 +181,7 @@ fn keys_cohorts_fields_and_copies_share_no_bytes_and_have_no_bias() {
             .push_merged(&merged, Priority::Bulk, with_fields);
         world.packer.push_key(AlertId(0), &key, 0, own().take(4));
         for draft in world.draft_all().into_iter().rev() {
-            columns.extend(world.packer.resalt(draft.id, NOW_MS, &mut world.rng));
+            columns.extend(world.copy(&draft).map(|it| it.column));
             columns.push(draft.column);
         }
     }
@@ -307,10 +308,9 @@ fn whoever_is_shown_a_resalted_alert_is_reported_as_saved_or_unsure() {
         0..30,
     );
     let drafts = world.draft_all();
-    for draft in &drafts {
-        world.packer.resalt(draft.id, world.time_ms, &mut world.rng);
-    }
-    let saved = drafts.into_iter().flat_map(|it| world.save(it));
+    let copies = Vec::from_iter(drafts.iter().filter_map(|it| world.copy(it)));
+    world.publish(joined(&drafts));
+    let saved = copies.into_iter().flat_map(|it| world.save(it));
     let mut reported = Vec::from_iter(saved.map(|it| it.1));
     assert!(world.shown() > reported.len(), "the case did not arise");
     reported.extend(world.packer.take_unsure());

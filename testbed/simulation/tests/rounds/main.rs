@@ -3,6 +3,7 @@
 mod altered;
 mod breaks;
 mod exclusion;
+mod fates;
 mod faults;
 mod review;
 mod slow;
@@ -17,7 +18,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use lantern_notification::Priority;
 use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{RelayId, Selection, Shard};
-use lantern_simulation::{Party, Plan, ROUND_MS, Weather, World};
+use lantern_simulation::{Agent, Party, Plan, ROUND_MS, Weather, World};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -75,13 +76,15 @@ fn lone_wait_ms(world: &mut World, agent: usize) -> u64 {
 
 /// Whatever is saved had been shown by then.
 fn assert_saved_is_shown(world: &World) {
-    for agent in &world.agents {
-        for (notification, (_, saved_ms)) in &agent.fates {
-            let shown_ms = agent.shown(notification).0;
-            assert!(
-                saved_ms.is_none() || shown_ms.is_some_and(|it| Some(it) <= *saved_ms),
-                "{notification:?}"
-            );
-        }
+    world.agents.iter().for_each(assert_saved_was_shown);
+}
+
+fn assert_saved_was_shown(agent: &Agent) {
+    for (notification, (_, saved_ms)) in &agent.fates {
+        let shown_ms = agent.shown(notification).0;
+        assert!(
+            saved_ms.is_none() || shown_ms.is_some_and(|it| Some(it) <= *saved_ms),
+            "saved, and not shown: {notification:?}"
+        );
     }
 }

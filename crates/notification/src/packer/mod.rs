@@ -1,5 +1,7 @@
 //! An organizer's queue for one bucket.
 
+mod fates;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
@@ -11,7 +13,7 @@ use crate::cohort::{CohortKey, KEY_MESSAGE_BYTES};
 use crate::delivery::Delivery;
 use crate::draft::{Draft, DraftId, Priority, Role};
 use crate::fields::Fields;
-use crate::group::{Group, Load, Recipient, SavedAt};
+use crate::group::{Group, Load, Recipient};
 use crate::layout::{Layout, WIDTHS};
 use crate::pair::{Day, Pair, Ratchet};
 use crate::proof::COHORT_MEMBERS;
@@ -31,12 +33,20 @@ enum Contents {
     Key(Delivery),
 }
 
+/// A draft that is out.
+struct Out {
+    day: Day,
+    contents: Contents,
+    /// Oldest first. Only the first is linked to, or vouched for.
+    copies: Vec<(DraftId, Named)>,
+}
+
 /// Turns alerts into columns, and the fates of columns into saved notifications.
 ///
 /// [`push`](Self::push) alerts and take any number of [`draft`](Self::draft)s. Offer each while it
-/// [`is_current`](Self::is_current). Each must end in one call of [`saved`](Self::saved) or
-/// [`missed`](Self::missed), in any order. Nothing here needs to survive a restart: push the unsaved
-/// recipients again.
+/// [`is_current`](Self::is_current). A draft ends when one of its copies is [`saved`](Self::saved), or
+/// when each has been [`missed`](Self::missed) or [`withdrawn`](Self::withdraw), in any order. Nothing
+/// here needs to survive a restart: push the unsaved recipients again.
 pub struct Packer {
     device: Arc<SigningKey>,
     layout: Layout,
@@ -46,7 +56,7 @@ pub struct Packer {
     /// Each group, by the address of the message that it keeps alive.
     ranks: HashMap<(Priority, usize), Rank>,
     deliveries: VecDeque<Delivery>,
-    drafts: HashMap<DraftId, (Day, Contents)>,
+    drafts: HashMap<u64, Out>,
     serial: u64,
     unsure: Vec<u64>,
 }
@@ -197,7 +207,7 @@ impl Packer {
             Day::at(time_ms),
             Vec::from_iter(ready.take(CANDIDATES).copied()),
         );
-        let (role, priority, mut contents) = match next.first() {
+        let (role, priority, contents) = match next.first() {
             Some(&(role, (priority, _))) => {
                 (role, priority, Contents::Alerts(self.plan(&next, rng)))
             }
@@ -209,10 +219,13 @@ impl Packer {
         };
         let alerts = Vec::from_iter(self.alerts_in(&contents));
         let (column, name) = self.seal(&contents, day, rng);
-        let (worth, since_ms) = match &mut contents {
+        self.serial += 1;
+        let (draft, copy) = (self.serial, 0);
+        let id = DraftId { draft, copy };
+        let (worth, since_ms) = match &contents {
             Contents::Alerts(loads) => {
-                let (rank, first) = &mut loads[0];
-                self.group(*rank).named(first, name);
+                let (rank, first) = &loads[0];
+                self.group(*rank).named(first, id, name.clone());
                 self.refile(*rank);
                 let worth = |(rank, load): &(Rank, Load)| self.groups[rank].worth(load, role);
                 let sent_ms = loads
@@ -225,9 +238,13 @@ impl Packer {
             }
             Contents::Key(_) => (0.0, time_ms),
         };
-        self.serial += 1;
-        let id = DraftId(self.serial);
-        self.drafts.insert(id, (day, contents));
+        let copies = vec![(id, name)];
+        let out = Out {
+            day,
+            contents,
+            copies,
+        };
+        self.drafts.insert(draft, out);
         Some(Draft {
             id,
             alerts,
@@ -237,102 +254,6 @@ impl Packer {
             since_ms,
             column,
         })
-    }
-
-    /// Whether the draft may still be offered for a round that starts at `time_ms`. If not, call
-    /// [`missed`](Self::missed). What happens to one draft can end another that links to it.
-    pub fn is_current(&self, id: DraftId, time_ms: u64) -> bool {
-        match self
-            .drafts
-            .get(&id)
-            .filter(|(day, _)| *day == Day::at(time_ms))
-        {
-            Some((_, Contents::Alerts(loads))) => loads
-                .iter()
-                .all(|(rank, load)| self.groups[rank].is_current(load)),
-            Some((_, Contents::Key(_))) => true,
-            None => false,
-        }
-    }
-
-    /// A copy of a current draft under a new salt and proof. It is saved if either copy is.
-    pub fn resalt(
-        &mut self,
-        id: DraftId,
-        time_ms: u64,
-        rng: &mut impl CryptoRng,
-    ) -> Option<Vec<u8>> {
-        if !self.is_current(id, time_ms) {
-            return None;
-        }
-        let (day, mut contents) = self.drafts.remove(&id)?;
-        let (column, named) = self.seal(&contents, day, rng);
-        if let Contents::Alerts(loads) = &mut contents {
-            let (rank, first) = &mut loads[0];
-            // Records cannot link to both copies of a head, but each copy of a bundle can have a voucher.
-            match named {
-                Named::Segment(_) => self.group(*rank).unname(first),
-                Named::Bundle(_) => self.group(*rank).named(first, named),
-            }
-            self.refile(*rank);
-        }
-        self.drafts.insert(id, (day, contents));
-        Some(column)
-    }
-
-    /// The draft will not be offered again. What it held goes back to its place in the queue.
-    pub fn missed(&mut self, id: DraftId) {
-        match self.drafts.remove(&id) {
-            Some((_, Contents::Alerts(loads))) => {
-                for (rank, load) in loads {
-                    self.group(rank).missed(load);
-                    self.refile(rank);
-                }
-            }
-            Some((_, Contents::Key(delivery))) => self.deliveries.push_front(delivery),
-            None => {}
-        }
-    }
-
-    /// The draft is in page `page`, whose round starts at `page_time_ms`. Returns the alert and
-    /// token of each record from which a reader can now complete its message.
-    pub fn saved(&mut self, id: DraftId, page: u64, page_time_ms: u64) -> Vec<(AlertId, u64)> {
-        let day = Day::at(page_time_ms);
-        // Readers try only the keys of the page's day, so a draft that crossed midnight is lost.
-        if self.drafts.get(&id).is_some_and(|draft| draft.0 != day) {
-            self.missed(id);
-        }
-        let mut saved = Vec::new();
-        match self.drafts.remove(&id) {
-            Some((_, Contents::Alerts(loads))) => {
-                for (rank, load) in loads {
-                    let group = self.group(rank);
-                    let tokens = group.saved(load, SavedAt { page, day });
-                    saved.extend(tokens.into_iter().map(|token| (group.alert.id(), token)));
-                    let unsure = std::mem::take(&mut group.requeued_published);
-                    self.unsure.extend(unsure);
-                    self.refile(rank);
-                }
-            }
-            Some((_, Contents::Key(delivery))) => saved.extend(delivery.tokens()),
-            None => {}
-        }
-        saved
-    }
-
-    /// The tokens of those who, since the last call, may have been shown their alert although
-    /// [`saved`](Self::saved) did not report them.
-    pub fn take_unsure(&mut self) -> Vec<u64> {
-        std::mem::take(&mut self.unsure)
-    }
-
-    /// The tokens of those who may see an alert once the draft is published. Some may repeat.
-    pub fn could_show(&self, id: DraftId) -> impl Iterator<Item = u64> {
-        let loads = match self.drafts.get(&id) {
-            Some((_, Contents::Alerts(loads))) => &loads[..],
-            _ => &[],
-        };
-        (loads.iter()).flat_map(|(rank, load)| self.groups[rank].could_show(load))
     }
 
     /// Drafts no more of the alert. Drafts that are already out still report what they save.
@@ -375,7 +296,8 @@ impl Packer {
     pub fn holds(&self, id: AlertId) -> bool {
         self.groups.values().any(|it| it.alert.id() == id)
             || self.deliveries.iter().any(|it| it.id == id)
-            || (self.drafts.values()).any(|it| matches!(&it.1, Contents::Key(key) if key.id == id))
+            || (self.drafts.values())
+                .any(|it| matches!(&it.contents, Contents::Key(key) if key.id == id))
     }
 
     /// About how many more drafts that show the alert there are.
@@ -489,6 +411,8 @@ impl Packer {
 
     /// Restores the invariants of `ready` and `ranks` after a group has changed.
     fn refile(&mut self, rank: Rank) {
+        let unsure = std::mem::take(&mut self.group(rank).unsure);
+        self.unsure.extend(unsure);
         let group = &self.groups[&rank];
         self.ready.remove(&(Role::Show, rank));
         self.ready.remove(&(Role::Follow, rank));

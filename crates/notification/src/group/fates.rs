@@ -1,0 +1,240 @@
+//! What the fate of each draft means for a group.
+//!
+//! **Whatever a relay may have seen may be published**, at any time, and no receipt need say so. Nothing
+//! counts on such a *stray*, and nothing that is saved can be undone by one.
+
+use super::load::{Load, Recipient, SavedAt, Textless};
+use super::{Group, Head};
+use crate::draft::DraftId;
+use crate::pending::LOOKBACK_PAGES;
+use crate::seal::Named;
+use crate::segment::Name;
+
+/// What may yet become of a copy that will not be offered again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Dropped {
+    Unseen,
+    /// A stray, but one that only a relay that lies would publish.
+    Withheld,
+    Stray,
+}
+
+impl Group {
+    /// Other records are to link to this copy of a column's first segment, or to vouch for it.
+    pub fn named(&mut self, load: &Load, draft: DraftId, given: Named) {
+        let shows = load.records().iter().map(Recipient::shows).sum();
+        match (load, given) {
+            (Load::Head { shared: true, .. }, Named::Segment(name)) => {
+                self.head.get_or_insert(Head {
+                    draft,
+                    name,
+                    saved_at: None,
+                    shows: shows > 0,
+                });
+            }
+            (Load::Bundle { records }, Named::Bundle(key)) => {
+                let bundle = draft;
+                self.bundles.begin(bundle, records);
+                self.queues.push(Recipient::Voucher { bundle, key, shows });
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether readers could still complete `load`, whose first copy is `draft`.
+    pub fn is_current(&self, load: &Load, draft: DraftId) -> bool {
+        let own = matches!(load, Load::Bundle { .. }).then_some(draft);
+        !self.cancelled
+            && load.head().is_none_or(|name| self.is_head(name))
+            && load.vouchers().chain(own).all(|it| self.bundles.has(it))
+    }
+
+    /// The unsaved head and bundles that `load` is no use without.
+    pub fn awaited<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = DraftId> {
+        let is_awaited = |it: &&Head| it.saved_at.is_none() && Some(&it.name) == load.head();
+        let head = self.head.iter().filter(is_awaited).map(|it| it.draft);
+        head.chain(load.vouchers().filter(|it| !self.bundles.is_saved(*it)))
+    }
+
+    /// The tokens of those who may see the alert once `load` is published: its own records, and any
+    /// that are published and lack their text. A bundle's count from when its voucher is signed.
+    pub fn could_show<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = u64> {
+        let signed = (load.records().iter()).filter(|_| !matches!(load, Load::Bundle { .. }));
+        signed.filter_map(Recipient::token).chain(self.waiting())
+    }
+
+    /// Nothing may count on this copy of `load`. Others may be left.
+    pub fn drop_copy(&mut self, load: &Load, draft: DraftId, how: Dropped) {
+        if how == Dropped::Stray {
+            self.has_strays = true;
+            let exposed = Vec::from_iter(self.could_show(load));
+            self.unsure.extend(exposed);
+        }
+        if how != Dropped::Unseen {
+            (load.vouchers()).for_each(|it| self.bundles.handle_link(it, load.head()));
+        }
+        match load {
+            Load::Head { .. } if self.head.as_ref().is_some_and(|it| it.draft == draft) => {
+                let orphans = self.drop_head();
+                self.requeue(orphans);
+            }
+            Load::Bundle { .. } => {
+                self.bundles.handle_missed(draft);
+                self.queues.drop_vouchers(draft);
+            }
+            _ => {}
+        }
+        let misled = self.take_misled();
+        self.requeue(misled);
+    }
+
+    /// No copy of `load` is left.
+    pub fn missed(&mut self, load: Load) {
+        self.loads_out -= 1;
+        match load {
+            Load::Tail(index) => self.tails.handle_missed(index),
+            Load::Head { records, .. }
+            | Load::Follower { records, .. }
+            | Load::Bundle { records } => self.requeue(records),
+        }
+    }
+
+    /// Returns the tokens of the notifications that are now wholly saved.
+    pub fn saved(&mut self, load: Load, draft: DraftId, at: SavedAt) -> Vec<u64> {
+        self.loads_out -= 1;
+        match load {
+            Load::Tail(index) => self.tails.handle_saved(index, at),
+            Load::Head { records, .. } => {
+                if let Some(head) = self.head.as_mut().filter(|head| head.draft == draft) {
+                    head.saved_at = Some(at);
+                }
+                self.signed_saved(records, None, at);
+            }
+            Load::Follower { records, head } => self.signed_saved(records, head, at),
+            Load::Bundle { records } if !self.bundles.has(draft) => self.requeue_published(records),
+            Load::Bundle { records } => self.bundles.handle_saved(draft, records, at),
+        }
+        let misled = self.take_misled();
+        self.requeue(misled);
+        for whole in self.bundles.take_whole(self.tails.count()) {
+            match whole {
+                Ok(records) => self.textless.push(records),
+                Err(records) => self.requeue_published(records),
+            }
+        }
+        let tokens = self.take_complete();
+        if self.has_strays {
+            let waiting = Vec::from_iter(self.waiting());
+            self.unsure.extend(waiting);
+        }
+        tokens
+    }
+
+    /// New records get another head, although a page may have this one, now or later.
+    pub(super) fn give_up_head(&mut self) {
+        let orphans = self.drop_head();
+        self.requeue_published(orphans);
+    }
+
+    /// Returns the published records that waited for it.
+    fn drop_head(&mut self) -> Vec<Recipient> {
+        self.head = None;
+        let mut orphans = self.take_misled();
+        let textless = self.textless.extract_if(.., |it| it.head.is_some());
+        orphans.extend(textless.flat_map(|it| it.records));
+        orphans
+    }
+
+    /// Gives up each bundle that may lead its members to a head that has been dropped, and returns
+    /// the records of those that are published.
+    fn take_misled(&mut self) -> Vec<Recipient> {
+        let links = self.bundles.links();
+        let misled = Vec::from_iter(links.filter(|it| !self.is_head(it.1)).map(|it| it.0));
+        let mut published = Vec::new();
+        for bundle in misled {
+            self.unsure.extend(self.bundles.members(bundle));
+            self.queues.drop_vouchers(bundle);
+            published.extend(self.bundles.handle_missed(bundle));
+        }
+        published
+    }
+
+    /// The tokens of those for whom one more column may be enough.
+    fn waiting(&self) -> impl Iterator<Item = u64> {
+        let textless = self.textless.iter().flat_map(|it| &it.records);
+        (textless.filter_map(Recipient::token)).chain(self.bundles.vouched_for())
+    }
+
+    fn is_head(&self, name: &Name) -> bool {
+        self.head.as_ref().is_some_and(|head| head.name == *name)
+    }
+
+    fn requeue_published(&mut self, records: Vec<Recipient>) {
+        (self.unsure).extend(records.iter().filter_map(Recipient::token));
+        self.requeue(records);
+    }
+
+    /// A voucher is of no use once its bundle has been given up.
+    fn requeue(&mut self, records: Vec<Recipient>) {
+        for recipient in records.into_iter().rev() {
+            if recipient.bundle().is_none_or(|it| self.bundles.has(it)) {
+                self.queues.put_back(recipient);
+            }
+        }
+    }
+
+    fn signed_saved(&mut self, mut records: Vec<Recipient>, head: Option<Name>, at: SavedAt) {
+        for bundle in records.iter().filter_map(Recipient::bundle) {
+            self.bundles.handle_link(bundle, head.as_ref());
+            self.bundles.handle_voucher(bundle, at);
+        }
+        records.retain(|it| it.bundle().is_none());
+        self.textless
+            .extend((!records.is_empty()).then_some(Textless {
+                records,
+                day: at.day,
+                head,
+                lacking: self.tails.count(),
+                reached: at.page,
+            }));
+    }
+
+    /// The tokens of the records whose readers now have the whole message.
+    fn take_complete(&mut self) -> Vec<u64> {
+        let (mut tokens, mut head_is_old) = (Vec::new(), false);
+        for mut records in std::mem::take(&mut self.textless) {
+            if !self.follow_links(&mut records, &mut head_is_old) {
+                self.requeue_published(records.records);
+            } else if records.head.is_none() && records.lacking == 0 {
+                self.unshown -= records.records.iter().map(Recipient::shows).sum::<usize>();
+                tokens.extend(records.records.iter().filter_map(Recipient::token));
+            } else {
+                self.textless.push(records);
+            }
+        }
+        if head_is_old {
+            self.give_up_head();
+        }
+        self.unsaved -= tokens.len();
+        tokens
+    }
+
+    /// As [`Tails::follow`](super::Tails::follow), but first through the head, if they lack that.
+    fn follow_links(&mut self, records: &mut Textless, head_is_old: &mut bool) -> bool {
+        if let Some(name) = &records.head {
+            let Some(head) = self.head.as_ref().filter(|head| head.name == *name) else {
+                return false;
+            };
+            let Some(at) = head.saved_at else {
+                return true;
+            };
+            let is_old = at.page < records.reached.saturating_sub(LOOKBACK_PAGES);
+            *head_is_old |= is_old;
+            if is_old || at.day > records.day.patience() {
+                return false;
+            }
+            (records.head, records.reached) = (None, records.reached.max(at.page));
+        }
+        self.tails.follow(records)
+    }
+}

@@ -1,0 +1,206 @@
+//! One bucket's real senders and readers, around a model of the committee that picks the best classes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_committee::Class;
+use lantern_notification::{Columns, Layout};
+use lantern_protocol::committee::{Duty, Seats};
+use lantern_protocol::{
+    Directories, PageHashes, PageNumber, Receipt, RelayId, Round, Selection, Settings, Shard,
+    SignedDirectory, founding,
+};
+use lantern_round::Task;
+use lantern_sending::{Handoff, Notice};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::agent::Agent;
+use crate::world::START_MS;
+
+const STEP_MS: u64 = 100;
+/// From an offer to its page on a phone, and to its receipt if that is not late.
+const LAG_MS: u64 = 400;
+
+/// The chance of each thing that can go wrong.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mishaps {
+    pub lost_round: f64,
+    /// For each column that a lost round's leader saw, that it turns up in some later page.
+    pub stray: f64,
+    /// For each agent and round, that her offer is not counted.
+    pub late_offer: f64,
+    /// For each agent and receipt. A late one holds up those behind it.
+    pub late_receipt: f64,
+    pub skipped_receipt: f64,
+    pub repeated_receipt: f64,
+    /// A late receipt is later by up to this much.
+    pub lateness_ms: u64,
+    /// For each agent and round, that she has had no processor since the last, and signs as she offers.
+    pub starved: f64,
+}
+
+pub struct Contest {
+    pub now_ms: u64,
+    pub agents: Vec<Agent>,
+    pub mishaps: Mishaps,
+    /// The real columns in each round's page, or `None` if the round was lost.
+    pub rounds: Vec<Option<usize>>,
+    directory: SignedDirectory,
+    pages: Vec<Columns>,
+    last_round: Round,
+    strays: Vec<Bytes>,
+    /// For each agent, the receipts that are on their way, and when they arrive.
+    receipts: Vec<VecDeque<(u64, Receipt)>>,
+    starved: Vec<bool>,
+    rng: StdRng,
+    /// It is apart, so that a seed loses the same rounds whatever the agents do.
+    losses: StdRng,
+}
+
+impl Contest {
+    /// Each organizer has so many lanes, and so many members in the bucket.
+    pub fn new(pace: u16, organizers: &[(u16, usize)], seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let settings = Settings {
+            shards: 1,
+            buckets: 1,
+            pace,
+            selection: Some(Selection::Committee),
+            ..Settings::sized_for(7, 1000)
+        };
+        let addresses = Vec::from_iter((0..7).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
+        let lanes = Vec::from_iter(organizers.iter().map(|it| it.0));
+        let keys = founding::local(settings, &addresses, &lanes, &mut rng).expect("a sound plan");
+        let directories = Arc::new(Directories::new(keys.directory.clone()).expect("version 1"));
+        let agent = |(id, (_, members)): (usize, &(u16, usize))| {
+            Agent::new(
+                &keys,
+                directories.clone(),
+                (id, *members),
+                START_MS,
+                &mut rng,
+            )
+        };
+        Self {
+            now_ms: START_MS,
+            agents: organizers.iter().enumerate().map(agent).collect(),
+            mishaps: Mishaps::default(),
+            rounds: Vec::new(),
+            directory: keys.directory,
+            pages: Vec::new(),
+            last_round: Round(0),
+            strays: Vec::new(),
+            receipts: vec![VecDeque::new(); organizers.len()],
+            starved: vec![false; organizers.len()],
+            losses: StdRng::from_rng(&mut rng),
+            rng,
+        }
+    }
+
+    /// She keeps only what is on her disk, and never hears the receipts that were on their way.
+    pub fn restart(&mut self, agent: usize) {
+        self.agents[agent].restart(self.now_ms);
+        self.receipts[agent].clear();
+    }
+
+    pub fn run(&mut self, for_ms: u64) {
+        (0..for_ms / STEP_MS).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        let round = self.directory.next_round(Shard(0), self.now_ms);
+        self.now_ms += STEP_MS;
+        let (now_ms, settings) = (self.now_ms, &self.directory.settings);
+        let is_offer = self.directory.next_round(Shard(0), now_ms) != round;
+        let duty = Duty {
+            shard: Shard(0),
+            round,
+            directory: self.directory.version,
+            seats: Seats(std::array::from_fn(|it| RelayId(it as u16))),
+            columns: settings.pace,
+        };
+        let take = |handoff: &Handoff| {
+            let place = (Shard(0), round, Some(duty.seats));
+            handoff.take(place, usize::MAX, settings.column_bytes)
+        };
+        let mut offered = Vec::new();
+        for (nth, agent) in self.agents.iter_mut().enumerate() {
+            let mut plan = None;
+            if is_offer && !self.starved[nth] {
+                plan = take(agent.handoff());
+            }
+            if is_offer || !self.starved[nth] {
+                while let Some((_, it)) = self.receipts[nth].pop_front_if(|it| it.0 <= now_ms) {
+                    agent.hear(Notice::Receipt(it), now_ms);
+                }
+                let is_racing = is_offer && self.starved[nth];
+                agent.sign(now_ms - u64::from(is_racing) * STEP_MS, |handoff| {
+                    plan = plan.take().or_else(|| is_racing.then(|| take(handoff))?);
+                });
+            }
+            if is_offer {
+                let plan = plan.or_else(|| self.starved[nth].then(|| take(agent.handoff()))?);
+                agent.hear(Notice::Offered(Task::Committee(duty)), now_ms);
+                let lanes = plan.iter().flat_map(|it| &it.buckets[0]);
+                let counts = !self.rng.random_bool(self.mishaps.late_offer);
+                offered.extend(
+                    lanes
+                        .filter(|_| counts)
+                        .map(|it| (it.class, it.bytes.clone())),
+                );
+                self.starved[nth] = self.rng.random_bool(self.mishaps.starved);
+            }
+        }
+        if is_offer {
+            self.choose(&duty, offered);
+        }
+    }
+
+    fn choose(&mut self, duty: &Duty, mut offered: Vec<(Class, Bytes)>) {
+        let rng = &mut self.rng;
+        let strays = Vec::from_iter(self.strays.extract_if(.., |_| rng.random_bool(0.2)));
+        offered.extend(strays.into_iter().map(|it| (Class::FIRST, it)));
+        offered.shuffle(rng);
+        offered.sort_by_key(|it| it.0);
+        let chosen = offered.into_iter().take(duty.columns.into()).map(|it| it.1);
+        if self.losses.random_bool(self.mishaps.lost_round) {
+            (self.strays).extend(chosen.filter(|_| rng.random_bool(self.mishaps.stray)));
+            return self.rounds.push(None);
+        }
+        self.publish(duty, &Vec::from_iter(chosen));
+    }
+
+    fn publish(&mut self, duty: &Duty, columns: &[Bytes]) {
+        let (settings, number) = (&self.directory.settings, self.pages.len() as u64);
+        let (start_ms, layout) = (settings.round_start_ms(duty.round), Layout::of(settings));
+        let page = Columns::new(number, start_ms, layout, columns.concat().into());
+        for member in self.agents.iter_mut().flat_map(|it| &mut it.members) {
+            member.read(&page, &self.pages, self.now_ms + LAG_MS);
+        }
+        self.pages.push(page);
+        self.rounds.push(Some(columns.len()));
+        let receipt = Receipt {
+            shard: duty.shard,
+            number: PageNumber(number),
+            round: duty.round,
+            previous_round: std::mem::replace(&mut self.last_round, duty.round),
+            directory: duty.directory,
+            buckets: vec![PageHashes::of(None, columns.iter().map(|it| &it[..]))],
+            key: None,
+            seats: Some(duty.seats),
+            absent: None,
+        };
+        let (mishaps, rng) = (self.mishaps, &mut self.rng);
+        for receipts in &mut self.receipts {
+            let is_late = rng.random_bool(mishaps.late_receipt);
+            let late_ms = u64::from(is_late) * rng.random_range(0..=mishaps.lateness_ms);
+            let copies = usize::from(!rng.random_bool(mishaps.skipped_receipt))
+                + usize::from(rng.random_bool(mishaps.repeated_receipt));
+            let arrival = (self.now_ms + LAG_MS + late_ms, receipt.clone());
+            receipts.extend(std::iter::repeat_n(arrival, copies));
+        }
+    }
+}
