@@ -43,6 +43,19 @@ impl Residues {
     }
 }
 
+/// Calls a function whose width is a constant, which makes its shifts several times faster.
+macro_rules! with_width {
+    ($width:expr, $function:ident($argument:expr)) => {
+        with_width!($width, $function($argument), 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
+    };
+    ($width:expr, $function:ident($argument:expr), $($each:literal)*) => {
+        match $width {
+            $($each => $function::<$each>($argument),)*
+            _ => unreachable!("a modulus is from 2 to 2¹⁵"),
+        }
+    };
+}
+
 impl Ring for Residues {
     type Element = u16;
 
@@ -61,35 +74,46 @@ impl Ring for Residues {
     }
 
     fn random(self, from: &mut Stream<impl StreamCipher>, count: usize) -> Vec<u16> {
-        let mut elements = Vec::with_capacity(count);
-        elements.extend(from.below(self.0).take(count));
-        elements
+        match self.is_binary() {
+            true => self
+                .decode(&from.bytes(count.div_ceil(8)), count)
+                .expect("a bit for each"),
+            false => from.below(count, |_| self.0),
+        }
     }
 
     fn encode(self, elements: &[u16]) -> Vec<u8> {
-        let width = self.width();
-        let mut bytes = Vec::with_capacity(elements.len() * width / 8 + 16);
-        for eight in elements.chunks(8) {
-            let packed = (eight.iter().rev()).fold(0, |bits, it| bits << width | u128::from(*it));
-            let end = bytes.len() + width;
-            bytes.extend(packed.to_le_bytes());
-            bytes.truncate(end);
-        }
-        bytes
+        with_width!(self.width(), pack(elements))
     }
 
     fn decode(self, bytes: &[u8], count: usize) -> Option<Vec<u16>> {
-        let width = self.width();
-        (bytes.len() == count.div_ceil(8) * width).then_some(())?;
-        let mut elements = Vec::with_capacity(count + 8);
-        for eight in bytes.chunks(width) {
-            let packed = (eight.iter().rev()).fold(0, |bits, it| bits << 8 | u128::from(*it));
-            let element = |nth| self.reduce((packed >> (nth * width)) as u16 & ((1 << width) - 1));
-            elements.extend((0..8).map(element));
-        }
+        (bytes.len() == count.div_ceil(8) * self.width()).then_some(())?;
+        let mut elements = with_width!(self.width(), unpack(bytes));
         elements.truncate(count);
+        elements.iter_mut().for_each(|it| *it = self.reduce(*it));
         Some(elements)
     }
+}
+
+/// Eight elements take `WIDTH` bytes.
+fn pack<const WIDTH: usize>(elements: &[u16]) -> Vec<u8> {
+    let packed = |eight: &[u16]| -> [u8; WIDTH] {
+        let bits = (eight.iter().rev()).fold(0, |bits, it| bits << WIDTH | u128::from(*it));
+        *bits.to_le_bytes().first_chunk().expect("at most 16 bytes")
+    };
+    let (whole, rest) = elements.as_chunks::<8>();
+    let last = (!rest.is_empty()).then(|| packed(rest));
+    Vec::from_iter(whole.iter().map(|it| packed(it)).chain(last)).into_flattened()
+}
+
+fn unpack<const WIDTH: usize>(bytes: &[u8]) -> Vec<u16> {
+    let unpacked = |packed: &[u8; WIDTH]| -> [u16; 8] {
+        let mut whole = [0; 16];
+        whole[..WIDTH].copy_from_slice(packed);
+        let bits = u128::from_le_bytes(whole);
+        std::array::from_fn(|nth| (bits >> (nth * WIDTH)) as u16 & ((1 << WIDTH) - 1))
+    };
+    Vec::from_iter(bytes.as_chunks().0.iter().map(unpacked)).into_flattened()
 }
 
 impl Ring for Octets {
@@ -117,5 +141,25 @@ impl Ring for Octets {
 
     fn decode(self, bytes: &[u8], count: usize) -> Option<Vec<u8>> {
         (bytes.len() == count).then(|| bytes.to_vec())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stream::stream;
+
+    #[test]
+    fn residues_of_every_width_are_spread_evenly_and_survive_encoding() {
+        for modulus in (1..=15).flat_map(|width| [1 << width, (1 << (width - 1)) + 1]) {
+            let (ring, count) = (Residues(modulus), 4003);
+            let drawn = ring.random(&mut stream(&[7; 16], modulus.into()), count);
+            assert!(drawn.iter().all(|it| *it < modulus));
+            let low = drawn.iter().filter(|it| **it < modulus / 2).count();
+            assert!(low.abs_diff(count * usize::from(modulus / 2) / usize::from(modulus)) < 130);
+            let bytes = ring.encode(&drawn);
+            assert_eq!(ring.decode(&bytes[1..], count), None);
+            assert_eq!(ring.decode(&bytes, count), Some(drawn));
+        }
     }
 }

@@ -246,16 +246,32 @@ impl<'a> Choice<'a> {
         let (places, width) = (self.shape.columns, self.shape.column_bytes);
         Terms::product((BITS, bits), (Octets, columns), |bits, columns| {
             let mut pages = vec![0; self.shape.buckets * places * width];
-            for (nth, (bits, column)) in bits.chunks(places).zip(columns.chunks(width)).enumerate()
-            {
-                let page = &mut pages[nth / inputs * places * width..][..places * width];
-                for (sum, bit) in page.chunks_mut(width).zip(bits) {
-                    // No branch: another seat lacks this share, and could time one.
-                    let keep = std::hint::black_box((*bit as u8).wrapping_neg());
-                    (sum.iter_mut().zip(column)).for_each(|(sum, byte)| *sum ^= byte & keep);
+            let buckets = bits
+                .chunks(inputs * places)
+                .zip(columns.chunks(inputs * width));
+            for (page, (bits, columns)) in pages.chunks_mut(places * width).zip(buckets) {
+                let fours = bits.chunks(4 * places).zip(columns.chunks(4 * width));
+                for (bits, columns) in fours {
+                    add_chosen(page, bits, columns, width);
                 }
             }
             pages
         })
+    }
+}
+
+/// Adds to each place of the page those of up to four columns whose bit is set. Four at once
+/// spare three quarters of the page's loads and stores.
+fn add_chosen(page: &mut [u8], bits: &[u16], columns: &[u8], width: usize) {
+    let places = page.len() / width;
+    let column = |nth: usize| columns.get(nth * width..(nth + 1) * width);
+    let [a, b, c, d] = [0, 1, 2, 3].map(|nth| &column(nth).unwrap_or(columns)[..width]);
+    for (place, sum) in page.chunks_exact_mut(width).enumerate() {
+        let bit = |nth: usize| *bits.get(nth * places + place).unwrap_or(&0) as u8;
+        // No branch: another seat lacks this share, and could time one.
+        let keep = std::hint::black_box([0, 1, 2, 3].map(|nth| bit(nth).wrapping_neg()));
+        for at in 0..width {
+            sum[at] ^= a[at] & keep[0] ^ b[at] & keep[1] ^ c[at] & keep[2] ^ d[at] & keep[3];
+        }
     }
 }

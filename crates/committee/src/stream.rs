@@ -5,22 +5,15 @@ use lantern_protocol::committee;
 
 pub(crate) type Key = [u8; 16];
 
-const BUFFER_BYTES: usize = 1024;
+/// Numbers that are drawn, and kept or rejected, together. Under one batch in 500 is rejected.
+const BATCH: usize = 256;
 
 /// Whole numbers from a key's stream. The algorithms are part of the protocol, so they are not
 /// left to a library that may change them.
-pub(crate) struct Stream<C> {
-    cipher: C,
-    buffer: [u8; BUFFER_BYTES],
-    used: usize,
-}
+pub(crate) struct Stream<C>(C);
 
 pub(crate) fn stream(key: &Key, label: u64) -> Stream<impl StreamCipher + use<>> {
-    Stream {
-        cipher: committee::stream(key, label),
-        buffer: [0; BUFFER_BYTES],
-        used: BUFFER_BYTES,
-    }
+    Stream(committee::stream(key, label))
 }
 
 impl<C: StreamCipher> Stream<C> {
@@ -31,35 +24,34 @@ impl<C: StreamCipher> Stream<C> {
     }
 
     pub fn xor_into(&mut self, bytes: &mut [u8]) {
-        self.cipher.apply_keystream(bytes);
+        self.0.apply_keystream(bytes);
     }
 
-    /// Exactly uniform numbers below `bound` (Lemire, 2019).
-    pub fn below(&mut self, bound: u16) -> impl Iterator<Item = u16> {
-        let least = u32::from(bound).wrapping_neg() % u32::from(bound);
-        std::iter::repeat_with(move || self.word() * u64::from(bound))
-            .filter(move |product| *product as u32 >= least)
-            .map(|product| (product >> 32) as u16)
+    /// Exactly uniform numbers, each below `bound(its index)` (Lemire, 2019). Rejecting whole batches
+    /// leaves the loop with no branch, and so it vectorizes.
+    #[inline]
+    pub fn below(&mut self, count: usize, bound: impl Fn(usize) -> u16) -> Vec<u16> {
+        let (mut numbers, mut words) = (vec![0; count], [[0; 4]; BATCH]);
+        for (start, batch) in (0..).step_by(BATCH).zip(numbers.chunks_mut(BATCH)) {
+            let mut is_biased = true;
+            while std::mem::take(&mut is_biased) {
+                (self.0).write_keystream(words[..batch.len()].as_flattened_mut());
+                for (nth, (number, word)) in batch.iter_mut().zip(&words).enumerate() {
+                    let bound = u32::from(bound(start + nth).max(1));
+                    let product = u64::from(u32::from_le_bytes(*word)) * u64::from(bound);
+                    *number = (product >> 32) as u16;
+                    is_biased |= (product as u32) < bound.wrapping_neg() % bound;
+                }
+            }
+        }
+        numbers
     }
 
     /// The numbers below `count`, in a uniform order.
     pub fn order(&mut self, count: usize) -> Vec<usize> {
         let mut order = Vec::from_iter(0..count);
-        for last in 1..count {
-            let other = self.below(last as u16 + 1).next().expect("never ends");
-            order.swap(last, other.into());
-        }
+        let others = self.below(count, |last| last as u16 + 1);
+        (others.into_iter().enumerate()).for_each(|(last, other)| order.swap(last, other.into()));
         order
-    }
-
-    #[inline]
-    fn word(&mut self) -> u64 {
-        if self.used == BUFFER_BYTES {
-            self.cipher.write_keystream(&mut self.buffer);
-            self.used = 0;
-        }
-        let word = self.buffer[self.used..].first_chunk().expect("whole words");
-        self.used += 4;
-        u32::from_le_bytes(*word).into()
     }
 }
