@@ -16,7 +16,7 @@ use std::{env, fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::uplinks;
@@ -35,6 +35,8 @@ const CORES_PER_QUEUE: usize = 4;
 const QUEUE_PACKETS: u32 = 30_000;
 /// Packets that a thread reads before it sends those that are due.
 const BATCH: usize = 256;
+/// While it holds packets, a thread reads and writes this often.
+const TICK_MS: u64 = 2;
 
 /// Packets carried, and those of them that this process held more than [`LATE_MS`] too long.
 static CARRIED: AtomicU64 = AtomicU64::new(0);
@@ -120,7 +122,7 @@ fn carry(queue: &SyncDevice, paths: Paths) -> io::Result<()> {
     let (started, mut rng) = (Instant::now(), rand::rng());
     let now_ms = || started.elapsed().as_millis() as u64;
     let mut held: BTreeMap<u64, Vec<Vec<u8>>> = BTreeMap::new();
-    let mut buffer = [0; MTU as usize];
+    let (mut buffer, mut is_drained) = ([0; MTU as usize], true);
     loop {
         while let Some(due) = held.first_entry().filter(|due| *due.key() <= now_ms()) {
             let (due_ms, packets) = due.remove_entry();
@@ -132,15 +134,22 @@ fn carry(queue: &SyncDevice, paths: Paths) -> io::Result<()> {
                 queue.send(&packet)?;
             }
         }
-        let due_ms = held.keys().next().copied().unwrap_or(now_ms() + 1000);
-        let wait = Duration::from_millis(due_ms).saturating_sub(started.elapsed());
-        let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
-        // A signal only ends the wait early.
-        let _ = poll(&mut [PollFd::new(queue, PollFlags::IN)], Some(&wait));
+        if held.is_empty() {
+            // A signal only ends the wait early.
+            let _ = poll(&mut [PollFd::new(queue, PollFlags::IN)], None);
+        } else if is_drained {
+            // Waking for each packet would cost this thread and the sender more than carrying it does.
+            let tick = Duration::from_millis((now_ms() + 1).next_multiple_of(TICK_MS));
+            thread::sleep(tick.saturating_sub(started.elapsed()));
+        }
+        is_drained = false;
         for _ in 0..BATCH {
             let packet = match queue.recv(&mut buffer) {
                 Ok(length) => &mut buffer[..length],
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    is_drained = true;
+                    break;
+                }
                 Err(error) => return Err(error),
             };
             let Some(queued) = uplinks::pass(packet, Instant::now()) else {
@@ -149,7 +158,8 @@ fn carry(queue: &SyncDevice, paths: Paths) -> io::Result<()> {
             let path_ms = match paths {
                 Paths::Perfect => 0,
                 Paths::Lossy if rng.random_bool(LOSS) => continue,
-                Paths::Lossy => 1 + round_trip_ms(packet) / 2,
+                // On average a packet waits half a tick to be read, and half to be written.
+                Paths::Lossy => 1 + round_trip_ms(packet) / 2 - TICK_MS / 2,
             };
             let due_ms = (started.elapsed() + queued).as_millis() as u64 + path_ms;
             held.entry(due_ms).or_default().push(packet.into());
