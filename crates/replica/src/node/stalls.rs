@@ -17,6 +17,8 @@ use crate::store::Store;
 
 /// Relays give a round up this many rounds after its offer time.
 const EXPIRY_ROUNDS: u64 = 2;
+/// A replica that is passed over can unseat only a leader that has led for this long.
+const REJOIN_MS: u64 = 30_000;
 
 impl<S: Store> Node<S> {
     pub(super) fn tick_watch(&mut self) {
@@ -41,8 +43,12 @@ impl<S: Store> Node<S> {
         );
         // A vote in a trial names the term that its candidate would have.
         let unseats = term > self.raft.raft.term && !matches!(message, RaftMessage::Vote { .. });
+        // One that has stood in vain ignores a leader of an earlier term, and only an election mends that.
+        let rejoins = matches!(message, RaftMessage::Appended { .. })
+            && self.leads()
+            && self.now.steady_ms - self.leadership.since_ms >= REJOIN_MS;
         let own = self.watch.passed_over().any(|it| it == relay);
-        (would_lead || unseats)
+        (would_lead || unseats && !rejoins)
             && self.is_majority(own, |peer, it| {
                 peer != relay && it.passed_over.contains(&relay)
             })

@@ -5,8 +5,9 @@ use lantern_protocol::planted::{self, Flaw};
 
 use super::leader::Liar;
 use crate::chain::Command;
-use crate::message::RaftMessage;
+use crate::message::{Body, Envelope, RaftMessage};
 use crate::position::Position;
+use crate::simulation::network::Packet;
 use crate::simulation::scenarios::{Outcome, running};
 use crate::simulation::world::ROUND_MS;
 
@@ -124,4 +125,50 @@ fn replicas_that_were_passed_over_lead_again_when_no_other_can() -> Outcome {
     (2..4).for_each(|index| world.kill(index));
     world.publish(3, 8_000)?;
     world.settle()
+}
+
+/// Its term is then above the leader's, so it ignores the leader, and only an election can bring it back.
+#[test]
+fn a_replica_that_was_passed_over_and_stood_in_vain_follows_again() -> Outcome {
+    let mut world = running(1);
+    world.proposing = false;
+    world.run_for(16_000)?;
+    assert_eq!(world.leader(), Some(2));
+    world.proposing = true;
+    let mut envelope = loop {
+        world.run_for(1)?;
+        if let Some(packet) = world.network.receive(u64::MAX).filter(|it| it.from == 2) {
+            break Envelope::decode(&packet.bytes).unwrap();
+        }
+    };
+    let term = world.machines[2].node.as_ref().unwrap().report().term;
+    let message = RaftMessage::TakeOver;
+    envelope.body = Body::Raft { term, message };
+    let (from, to, bytes) = (2, 0, envelope.encode());
+    world.network.deliver_at(Packet { from, to, bytes }, 0);
+    world.run_for(5_000)?;
+    assert!(!world.status(0).unwrap().current);
+    let before = world.checker.pages();
+    world.run_for(30_000)?;
+    assert!(world.status(0).unwrap().current);
+    assert_ne!(world.leader(), Some(0));
+    assert!(world.checker.pages() - before >= 28_000 / ROUND_MS);
+    Ok(())
+}
+
+#[test]
+fn a_replica_that_was_passed_over_can_force_an_election_only_twice_a_minute() {
+    let mut liar = Liar::new();
+    liar.world.proposing = true;
+    idle(&mut liar, 7_000);
+    let (mut leader, mut elections) = (liar.world.leader(), 0);
+    for _ in 0..1_000 {
+        liar.report.term += 5;
+        let (index, commit) = (0, 0);
+        liar.say(RaftMessage::Appended { index, commit }).unwrap();
+        liar.world.run_for(100).unwrap();
+        let now = liar.world.leader().or(leader);
+        elections += usize::from(std::mem::replace(&mut leader, now) != now);
+    }
+    assert!((1..=4).contains(&elections), "{elections}");
 }
