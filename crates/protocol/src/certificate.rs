@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::half_aggregate::{self, Signer};
+use crate::half_aggregate::{self, Claim, Signer};
 use crate::identity::statement;
 use crate::{
     Directory, Identity, PublicKey, RecordFormat, RelayId, Settings, Shard, Signature, fixed_bytes,
@@ -67,16 +67,33 @@ impl Certificate {
         shard: Shard,
         hash: &Hash,
     ) -> Result<(), CertificateError> {
-        let distinct = self.0.is_sorted_by(|a, b| a.0 < b.0);
-        if !distinct || self.0.len() < directory.settings.majority() {
-            return Err(CertificateError::NoMajority);
+        Self::verify_all(directory, shard, [(self, hash)])
+    }
+
+    /// The same as verifying each, in about half the time if they have the same signers.
+    pub fn verify_all<'a>(
+        directory: &Directory,
+        shard: Shard,
+        all: impl IntoIterator<Item = (&'a Self, &'a Hash)>,
+    ) -> Result<(), CertificateError> {
+        let mut claims = Vec::new();
+        for (certificate, hash) in all {
+            let distinct = certificate.0.is_sorted_by(|a, b| a.0 < b.0);
+            if !distinct || certificate.0.len() < directory.settings.majority() {
+                return Err(CertificateError::NoMajority);
+            }
+            if certificate.is_aggregated() {
+                claims.push(Claim {
+                    message: statement(PURPOSE, &hash.0),
+                    signers: certificate.signers(directory, shard)?,
+                    scalar: halves(&certificate.0[0].1)[1],
+                });
+            } else {
+                let verify = |signed| Self::verify_one(directory, shard, hash, signed);
+                certificate.0.iter().try_for_each(verify)?;
+            }
         }
-        if !self.is_aggregated() {
-            let verify = |signed| Self::verify_one(directory, shard, hash, signed);
-            return self.0.iter().try_for_each(verify);
-        }
-        let (signers, [_, scalar]) = (self.signers(directory, shard)?, halves(&self.0[0].1));
-        match half_aggregate::verifies(&statement(PURPOSE, &hash.0), &signers, scalar) {
+        match claims.is_empty() || half_aggregate::all_verify(&claims) {
             true => Ok(()),
             false => Err(CertificateError::BadAggregate),
         }

@@ -6,7 +6,9 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::light::Digest;
-use crate::{Bucket, Certificate, CertificateError, Directory, Hash, PageNumber, Round, Settings};
+use crate::{
+    Bucket, Certificate, CertificateError, Directory, Hash, PageNumber, Round, Settings, Shard,
+};
 
 const FORMAT: u8 = 2;
 /// The first byte after the context, and so of a page that is sent without it.
@@ -103,9 +105,14 @@ impl Header {
         head: &Hash,
         certificate: &Certificate,
     ) -> Result<(), PageError> {
+        let shard = self.shard(directory).ok_or(PageError::WrongDirectory)?;
+        Ok(certificate.verify(directory, shard, head)?)
+    }
+
+    /// `None` if the page is not of this version of the directory.
+    fn shard(&self, directory: &Directory) -> Option<Shard> {
         let fits = self.directory == directory.version && self.round >= directory.activation;
-        let shard = directory.settings.shard_of(self.bucket).filter(|_| fits);
-        Ok(certificate.verify(directory, shard.ok_or(PageError::WrongDirectory)?, head)?)
+        directory.settings.shard_of(self.bucket).filter(|_| fits)
     }
 }
 
@@ -182,14 +189,22 @@ impl CertifiedPage {
     /// Checks the certificate against the version of the directory that the page names, and
     /// returns the head. Following the chain is the reader's job.
     pub fn verify(&self, directory: &Directory) -> Result<Hash, PageError> {
-        if self.page.column_bytes != directory.settings.column_bytes {
-            return Err(PageError::WrongDirectory);
-        }
-        let head = self.page.head(directory);
-        self.page
-            .header
-            .verify(directory, &head, &self.certificate)?;
-        Ok(head)
+        Ok(Self::verify_all(std::slice::from_ref(self), directory)?[0])
+    }
+
+    /// The same for pages of one shard, whose certificates are cheaper to check together.
+    pub fn verify_all(pages: &[Self], directory: &Directory) -> Result<Vec<Hash>, PageError> {
+        let shard_of = |Self { page, .. }: &Self| {
+            let is_as_wide = page.column_bytes == directory.settings.column_bytes;
+            page.header.shard(directory).filter(|_| is_as_wide)
+        };
+        let shard = (pages.first().and_then(shard_of))
+            .filter(|shard| pages.iter().all(|it| shard_of(it) == Some(*shard)))
+            .ok_or(PageError::WrongDirectory)?;
+        let heads = Vec::from_iter(pages.iter().map(|it| it.page.head(directory)));
+        let certificates = pages.iter().map(|it| &it.certificate);
+        Certificate::verify_all(directory, shard, certificates.zip(&heads))?;
+        Ok(heads)
     }
 }
 

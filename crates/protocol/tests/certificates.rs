@@ -116,3 +116,28 @@ fn one_replica_cannot_cancel_the_signatures_that_it_lacks() {
             .is_err()
     );
 }
+
+/// With no factors between the claims, two errors that cancel would pass.
+#[test]
+fn pages_pass_together_only_if_each_would_alone() {
+    let (local, directory) = federation(5);
+    let sound = certified(&local, &directory);
+    let shifted = |by: Scalar| {
+        let mut page = sound.clone();
+        let half = &mut page.certificate.0[0].1.0[32..];
+        let scalar = Scalar::from_bytes_mod_order(half.try_into().unwrap());
+        half.copy_from_slice((scalar + by).as_bytes());
+        page
+    };
+    let verify = |pages: &[CertifiedPage]| CertifiedPage::verify_all(pages, &directory);
+    let head = sound.verify(&directory).unwrap();
+    assert_eq!(verify(&vec![sound.clone(); 6]), Ok(vec![head; 6]));
+    for wrong in 0..3 {
+        let mut pages = vec![sound.clone(); 3];
+        pages[wrong] = shifted(Scalar::ONE);
+        assert!(verify(&pages).is_err());
+        pages[(wrong + 1) % 3] = shifted(-Scalar::ONE);
+        assert!(verify(&pages).is_err());
+    }
+    assert!(verify(&[]).is_err());
+}

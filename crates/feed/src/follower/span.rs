@@ -35,13 +35,15 @@ impl Verified {
         {
             return None;
         }
-        let links = buckets.zip(&pages).map(|(bucket, bytes)| {
-            let page = CertifiedPage::decode(bytes.clone()).ok()?;
-            let own = page.page.header;
-            let fits = (own.bucket, own.number, own.round) == (bucket, header.number, header.round);
-            Some((own.previous, page.verify(directory).ok().filter(|_| fits)?))
-        });
-        let (previous, heads) = links.collect::<Option<_>>()?;
+        let decode = |(bucket, bytes): (_, &Bytes)| {
+            CertifiedPage::decode(bytes.clone()).ok().filter(|it| {
+                let own = it.page.header;
+                (own.bucket, own.number, own.round) == (bucket, header.number, header.round)
+            })
+        };
+        let decoded: Vec<_> = buckets.zip(&pages).map(decode).collect::<Option<_>>()?;
+        let heads = CertifiedPage::verify_all(&decoded, directory).ok()?;
+        let previous = decoded.iter().map(|it| it.page.header.previous).collect();
         Some(Self {
             number: header.number.0,
             round: header.round,
