@@ -96,6 +96,22 @@ impl Following {
     }
 }
 
+impl Found {
+    fn update(&mut self, follower: &Follower, shards: BTreeSet<Shard>, now_ms: u64) {
+        for shard in shards {
+            match follower.is_current(shard, now_ms) {
+                true => self.current.insert(shard),
+                false => self.current.remove(&shard),
+            };
+            match follower.words(shard, now_ms) {
+                words if words.is_empty() => self.words.remove(&shard),
+                words => self.words.insert(shard, words),
+            };
+        }
+        self.forked = follower.forked().collect();
+    }
+}
+
 impl Inputs {
     /// `next_held` says where the relay's replica of a shard ends, and whether it is current.
     pub fn start(
@@ -117,6 +133,7 @@ impl Inputs {
         next_held: impl Fn(Shard) -> Option<(u64, bool)>,
     ) -> Option<()> {
         let mut follower = Follower::new(handles.me, handles.versions.get());
+        let (mut changed, mut reviewed_ms) = (BTreeSet::new(), 0);
         loop {
             let wake_ms = follower.handle_time(|it| Some(next_held(it)?.0), now_ms());
             let next_current =
@@ -124,16 +141,20 @@ impl Inputs {
             let word_ms = follower.vouch(&handles.identity, next_current, now_ms());
             let wake_ms = wake_ms.min(word_ms.unwrap_or(wake_ms));
             while let Some(output) = follower.poll() {
+                if let Output::Send(_, shard, Message::Word(_)) = output {
+                    changed.insert(shard);
+                }
                 handles.carry_out(output, reads)?;
             }
-            let shards = handles.versions.get().latest().settings.all_shards();
             let now = now_ms();
-            *self.1.write() = Found {
-                words: (shards.clone().map(|it| (it, follower.words(it, now)))).collect(),
-                current: shards.filter(|it| follower.is_current(*it, now)).collect(),
-                forked: follower.forked().collect(),
-            };
-            let sleep_ms = wake_ms.saturating_sub(now).min(LONGEST_SLEEP_MS);
+            if now.abs_diff(reviewed_ms) >= LONGEST_SLEEP_MS {
+                changed.extend(handles.versions.get().latest().settings.all_shards());
+                reviewed_ms = now;
+            }
+            (self.1.write()).update(&follower, std::mem::take(&mut changed), now);
+            let sleep_ms = wake_ms
+                .min(reviewed_ms + LONGEST_SLEEP_MS)
+                .saturating_sub(now);
             let first = match self.0.recv_timeout(Duration::from_millis(sleep_ms)) {
                 Err(RecvTimeoutError::Disconnected) => return None,
                 first => first.ok(),
@@ -143,6 +164,7 @@ impl Inputs {
             for input in first.into_iter().chain(self.0.try_iter().take(INPUT_QUEUE)) {
                 match input {
                     Input::Peer(from, shard, message) => {
+                        changed.insert(shard);
                         follower.handle_message(from, shard, message, now_ms())
                     }
                     Input::Certified(shard, place, pages) => {

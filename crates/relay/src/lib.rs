@@ -20,6 +20,7 @@ mod following;
 mod home;
 mod mesh;
 mod message;
+mod naps;
 pub mod operate;
 mod peers;
 mod process;

@@ -48,6 +48,10 @@ impl Call {
             Self::Raft { shard, .. } => in_shard_order(*shard),
             Self::Budget(_) => IN_ORDER,
             Self::Ping { .. } | Self::Round(_) => Order::Any,
+            // Every replica says these, and says them again within two rounds.
+            Self::Follow(_, follower::Message::Has { .. } | follower::Message::Word(_)) => {
+                Order::Note
+            }
             // Older pages chain only to the one that was sent before them.
             Self::Follow(shard, _) => Order::Within(FOLLOWING + u32::from(shard.0)),
         }

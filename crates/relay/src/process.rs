@@ -22,7 +22,7 @@ use crate::peers::Peers;
 use crate::public::Public;
 use crate::shards::{Keeper, Shards};
 use crate::versions::Versions;
-use crate::{Error, Home, home, rounds};
+use crate::{Error, Home, home, naps, rounds};
 
 /// Links wait for room, so a flood slows its sender and nothing else.
 const INPUT_QUEUE: usize = 256;
@@ -63,6 +63,7 @@ pub fn run(home: Home, options: Options) -> Result<(), Error> {
     let relay = Relay::load(home, following)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .on_thread_park(naps::before_parking())
         .build()?;
     let outcome = runtime.block_on(relay.run_tasks(options, followed));
     drop(runtime);
