@@ -1,0 +1,5 @@
+//! The commands that `lantern` hands to `lantern-testbed`.
+
+mod check;
+mod replay;
+mod uplink;

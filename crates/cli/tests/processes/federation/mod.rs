@@ -1,0 +1,12 @@
+//! A federation's life on real processes, through the documented commands alone.
+
+mod dead;
+mod folders;
+mod growth;
+mod mistakes;
+mod organizers;
+mod prices;
+mod relays;
+mod repair;
+mod status;
+mod world;

@@ -1,0 +1,120 @@
+//! Organizers and settings change while alerts flow.
+
+use lantern_protocol::Selection;
+
+use super::world::World;
+
+#[test]
+fn organizers_come_and_go_and_a_stolen_laptop_is_shut_out() {
+    let mut world = World::founded(6);
+    world.deliver("ana", "first");
+
+    world.ok("org --dir bo init --name Bo --roster 50");
+    world.change("add-organizer bo/request.json");
+    world.start_agent("bo");
+    world.enrol("bo");
+    world.deliver("bo", "newcomer");
+
+    world.ok("org --dir ana backup ana.backup");
+    world.change("revoke 0");
+    world.run("org --dir ana send --to m1 thief");
+    world.deliver("bo", "meanwhile");
+
+    world.refused("fed replace-organizer 0 ana/request.json", "new keys");
+    world.ok("org --dir ana2 restore ana.backup --new-device");
+    world.change("replace-organizer 0 ana2/request.json");
+    world.start_agent("ana2");
+    world.deliver("ana2", "recovered");
+    assert_eq!(
+        world.inbox(),
+        ["first", "newcomer", "meanwhile", "recovered"]
+    );
+}
+
+#[test]
+fn the_selection_changes_both_ways_on_a_running_cluster() {
+    let world = World::founded(6);
+    for (name, selection) in [("rota", Selection::Rota), ("auto", Selection::Committee)] {
+        world.change(&format!("set --selection {name}"));
+        assert_eq!(world.newest().selection(), selection);
+        world.deliver("ana", name);
+    }
+}
+
+#[test]
+fn a_revocation_overtakes_plans_and_a_plan_can_be_withdrawn() {
+    let mut world = World::founded(6);
+    world.ok("org --dir bo init --name Bo --roster 50");
+    world.change("add-organizer bo/request.json");
+    world.start_agent("bo");
+    world.enrol("bo");
+
+    world.ok("fed set --retention-days 30 --in 86400");
+    world.ok("org --dir cy init --name Cy --roster 1");
+    world.ok("fed add-organizer cy/request.json --in 90000");
+    assert!(world.ok("fed show").contains("NOT PUBLISHED: version 4"));
+    world.ok("fed publish");
+    world.deliver("bo", "before");
+
+    world.change("revoke 0");
+    world.run("org --dir ana send --to m1 thief");
+    world.deliver("bo", "meanwhile");
+    assert_eq!(world.inbox(), ["before", "meanwhile"]);
+    let shown = world.ok("fed show");
+    let (in_force, planned) = shown.split_once("Planned for").unwrap();
+    assert!(
+        in_force.contains("version 5") && !shown.contains("Ana"),
+        "{shown}"
+    );
+    assert!(
+        planned.contains("version 6:\n  retention_rounds"),
+        "{shown}"
+    );
+    assert!(
+        planned.contains("version 7:\n  Cy is organizer 2"),
+        "{shown}"
+    );
+
+    world.refused("fed withdraw 3", "not planned");
+    world.change("withdraw 7");
+    let shown = world.ok("fed show");
+    assert!(
+        shown.contains("retention_rounds") && !shown.contains("Cy"),
+        "{shown}"
+    );
+
+    // A withdrawn revocation's time passes, and nothing happens.
+    world.ok("fed revoke 1 --in 6");
+    let due = world
+        .store()
+        .load()
+        .unwrap()
+        .version(10)
+        .unwrap()
+        .activation;
+    world.ok("fed publish");
+    world.change("withdraw 10");
+    world.wait_for("its time", || {
+        world.newest_page().is_some_and(|it| it.round > due)
+    });
+    world.deliver("bo", "after");
+}
+
+#[test]
+fn a_planned_handover_leaves_the_old_device_alone_until_its_time() {
+    let mut world = World::founded(4);
+    world.ok("org --dir ana backup ana.backup");
+    world.ok("org --dir ana2 restore ana.backup --new-device");
+    let lanes = world.newest().organizers[0].lanes;
+    world.ok("fed replace-organizer 0 ana2/request.json --in 86400");
+    world.ok("fed publish");
+    assert_eq!(world.newest().organizers[0].lanes, lanes);
+    world.wait_until_clean();
+    world.deliver("ana", "today");
+
+    // Withdrawn, the new key is still new.
+    world.change("withdraw 2");
+    world.change("replace-organizer 0 ana2/request.json");
+    world.start_agent("ana2");
+    world.deliver("ana2", "handed-over");
+}

@@ -1,0 +1,25 @@
+//! What an administrator is told that her choices cost.
+
+use super::world::World;
+
+/// The figure after `words`.
+fn figure(text: &str, words: &str) -> f64 {
+    let (_, rest) = text.split_once(words).expect(text);
+    rest.split_whitespace().next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn record_format_2_keeps_light_reads_under_40_mb_and_its_upgrade_is_priced() {
+    let mut world = World::new();
+    (0..5).for_each(|relay| world.init_relay(relay));
+    world.ok("org --dir ana init --name Ana --roster 500");
+    world.ok("fed init");
+    let relays: String = (0..5).map(|n| format!("r{n}/request.json ")).collect();
+    world.ok(&format!(
+        "fed found --name Mutual --record-format 2 --pace 20 {relays} ana/request.json"
+    ));
+    let shown = world.ok("fed show --offline");
+    assert!(shown.contains("20 columns of 224 bytes"), "{shown}");
+    assert!((38.0..40.0).contains(&figure(&shown, "A phone with light reads")));
+    assert!((45.0..48.0).contains(&figure(&shown, "Light reads would then take")));
+}

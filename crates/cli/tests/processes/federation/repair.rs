@@ -1,0 +1,127 @@
+//! A shard forks on real processes, and `fed repair` brings everyone back to one log.
+
+use lantern_protocol::clock::now_ms;
+use lantern_protocol::{Identity, RelayId, Repair, Shard};
+
+use super::world::World;
+
+fn start(world: &mut World, relays: &[RelayId]) {
+    for relay in relays {
+        let line = format!("relay --dir r{relay} run --runtime-dir r{relay}/memory");
+        world.start(&format!("r{relay}"), &line);
+    }
+}
+
+fn kill(world: &mut World, relays: &[RelayId]) {
+    (relays.iter()).for_each(|relay| world.kill(&format!("r{relay}")));
+}
+
+/// Copies in place and leaves the anchor alone, so that the relay cannot tell.
+fn copy_log(world: &World, from: &str, to: &str) {
+    for name in ["data/shard-0/log", "data/shard-0/0.pages", "memory/shard-0"] {
+        let to = world.path(to).join(name);
+        std::fs::create_dir_all(to.parent().unwrap()).unwrap();
+        std::fs::copy(world.path(from).join(name), to).unwrap();
+    }
+}
+
+/// As a repair of a fork would, or one that release 0.3.0 signed.
+#[test]
+fn a_bare_majority_goes_on_through_a_repair() {
+    let mut world = World::founded_with(5, "--buckets 1 --selection rota");
+    world.deliver("ana", "before");
+    kill(&mut world, &[RelayId(3), RelayId(4)]);
+    let last = world.pages(RelayId(0)).pop().unwrap();
+    let (newest, header) = (world.newest(), last.page.header);
+    let mut next = newest.successor(newest.settings.round_at(now_ms() + 2000));
+    next.repairs = vec![Repair {
+        shard: Shard(0),
+        page: header.number.next(),
+        last_round: Some(header.round),
+        heads: vec![last.verify(&newest).unwrap()],
+    }];
+    let key = Identity::load(&world.path("federation/federation.key")).unwrap();
+    world.store().save(&next.sign(&key).unwrap()).unwrap();
+    world.ok("fed publish");
+    world.wait_for_page_after(1);
+    world.deliver("ana", "after");
+
+    start(&mut world, &[RelayId(3), RelayId(4)]);
+    world.wait_until_clean();
+    world.deliver("ana", "whole");
+    assert_eq!(world.inbox(), ["before", "after", "whole"]);
+}
+
+/// The liar serves one pair, forgets it, and serves the other. The witness restarts in between.
+#[test]
+fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once() {
+    let mut world = World::founded_with(6, "--buckets 1");
+    let all = Vec::from_iter((0..6).map(RelayId));
+    let [liar, a, b, c, d] = world.newest().shards[0][..] else {
+        unreachable!()
+    };
+    let outsider = *all
+        .iter()
+        .find(|id| ![liar, a, b, c, d].contains(id))
+        .unwrap();
+    assert!(world.ok("fed repair 0").contains("nothing was signed"));
+    kill(&mut world, &all);
+    start(&mut world, &all);
+    world.wait_until_clean();
+    world.deliver("ana", "before");
+
+    kill(&mut world, &all);
+    copy_log(&world, &format!("r{liar}"), "forgotten");
+    start(&mut world, &[liar, a, b, outsider]);
+    world.deliver("ana", "one");
+    world.kill("phone");
+    world.ok("org --dir ana send --to m1 --wait unread");
+    let end = world.pages(a).len();
+    kill(&mut world, &[liar, a, b, outsider]);
+
+    copy_log(&world, "forgotten", &format!("r{liar}"));
+    start(&mut world, &[liar, c, d, outsider]);
+    world.wait_for("a longer branch", || world.pages(c).len() > end + 2);
+    world.ok("org --dir ana send --to m1 --wait other");
+    world.start("phone", "member --dir phone run");
+    start(&mut world, &[a, b]);
+    world.wait_for("the dispute", || {
+        String::from_utf8_lossy(&world.run("fed status").stdout).contains("fed repair")
+    });
+    let (one, other) = (world.pages(a), world.pages(c));
+    let fork = one
+        .iter()
+        .zip(&other)
+        .position(|(a, b)| a.page != b.page)
+        .unwrap();
+
+    world.refused("fed repair", "--yes");
+    let said = world.ok("fed repair --yes --in 2");
+    assert!(
+        said.contains(&format!("forked at page {fork}. Relay {liar} signed both")),
+        "{said}"
+    );
+    kill(&mut world, &[liar, c]);
+    start(&mut world, &[c]);
+    assert_eq!(world.newest().shards[0], [outsider, a, b, c, d]);
+    world.deliver("ana", "after");
+    world.wait_for("every alert", || world.inbox().len() >= 5);
+    let mut inbox = world.inbox();
+    inbox.sort();
+    assert_eq!(inbox, ["after", "before", "one", "other", "unread"]);
+
+    let log = world.pages(a);
+    assert!(log[..fork].iter().zip(&one).all(|(a, b)| a.page == b.page));
+    assert_eq!(log[fork].page.header.directory, 2);
+    for relay in [outsider, b, c, d] {
+        world.wait_for("one log", || world.pages(relay).len() >= log.len());
+        assert!(
+            world
+                .pages(relay)
+                .iter()
+                .zip(&log)
+                .all(|(a, b)| a.page == b.page)
+        );
+    }
+    assert!(world.ok("fed repair").contains("nothing was signed"));
+}

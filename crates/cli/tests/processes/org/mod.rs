@@ -1,0 +1,9 @@
+//! An organizer's day on a cluster of real processes, through the command line and HTTP alone.
+
+mod audiences;
+mod interface;
+mod restore;
+mod sending;
+mod service;
+mod status;
+mod world;

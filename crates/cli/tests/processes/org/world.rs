@@ -1,0 +1,146 @@
+//! A cluster of real processes, and the commands that its organizers and members run.
+
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
+
+use lantern_agent::http::Client;
+use lantern_agent::{Concern, Finding, Status};
+use lantern_cluster::{Cluster, Plan};
+use lantern_protocol::DirectoryStore;
+use tempfile::TempDir;
+
+use crate::support::{LANTERN, command, create_agent, printed, within};
+
+pub const LIMIT: Duration = Duration::from_secs(90);
+
+/// A small cluster, a `federation` folder with its key, and an agent called `first`.
+pub struct World {
+    pub cluster: Cluster,
+    root: TempDir,
+}
+
+#[track_caller]
+pub fn wait<T>(what: &str, ready: impl FnMut() -> Option<T>) -> T {
+    within(LIMIT, ready).expect(what)
+}
+
+impl World {
+    pub fn new() -> Self {
+        let root = crate::support::folder();
+        let mut cluster = Cluster::found(LANTERN, root.path(), Plan::small(1)).unwrap();
+        cluster.start_all().unwrap();
+        let (local, folder) = (cluster.federation(), root.path().join("federation"));
+        local
+            .federation
+            .save(&folder.join("federation.key"))
+            .unwrap();
+        DirectoryStore::new(folder.join("directories"))
+            .save(&local.directory)
+            .unwrap();
+        create_agent(&cluster, 0, &root.path().join("first"));
+        Self { cluster, root }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    /// The words of `line`, and then `rest` as they are.
+    pub fn command(&self, line: &str, rest: &[&str]) -> Command {
+        let mut command = command(&self.root, line);
+        command.args(rest);
+        command
+    }
+
+    pub fn attempt(&self, line: &str, rest: &[&str]) -> Output {
+        self.command(line, rest).output().unwrap()
+    }
+
+    #[track_caller]
+    pub fn run(&self, line: &str, rest: &[&str]) -> String {
+        printed(self.attempt(line, rest))
+    }
+
+    /// The exit code and the complaint.
+    pub fn failure(&self, line: &str, rest: &[&str]) -> (i32, String) {
+        let output = self.attempt(line, rest);
+        (
+            output.status.code().unwrap(),
+            String::from_utf8(output.stderr).unwrap(),
+        )
+    }
+
+    pub fn spawn(&self, line: &str, rest: &[&str]) -> Child {
+        self.cluster
+            .spawn(self.command(line, rest).stdout(Stdio::null()))
+            .unwrap()
+    }
+
+    pub fn start(&self, agent: &str, options: &[&str]) -> (Child, Client) {
+        let process = self.spawn(
+            &format!("org run --listen 127.0.0.1:0 --dir {agent}"),
+            options,
+        );
+        (
+            process,
+            wait("the agent", || Client::open(&self.path(agent)).ok()),
+        )
+    }
+
+    /// Starts a phone, and returns it with its reply code.
+    pub fn join(&self, phone: &str, invitation: &str) -> (Child, String) {
+        let join = format!("member join --federation federation/directories --dir {phone}");
+        let reply = self.run(&join, &[invitation]);
+        (self.spawn("member run --dir", &[phone]), reply)
+    }
+
+    pub fn enrol(&self, agent: &str, member: &str) -> Child {
+        let (phone, reply) = self.join(member, &self.run("org invite --dir", &[agent, member]));
+        self.run("org accept --dir", &[agent, &reply]);
+        phone
+    }
+
+    /// Waits until the phone shows these texts and no others.
+    pub fn shows(&self, phone: &str, texts: &[&str]) {
+        let inbox = || {
+            let inbox = lantern_phone::Phone::open(&self.path(phone))
+                .unwrap()
+                .inbox();
+            inbox
+                .into_iter()
+                .map(|entry| entry.alert.text)
+                .collect::<Vec<_>>()
+        };
+        let mut shown = wait("the alerts", || {
+            Some(inbox()).filter(|shown| shown.len() >= texts.len())
+        });
+        let mut texts = texts.to_vec();
+        shown.sort();
+        texts.sort();
+        assert_eq!(shown, texts);
+    }
+}
+
+pub fn status(client: &Client) -> Status {
+    client.get("status", &()).unwrap()
+}
+
+/// Waits until the agent reports this problem.
+#[track_caller]
+pub fn problem(client: &Client, kind: Concern) -> Finding {
+    let found = || {
+        status(client)
+            .problems
+            .into_iter()
+            .find(|it| it.kind == kind)
+    };
+    wait(&format!("{kind:?}"), found)
+}
+
+#[track_caller]
+pub fn healthy(client: &Client) {
+    wait("health", || {
+        status(client).problems.is_empty().then_some(())
+    });
+}

@@ -1,0 +1,347 @@
+//! What a release stored opens whole today. `stores/make` says what each archive holds.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use lantern_agent::http::Endpoint;
+use lantern_cluster::{Family, ReservedPort};
+use lantern_phone::{Client, Phone};
+use lantern_protocol::clock::now_ms;
+use lantern_protocol::{Changes, Directories, DirectoryStore, Identity};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{assert_fails, command, kill, printed, within};
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+const REPLICAS: usize = 3;
+const SCHEDULED: &str = "Scheduled before the upgrade";
+
+/// A release's files, and today's processes on them.
+struct Stores {
+    /// The release is older than 0.3.0, so its agents hold their alerts until `fed upgrade`.
+    has_long_records: bool,
+    family: Family,
+    ports: Vec<ReservedPort>,
+    root: TempDir,
+}
+
+impl Stores {
+    fn of(release: &str) -> Self {
+        let root = crate::support::folder();
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores");
+        let mut tar = Command::new("tar");
+        tar.arg("-xzf")
+            .arg(archive.join(format!("{release}.tar.gz")));
+        printed(tar.current_dir(&root).output().unwrap());
+        for relay in 0..REPLICAS {
+            anchor_in_place(&root.path().join(format!("r{relay}/data/shard-0")));
+        }
+        Self {
+            has_long_records: ["0.1.0", "0.2.0"].contains(&release),
+            family: Family::new().unwrap(),
+            ports: Vec::new(),
+            root,
+        }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        printed(command(&self.root, line).output().unwrap())
+    }
+
+    fn start(&self, line: &str) -> Child {
+        let mut command = command(&self.root, line);
+        command.env("LANTERN_LOG", "warn").stdout(Stdio::null());
+        self.family.spawn(&mut command).unwrap()
+    }
+
+    #[track_caller]
+    fn wait_for(&self, line: &str) {
+        let succeeds = || command(&self.root, line).output().unwrap().status.success();
+        within(TIMEOUT, || succeeds().then_some(())).expect(line);
+    }
+
+    /// Asserts that `line` prints all that the release printed into `printed/NAME`.
+    #[track_caller]
+    fn still_prints(&self, name: &str, line: &str) {
+        let values = |text: &str| -> Value {
+            let values = serde_json::Deserializer::from_str(text).into_iter::<Value>();
+            values.map(Result::unwrap).collect()
+        };
+        let then = values(&fs::read_to_string(self.path("printed").join(name)).unwrap());
+        assert_kept(name, &values(&self.run(line)), &then);
+    }
+
+    /// Signs a version with addresses that are free on this machine, and hands it to everyone.
+    fn move_to_free_ports(&mut self) -> Directories {
+        let store = DirectoryStore::new(self.path("federation/directories"));
+        let last = store.load().unwrap().latest().clone();
+        let mut next = last.successor(last.settings.round_at(now_ms()));
+        for relay in &mut next.relays {
+            for address in [&mut relay.mesh_address, &mut relay.public_address] {
+                let port = ReservedPort::new().unwrap();
+                *address = port.address.to_string();
+                self.ports.push(port);
+            }
+        }
+        let key = Identity::load(&self.path("federation/federation.key")).unwrap();
+        let next = next.sign(&key).unwrap();
+        store.save(&next).unwrap();
+        assert_phones_follow_by_changes(&store.load().unwrap());
+        for relay in &next.relays {
+            let folder = self.path(&format!("r{}/directories", relay.id));
+            DirectoryStore::new(folder).save(&next).unwrap();
+        }
+        let directories = store.load().unwrap();
+        for phone in ["current", "asleep", "light", "unaccepted"] {
+            let mut phone = Phone::open(&self.path(phone)).unwrap();
+            phone.add_directories(&directories).unwrap();
+        }
+        directories
+    }
+
+    fn start_agent(&self, name: &str) -> Child {
+        self.run(&format!("org --dir {name} join federation/directories"));
+        let agent = self.start(&format!("org --dir {name} run --listen 127.0.0.1:0"));
+        self.wait_for(&format!("org --dir {name} groups"));
+        agent
+    }
+
+    /// The HTTP status with which the agent's console answers a login.
+    fn log_in(&self, agent: &str, name: &str, passphrase: &str) -> String {
+        let endpoint = fs::read(self.path(agent).join("endpoint.json")).unwrap();
+        let Endpoint { url, .. } = serde_json::from_slice(&endpoint).unwrap();
+        let address = url.strip_prefix("http://").unwrap();
+        let body = json!({ "name": name, "passphrase": passphrase }).to_string();
+        let request = format!(
+            "POST /console/login HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n\
+             content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+        stream.write_all(request.as_bytes()).unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer[9..12].into()
+    }
+
+    /// The texts on a phone that has caught up, oldest first.
+    fn texts(&self, phone: &str) -> Vec<String> {
+        self.wait_for(&format!("member --dir {phone} run --once"));
+        let inbox = Phone::open(&self.path(phone)).unwrap().inbox();
+        let oldest_first = inbox.into_iter().rev();
+        oldest_first.map(|entry| entry.alert.text).collect()
+    }
+}
+
+/// Old versions' abridged signatures still verify, and no unchanged entry is sent again.
+fn assert_phones_follow_by_changes(directories: &Directories) {
+    for (before, after) in directories.iter().zip(directories.iter().skip(1)) {
+        let Some(changes) = Changes::between(before, after).map(|it| it.encode()) else {
+            continue;
+        };
+        assert_eq!(Changes::apply(&changes, before).unwrap().id(), after.id());
+        let unchanged = after.organizers[0].card.signing.to_string();
+        assert!(!String::from_utf8(changes).unwrap().contains(&unchanged));
+    }
+    let newest = String::from_utf8_lossy(directories.latest().bytes());
+    assert!(
+        !["seal", "ticket", "parcel"]
+            .iter()
+            .any(|word| newest.contains(word))
+    );
+}
+
+/// A replica takes a copied log for a lost disk, by its anchor's change time, which no archive can
+/// restore. This writes the new time into the log's first frame, as if it had never been copied.
+fn anchor_in_place(shard: &Path) {
+    let log = fs::read(shard.join("log")).unwrap();
+    let length = u32::from_le_bytes(log[8..12].try_into().unwrap());
+    let (body, later) = log[20..].split_at(length as usize);
+    let (_, image) = postcard::take_from_bytes::<(i64, i64)>(body).unwrap();
+    let anchor = fs::metadata(shard.join("anchor")).unwrap();
+    let mut body = postcard::to_stdvec(&(anchor.ctime(), anchor.ctime_nsec())).unwrap();
+    body.extend(image);
+    let length = (body.len() as u32).to_le_bytes();
+    let checks = [&length[..], &body].map(|bytes| crc32fast::hash(bytes).to_le_bytes());
+    let log = [&log[..8], &length, checks.as_flattened(), &body, later].concat();
+    fs::write(shard.join("log"), log).unwrap();
+}
+
+/// Asserts that the two are equal, but for fields that `now` has gained and for what time changes:
+/// a scheduled alert falls due and is given its class, and another expires.
+fn assert_kept(place: &str, now: &Value, then: &Value) {
+    match (now, then) {
+        (_, Value::Object(fields)) => {
+            for (name, then) in fields {
+                if !["expired", "express"].contains(&name.as_str()) && then != "scheduled" {
+                    assert_kept(&format!("{place}.{name}"), &now[name], then);
+                }
+            }
+        }
+        (Value::Array(now), Value::Array(then)) if now.len() == then.len() => {
+            for (index, (now, then)) in now.iter().zip(then).enumerate() {
+                assert_kept(&format!("{place}[{index}]"), now, then);
+            }
+        }
+        _ => assert_eq!(now, then, "{place}"),
+    }
+}
+
+/// With no relay up, so that nothing can be fetched anew or sent.
+fn everything_reads_as_it_did(stores: &Stores, agent: &str) {
+    let process = stores.start_agent(agent);
+    for what in ["people", "groups", "sent"] {
+        stores.still_prints(what, &format!("org --dir {agent} --json {what}"));
+    }
+    if !stores.has_long_records {
+        what_0_3_0_added_is_kept(stores, agent);
+    }
+    kill(process);
+}
+
+fn what_0_3_0_added_is_kept(stores: &Stores, agent: &str) {
+    for what in ["logins", "settings"] {
+        stores.still_prints(what, &format!("org --dir {agent} --json {what}"));
+    }
+    stores.still_prints("preferences", "member --dir current --json set");
+    assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
+    // A restore makes new audience keys.
+    if agent != "spare" {
+        // With no relay up, the command fails but still prints.
+        let status = command(&stores.root, &format!("org --dir {agent} --json status")).output();
+        let status: Value = serde_json::from_slice(&status.unwrap().stdout).unwrap();
+        let then = fs::read_to_string(stores.path("printed/cohorts")).unwrap();
+        assert_eq!(status["audience_keys"]["cohorts"].to_string(), then.trim());
+    }
+}
+
+fn the_federation_carries_on(mut stores: Stores, agent: &str) {
+    stores.still_prints("directory", "fed show --json");
+    for phone in ["current", "light"] {
+        stores.still_prints(phone, &format!("member --dir {phone} --json inbox"));
+    }
+    fs::remove_dir_all(stores.path("r3")).unwrap();
+    stores.run("relay --dir r3 restore r3.backup");
+    let directories = stores.move_to_free_ports();
+    everything_reads_as_it_did(&stores, agent);
+
+    let relays = &directories.latest().relays;
+    let start = |id| stores.start(&format!("relay --dir r{id} run"));
+    let mut processes: Vec<_> = relays.iter().map(|relay| start(relay.id)).collect();
+    stores.wait_for("fed status --relays");
+    for relay in &relays[..REPLICAS] {
+        let mut client = Client::new(relay, TIMEOUT);
+        for file in fs::read_dir(stores.path("pages")).unwrap() {
+            let file = file.unwrap();
+            let path = format!("/v1/buckets/0/pages/{}", file.file_name().display());
+            let decode = |page| lantern_protocol::CertifiedPage::decode(page).unwrap().page;
+            let then = decode(fs::read(file.path()).unwrap().into());
+            assert_eq!(decode(client.get(&path).unwrap()), then);
+        }
+    }
+
+    processes.extend([agent, "ben"].map(|name| stores.start_agent(name)));
+    let org = |line: &str| stores.run(&format!("org --dir {agent} {line}"));
+    if agent == "spare" {
+        org("review --confirm --alerts send --invitations keep");
+    }
+    let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
+    let saved = || org("--json sent").lines().any(is_saved).then_some(());
+    if !stores.has_long_records {
+        // Nothing holds the scheduled alert back, so it would race with the reply.
+        within(TIMEOUT, saved).expect(SCHEDULED);
+    }
+    org("accept --file unaccepted.reply");
+    let again = format!("org --dir {agent} send --json --all --kind vote --key vote");
+    let again = command(&stores.root, &again).arg("Vote on Friday").output();
+    assert!(printed(again.unwrap()).contains(r#""repeat":true"#));
+    let shown = stores.run("fed show");
+    assert!(shown.contains("lantern fed upgrade"));
+    assert_eq!(shown.contains("agents hold"), stores.has_long_records);
+    if !stores.has_long_records {
+        stores.run("fed recover recovery.key --in 2");
+    }
+    let changes = stores.run("fed upgrade --in 2");
+    assert!(
+        changes.contains("record_format") && !changes.contains("is now"),
+        "{changes}"
+    );
+    stores.run("fed publish");
+    stores.run("org --dir ben send --wait --all Blocked");
+    within(TIMEOUT, saved).expect(SCHEDULED);
+    org("send --wait --all Upgraded");
+
+    let sent: Value = serde_json::from_str(org("--json sent").lines().nth(1).unwrap()).unwrap();
+    // A scheduled alert that waited for short records had the late phone in its audience by then.
+    let (first, late): (&[&str], &[&str]) = match stores.has_long_records {
+        true => (&[], &[SCHEDULED, "Upgraded"]),
+        false => (
+            &["Fire on the stairs", "Motion 1", "Motion 2", "Motion 3"],
+            &["Upgraded"],
+        ),
+    };
+    for (phone, own) in [
+        ("current", "Flat 3B: bailiffs at six"),
+        ("asleep", "Flat 4C: bailiffs at six"),
+        ("light", sent["text"].as_str().unwrap()),
+    ] {
+        let old = ["Vote on Friday", "Vote on Saturday", own];
+        assert_eq!(
+            stores.texts(phone),
+            [first, &old, &[SCHEDULED, "Upgraded"]].concat(),
+            "{phone}"
+        );
+    }
+    assert_eq!(stores.texts("unaccepted"), late);
+    if !stores.has_long_records {
+        let invite = command(&stores.root, &format!("org --dir {agent} invite opted-out")).output();
+        assert_fails(invite.unwrap(), "opted out");
+    }
+    processes.into_iter().for_each(kill);
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_1_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.1.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_1_0() {
+    let stores = Stores::of("0.1.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_2_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.2.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_2_0() {
+    let stores = Stores::of("0.2.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_3_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.3.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_3_0() {
+    let stores = Stores::of("0.3.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}

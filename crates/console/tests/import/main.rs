@@ -1,0 +1,6 @@
+//! Reading spreadsheets, without an agent.
+
+mod meaning;
+mod reading;
+mod support;
+mod workbooks;
