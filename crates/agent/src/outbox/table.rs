@@ -191,7 +191,7 @@ impl Outbox {
     pub fn flush(&mut self, store: &Store) -> Result<(), Error> {
         self.cache.retain(|number, _| self.changed.contains(number));
         if !self.changed.is_empty() || self.booked.is_unwritten() {
-            store.transaction(|| {
+            store.marked_transaction(|| {
                 self.booked.write(store)?;
                 for (&number, alert) in self.changed.iter().map(|it| (it, &self.cache[it])) {
                     match alert.is_notice && !alert.state.is_open() {

@@ -69,10 +69,22 @@ impl Store {
     }
 
     pub fn mark(&self) -> Result<(), Error> {
+        self.mark_after(|| Ok(()))
+    }
+
+    /// A transaction that takes the mark along, which saves that its own syncs.
+    pub fn marked_transaction(&self, work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+        match self.is_in_doubt() {
+            true => self.transaction(work),
+            false => self.mark_after(work),
+        }
+    }
+
+    fn mark_after(&self, work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         let Some(mark) = self.history(|it| it.next()) else {
-            return Ok(());
+            return self.transaction(work);
         };
-        let written = self.put(0, &Mark(mark));
+        let written = self.transaction(|| work().and_then(|()| self.put(0, &Mark(mark))));
         self.history(|it| {
             let changes = written.is_ok().then(|| self.db.total_changes());
             it.tried = Some((Instant::now(), changes));
