@@ -22,6 +22,8 @@ use crate::session::{Fault, LinkId, Outlet, Port, Route, Session, Side, TcpFrame
 /// Unread datagrams may hold the acknowledgements that a timer waits for, so they go first. A flood
 /// of them delays timers by this much.
 const READ_AHEAD: Duration = Duration::from_millis(100);
+/// A wake this far off is not put back, since it will nearly always be replaced before it comes.
+const FAR_WAKE: Duration = Duration::from_millis(750);
 
 /// Told of the bytes that an endpoint sends, headers included. It must not block or use the endpoint.
 pub type Meter = Arc<dyn Fn(usize) + Send + Sync>;
@@ -215,7 +217,8 @@ impl Links {
             session.poll(now, shared.port.as_mut(), outlet);
         });
         let wake = session.next_wake(now);
-        if wake != entry.wake {
+        let will_do = |old| old > now + FAR_WAKE && Some(old) < wake;
+        if wake != entry.wake && !entry.wake.is_some_and(will_do) {
             (entry.wake).map(|old| shared.wakes.remove(&(old, key.id)));
             shared.wakes.extend(wake.map(|wake| (wake, key.id)));
             entry.wake = wake;
