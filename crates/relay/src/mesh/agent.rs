@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 
 use lantern_link::{Receiver, Sender, encode};
 use lantern_protocol::clock::now_ms;
@@ -13,6 +14,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use super::Mesh;
 use super::receipts;
 use crate::message::IN_ORDER;
+use crate::rounds::Arrival;
 use crate::versions::Versions;
 
 /// Room for any frame but an offer.
@@ -26,7 +28,7 @@ struct Feeds {
 }
 
 pub async fn read_requests(
-    mesh: &Mesh,
+    mesh: &Arc<Mesh>,
     agent: PublicKey,
     mut link: Receiver,
     sender: Sender,
@@ -36,6 +38,24 @@ pub async fn read_requests(
     let mut feeds = Feeds::default();
     let stamp = mesh.contacts.stamp(&agent);
     let mut greeted = false;
+    let shortcut = mesh.clone();
+    link.shortcut(
+        move |request| match (request, shortcut.rounds.try_reserve()) {
+            (
+                ToRelay::Offer {
+                    shard,
+                    round,
+                    offer,
+                },
+                Ok(room),
+            ) => {
+                shortcut.contacts.note_offer(agent, shard, round);
+                room.send(Arrival::Input(Input::Offer(agent, shard, round, offer)));
+                true
+            }
+            _ => false,
+        },
+    );
     loop {
         let request = tokio::select! {
             biased;
