@@ -4,7 +4,8 @@
 //! real. Whatever depends on real alerts runs at a lower priority: on [`worker`], and on the
 //! [`signers`], which go by [`SigningPermit`]s.
 
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{LazyLock, OnceLock};
 use std::thread::available_parallelism;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -16,9 +17,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 /// and at 10 a busy machine starves express alerts: see journal/offer-timing.md.
 const REAL_WORK_NICENESS: i32 = 5;
 
+static CORES: LazyLock<usize> = LazyLock::new(|| available_parallelism().map_or(1, usize::from));
 /// One fewer than there are cores, so that an offer finds a core free.
-static SIGNERS: LazyLock<usize> =
-    LazyLock::new(|| (available_parallelism().map_or(1, usize::from) - 1).max(1));
+static SIGNERS: LazyLock<usize> = LazyLock::new(|| (*CORES - 1).max(1));
 
 /// Pieces of work that may queue for each signer. With fewer, the signers of a starved machine stand
 /// idle while workers wake to feed them.
@@ -44,16 +45,22 @@ impl SigningPermit {
     }
 }
 
-/// Threads inherit their maker's priority, so the first call must not come from a lowered one.
+/// The thread for a new agent's links, which stay on it. A message passes through several tasks, and
+/// moving them between cores cost a quarter more: see journal/link-cpu.md.
+///
+/// Threads inherit their maker's priority, so no call may come from a lowered one.
 pub fn links() -> &'static Runtime {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    static RUNTIMES: LazyLock<Vec<OnceLock<Runtime>>> =
+        LazyLock::new(|| Vec::from_iter((0..CORES.div_ceil(2)).map(|_| OnceLock::new())));
+    static AGENTS: AtomicUsize = AtomicUsize::new(0);
+    RUNTIMES[AGENTS.fetch_add(1, Ordering::Relaxed) % RUNTIMES.len()].get_or_init(|| {
         Builder::new_multi_thread()
             .thread_name("agent-links")
+            .worker_threads(1)
             .enable_all()
             .build()
             .expect("threads can be started")
-    });
-    &RUNTIME
+    })
 }
 
 pub fn worker() -> &'static Runtime {

@@ -110,7 +110,7 @@ impl Agent {
         };
         let (requeue, requeued) = job(Worker::begin);
         let _queued = agent.queues.prompt.try_send(requeue);
-        let links = threads::links().spawn(links.run(stop));
+        let links = tokio::spawn(links.run(stop));
         threads::worker().spawn(async move {
             worker.run(queues, notices, links).await;
             drop(running_sender);

@@ -73,7 +73,10 @@ impl Store {
     }
 
     /// A transaction that takes the mark along, which saves that its own syncs.
-    pub fn marked_transaction(&self, work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+    pub fn marked_transaction(
+        &self,
+        work: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
         match self.is_in_doubt() {
             true => self.transaction(work),
             false => self.mark_after(work),
