@@ -1,7 +1,7 @@
 //! Links on real sockets.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lantern_link::{Acceptor, Credentials, Dialler, Link, Order, bind, encode, is_displaced};
@@ -123,6 +123,28 @@ async fn a_shortcut_that_refuses_some_messages_keeps_their_order() {
     tokio::select! {
         () = read => {}
         () = check => {}
+    }
+}
+
+#[tokio::test]
+async fn a_paused_dialler_answers_on_neither_path() {
+    for udp in [true, false] {
+        let ((relay, _unread), dialler) = (Relay::start(udp), dialler());
+        let (near, mut far) =
+            tokio::join!(dialler.connect(&relay.address, relay.key), relay.accept());
+        let mut near = near.unwrap();
+        if udp {
+            settle(&mut near, &mut far).await;
+        }
+        let until = Instant::now() + Duration::from_millis(200);
+        dialler.pause_until(until);
+        far.sender.send(&1u8).await.unwrap();
+        let answer = async {
+            let number: u8 = near.receiver.receive().await.unwrap();
+            near.sender.send(&number).await.unwrap();
+        };
+        let ((), answer) = tokio::join!(answer, far.receiver.receive::<u8>());
+        assert!(answer.unwrap() == 1 && Instant::now() >= until);
     }
 }
 

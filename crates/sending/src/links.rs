@@ -255,6 +255,11 @@ impl Links {
         false
     }
 
+    /// Whether the last [`Self::poll`] made an offer, which is the one step whose time depends on what is real.
+    pub fn is_making(&self) -> bool {
+        self.making_since_ms.is_some()
+    }
+
     pub fn next_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }

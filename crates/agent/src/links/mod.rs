@@ -32,6 +32,9 @@ use stamps::Stamper;
 
 /// Some twenty rounds of all shards, at Lantern Mutual's size.
 const QUEUED_NOTICES: usize = 2048;
+/// Making an offer takes some microseconds longer if it is real, and holds up the links' answers. So
+/// they wait for this long from its start.
+const MAKING_PAUSE: Duration = Duration::from_millis(2);
 
 pub struct Links {
     core: lantern_sending::Links,
@@ -103,7 +106,11 @@ impl Links {
 
     fn poll(&mut self) {
         self.core.handle_lease(self.leases.through());
+        let began = Instant::now();
         while (self.core).poll(&self.peers, now(self.started), &mut fresh::rng()) {
+            if self.core.is_making() {
+                self.peers.pause_until((began + MAKING_PAUSE).into_std());
+            }
             self.carry_out();
         }
         self.carry_out();

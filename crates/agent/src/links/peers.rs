@@ -1,6 +1,7 @@
 //! A link to each relay of the directory in force, and of the versions to come.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Instant;
 
 use lantern_link::dial::Proxy;
 use lantern_link::{Credentials, Dialler, Order, Sender, encode};
@@ -84,6 +85,10 @@ impl Peers {
                 }
             });
         }
+    }
+
+    pub fn pause_until(&self, until: Instant) {
+        self.dialler.as_ref().inspect(|it| it.pause_until(until));
     }
 
     /// Safe to cancel.

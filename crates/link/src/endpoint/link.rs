@@ -193,6 +193,7 @@ impl Sender {
 
     async fn next_stream_frame(&self) -> TcpFrame {
         loop {
+            self.endpoint.links.wait_out_pause().await;
             let take = |entry: &mut Entry, now| {
                 let frame = entry.session.poll_tcp(now)?;
                 let bytes = frame.clone().encode().remaining();

@@ -45,6 +45,7 @@ pub struct Links {
     table: Mutex<Table>,
     /// Has the task look at the table again.
     changed: Notify,
+    paused_until: Mutex<Option<Instant>>,
 }
 
 struct Table {
@@ -101,6 +102,7 @@ impl Links {
             uplink: (!accepts).then(|| Uplink::new(Instant::now())),
             table: table.into(),
             changed: Notify::new(),
+            paused_until: Mutex::new(None),
         }
     }
 
@@ -238,10 +240,23 @@ impl Links {
         }
     }
 
+    pub fn pause_until(&self, until: Instant) {
+        *self.paused_until.lock() = Some(until);
+    }
+
+    /// A pause that begins meanwhile is waited out too.
+    pub async fn wait_out_pause(&self) {
+        let pause = || self.paused_until.lock().filter(|it| *it > Instant::now());
+        while let Some(until) = pause() {
+            sleep_until(until.into()).await;
+        }
+    }
+
     pub async fn run(self: Arc<Self>) {
         let mut alarm = pin!(sleep_until(Instant::now().into()));
         let socket = self.socket.as_ref();
         loop {
+            self.wait_out_pause().await;
             let handle = |route, run: &[u8], length| self.handle_run(route, run, length);
             let (wake, holds) = self.handle_time(socket.is_some_and(|it| it.receive(handle)));
             if let Some(wake) = wake.filter(|wake| *wake != alarm.deadline().into_std()) {

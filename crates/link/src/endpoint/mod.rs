@@ -11,7 +11,7 @@ mod socket;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lantern_protocol::PublicKey;
 use tokio::net::TcpStream;
@@ -84,6 +84,12 @@ impl Dialler {
             me: me.clone(),
             proxy,
         }
+    }
+
+    /// Reads no datagram, runs no timer and writes nothing to TCP until then. So a peer that keeps
+    /// asking for answers cannot tell when in that time the links' thread was busy.
+    pub fn pause_until(&self, until: Instant) {
+        self.endpoint.links.pause_until(until);
     }
 
     /// Connects to `address`, where only the holder of `server` will do.
