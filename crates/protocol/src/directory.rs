@@ -294,6 +294,15 @@ impl Directory {
         }
     }
 
+    /// How many of an organizer's `listed` lanes count at the full pace. A version that an earlier
+    /// release signed, or that had no committee then, may list more.
+    pub fn counted_lanes(&self, listed: u16) -> u16 {
+        match self.selection() {
+            Selection::Committee => listed.min(crate::committee::most_lanes(self.settings.pace)),
+            Selection::Rota => listed,
+        }
+    }
+
     pub(crate) fn can_seat_a_committee(&self) -> bool {
         self.settings.replicas >= 3 && self.cooperatives() >= COMMITTEE_COOPERATIVES
     }

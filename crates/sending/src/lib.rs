@@ -32,5 +32,5 @@ pub use links::{LinkState, Links, Notice, Now, Output, Shared, Transport};
 pub use offer::Assignment;
 pub use queue::{Batch, KeyDelivery, Notification, Recipients, Source};
 pub use sender::{Exposure, Forecast, Refill, Sender};
-pub use timetable::{Bookings, Dice, Need, Opening, Rank, Timetables, Tries, usable_lanes};
+pub use timetable::{Bookings, Dice, Need, Opening, Rank, Timetables, Tries};
 pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms};

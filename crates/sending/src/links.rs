@@ -334,7 +334,7 @@ impl Links {
         }
         let directory = self.directories.at(task.round());
         let listed = directory.organizer_with_key(&self.key);
-        let listed = listed.map_or(1, |it| crate::usable_lanes(directory, it.lanes));
+        let listed = listed.map_or(1, |it| directory.counted_lanes(it.lanes));
         let lanes = self.lanes.lanes(task.round(), listed);
         let frames = assignment.offers(lanes, &self.shared.handoff, rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());

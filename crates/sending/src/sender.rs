@@ -16,7 +16,7 @@ use crate::queue::{
     Backlog, Coming, KeyDelivery, Notification, PLANNED_ROUNDS, Queue, Recipients, Source,
 };
 use crate::table::{Published, Table};
-use crate::timetable::{Dice, Timetables, Tries, usable_lanes};
+use crate::timetable::{Dice, Timetables, Tries};
 use crate::traffic::{leaves_out, outage_ms};
 use crate::{CLOCK_TOLERANCE_MS, Now};
 
@@ -130,7 +130,7 @@ impl Sender {
         }
         self.directory = directory.clone();
         let entry = directory.organizer_with_key(&self.key);
-        self.lanes = entry.map_or(0, |entry| usable_lanes(directory, entry.lanes).into());
+        self.lanes = entry.map_or(0, |entry| directory.counted_lanes(entry.lanes).into());
         for (bucket, table) in (0..).map(Bucket).zip(&self.tables) {
             if !table.queue.is_empty() {
                 self.needs.entry(bucket).or_insert(Priority::Bulk);

@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Priority, Role};
-use lantern_protocol::committee::most_lanes;
-use lantern_protocol::{Bucket, Directory, Hash, Round, Selection};
+use lantern_protocol::{Bucket, Directory, Hash, Round};
 use serde::{Deserialize, Serialize};
 
 /// A window lasts this fraction of its timetable's age, in whole rounds and at least one.
@@ -152,14 +151,6 @@ impl Opening {
     }
 }
 
-/// How many of her `listed` lanes count at the full pace.
-pub fn usable_lanes(directory: &Directory, listed: u16) -> u16 {
-    match directory.selection() {
-        Selection::Committee => listed.min(most_lanes(directory.settings.pace)),
-        Selection::Rota => listed,
-    }
-}
-
 impl Bookings {
     /// A bucket's needs must come in order of rank.
     pub fn book(
@@ -172,7 +163,7 @@ impl Bookings {
         self.latest_ms = self.latest_ms.max(send_ms);
         let mut booked = Timetables {
             send_ms,
-            lanes: usable_lanes(directory, listed_lanes).max(1),
+            lanes: directory.counted_lanes(listed_lanes).max(1),
             least_window: opening.least_window(send_ms, directory.settings.round_ms.into()),
             runs: Vec::new(),
         };

@@ -126,7 +126,7 @@ impl Worker {
             .listing
             .entry(self.clock.wall_ms())
             .map_or(1, |entry| entry.lanes);
-        let lanes = lantern_sending::usable_lanes(self.dispatch.sender.directory(), lanes);
+        let lanes = self.dispatch.sender.directory().counted_lanes(lanes);
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
         let rounds = delay + columns.div_ceil(lanes.into()) as u64;

@@ -28,7 +28,7 @@ impl Worker {
             .map(|entry| Organizer {
                 id: entry.id,
                 name: entry.name.clone(),
-                lanes: entry.lanes,
+                lanes: directory.counted_lanes(entry.lanes),
                 needs: AgentTraffic::of(directory, entry.lanes).to_string(),
             });
         let counts = self.outbox.counts;

@@ -55,14 +55,15 @@ fn organizers(before: &Directory, after: &Directory) -> Vec<String> {
                 was.name
             ));
         }
-        resized.extend((was.lanes != is.lanes).then_some((was.lanes, is)));
+        let lanes = [
+            before.counted_lanes(was.lanes),
+            after.counted_lanes(is.lanes),
+        ];
+        resized.extend((lanes[0] != lanes[1]).then_some((id, lanes)));
     }
     match resized[..] {
         [] => {}
-        [(was, is)] => lines.push(format!(
-            "organizer {} goes from {was} lanes to {}",
-            is.id, is.lanes
-        )),
+        [(id, [was, is])] => lines.push(format!("organizer {id} goes from {was} lanes to {is}")),
         _ => lines.push(format!("{} organizers' lanes change", resized.len())),
     }
     lines

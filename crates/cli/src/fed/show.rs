@@ -93,7 +93,11 @@ pub fn list(directory: &Directory) {
         println!("relay {id:<8} {key}  {address}  {name}{uplink}{stage}");
     }
     for entry in &directory.organizers {
-        let (id, key, lanes) = (entry.id, entry.card.signing, entry.lanes);
+        let (id, key, lanes) = (
+            entry.id,
+            entry.card.signing,
+            directory.counted_lanes(entry.lanes),
+        );
         println!(
             "organizer {id:<4} {key}  lanes {lanes:<3} {}",
             plain(&entry.name)
