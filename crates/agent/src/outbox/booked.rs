@@ -2,20 +2,31 @@
 //!
 //! They are written with the next flush. After a crash before that, the same send times and the same
 //! queues give the same timetables again.
+//!
+//! A timetable that was booked before any receipt bore the clock out moves when that clock is set, so
+//! that its age stays the time that has really passed. It does not matter when she learns of the error.
 
 use std::collections::BTreeMap;
 
 use lantern_notification::AlertId;
-use lantern_protocol::Directory;
-use lantern_sending::{Bookings, Need, Opening, Timetables};
+use lantern_protocol::{Directory, Hash};
+use lantern_sending::{Bookings, CLOCK_TOLERANCE_MS, Need, Opening, Timetables};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
 use crate::store::{Row, Store, Table, unless_damaged};
 
-/// Under its alert's number.
+/// How the wall clock stands to the machine's uptime.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ClockSetting {
+    pub boot: Hash,
+    /// When the machine started, by the wall clock.
+    pub booted_ms: u64,
+}
+
+/// Under its alert's number. It has the clock's setting if no receipt had borne that out.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Entry(AlertId, Timetables);
+pub(super) struct Entry(AlertId, Timetables, Option<ClockSetting>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Queues {
@@ -38,6 +49,16 @@ pub struct Booked {
     queues: Queues,
     is_changed: bool,
     unwritten: BTreeMap<u32, Entry>,
+    /// The setting that some of the sender's timetables depend on.
+    trusted: Option<ClockSetting>,
+}
+
+impl ClockSetting {
+    /// How far the clock has been put forward since, if that is known and is enough to matter.
+    fn step_ms(self, now: Self) -> Option<i64> {
+        let step_ms = now.booted_ms.wrapping_sub(self.booted_ms).cast_signed();
+        (self.boot == now.boot && step_ms.unsigned_abs() > CLOCK_TOLERANCE_MS).then_some(step_ms)
+    }
 }
 
 impl Booked {
@@ -68,11 +89,36 @@ impl Booked {
         store: &Store,
         (number, id): (u32, AlertId),
     ) -> Result<Option<Timetables>, Error> {
-        let entry = match self.unwritten.get(&number) {
-            Some(entry) => Some(entry.clone()),
-            None => unless_damaged(store.find(number))?.flatten(),
+        Ok(self.entry(store, (number, id))?.map(|it| it.1))
+    }
+
+    /// The timetables for the sender, moved by as much as the clock that booked them has been.
+    pub fn resume(
+        &mut self,
+        store: &Store,
+        (number, id): (u32, AlertId),
+        (setting, now_ms): (ClockSetting, u64),
+    ) -> Result<Option<Timetables>, Error> {
+        let Some(Entry(_, mut booked, then)) = self.entry(store, (number, id))? else {
+            return Ok(None);
         };
-        Ok(entry.filter(|it| it.0 == id).map(|it| it.1))
+        if let Some(step_ms) = then.and_then(|it| it.step_ms(setting)) {
+            booked.send_ms = booked.send_ms.saturating_add_signed(step_ms).min(now_ms);
+            (self.unwritten).insert(number, Entry(id, booked.clone(), Some(setting)));
+            self.is_changed = true;
+        }
+        self.trusted = self.trusted.or(then.map(|_| setting));
+        Ok(Some(booked))
+    }
+
+    /// Whether the clock has been set under timetables that the sender has.
+    pub fn is_outdated(&self, setting: ClockSetting) -> bool {
+        self.trusted.is_some_and(|it| it.step_ms(setting).is_some())
+    }
+
+    /// Each of the sender's is about to be [resumed](Self::resume).
+    pub fn forget_setting(&mut self) {
+        self.trusted = None;
     }
 
     /// For what is not stored: the column of a key.
@@ -87,11 +133,13 @@ impl Booked {
         (number, id): (u32, AlertId),
         (directory, lanes): (&Directory, u16),
         (send_ms, opening, now_ms): (u64, Opening, u64),
+        unproved: Option<ClockSetting>,
         needs: Vec<Need>,
     ) -> Timetables {
         let send_ms = send_ms.max(self.queues.since_ms.min(now_ms));
         let booked = (self.bookings(now_ms)).book(directory, lanes, (send_ms, opening), needs);
-        self.unwritten.insert(number, Entry(id, booked.clone()));
+        (self.unwritten).insert(number, Entry(id, booked.clone(), unproved));
+        self.trusted = self.trusted.or(unproved);
         self.is_changed = true;
         booked
     }
@@ -116,6 +164,14 @@ impl Booked {
 
     pub fn is_unwritten(&self) -> bool {
         self.is_changed
+    }
+
+    fn entry(&self, store: &Store, (number, id): (u32, AlertId)) -> Result<Option<Entry>, Error> {
+        let entry = match self.unwritten.get(&number) {
+            Some(entry) => Some(entry.clone()),
+            None => unless_damaged(store.find(number))?.flatten(),
+        };
+        Ok(entry.filter(|it| it.0 == id))
     }
 
     /// Call [`Self::handle_stored`] once it is committed.

@@ -5,7 +5,7 @@
 
 pub mod alert;
 pub mod audience;
-mod booked;
+pub mod booked;
 pub mod check;
 mod correction;
 mod doubts;

@@ -4,13 +4,25 @@
 //! believed only as far as certified receipts bear it out. Between receipts their time runs on, through
 //! a suspension too.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use lantern_protocol::{Hash, fresh};
 use lantern_sending::{CLOCK_TOLERANCE_MS, Now};
+use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::outbox::booked::ClockSetting;
 
 /// More than a receipt's age when it arrives, together with the error that a clock may have.
 const SLACK_MS: u64 = 20_000;
+
+/// It changes when the machine restarts. Where the system hides it, each process has its own.
+static BOOT: LazyLock<Hash> =
+    LazyLock::new(|| match std::fs::read("/proc/sys/kernel/random/boot_id") {
+        Ok(id) => Hash::of(&[&id]),
+        Err(_) => Hash(fresh::rng().random()),
+    });
 
 pub struct Clock {
     /// Its steady time is the machine's uptime.
@@ -51,6 +63,12 @@ impl Clock {
         self.instant += Duration::from_millis(ms);
     }
 
+    /// As if the wall clock were wrong by so much, until the next reading.
+    #[cfg(test)]
+    pub fn misset(&mut self, ahead_ms: i64) {
+        self.now.unix_ms = self.now.unix_ms.strict_add_signed(ahead_ms);
+    }
+
     pub fn handle_receipt(&mut self, certified_ms: u64) {
         let booted_ms = certified_ms.saturating_sub(self.now.steady_ms);
         self.booted_ms = self.booted_ms.max(Some(booted_ms));
@@ -71,6 +89,15 @@ impl Clock {
         let certified_ms = (self.booted_ms).map(|it| it.saturating_add(self.now.steady_ms));
         let lag_ms = certified_ms.and_then(|it| it.checked_sub(self.wall_ms()));
         lag_ms.filter(|ms| *ms > CLOCK_TOLERANCE_MS).unwrap_or(0)
+    }
+
+    /// Receipts count only where they prove the clock too slow for the agent to offer at all.
+    pub fn setting(&self) -> ClockSetting {
+        let booted_ms = (self.wall_ms() + self.lag_ms()).wrapping_sub(self.now.steady_ms);
+        ClockSetting {
+            boot: *BOOT,
+            booted_ms,
+        }
     }
 
     /// By this machine alone.

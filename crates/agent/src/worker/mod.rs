@@ -165,6 +165,7 @@ impl Worker {
             || self.due().next().is_some()
             || self.outbox.doubts.is_due(self.round(), now)
             || self.must_requeue()
+            || self.outbox.booked.is_outdated(self.clock.setting())
             || self
                 .listing
                 .directories
@@ -291,6 +292,7 @@ impl Worker {
         {
             self.requeue()?;
         }
+        self.follow_clock()?;
         self.meet_deadlines()?;
         self.sign(Priority::Express, 1)?;
         self.do_chore();

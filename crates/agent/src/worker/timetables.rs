@@ -16,7 +16,7 @@ impl Worker {
         // Time before the directory listed this device is no stall of any relay's.
         let joined_ms = self.listing.joined_ms(self.clock.wall_ms()).unwrap_or(0);
         self.outbox.booked.start_no_earlier(joined_ms);
-        let found = self.outbox.booked.find(&self.store, (number, alert.id))?;
+        let found = self.resume_timetables(number, alert)?;
         let timetables = match found.filter(|it| it.send_ms >= joined_ms) {
             Some(timetables) => timetables,
             None => self.book(number, alert, &buckets, alert.send_ms)?,
@@ -52,13 +52,21 @@ impl Worker {
     /// The organizer has chosen which of a backup's alerts to send.
     pub(super) fn renew_all(&mut self) -> Result<(), Error> {
         self.outbox.booked.start_afresh(self.clock.now_ms());
-        for number in self.outbox.open.numbers.clone() {
-            let alert = crate::store::unless_damaged(self.outbox.read(&self.store, number))?;
-            if let Some(alert) = alert.filter(|it| it.state == State::Queued) {
-                self.rebook(number, &alert)?;
-            }
+        self.for_each_queued(Self::rebook)
+    }
+
+    /// Moves the timetables that were booked by a clock that has since been set.
+    pub(super) fn follow_clock(&mut self) -> Result<(), Error> {
+        if !self.outbox.booked.is_outdated(self.clock.setting()) {
+            return Ok(());
         }
-        Ok(())
+        self.outbox.booked.forget_setting();
+        self.for_each_queued(|worker, number, alert| {
+            if let Some(timetables) = worker.resume_timetables(number, alert)? {
+                (worker.dispatch.sender).renew(alert.id, &timetables, worker.clock.wall_ms());
+            }
+            Ok(())
+        })
     }
 
     /// For an alert that the organizer has cancelled or corrected, whatever has become of it.
@@ -76,6 +84,31 @@ impl Worker {
         if let Some(forecast) = forecast.filter(|_| status.state == State::Queued) {
             (status.expected_ms, status.slowed) = (Some(forecast.offered_ms), forecast.is_slowed);
         }
+    }
+
+    fn for_each_queued(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, u32, &Stored) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        for number in self.outbox.open.numbers.clone() {
+            let alert = crate::store::unless_damaged(self.outbox.read(&self.store, number))?;
+            if let Some(alert) = alert.filter(|it| it.state == State::Queued) {
+                visit(self, number, &alert)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn resume_timetables(
+        &mut self,
+        number: u32,
+        alert: &Stored,
+    ) -> Result<Option<Timetables>, Error> {
+        let clock = (
+            self.clock.setting(),
+            self.clock.wall_ms() + self.clock.lag_ms(),
+        );
+        (self.outbox.booked).resume(&self.store, (number, alert.id), clock)
     }
 
     fn rebook(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
@@ -121,8 +154,9 @@ impl Worker {
             opening(alert, send_ms),
             now_ms + lag_ms,
         );
-        let booked = &mut self.outbox.booked;
-        Ok(booked.book((number, alert.id), (directory, lanes), times, needs))
+        let unproved = (!self.clock.is_certified()).then(|| self.clock.setting());
+        let (booked, alert) = (&mut self.outbox.booked, (number, alert.id));
+        Ok(booked.book(alert, (directory, lanes), times, unproved, needs))
     }
 }
 

@@ -6,6 +6,7 @@ use super::*;
 use crate::{AlertId, AlertStatus, Concern};
 
 const HOUR_MS: u64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS as i64;
 
 fn timetables(bench: &mut Bench, id: AlertId) -> lantern_sending::Timetables {
     let worker = bench.worker();
@@ -126,6 +127,44 @@ fn an_alert_that_is_sent_by_a_slow_clock_is_new_when_the_clock_is_set() {
     bench.worker().clock.handle_receipt(true_ms);
     let id = bench.send(to_all("Meeting")).unwrap().alert;
     assert!(timetables(&mut bench, id).send_ms.abs_diff(true_ms) < 60_000);
+}
+
+/// She sends by a clock that is wrong by so much, and has had no receipt. The next reading is right.
+fn sent_by_a_wrong_clock(ahead_ms: i64) -> (Bench, AlertId) {
+    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let worker = bench.worker();
+    worker.clock.misset(ahead_ms);
+    let accepted = worker.accept(vec![to_all("Meeting")]).remove(0);
+    worker.flush();
+    (bench, accepted.unwrap().alert)
+}
+
+#[test]
+fn an_alert_that_is_sent_before_any_receipt_keeps_its_true_age_when_the_clock_is_set() {
+    for (ahead_ms, restarts) in [(-DAY_MS, false), (-DAY_MS, true), (DAY_MS, false)] {
+        let (mut bench, id) = sent_by_a_wrong_clock(ahead_ms);
+        if restarts {
+            bench.restart();
+        }
+        bench.work();
+        let status = bench.worker().alert(id).unwrap();
+        assert!(!status.slowed && wait_ms(&status, now_ms()) < 60_000);
+        assert!(timetables(&mut bench, id).send_ms.abs_diff(now_ms()) < 60_000);
+    }
+}
+
+#[test]
+fn a_receipt_that_is_held_back_does_not_make_such_an_alert_younger() {
+    let send_ms = |held_ms: u64| {
+        let (mut bench, id) = sent_by_a_wrong_clock(-DAY_MS);
+        let (worker, sent_ms) = (bench.worker(), now_ms());
+        worker.clock.misset(-DAY_MS);
+        worker.clock.advance(held_ms);
+        worker.clock.handle_receipt(sent_ms + held_ms);
+        worker.work().unwrap();
+        timetables(&mut bench, id).send_ms.abs_diff(sent_ms)
+    };
+    assert!(send_ms(0) < 60_000 && send_ms(HOUR_MS) < 60_000);
 }
 
 /// A key to a relay's operator would otherwise be a probe of the organizer's lanes, for ever.
