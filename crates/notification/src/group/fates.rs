@@ -123,6 +123,7 @@ impl Group {
             }
         }
         let tokens = self.take_complete();
+        self.has_strays |= self.tails.has_expired();
         if self.has_strays {
             let waiting = Vec::from_iter(self.waiting());
             self.unsure.extend(waiting);

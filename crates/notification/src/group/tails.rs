@@ -47,6 +47,11 @@ impl Tails {
         self.cuts.iter().filter(is_unsaved).count()
     }
 
+    /// Whether one that a page has must go again. Anyone could publish it again first.
+    pub fn has_expired(&self) -> bool {
+        (self.cuts.iter()).any(|cut| cut.saved_at.is_some() && cut.state != CutState::Resting)
+    }
+
     /// Puts `data` before all the others, since each names the next.
     pub fn prepend(&mut self, data: &[u8], rng: &mut impl CryptoRng) {
         let tail = Tail {

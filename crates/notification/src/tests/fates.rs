@@ -323,6 +323,21 @@ fn those_who_wait_for_a_head_are_unsure_if_it_is_missed_and_not_if_it_is_withdra
 }
 
 #[test]
+fn someone_who_waits_for_a_tail_that_anyone_can_replay_is_unsure() {
+    let mut world = World::of(1, 1, bundled(204));
+    let sent = content(1, &world.noise(250));
+    world.push(&sent, Priority::Bulk, [0]);
+    let [tail, head] = world.draft_all().try_into().unwrap();
+    let replay = tail.column.clone();
+    world.save(tail);
+    (0..=LOOKBACK_PAGES).for_each(|_| _ = world.publish(Vec::new()));
+    assert_eq!(world.save(head), []);
+    world.packer.cancel(AlertId(1));
+    world.publish(replay);
+    assert_eq!((world.shown(), world.packer.take_unsure()), (1, vec![0]));
+}
+
+#[test]
 fn saved_means_shown_whatever_becomes_of_each_copy() {
     let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is FIRST..END");
