@@ -40,3 +40,18 @@ between an eighth and a half of the rounds are skipped, and all 600 notification
 
 The check of real exports passed when their folder, which is outside the repository, was missing. It is now listed as ignored, and fails when it is asked for without them. The same
 checks always run on the project's own fixtures.
+
+## Changes made for release 0.4.0
+
+A model that wrote none of them compared each with what it replaced.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| An invite for a round far from the agent's clock (ecd2d46) | One helper's word used to give `Untimely`, which blames her clock. It now gives `Misdated`, and a second helper's gives `Untimely` | Stricter: both invites must still be refused, and the blame is checked too |
+| The feed's dispatcher (639eb8b) | The link was 24 kbit/s a phone, for pages of 20 columns. It is now sized so that the default pages fill 82.7% of it | As strict. Left alone, format 3's narrower columns would have made the link a tenth roomier. No assertion changed |
+| The city's bytes (da0bf0a) | A window of 11 bytes a second became one of 31, and the page lost its 45 bytes of context | Looser, and restored: the test now has the exact figure, 2,330 |
+| An upgrade's bytes (0869a18) | "No more bytes" became "half a percent more", at every pace | The administrator's guide says so, but only paces 11 to 16 use it. The others are held to no more again |
+| The budget on real processes (da0bf0a) | It was pinned to format 2, so no test ran a budget on real processes with the default records | Weaker, and restored. It passes on format 3 with every figure unchanged |
+| Light reads under faults (6bf342a, 7b208ec) | It moved to `light_faults.rs`, with four times the schedules and two harder cases. The simulated source's wait for its partner fell from 1.6 to 1.2 s, with the real one's | Stricter: the same 10 s and the same first seeds |
+| The city, when all relays restart or are starved | The first allowed late pages for a hundredth of the phones, and the second a page in a thousand | Both were loose, and a8a7ef6 and 6f53f2a had already put them back to none. They run 12 relays. At 48, [a few pages are late](city-simulation.md#not-solved), and no test sees that |
+

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Settings;
-use crate::committee::MIN_COLUMNS;
+use crate::lanes::MIN_COLUMNS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Budget {
@@ -28,25 +27,5 @@ impl Budget {
             floor_rounds: 3,
             sum_rounds: 8,
         }
-    }
-
-    /// The fewest columns in a page.
-    pub fn floor_columns(&self, settings: &Settings) -> u16 {
-        self.floor_pace.max(MIN_COLUMNS).min(settings.pace)
-    }
-
-    pub(crate) fn check(&self, settings: &Settings) -> Result<(), &'static str> {
-        if self.epsilon_milli == 0 || self.cap_epsilon == 0 {
-            return Err("ε and its cap must be above zero");
-        }
-        if !(1..=settings.pace.max(MIN_COLUMNS)).contains(&self.floor_pace)
-            || self.floor_rounds == 0
-        {
-            return Err("the floor must be above zero and at most the pace");
-        }
-        if !(2..=64).contains(&self.sum_rounds) {
-            return Err("a sum covers from 2 to 64 rounds");
-        }
-        Ok(())
     }
 }

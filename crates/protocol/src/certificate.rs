@@ -1,22 +1,16 @@
 //! A majority of a shard's replicas vouching for one hash.
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
+use crate::Hash;
 use crate::half_aggregate::{self, Claim, Signer};
 use crate::identity::statement;
-use crate::{
-    Directory, Identity, PublicKey, RecordFormat, RelayId, Settings, Shard, Signature, fixed_bytes,
-};
+use crate::{Directory, Identity, PublicKey, RecordFormat, RelayId, Settings, Shard, Signature};
 
 const PURPOSE: &str = "lantern committed";
 const ID_BYTES: usize = 2;
 /// A signature is a commitment and a scalar.
 const HALF_BYTES: usize = 32;
-
-/// A SHA-256 hash.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Hash(#[serde(with = "fixed_bytes")] pub [u8; 32]);
 
 /// Signatures in rising order of relay. In an aggregated certificate the first has the scalar that
 /// stands for all, and the others have zeros in its place.
@@ -33,14 +27,6 @@ pub enum CertificateError {
     BadSignature(RelayId),
     #[error("its aggregated signature is wrong")]
     BadAggregate,
-}
-
-impl Hash {
-    /// SHA-256 of the parts, joined.
-    pub fn of(parts: &[&[u8]]) -> Self {
-        let hasher = parts.iter().fold(Sha256::new(), Sha256::chain_update);
-        Self(hasher.finalize().into())
-    }
 }
 
 impl Certificate {

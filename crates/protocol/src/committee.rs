@@ -8,14 +8,12 @@ use bytes::Bytes;
 use ctr::cipher::{KeyIvInit, StreamCipher};
 use serde::{Deserialize, Serialize};
 
-use crate::planted::Flaw;
+pub use crate::lanes::{MIN_COLUMNS, most_lanes};
 use crate::{Directory, Hash, Identity, OrganizerId, RelayId, Round, Selection, Shard, Signature};
 
 /// A leader and three helpers.
 pub const SEATS: usize = 4;
 pub const HELPERS: usize = SEATS - 1;
-/// With fewer, one organizer's lanes could fill a page, and count what displaces them.
-pub const MIN_COLUMNS: u16 = 4;
 /// An altered leader picks among these, so each extra one gives a colluding helper more rounds.
 /// When a tenth of the relays are down, fewer than three are up in one round of 5,000.
 const CANDIDATES: usize = 7;
@@ -337,15 +335,6 @@ impl Attestation {
             signed.then_some(()).ok_or(DutyError::Unsigned(*helper))
         })
     }
-}
-
-/// The most lanes that one organizer may use for pages of this many columns: three tenths, so that
-/// her own columns are displaced only by a crowd. Two hold an alert to one person.
-pub fn most_lanes(columns: u16) -> u16 {
-    if Flaw::WideLanes.is_planted() {
-        return (columns / 2).max(columns.saturating_sub(MIN_COLUMNS));
-    }
-    (u32::from(columns) * 3 / 10).max(2) as u16
 }
 
 /// The AES-128-CTR stream of `key` that starts at the counter block `label ‖ 0`.

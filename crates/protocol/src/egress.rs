@@ -1,6 +1,6 @@
 //! What the mesh costs on relays' uplinks, and on an organizer's link.
 
-use crate::committee::most_lanes;
+use crate::lanes::most_lanes;
 use crate::{CertifiedPage, Directory, PageHashes, Selection, Settings};
 
 /// A TLS 1.3 record's header, type and tag, and the most that it carries.
@@ -9,6 +9,7 @@ const RECORD_PAYLOAD_BYTES: usize = 16 << 10;
 /// Ethernet, IP and TCP headers, and the payload that they carry at an MTU of 1,500.
 const PACKET_HEADER_BYTES: usize = 66;
 const PACKET_PAYLOAD_BYTES: usize = 1448;
+pub const DEFAULT_UPLINK_MBIT: u32 = 1000;
 
 /// One write, as TCP payload.
 pub fn with_tls(bytes: usize) -> usize {

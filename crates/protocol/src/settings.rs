@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Bucket, Budget, Round, Shard, sizing};
+use crate::lanes::MIN_COLUMNS;
+use crate::{Bucket, Budget, Round, Shard};
 
 /// Room for a page's header and a certificate of seven replicas.
 const PAGE_OVERHEAD_BYTES: usize = 384;
@@ -168,7 +169,7 @@ impl Settings {
         let page_bytes = usize::from(self.pace) * usize::from(self.column_bytes);
         self.budget.map_or(Ok(()), |budget| budget.check(self))?;
         let shard_buckets = usize::from(self.buckets.div_ceil(self.shards.max(1)));
-        let digest_bytes = sizing::digest_bytes_of(self.record_format, self.column_bytes);
+        let digest_bytes = digest_bytes_of(self.record_format, self.column_bytes);
         let rules = [
             (
                 (1..=self.buckets).contains(&self.shards),
@@ -215,5 +216,41 @@ impl Settings {
             .iter()
             .find(|(holds, _)| !holds)
             .map_or(Ok(()), |(_, rule)| Err(rule))
+    }
+}
+
+impl Budget {
+    /// The fewest columns in a page.
+    pub fn floor_columns(&self, settings: &Settings) -> u16 {
+        self.floor_pace.max(MIN_COLUMNS).min(settings.pace)
+    }
+
+    fn check(&self, settings: &Settings) -> Result<(), &'static str> {
+        if self.epsilon_milli == 0 || self.cap_epsilon == 0 {
+            return Err("ε and its cap must be above zero");
+        }
+        if !(1..=settings.pace.max(MIN_COLUMNS)).contains(&self.floor_pace)
+            || self.floor_rounds == 0
+        {
+            return Err("the floor must be above zero and at most the pace");
+        }
+        if !(2..=64).contains(&self.sum_rounds) {
+            return Err("a sum covers from 2 to 64 rounds");
+        }
+        Ok(())
+    }
+}
+
+/// The digest of a column of long records.
+pub const fn digest_bytes(column_bytes: usize) -> usize {
+    8 + 2 * (column_bytes.saturating_sub(46) / 34 + 2)
+}
+
+/// The start of a column that holds its salt and all its two-byte tags.
+pub fn digest_bytes_of(format: RecordFormat, column_bytes: u16) -> u16 {
+    match format {
+        RecordFormat::Long => digest_bytes(column_bytes.into()) as u16,
+        RecordFormat::Short => 8 + 2 * (column_bytes.saturating_sub(59) / 18).min(31),
+        RecordFormat::Bundled => 8 + 2 * (column_bytes.saturating_add(1) / 17).min(31),
     }
 }

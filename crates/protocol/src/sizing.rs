@@ -2,14 +2,15 @@
 //!
 //! Neither ever depends on what is sent.
 
-use crate::committee::{MIN_COLUMNS, most_lanes};
+pub use crate::egress::DEFAULT_UPLINK_MBIT;
+use crate::lanes::{MIN_COLUMNS, most_lanes};
+pub use crate::settings::{digest_bytes, digest_bytes_of};
 use crate::{CertifiedPage, RecordFormat, Selection, Settings, egress};
 
 /// The record of new federations, and of those that upgrade.
 pub const FORMAT: RecordFormat = RecordFormat::Bundled;
 /// The senders that a surge is sized for.
 const PEAK_SENDERS: f64 = 300.0;
-pub const DEFAULT_UPLINK_MBIT: u32 = 1000;
 /// What pages may take of an uplink. The rest carries rounds, phones that catch up, and those of a
 /// dead neighbour.
 pub const UPLINK_FRACTION: f64 = 0.83;
@@ -133,20 +134,6 @@ pub fn usable_lanes(settings: &Settings, lanes: u16) -> u16 {
     lanes.max(least).min(most).min(settings.pace.max(1))
 }
 
-/// The digest of a column of long records.
-pub const fn digest_bytes(column_bytes: usize) -> usize {
-    8 + 2 * (column_bytes.saturating_sub(46) / 34 + 2)
-}
-
-/// The start of a column that holds its salt and all its two-byte tags.
-pub fn digest_bytes_of(format: RecordFormat, column_bytes: u16) -> u16 {
-    match format {
-        RecordFormat::Long => digest_bytes(column_bytes.into()) as u16,
-        RecordFormat::Short => 8 + 2 * (column_bytes.saturating_sub(59) / 18).min(31),
-        RecordFormat::Bundled => 8 + 2 * (column_bytes.saturating_add(1) / 17).min(31),
-    }
-}
-
 /// Bytes in each bucket that carry `notifications` with 280-byte texts from `alerts` senders.
 pub fn bucket_bytes(settings: &Settings, notifications: f64, alerts: f64) -> f64 {
     let costs = costs(settings.record_format);
@@ -237,7 +224,7 @@ mod tests {
         }
         let page = CertifiedPage::wire_bytes(&city(1000), city(1000).pace);
         let page = egress::with_tls(page - crate::page::CONTEXT_BYTES);
-        assert!((2320..=2350).contains(&(page / 2)), "{page}");
+        assert_eq!(page / 2, 2330);
         assert_eq!(city(10_000).pace, pace(&city(10_000)));
         assert_eq!(city(1).pace, MIN_COLUMNS);
     }
@@ -253,8 +240,14 @@ mod tests {
             let mut short = long.clone();
             short.shorten_records();
             assert_eq!(short.check(), Ok(()));
+            // At these paces, that half a percent saves a whole column.
+            let growth = if (11..=16).contains(&pace) {
+                1.005
+            } else {
+                1.0
+            };
             assert!(
-                egress::stream_bytes_per_s(&short) <= egress::stream_bytes_per_s(&long) * 1.005
+                egress::stream_bytes_per_s(&short) <= egress::stream_bytes_per_s(&long) * growth
             );
             assert!(short.pace >= MIN_COLUMNS && usable_lanes(&short, 1) <= MIN_COLUMNS / 2);
         }

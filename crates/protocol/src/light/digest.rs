@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::merkle::{self, NODE_BYTES, Node, Tree};
-use crate::{Directory, Hash, Header, Page, Settings};
+use crate::merkle::{self, NODE_BYTES, Node};
+use crate::{Directory, Hash, Header, Page, Settings, page};
 
 /// A page's header, the start of each column, and the Merkle root of the whole columns.
 #[derive(Clone, Debug)]
@@ -17,39 +17,20 @@ pub struct Digest {
 }
 
 impl Digest {
-    pub(crate) fn of(page: &Page, settings: &Settings) -> Self {
-        Self::with_root(
-            page,
-            settings,
-            Tree::new(&page.header.previous, page.columns()).root(),
-        )
-    }
-
     pub(super) fn with_root(page: &Page, settings: &Settings, root: Node) -> Self {
-        let start_bytes = usize::from(settings.digest_bytes.min(page.column_bytes));
-        let starts: Vec<&[u8]> = page
-            .columns()
-            .map(|column| &column[..start_bytes])
-            .collect();
         Self {
             header: page.header,
             column_bytes: page.column_bytes,
-            columns: starts.len() as u16,
+            columns: page.columns().len() as u16,
             root,
-            starts: starts.concat().into(),
+            starts: page.starts(settings).into(),
         }
     }
 
     /// The same as the whole page's head.
     pub fn head(&self, directory: &Directory) -> Hash {
         let header = self.header.encode(self.column_bytes, self.columns());
-        Hash::of(&[
-            b"lantern page\0",
-            &directory.federation.0,
-            &header,
-            &self.root,
-            &self.starts,
-        ])
+        page::head(directory, &header, &self.root, &self.starts)
     }
 
     pub fn columns(&self) -> usize {
