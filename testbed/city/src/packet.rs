@@ -1,15 +1,15 @@
 //! What crosses the network, and the post that takes it from one thread to another.
 
 use bytes::Bytes;
-use lantern_fake_network::Weather;
+use lantern_fake_network::Conditions;
 use lantern_feed::{Load, Network, Refusal, follower};
 use lantern_protocol::{RelayId, Shard};
 use rand::rngs::StdRng;
 
 /// With the wait for the next tick, a round trip takes 40 to 80 ms.
-pub const WEATHER: Weather = Weather {
+pub const WEATHER: Conditions = Conditions {
     trip_ms: 30,
-    ..Weather::LOSSY
+    ..Conditions::LOSSY
 };
 
 /// A connection, by its client's thread and a number that is never used again there.

@@ -7,4 +7,4 @@ mod flights;
 mod links;
 
 pub use flights::Flights;
-pub use links::{Message, Network, Weather};
+pub use links::{Conditions, Message, Network};

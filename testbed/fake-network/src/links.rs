@@ -16,7 +16,7 @@ pub trait Message {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct Conditions {
     /// A trip takes from half of this to all of it.
     pub trip_ms: u64,
     /// The fraction of packets that must be sent again, which takes three more trips.
@@ -25,7 +25,7 @@ pub struct Weather {
     pub dropped: f64,
 }
 
-impl Weather {
+impl Conditions {
     pub const LOOPBACK: Self = Self {
         trip_ms: 2,
         resent: 0.0,
@@ -55,7 +55,7 @@ impl Weather {
 
 /// Between parties `P`.
 pub struct Network<P, M> {
-    pub weather: Weather,
+    pub conditions: Conditions,
     /// Parties that reach no one.
     pub cut: BTreeSet<P>,
     /// Each message's time, ends and size. A long run may clear it.
@@ -67,9 +67,9 @@ pub struct Network<P, M> {
 }
 
 impl<P: Copy + Ord, M: Message> Network<P, M> {
-    pub fn new(weather: Weather, rng: StdRng) -> Self {
+    pub fn new(conditions: Conditions, rng: StdRng) -> Self {
         Self {
-            weather,
+            conditions,
             cut: BTreeSet::new(),
             seen: Vec::new(),
             flights: Flights::default(),
@@ -82,10 +82,10 @@ impl<P: Copy + Ord, M: Message> Network<P, M> {
         let bytes = message.bytes();
         self.seen.push((now_ms, from, to, bytes));
         let is_cut = self.cut.contains(&from) || self.cut.contains(&to);
-        if is_cut || self.rng.random_bool(self.weather.dropped) {
+        if is_cut || self.rng.random_bool(self.conditions.dropped) {
             return;
         }
-        let mut at_ms = now_ms + self.weather.delay_ms(bytes, &mut self.rng);
+        let mut at_ms = now_ms + self.conditions.delay_ms(bytes, &mut self.rng);
         if message.keeps_order() {
             let last_ms = self.ordered_ms.entry((from, to)).or_default();
             at_ms = at_ms.max(*last_ms);

@@ -1,5 +1,5 @@
 //! What a run leaves for the judges: what clients sent and got back, what the replicas served, what
-//! crossed the wire, and what the checker did to the mesh. Times are milliseconds on one clock.
+//! crossed the wire, and what the checker did to the cluster. Times are milliseconds on one clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -9,7 +9,7 @@ use serde::Serialize;
 
 pub type Sha256 = [u8; 32];
 
-/// A process of the mesh.
+/// A process of the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize)]
 pub enum Node {
     Relay(usize),
@@ -175,13 +175,13 @@ pub struct Tampering {
     pub detected: bool,
 }
 
-/// Two meshes side by side. In each trial a coin picks which gets one workload and which the other.
+/// Two clusters side by side. In each trial a coin picks which gets one workload and which the other.
 #[derive(Default, Serialize)]
 pub struct Comparison {
     pub name: String,
     /// Whether the workloads differ in load, or else in who notifies whom and when.
     pub of_load: bool,
-    /// For each trial: what was seen of the mesh with the first workload, then of the other.
+    /// For each trial: what was seen of the cluster with the first workload, then of the other.
     pub trials: Vec<[View; 2]>,
     /// The alerts that were handed in, and those of which something was saved.
     pub alerts: usize,

@@ -73,7 +73,7 @@ pub enum Rule {
 }
 
 impl Rule {
-    /// The rules for twin meshes serve the sixth promise too, when the loads are equal.
+    /// The rules for twin clusters serve the sixth promise too, when the loads are equal.
     #[rustfmt::skip]
     pub fn definition(self) -> (Promise, &'static str) {
         use Promise::*;

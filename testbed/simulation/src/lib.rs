@@ -16,8 +16,10 @@ mod world;
 
 pub use agent::Agent;
 pub use contest::{Contest, Mishaps};
-pub use lantern_fake_network::Weather;
+pub use lantern_fake_network::Conditions;
 pub use network::{Frame, Party};
 pub use puppet::{Orders, Puppet, Read};
 pub use relay::Alteration;
-pub use world::{Plan, ROUND_MS, World};
+pub use world::{Plan, World};
+
+pub const ROUND_MS: u64 = 2000;

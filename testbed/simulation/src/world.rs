@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_fake_network::{Network, Weather};
+use lantern_fake_network::{Conditions, Network};
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
@@ -21,7 +21,6 @@ use crate::network::{Frame, Party};
 use crate::prober::{self, Prober};
 use crate::relay::{Alteration, Relay};
 
-pub const ROUND_MS: u64 = 2000;
 const STEP_MS: u64 = 10;
 /// Forty seconds before a midnight, when every pair's keys change.
 pub(crate) const START_MS: u64 = 20_000 * 86_400_000 - 40_000;
@@ -37,7 +36,7 @@ pub struct Plan {
     pub lanes: Vec<u16>,
     /// Of each organizer.
     pub members: usize,
-    pub weather: Weather,
+    pub conditions: Conditions,
     /// A relay that leads every shard that it holds, as an altered one can.
     pub usurper: Option<RelayId>,
 }
@@ -69,7 +68,7 @@ impl Default for Plan {
             selection: Selection::Committee,
             lanes: vec![2, 2, 3, 2],
             members: 24,
-            weather: Weather::LOSSY,
+            conditions: Conditions::LOSSY,
             usurper: None,
         }
     }
@@ -116,7 +115,7 @@ impl World {
             prober: None,
             readable: BTreeMap::new(),
             relays,
-            network: Network::new(plan.weather, StdRng::from_rng(rng)),
+            network: Network::new(plan.conditions, StdRng::from_rng(rng)),
             stopped: BTreeMap::new(),
             keys,
         };
@@ -128,8 +127,8 @@ impl World {
         self.relays[usize::from(relay.0)].alteration = Box::new(alteration);
     }
 
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.network.weather = weather;
+    pub fn set_conditions(&mut self, conditions: Conditions) {
+        self.network.conditions = conditions;
     }
 
     /// How many frames its processor handles in a second, or `None` for no limit.
@@ -278,7 +277,7 @@ impl World {
             self.cut_off(party, false);
         }
         let stopped = &self.stopped;
-        let round_trip_ms = self.network.weather.trip_ms * 3 / 2;
+        let round_trip_ms = self.network.conditions.trip_ms * 3 / 2;
         for (from, to, frame) in self
             .network
             .arrivals(now_ms, |to| !matches!(stopped.get(&to), Some((_, false))))

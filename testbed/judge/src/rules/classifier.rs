@@ -1,4 +1,4 @@
-//! Tries to tell, trial by trial, which of two meshes had which workload.
+//! Tries to tell, trial by trial, which of two clusters had which workload.
 //!
 //! It learns only from earlier trials, and a fresh coin decides each one. So if nothing depends on
 //! the workload, its count of right guesses is binomial, whatever noise the machine adds.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use super::{Finding, Rule};
 use crate::record::{Node, OutageKind, Page, Record};
 
-/// The last pull takes a while, and the mesh goes on meanwhile. A replica's log may end this many
+/// The last pull takes a while, and the cluster goes on meanwhile. A replica's log may end this many
 /// pages before the longest.
 const PULL_SKEW_PAGES: usize = 15;
 

@@ -73,7 +73,7 @@ fn of_twins(rule: Rule, comparison: &Comparison) -> Finding {
     finding
 }
 
-/// Two meshes in which nothing real got out would look alike, and show nothing.
+/// Two clusters in which nothing real got out would look alike, and show nothing.
 fn published(comparison: &Comparison) -> Finding {
     let Comparison {
         alerts,
@@ -89,7 +89,7 @@ fn published(comparison: &Comparison) -> Finding {
 }
 
 /// Every size that is part of the routine with one workload must occur with the other. Elections
-/// and reconnections bring rare sizes to one mesh alone; if those follow the workload, the sign
+/// and reconnections bring rare sizes to one cluster alone; if those follow the workload, the sign
 /// tests find it.
 fn sizes(comparison: &Comparison) -> Finding {
     let mut finding = of_twins(Rule::Sizes, comparison);

@@ -30,7 +30,7 @@ fn federation(seed: u64, relay: fn(&World) -> RelayId) -> (World, Puppet) {
         pace: 20,
         lanes: [vec![2; HER_ORGANIZER], vec![16]].concat(),
         members: 12,
-        weather: Weather::LOOPBACK,
+        conditions: Conditions::LOOPBACK,
         ..Plan::default()
     };
     let mut world = running(&plan, seed);

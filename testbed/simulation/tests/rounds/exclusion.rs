@@ -151,7 +151,7 @@ fn a_leader_cannot_make_one_helper_close_before_the_offers_come() {
     }
     let mut world = one_shard(32);
     let (leader, helper) = (first_leader(&world), follower(&world));
-    world.set_weather(Weather::LOOPBACK);
+    world.set_conditions(Conditions::LOOPBACK);
     world.alter(leader, Deaf);
     world.set_clock(Party::Relay(leader.0.into()), -1450);
     world.set_clock(Party::Relay(helper.0.into()), 20);
@@ -224,7 +224,7 @@ fn a_helper_whose_clock_is_ahead_still_waits_for_a_resent_offer() {
     });
     world.alter(helper, counting);
     world.set_clock(Party::Relay(helper.0.into()), 400);
-    world.set_weather(Weather::LOSSY);
+    world.set_conditions(Conditions::LOSSY);
     world.run(30 * ROUND_MS);
     assert!(published(&world).len() >= 30);
     assert_eq!(late.get(), 0);

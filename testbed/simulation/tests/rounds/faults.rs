@@ -18,7 +18,7 @@ fn suffer(world: &mut World, rng: &mut StdRng, mut load: impl FnMut(&mut World))
             1 => world.pause(party, for_ms),
             2 => world.cut_off(party, true),
             3 => world.set_clock(party, rng.random_range(-reach_ms..=reach_ms)),
-            _ => world.set_weather(Weather {
+            _ => world.set_conditions(Conditions {
                 trip_ms: rng.random_range(2..200),
                 resent: rng.random_range(0.0..0.1),
                 dropped: rng.random_range(0.0..0.02),
@@ -26,7 +26,7 @@ fn suffer(world: &mut World, rng: &mut StdRng, mut load: impl FnMut(&mut World))
         }
         world.run(rng.random_range(0..5 * ROUND_MS));
         world.set_clock(party, 0);
-        world.set_weather(Weather::LOSSY);
+        world.set_conditions(Conditions::LOSSY);
         if fault == 2 {
             world.cut_off(party, false);
         }

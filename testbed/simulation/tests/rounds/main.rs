@@ -18,7 +18,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use lantern_notification::Priority;
 use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{RelayId, Selection, Shard};
-use lantern_simulation::{Agent, Party, Plan, ROUND_MS, Weather, World};
+use lantern_simulation::{Agent, Conditions, Party, Plan, ROUND_MS, World};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -283,7 +283,7 @@ fn an_agent_that_offers_at_once_stops_no_round() {
         }
     }
     let mut world = one_shard(26);
-    world.set_weather(Weather::LOOPBACK);
+    world.set_conditions(Conditions::LOOPBACK);
     world.probe_as(0);
     world.alter(first_leader(&world), SeatingOneLate::default());
     world.run(ROUND_MS / 2);

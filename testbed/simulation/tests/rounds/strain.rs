@@ -120,9 +120,9 @@ fn a_handover_loses_no_round() {
         };
         let mut world = running(&plan, seed);
         let first = first_leader(&world);
-        world.set_weather(Weather {
+        world.set_conditions(Conditions {
             trip_ms: 20 * (seed % 8 + 1),
-            ..Weather::LOOPBACK
+            ..Conditions::LOOPBACK
         });
         world.crash(Party::Relay(first.0.into()), ROUND_MS);
         world.run(4 * ROUND_MS);

@@ -262,6 +262,17 @@ fn is_caught(flaws: &[Flaw]) {
         Ok(_) => for_each_seed("", |seed| {
             println!("seed {seed} caught {flaws:?}: {}", catches(seed))
         }),
-        Err(_) => assert!((0..8).any(catches)),
+        Err(_) => assert!(any_on_all_cores(&[0, 1, 2, 3, 4, 5, 6, 7], catches)),
     }
+}
+
+/// Each seed has a thread of its own, since flaws are planted by thread.
+fn any_on_all_cores(seeds: &[u64], holds: impl Fn(u64) -> bool + Sync) -> bool {
+    let (cores, holds) = (std::thread::available_parallelism().unwrap().get(), &holds);
+    seeds.chunks(cores).any(|seeds| {
+        std::thread::scope(|scope| {
+            let runs = Vec::from_iter(seeds.iter().map(|seed| scope.spawn(move || holds(*seed))));
+            runs.into_iter().any(|run| run.join().unwrap())
+        })
+    })
 }
