@@ -101,7 +101,7 @@ pub fn stolen_keys(options: &Options, folder: &Path) -> Result<Record> {
         forger.publish(columns)?;
         let observer = Observer::start(&forger.testbed.history)?;
         std::thread::sleep(Duration::from_secs(2));
-        observer.finish(&mut forger.testbed.record);
+        observer.finish(&mut forger.testbed.record)?;
     }
     forger.finish()
 }

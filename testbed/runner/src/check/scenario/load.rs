@@ -33,7 +33,7 @@ pub fn under_load<H: FnMut(&mut Organizer)>(
         done.store(true, Relaxed);
         worked
     })?;
-    observer.finish(&mut testbed.record);
+    observer.finish(&mut testbed.record)?;
     testbed.record.sends = organizers
         .iter()
         .flat_map(|organizer| organizer.sends.clone())

@@ -95,6 +95,22 @@ impl Replica {
         self.pull(bucket, position, next, |page, _| pages.push(page))
     }
 
+    /// The newest page of each bucket that it follows. A relay that gives none is left for the judge to miss.
+    fn newest_followed(&self) -> Vec<record::Page> {
+        let mut pages = Vec::new();
+        for &bucket in &self.followed {
+            let _ = self.extent(bucket).and_then(|Extent { next, .. }| {
+                let mut position = Position {
+                    next: next.saturating_sub(1),
+                    midway: true,
+                    ..Position::default()
+                };
+                self.pull(bucket, &mut position, next, |page, _| pages.push(page))
+            });
+        }
+        pages
+    }
+
     /// Reads on from `position` to page `end`, and hands over each page with its bytes.
     pub fn pull(
         &self,
@@ -142,6 +158,7 @@ impl Replica {
 
 /// Reads every bucket from every relay while a run goes on.
 pub struct Observer {
+    history: History,
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<(Vec<Head>, Vec<record::Page>)>>,
 }
@@ -154,16 +171,30 @@ impl Observer {
             let (replica, stop) = (Replica::new(history, relay)?, stop.clone());
             threads.push(thread::spawn(move || follow(replica, &stop)));
         }
-        Ok(Self { stop, threads })
+        Ok(Self {
+            history: history.clone(),
+            stop,
+            threads,
+        })
     }
 
-    pub fn finish(mut self, record: &mut Record) {
+    /// On a thin uplink a relay's reader can be a minute behind, with backlog. So each follower is also
+    /// asked for its newest pages, once and at this moment, on a connection of its own.
+    pub fn finish(mut self, record: &mut Record) -> Result<()> {
         self.stop.store(true, Relaxed);
-        for thread in self.threads.drain(..) {
+        let mut last_reads = Vec::new();
+        for relay in 0..self.history.machines() {
+            let replica = Replica::new(&self.history, relay)?;
+            last_reads.push(thread::spawn(move || {
+                (Vec::new(), replica.newest_followed())
+            }));
+        }
+        for thread in self.threads.drain(..).chain(last_reads) {
             let (heads, pages) = thread.join().expect("an observer does not panic");
             record.heads.extend(heads);
             record.served.extend(pages);
         }
+        Ok(())
     }
 }
 
