@@ -1,9 +1,10 @@
-//! What people paste: invitations, replies and requests to join. The input is also given a checksum.
+//! What people paste: invitations, replies, requests to join and passes. The input is also given a checksum.
 #![no_main]
 
 use base64::prelude::*;
 use lantern_notification::{Invitation, Reply};
 use lantern_protocol::founding::Request;
+use lantern_protocol::{Pass, Release};
 use sha2::{Digest, Sha256};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
@@ -16,5 +17,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         let _ = format!("lantern:reply:{text}").parse::<Reply>();
         let _ = lantern_notification::find_codes(&format!("lantern:leave:{text}"));
         let _ = Request::parse(&text);
+        let _ = (text.parse::<Pass>(), text.parse::<Release>());
     }
 });

@@ -26,6 +26,7 @@ fn read_signal(frame: &[u8]) {
         return;
     };
     assert_eq!(signal.encode(), frame, "a signal has one encoding");
+    assert_eq!(Signal::framed_bytes(frame[0]), Some(frame.len()));
     if let Signal::Word(word) = signal {
         assert!(!word.verifies(&DIRECTORIES, SHARD) || word == *GENUINE);
     }

@@ -1,4 +1,4 @@
-//! A replica's log and archive, in today's format and that of 0.2.0.
+//! A replica's log and archive, in today's format and those of 0.2.0 and 0.3.0.
 //!
 //! Damage fails a checksum, and a replica must start on it. To reach the decoders, the input is also
 //! given right checksums. No disk does that, so those files are only opened.
@@ -43,12 +43,12 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Splice, Vec<Vec<u8>>, &[u8])| {
         }
         return;
     }
+    // An empty log's first frame is the same in 0.3.0.
+    let edited = splice(&log[HEADER_BYTES + FRAME_HEAD_BYTES..], &edit);
     let (header, first) = match kind % 4 {
         1 => (&b"LNTLOG\x01\xfe"[..], edit.2),
-        _ => (
-            &log[..HEADER_BYTES],
-            splice(&log[HEADER_BYTES + FRAME_HEAD_BYTES..], &edit),
-        ),
+        2 => (&b"LNTLOG\x02\xfd"[..], edited),
+        _ => (&log[..HEADER_BYTES], edited),
     };
     let frames = [first]
         .into_iter()
