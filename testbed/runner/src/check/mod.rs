@@ -21,6 +21,8 @@ pub struct Options {
     /// About how long the longest scenario runs.
     pub minutes: usize,
     pub relays: u16,
+    /// The round in scenarios that compare trials.
+    pub trial_round_ms: u64,
     /// Scenarios that run at one time.
     pub jobs: usize,
     pub epsilon: f64,
@@ -33,6 +35,15 @@ pub struct Options {
 }
 
 impl Options {
+    fn trial_ms(&self) -> u64 {
+        4 * self.trial_round_ms
+    }
+
+    /// How many trials of each of these pairings fill the minutes.
+    fn trials(&self, pairings: usize) -> usize {
+        self.minutes * 60_000 / self.trial_ms() as usize / pairings
+    }
+
     /// For scenarios that play a part of the protocol themselves, and know only its default form.
     fn plain(&self) -> Self {
         Self {

@@ -14,7 +14,7 @@ use anyhow::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, altered, budget, control), or
+    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, altered, budget, control), or
     /// faults such as
     /// `kill-leader+slow-disk,old-disk`. Default: all of them.
     only: Vec<String>,
@@ -33,6 +33,9 @@ pub struct Args {
     /// Relays in each mesh.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(6..=96))]
     relays: u16,
+    /// The round in `privacy` and `altered`. Longer rounds take fewer cores, and give fewer trials.
+    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(500..=4000))]
+    trial_round_ms: u64,
     /// Scenarios to run at one time. Default: two for each core.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: Option<u16>,
@@ -96,6 +99,7 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         seed: seed.into(),
         minutes: args.minutes.into(),
         relays: args.relays,
+        trial_round_ms: args.trial_round_ms,
         jobs: args
             .jobs
             .map_or(2 * std::thread::available_parallelism()?.get(), usize::from),

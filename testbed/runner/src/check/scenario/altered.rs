@@ -21,15 +21,14 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::interceptor::{Arrival, Arrivals, Interceptor, Meddling};
+use super::interceptor::{Arrival, Arrivals, Fate, Interceptor, Meddling};
 use super::rogue;
 use super::shares::{Known, Share};
 use crate::check::Options;
 use crate::check::testbed::{AgentClient, MARKER, Shape, Testbed};
 use crate::time::{now_ms, sleep_until_ms};
 
-const ROUND_MS: u64 = 500;
-const TRIAL_MS: u64 = 4 * ROUND_MS;
+const FEWEST_TRIALS: usize = 50;
 /// The organizer whom she singles out, and the one who alerts her own phone in every trial.
 const SUSPECT: usize = 0;
 const HER_ORGANIZER: usize = 2;
@@ -46,7 +45,10 @@ const PAIRINGS: [(&str, [Option<usize>; 2]); 2] = [
 /// Each seat is the altered one in one round of four.
 const MEDDLING: Meddling = Meddling {
     ignores: |seat, agent, round| agent == SUSPECT && seat == round.0 as usize % SEATS,
-    withholds: |relay, agent| agent == SUSPECT && relay == RelayId(0),
+    receipt: |relay, agent, _| match (relay, agent) {
+        (RelayId(0), SUSPECT) => Fate::Withheld,
+        _ => Fate::Sent,
+    },
 };
 
 /// What she offered as an organizer: the column, and each seat's share.
@@ -71,23 +73,29 @@ struct Attacker<'a> {
     seen: HashSet<(String, Vec<u8>)>,
 }
 
-pub fn run(options: &Options, folder: &Path, trials: usize) -> Result<Record> {
+pub fn run(options: &Options, folder: &Path) -> Result<Record> {
+    let trials = options.trials(PAIRINGS.len()).max(FEWEST_TRIALS);
     attack(options, folder, trials, 1)
 }
 
 pub fn control(options: &Options, folder: &Path) -> Result<Record> {
     // Only her guesses may count as catching it, and not an alert that a busy machine held up.
     let tricks = Vec::new();
+    let options = &Options {
+        relays: 6,
+        ..options.clone()
+    };
     attack(options, folder, 30, 2).map(|record| Record { tricks, ..record })
 }
 
 fn attack(options: &Options, folder: &Path, trials: usize, seats_held: usize) -> Result<Record> {
     let shape = Shape {
-        relays: 6,
-        round_ms: ROUND_MS as u32,
-        peak: 40_000,
+        relays: options.relays,
+        round_ms: options.trial_round_ms as u32,
+        // Pages have the same size whatever the relays and the round.
+        peak: 20_000_000 / 6 * u32::from(options.relays) / options.trial_round_ms as u32,
         organizers: 3,
-        members: 60,
+        members: 10 * usize::from(options.relays),
         extra_members: 0,
         phones: 0,
     };
@@ -99,7 +107,16 @@ fn attack(options: &Options, folder: &Path, trials: usize, seats_held: usize) ->
     let probes = Arc::new(Mutex::new(Probes::new()));
     let probing = interceptor.runtime.spawn(probe(&testbed, probes.clone()));
     let (targets, mut rng) = (targets(&testbed)?, ChaCha8Rng::seed_from_u64(options.seed));
-    let (mut played, mut alerts) = (Vec::new(), Vec::new());
+    let (mut played, mut alerts, mut arrivals) = (Vec::new(), Vec::new(), Arrivals::new());
+    // An hour of all shards' offers would not fit in memory.
+    let is_hers = |shard: &Shard| targets.iter().any(|it| it.bucket == usize::from(shard.0));
+    let mut keep_hers = || {
+        let taken = interceptor.take_arrivals().into_iter();
+        for (key, more) in taken.filter(|((shard, _), _)| is_hers(shard)) {
+            arrivals.entry(key).or_default().extend(more);
+        }
+        probes.lock().retain(|(shard, _), _| is_hers(shard));
+    };
     for trial in 0..trials * PAIRINGS.len() {
         let (pairing, coin) = (trial % PAIRINGS.len(), usize::from(rng.random::<bool>()));
         let start_ms = now_ms();
@@ -114,11 +131,12 @@ fn attack(options: &Options, folder: &Path, trials: usize, seats_held: usize) ->
                 alerts.push((pairing, by, alert.context("refused")?));
             }
         }
-        sleep_until_ms(start_ms + TRIAL_MS);
+        sleep_until_ms(start_ms + options.trial_ms());
         played.push((pairing, coin, start_ms));
+        keep_hers();
     }
     ensure!(!probing.is_finished(), "her organizer lost a link");
-    sleep_until_ms(now_ms() + TRIAL_MS);
+    sleep_until_ms(now_ms() + options.trial_ms());
 
     let mut comparisons = PAIRINGS.map(|(name, _)| Comparison {
         name: name.into(),
@@ -131,7 +149,8 @@ fn attack(options: &Options, folder: &Path, trials: usize, seats_held: usize) ->
         comparisons[pairing].alerts_published += saved;
         left_out |= saved == 0;
     }
-    let (arrivals, probes) = (interceptor.take_arrivals(), probes.lock().clone());
+    keep_hers();
+    let probes = probes.lock().clone();
     let attacker = |target: Target| {
         anyhow::Ok(Attacker {
             testbed: &testbed,
@@ -204,7 +223,8 @@ impl Attacker<'_> {
         let (directory, shard) = (self.testbed.directory(), Shard(self.target.bucket as u16));
         let round = |unix_ms| directory.next_round(shard, unix_ms).0;
         let mut view = View::new();
-        for round in (round(start_ms)..round(start_ms + TRIAL_MS)).map(Round) {
+        for round in (round(start_ms)..round(start_ms + self.testbed.options.trial_ms())).map(Round)
+        {
             let page = self.pages.get(&round.0).cloned().unwrap_or_default();
             self.count(&mut view, "page", round, &page);
             for seat in 0..SEATS {

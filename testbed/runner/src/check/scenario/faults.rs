@@ -158,6 +158,16 @@ fn surge(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
         if organizer.backlog() < BACKLOG {
             let mut members: BTreeSet<usize> = (first..shape.phones).collect();
             members.extend((0..40).map(|_| organizer.rng.random_range(first..shape.members)));
+            // Only a list with many members in one bucket is sent in bundles.
+            if organizer.rng.random_ratio(1, 3) {
+                let phone = organizer.rng.random_range(0..shape.phones);
+                members.extend(
+                    organizer
+                        .bucket_of(phone)
+                        .into_iter()
+                        .filter(|it| *it >= first),
+                );
+            }
             if light && organizer.rng.random_ratio(1, 10) {
                 members.insert(organizer.rng.random_range(0..shape.phones));
             }

@@ -1,21 +1,24 @@
 //! Stands between agents and relays with the relays' keys, and so reads what each relay is sent.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lantern_link::{Acceptor, Credentials, Link, Sender, connect};
 use lantern_protocol::committee::Seats;
 use lantern_protocol::founding::Local;
-use lantern_protocol::{RelayEntry, RelayId, Round, Shard};
+use lantern_protocol::{CertifiedReceipt, RelayEntry, RelayId, Round, Shard};
 use lantern_round::{Offer, ToAgent, ToRelay};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
+use tokio::time::{Instant, sleep_until};
 
 use super::shares::Share;
 use crate::check::testbed::{Testbed, mesh_listener};
 use crate::network::INTERCEPTOR;
+use crate::time::now_ms;
 
 /// An offer, as one relay got it.
 #[derive(Clone)]
@@ -35,8 +38,15 @@ pub type Arrivals = BTreeMap<(Shard, Round), Vec<Arrival>>;
 pub struct Meddling {
     /// Whether this seat ignores this agent's offer in this round.
     pub ignores: fn(usize, usize, Round) -> bool,
-    /// Whether this relay withholds receipts from this agent.
-    pub withholds: fn(RelayId, usize) -> bool,
+    /// What becomes of this relay's receipt to this agent for this round.
+    pub receipt: fn(RelayId, usize, Round) -> Fate,
+}
+
+pub enum Fate {
+    Sent,
+    /// It is sent half a round after the offers for this round.
+    HeldUntil(Round),
+    Withheld,
 }
 
 pub struct Interceptor {
@@ -125,7 +135,9 @@ impl Shared {
         };
         let (address, me) = (mesh_listener(&relay)?, Credentials::new(&organizers[agent]));
         let mut far = connect(&address.to_string(), &me, relay.card.signing).await?;
+        let mut held = VecDeque::new();
         loop {
+            let due = held.front().map(|(due, _)| *due);
             tokio::select! {
                 frame = near.receiver.receive() => {
                     let frame = frame?;
@@ -133,12 +145,34 @@ impl Shared {
                         far.sender.send(&frame).await?;
                     }
                 }
-                frame = far.receiver.receive() => match frame? {
-                    ToAgent::Receipt(_) if (meddling.withholds)(relay.id, agent) => {}
-                    frame => near.sender.send(&frame).await?,
-                },
+                frame = far.receiver.receive() => {
+                    let frame = frame?;
+                    let ToAgent::Receipt(CertifiedReceipt { receipt, .. }) = &frame else {
+                        near.sender.send(&frame).await?;
+                        continue;
+                    };
+                    match (meddling.receipt)(relay.id, agent, receipt.round) {
+                        Fate::Sent => near.sender.send(&frame).await?,
+                        Fate::HeldUntil(round) => {
+                            let wait = self.wait_past(receipt.shard, round);
+                            held.push_back((Instant::now() + wait, frame));
+                            held.make_contiguous().sort_by_key(|(due, _)| *due);
+                        }
+                        Fate::Withheld => {}
+                    }
+                }
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
+                    near.sender.send(&held.pop_front().context("nothing is held")?.1).await?;
+                }
             }
         }
+    }
+
+    fn wait_past(&self, shard: Shard, round: Round) -> Duration {
+        let directory = &self.federation.directory;
+        let due_ms =
+            directory.offer_time_ms(shard, round) + u64::from(directory.settings.round_ms) / 2;
+        Duration::from_millis(due_ms.saturating_sub(now_ms()))
     }
 
     /// Returns whether the frame goes on.

@@ -12,6 +12,7 @@ mod rogue;
 mod scripts;
 mod sealer;
 mod shares;
+mod skipped;
 mod twins;
 mod view;
 
@@ -71,12 +72,11 @@ fn scenario(
 /// The longest come first.
 fn scenarios(options: &Options) -> Vec<Scenario> {
     let minutes = options.minutes;
-    let trials = (minutes * 5).max(24);
     let roster = if minutes > 5 { 600_000 } else { 50_000 };
     let crush = Duration::from_secs(if minutes > 5 { 120 } else { 40 });
     let mut all = vec![
         scenario("privacy", Tests(twins::RULES), move |options, folder| {
-            twins::run(options, folder, trials, roster)
+            twins::run(options, folder, roster)
         }),
         scenario(
             "overload",
@@ -120,6 +120,7 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
             Breaks(&[Promise::Order, Promise::Proof]),
             forgery::stolen_keys,
         ),
+        scenario("skipped-receipts", Tests(skipped::RULES), skipped::run),
         scenario("forgery", Tests(forgery::RULES), forgery::run),
         scenario(
             "backlog",
@@ -127,9 +128,7 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
             forgery::backlog,
         ),
         scenario("impostors", Tests(&[Rule::Wary]), impostors::run),
-        scenario("altered", Tests(twins::RULES), move |options, folder| {
-            altered::run(options, folder, 2 * trials)
-        }),
+        scenario("altered", Tests(twins::RULES), altered::run),
         scenario(
             "control-altered",
             Breaks(&[Promise::Seizure]),

@@ -19,8 +19,7 @@ use lantern_judge::record::{Comparison, Node, Record, View};
 
 pub const RULES: &[Rule] = &[Rule::Published, Rule::Sizes, Rule::Timing];
 
-const ROUND_MS: u64 = 500;
-const TRIAL_MS: u64 = 4 * ROUND_MS;
+const FEWEST_TRIALS: usize = 25;
 const MEMBERS: usize = 300;
 /// Told any uplink, the twins get this one, and a crowd of phones on each relay that overfills it.
 const THIN_UPLINK_MBIT: f64 = 0.1;
@@ -87,7 +86,8 @@ struct Twin {
 }
 
 /// Under a budget a surge shows by design, so only small alerts are compared.
-pub fn run(options: &Options, folder: &Path, trials: usize, roster: usize) -> Result<Record> {
+pub fn run(options: &Options, folder: &Path, roster: usize) -> Result<Record> {
+    let trials = options.trials(PAIRINGS.len()).max(FEWEST_TRIALS);
     let hidden = |pairing: &&Pairing| options.epsilon == 0.0 || !pairing.1;
     let pairings: Vec<Pairing> = PAIRINGS.iter().filter(hidden).copied().collect();
     compare(options, folder, &pairings, trials, roster, false)
@@ -122,7 +122,8 @@ fn compare(
     for trial in 0..trials * pairings.len() {
         let index = trial % pairings.len();
         // A trial begins as the last one ends, unless that ran over by more than a moment.
-        let start_ms = (now_ms() - ROUND_MS / 2).next_multiple_of(ROUND_MS);
+        let round_ms = options.trial_round_ms;
+        let start_ms = (now_ms() - round_ms / 2).next_multiple_of(round_ms);
         let faulty = trial % FAULT_EVERY == FAULT_EVERY - 1 && !leaky;
         let fault = faulty.then(|| fault(&mut rng, options.relays));
         let (coin, workloads) = (usize::from(rng.random::<bool>()), pairings[index].2);
@@ -190,7 +191,7 @@ impl Twin {
     fn start(options: &Options, folder: &Path, roster: usize, leaky: bool) -> Result<Self> {
         let shape = Shape {
             relays: options.relays,
-            round_ms: ROUND_MS as u32,
+            round_ms: options.trial_round_ms as u32,
             peak: 2_400 * u32::from(options.relays),
             organizers: 3,
             members: MEMBERS,
@@ -205,7 +206,9 @@ impl Twin {
         };
         let mut testbed = Testbed::found(options, folder, shape)?;
         // A light reader's usual tick is longer than a trial.
-        testbed.phone_argument = options.light.then(|| format!("--tick-ms={}", 2 * ROUND_MS));
+        testbed.phone_argument = options
+            .light
+            .then(|| format!("--tick-ms={}", 2 * options.trial_round_ms));
         // The long roster's keys would keep her agent signing for minutes, in "silence" too.
         testbed.keyless = Some(2);
         testbed.start_all()?;
@@ -250,9 +253,10 @@ impl Twin {
             ""
         };
         let text = format!("{greeting}{}", MARKER.repeat(8));
-        let end_ms = start_ms + TRIAL_MS;
+        let round_ms = self.testbed.options.trial_round_ms;
+        let end_ms = start_ms + self.testbed.options.trial_ms();
         let organize = || {
-            sleep_until_ms(start_ms + rounds * ROUND_MS);
+            sleep_until_ms(start_ms + rounds * round_ms);
             if workload == Workload::NewKeys {
                 let group = GROUPS + self.alerts.len() % 2;
                 (0..8).try_for_each(|_| {
@@ -263,7 +267,7 @@ impl Twin {
             let send = |agent: &AgentClient| agent.send(&key, members, &text)?.context("refused");
             let alerts: Vec<String> = agents.iter().map(send).collect::<Result<_>>()?;
             // What is still unsent near the end would blur the next trial.
-            sleep_until_ms(end_ms - ROUND_MS / 2);
+            sleep_until_ms(end_ms - round_ms / 2);
             for (agent, alert) in agents.iter().zip(&alerts) {
                 agent.cancel(alert)?;
             }

@@ -68,7 +68,7 @@ pub struct Testbed {
     pub phone_argument: Option<String>,
     /// How far ahead all the right clocks in the mesh are.
     ahead_s: u64,
-    options: Options,
+    pub options: Options,
     revoked: administrator::Revoked,
     /// Agents and phones that run. The mesh holds the relays.
     clients: BTreeMap<Node, Child>,

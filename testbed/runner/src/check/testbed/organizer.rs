@@ -144,6 +144,12 @@ impl Organizer {
         self.open.iter().map(unsaved).sum()
     }
 
+    /// Everyone in this member's bucket.
+    pub fn bucket_of(&self, member: usize) -> Vec<usize> {
+        let is_beside = |other: &usize| self.buckets[*other] == self.buckets[member];
+        (0..self.buckets.len()).filter(is_beside).collect()
+    }
+
     /// Writes an alert with a text of its own, for [`Organizer::tick`] to hand in.
     pub fn write(&mut self, members: impl IntoIterator<Item = usize>, text_bytes: usize) {
         self.write_after("", members, text_bytes);
