@@ -120,6 +120,8 @@ impl Status {
         }));
 
         let server = monitor.server.get().and_then(Weak::upgrade);
+        let load = server.map(|server| server.load()).unwrap_or_default();
+        problems.extend(uplink_problem(&load));
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,
             replica: held.replica.status(),
@@ -138,10 +140,21 @@ impl Status {
             shards: shards.collect(),
             shards_followed: monitor.following.current_shards(),
             forked: monitor.following.forked(),
-            load: server.map(|server| server.load()).unwrap_or_default(),
+            load,
             problems,
         }
     }
+}
+
+/// Phones that fill the rest of the link are no problem of this relay's: they move, or the pace falls.
+fn uplink_problem(load: &Load) -> Option<String> {
+    let (mesh, uplink) = (
+        f64::from(load.mesh_kbit) / 1e3,
+        f64::from(load.uplink_kbit?) / 1e3,
+    );
+    (mesh >= 0.95 * uplink).then(|| {
+        format!("the mesh takes {mesh:.1} of this uplink's {uplink:.1} Mbit/s, so phones get almost nothing; get a faster link, or correct `--uplink-mbit`")
+    })
 }
 
 /// A shard that the relay is yet to take on, or is handing over, is not expected to be whole.
@@ -162,4 +175,23 @@ fn shard_problems(held: &Held, is_listed: bool) -> Vec<String> {
         )
     }));
     problems
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_uplink_that_the_mesh_alone_fills_is_a_problem() {
+        let load = |uplink_kbit| Load {
+            uplink_kbit,
+            mesh_kbit: 860,
+            phones_kbit: 5_000,
+            lag_ms: 0,
+        };
+        let problem = uplink_problem(&load(Some(500))).unwrap();
+        assert!(problem.starts_with("the mesh takes 0.9 of this uplink's 0.5 Mbit/s"));
+        assert_eq!(uplink_problem(&load(Some(1_000))), None);
+        assert_eq!(uplink_problem(&load(None)), None);
+    }
 }
