@@ -17,6 +17,7 @@ use std::{env, fs, io, thread};
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::nice;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::uplinks;
@@ -37,6 +38,9 @@ const QUEUE_PACKETS: u32 = 30_000;
 const BATCH: usize = 256;
 /// While it holds packets, a thread reads and writes this often.
 const TICK_MS: u64 = 2;
+/// In steps of niceness. A real network does not slow down when its hosts are busy, and one that did
+/// would have them send again what is only waiting here.
+const PRECEDENCE: i32 = 10;
 
 /// Packets carried, and those of them that this process held more than [`LATE_MS`] too long.
 static CARRIED: AtomicU64 = AtomicU64::new(0);
@@ -60,6 +64,8 @@ pub fn report() -> String {
 /// routed for the process and its children.
 pub fn enter(paths: Paths) -> Result<()> {
     if env::var_os(INSIDE).is_none() {
+        // Inside, all but the network's threads give this back. Without the right, they only yield.
+        let _ = nice(-PRECEDENCE);
         let mut unshare = Command::new("unshare");
         unshare.args(["--map-root-user", "--net"]).env(INSIDE, "1");
         let again = unshare
@@ -79,7 +85,10 @@ pub fn enter(paths: Paths) -> Result<()> {
     for _ in 1..thread::available_parallelism()?.get() / CORES_PER_QUEUE {
         spawn(device.try_clone()?, paths)?;
     }
-    spawn(device, paths)
+    spawn(device, paths)?;
+    // On Linux a nice value belongs to one thread, and passes to the threads and processes that it starts.
+    nice(PRECEDENCE)?;
+    Ok(())
 }
 
 fn route_loopback_through_device() -> Result<()> {
