@@ -57,6 +57,7 @@ pub(crate) struct Listener {
     pub admission: Arc<Admission>,
     pub routes: Routes,
     pub fanout: Fanout,
+    pub light_threads: light::Threads,
 }
 
 pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener> {
@@ -159,8 +160,12 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
         }
         Some(Answer::Light(bucket)) => {
             let light = listener.routes.light();
-            _ = light::converse(&mut stream, &light, bucket, allowance.into_inner()).await;
-            return stream.shutdown().await;
+            let converse = |mut stream: Stream| async move {
+                let _place = place;
+                _ = light::converse(&mut stream, &light, bucket, allowance.into_inner()).await;
+                stream.shutdown().await
+            };
+            return listener.light_threads.hand_over(bucket, stream, converse);
         }
         _ => return stream.shutdown().await,
     };

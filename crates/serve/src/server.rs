@@ -13,6 +13,7 @@ use tokio::runtime::Runtime;
 
 use crate::admission::Admission;
 use crate::fanout::{Fanout, FanoutThread};
+use crate::light;
 use crate::listen::{self, Listener};
 use crate::routes::Routes;
 use crate::shared::Shared;
@@ -22,7 +23,7 @@ use crate::source::Source;
 pub struct Limits {
     /// Phones past this are told to come back later.
     pub connections: usize,
-    /// Threads for handshakes and pulls. Streams have one more.
+    /// Threads for handshakes and pulls. Light readers have as many again, and streams one more.
     pub threads: usize,
     /// What the relay's link carries, packet headers included. `None` takes the directory's figure.
     pub uplink_bits_per_s: Option<u64>,
@@ -87,6 +88,7 @@ impl Server {
             admission,
             routes: Routes::new(shared),
             fanout,
+            light_threads: light::Threads::new(limits.threads),
         });
         runtime.spawn(listener.clone().accept(socket));
         Ok(Self {

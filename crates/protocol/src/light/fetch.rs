@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ctr::cipher::{KeyIvInit, StreamCipher};
 use serde::{Deserialize, Serialize};
 
-use super::point;
+use super::point::{self, Scratch};
 use crate::Hash;
 
 /// A secret between a reader and one replica, for one visit.
@@ -66,14 +66,21 @@ impl Share {
     }
 
     /// This replica's subsets. `None` if the corrections do not fit so many columns.
-    pub(super) fn subsets(self, fetch: &Fetch, columns: usize) -> Option<Vec<u8>> {
-        let each_bytes = point::corrections_bytes(columns);
-        let subset = |(index, corrections)| {
-            point::subset(self.seed(index), self.is_partner, corrections, columns)
-        };
-        let all = fetch.corrections.chunks(each_bytes).enumerate();
-        (fetch.corrections.len() == usize::from(fetch.fetches) * each_bytes)
-            .then(|| Vec::from_iter(all.map(subset)).concat())
+    pub(super) fn subsets(
+        self,
+        fetch: &Fetch,
+        columns: usize,
+        scratch: &mut Scratch,
+    ) -> Option<Vec<u8>> {
+        let (each_bytes, mut bits) = (point::corrections_bytes(columns), Vec::new());
+        if fetch.corrections.len() != usize::from(fetch.fetches) * each_bytes {
+            return None;
+        }
+        for (index, corrections) in fetch.corrections.chunks(each_bytes).enumerate() {
+            let root = (self.seed(index), self.is_partner);
+            point::subset(root, corrections, columns, scratch, &mut bits);
+        }
+        Some(bits)
     }
 
     /// Puts the mask on an answer, or takes it off. `head` is that of the fetch's last page.

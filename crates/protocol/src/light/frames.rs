@@ -19,7 +19,7 @@ use crate::{Bucket, RelayId, Settings};
 pub const UPGRADE: &str = "lantern-light";
 pub const MAX_FOLLOW_PAGES: u64 = 512;
 /// A frame starts with its length, in LEB128.
-const MAX_LENGTH_BYTES: usize = 4;
+pub const MAX_LENGTH_BYTES: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ask {
@@ -112,14 +112,18 @@ pub trait Frame: Serialize + DeserializeOwned {
     const MAX_BYTES: usize;
 
     fn frame(&self) -> Vec<u8> {
-        let encode = || {
+        let mut frame = Vec::new();
+        self.append_to(&mut frame);
+        frame
+    }
+
+    fn append_to(&self, frames: &mut Vec<u8>) {
+        let mut encode = || {
             let length = postcard::experimental::serialized_size(self)?;
-            postcard::to_extend(
-                &(length, self),
-                Vec::with_capacity(MAX_LENGTH_BYTES + length),
-            )
+            frames.reserve(MAX_LENGTH_BYTES + length);
+            postcard::to_extend(&(length, self), std::mem::take(frames))
         };
-        encode().expect("every field can be encoded")
+        *frames = encode().expect("every field can be encoded");
     }
 
     /// The length that a frame's first bytes give: `Ok(None)` while there is more of it to come.

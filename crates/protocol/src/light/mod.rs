@@ -17,8 +17,8 @@ mod xor;
 pub use digest::{Digest, block_bytes};
 pub use fetch::{Fetch, Key, Share};
 pub use frames::{
-    Ask, BadFrame, Digests, Follow, Frame, Introduction, MAX_FOLLOW_PAGES, Pass, Read, Refused,
-    Reply, Ticket, UPGRADE,
+    Ask, BadFrame, Digests, Follow, Frame, Introduction, MAX_FOLLOW_PAGES, MAX_LENGTH_BYTES, Pass,
+    Read, Refused, Reply, Ticket, UPGRADE,
 };
 pub use point::corrections_bytes;
 pub use prepared::Prepared;

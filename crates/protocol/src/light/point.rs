@@ -46,28 +46,39 @@ pub(super) fn corrections(seeds: [u128; 2], columns: usize, chosen: usize) -> Ve
     words
 }
 
-/// One replica's subset, a bit for each column. `corrections` has [`corrections_bytes`].
-pub(super) fn subset(seed: u128, is_second: bool, corrections: &[u8], columns: usize) -> Vec<u8> {
+/// Room to expand subsets in, which one after another can use.
+#[derive(Default)]
+pub(super) struct Scratch {
+    nodes: [Vec<Node>; 2],
+    blocks: [Vec<aes::Block>; 2],
+}
+
+/// Appends one replica's subset to `bits`, a bit for each column. `corrections` has [`corrections_bytes`].
+pub(super) fn subset(
+    (seed, is_second): (u128, bool),
+    corrections: &[u8],
+    columns: usize,
+    scratch: &mut Scratch,
+    bits: &mut Vec<u8>,
+) {
     let levels = levels(columns);
     let (words, right_bits) = corrections.split_at((levels + 1) * WORD_BYTES);
     let word = |index: usize| u128::from_le_bytes(words.as_chunks().0[index]);
-    let room = columns.div_ceil(LEAF_COLUMNS) + 1;
-    let [mut nodes, mut children] = [(); 2].map(|()| Vec::with_capacity(room));
-    let [mut lefts, mut rights] = [(); 2].map(|()| Vec::with_capacity(room));
+    let ([nodes, children], [lefts, rights]) = (&mut scratch.nodes, &mut scratch.blocks);
+    nodes.clear();
     nodes.push(root(seed, is_second));
     for level in 0..levels {
         let right = word(level) & !1 | u128::from(right_bits[level / 8] >> (level % 8) & 1);
-        let pairs =
-            step(&nodes, 0, word(level), &mut lefts).zip(step(&nodes, 1, right, &mut rights));
+        let pairs = step(nodes, 0, word(level), lefts).zip(step(nodes, 1, right, rights));
         children.clear();
         pairs.for_each(|(left, right)| children.extend([left, right]));
         children.truncate(columns.div_ceil(LEAF_COLUMNS << (levels - 1 - level)));
-        std::mem::swap(&mut nodes, &mut children);
+        std::mem::swap(nodes, children);
     }
-    let leaves = step(&nodes, LEAF, word(levels), &mut lefts).map(u128::to_le_bytes);
-    let mut bits = Vec::from_iter(leaves).into_flattened();
-    bits.truncate(columns.div_ceil(8));
-    bits
+    let end = bits.len() + columns.div_ceil(8);
+    bits.reserve(nodes.len() * WORD_BYTES);
+    step(nodes, LEAF, word(levels), lefts).for_each(|leaf| bits.extend(leaf.to_le_bytes()));
+    bits.truncate(end);
 }
 
 fn levels(columns: usize) -> usize {
@@ -106,6 +117,12 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    fn subset(seed: u128, is_second: bool, words: &[u8], columns: usize) -> Vec<u8> {
+        let (mut scratch, mut bits) = Default::default();
+        super::subset((seed, is_second), words, columns, &mut scratch, &mut bits);
+        bits
+    }
 
     #[test]
     fn the_two_subsets_differ_in_the_chosen_column_alone() {

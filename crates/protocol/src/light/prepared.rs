@@ -31,7 +31,13 @@ impl Prepared {
             block_bytes: digest.block_bytes(),
             digest,
             certificate,
-            lines: blocks.as_chunks().0.into(),
+            lines: blocks
+                .as_chunks()
+                .0
+                .iter()
+                .copied()
+                .map(CacheLine)
+                .collect(),
         }
     }
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 
 use super::fetch::{Fetch, Share};
+use super::point::Scratch;
 use super::prepared::Prepared;
-use super::xor::{self, LINE_BYTES, Sum};
+use super::xor::{self, CacheLine, LINE_BYTES, Sum};
 use crate::Hash;
 
 pub const MAX_QUERY_PAGES: u64 = 2048;
@@ -101,56 +102,52 @@ impl Query {
 
     /// Each query's [answer](Self::answer), for much less than they would take one by one.
     pub fn answer_all(queries: &[&Self], pages: &[Arc<Prepared>]) -> Vec<Option<Bytes>> {
-        let placed: Vec<_> = queries.iter().map(|query| query.place(pages)).collect();
-        let mut sums: Vec<_> = placed.iter().flatten().flat_map(Placed::sums).collect();
-        let blocks: Vec<_> = pages.iter().flat_map(|page| page.blocks()).collect();
-        xor::add_all(&blocks, &mut sums);
-        let mut sums = sums.iter();
-        let mut answer = |placed: &Placed<'_>| {
-            let mut answer = Vec::with_capacity(placed.fetches * placed.block_bytes);
-            for sum in sums.by_ref().take(placed.fetches) {
-                answer.extend_from_slice(&sum.lines.as_flattened()[..placed.block_bytes]);
-            }
-            if let Subsets::Private(fetch, share) = placed.subsets {
-                share.mask(fetch, &placed.head, &mut answer);
-            }
-            answer.into()
+        let mut starts = vec![0];
+        (pages.iter())
+            .for_each(|page| starts.push(starts[starts.len() - 1] + page.digest.columns()));
+        let table = Table {
+            pages,
+            starts,
+            block_bytes: pages.iter().map(|page| page.block_bytes as u32).collect(),
         };
-        placed
-            .iter()
-            .map(|each| each.as_ref().map(&mut answer))
-            .collect()
+        let scratch = &mut Scratch::default();
+        let mut placed = Vec::from_iter(queries.iter().map(|it| it.place(&table, scratch)));
+        let mut sums: Vec<_> = placed.iter_mut().flatten().flat_map(Placed::sums).collect();
+        let mut blocks = Vec::with_capacity(table.starts[pages.len()]);
+        pages.iter().for_each(|page| blocks.extend(page.blocks()));
+        xor::add_all(&blocks, &mut sums);
+        Vec::from_iter(placed.into_iter().map(|it| it.map(Placed::answer)))
     }
 
-    fn place(&self, pages: &[Arc<Prepared>]) -> Option<Placed<'_>> {
-        let first = pages.first()?.digest.header.number.0;
+    fn place(&self, table: &Table<'_>, scratch: &mut Scratch) -> Option<Placed<'_>> {
+        let first = table.pages.first()?.digest.header.number.0;
         let index = |number: u64| usize::try_from(number.checked_sub(first)?).ok();
-        let (before, rest) = pages.split_at_checked(index(self.pages.start)?)?;
-        let own = rest.get(..index(self.pages.end)? - before.len())?;
-        let count = |pages: &[Arc<Prepared>]| pages.iter().map(|page| page.digest.columns()).sum();
-        let columns: usize = count(own);
-        let (head, subset_bytes) = (own.last()?.head, columns.div_ceil(8));
+        let own = index(self.pages.start)?..index(self.pages.end)?;
+        let head = table.pages.get(own.clone())?.last()?.head;
+        let columns = table.starts[own.end] - table.starts[own.start];
+        let block_bytes = table.block_bytes[own.clone()].iter().copied().max()? as usize;
+        let subset_bytes = columns.div_ceil(8);
         let length =
             Some(self.fetches * subset_bytes).filter(|it| (1..=MAX_SUBSETS_BYTES).contains(it))?;
         let bits = match &self.subsets {
-            Subsets::Private(fetch, share) => share.subsets(fetch, columns)?.into(),
-            Subsets::Open(places) => singletons(places, columns)?.into(),
+            Subsets::Private(fetch, share) => share.subsets(fetch, columns, scratch)?,
+            Subsets::Open(places) => singletons(places, columns)?,
             Subsets::Seeded { branch, .. } | Subsets::Listed { branch, .. }
                 if !head.0.starts_with(branch) =>
             {
                 return None;
             }
-            Subsets::Seeded { seed, .. } => expand(seed, length).into(),
-            Subsets::Listed { bits, .. } => bits.clone(),
+            Subsets::Seeded { seed, .. } => expand(seed, length),
+            Subsets::Listed { bits, .. } => bits.to_vec(),
         };
-        (bits.len() == length).then_some(Placed {
+        (bits.len() == length).then(|| Placed {
             subsets: &self.subsets,
             head,
-            first: count(before),
+            first: table.starts[own.start],
             columns,
-            fetches: self.fetches,
-            block_bytes: own.iter().map(|page| page.block_bytes).max()?,
+            block_bytes,
             bits,
+            lines: vec![CacheLine::ZERO; self.fetches * block_bytes.div_ceil(LINE_BYTES)],
         })
     }
 }
@@ -168,6 +165,14 @@ fn expand(seed: &[u8; 16], length: usize) -> Vec<u8> {
     (0..).flat_map(block).take(length).collect()
 }
 
+/// Consecutive pages, and what every query needs to know of them.
+struct Table<'a> {
+    pages: &'a [Arc<Prepared>],
+    /// The columns before each page, and then in all.
+    starts: Vec<usize>,
+    block_bytes: Vec<u32>,
+}
+
 /// A query among the columns of some pages that include its own.
 struct Placed<'a> {
     subsets: &'a Subsets,
@@ -175,18 +180,40 @@ struct Placed<'a> {
     head: Hash,
     first: usize,
     columns: usize,
-    fetches: usize,
     block_bytes: usize,
-    bits: Bytes,
+    bits: Vec<u8>,
+    /// Each subset's sum, back to back.
+    lines: Vec<CacheLine>,
 }
 
 impl Placed<'_> {
-    fn sums(&self) -> impl Iterator<Item = Sum<'_>> {
-        self.bits.chunks(self.columns.div_ceil(8)).map(|bits| Sum {
-            first: self.first,
-            blocks: self.columns,
+    fn sum_lines(&self) -> usize {
+        self.block_bytes.div_ceil(LINE_BYTES).max(1)
+    }
+
+    fn sums(&mut self) -> impl Iterator<Item = Sum<'_>> {
+        let (first, blocks, sum_lines) = (self.first, self.columns, self.sum_lines());
+        let subsets = self.bits.chunks(blocks.div_ceil(8));
+        let sum = move |(bits, lines)| Sum {
+            first,
+            blocks,
             bits,
-            lines: vec![[0; LINE_BYTES]; self.block_bytes.div_ceil(LINE_BYTES)],
-        })
+            lines,
+        };
+        subsets.zip(self.lines.chunks_mut(sum_lines)).map(sum)
+    }
+
+    fn answer(self) -> Bytes {
+        let sums = self.lines.chunks(self.sum_lines());
+        let mut answer = Vec::with_capacity(sums.len() * self.block_bytes);
+        for sum in sums {
+            for (line, start) in sum.iter().zip((0..).step_by(LINE_BYTES)) {
+                answer.extend_from_slice(&line.0[..LINE_BYTES.min(self.block_bytes - start)]);
+            }
+        }
+        if let Subsets::Private(fetch, share) = self.subsets {
+            share.mask(fetch, &self.head, &mut answer);
+        }
+        answer.into()
     }
 }

@@ -119,8 +119,11 @@ impl BareRun {
 
 /// Rounds are counted from that of `last`. Returns how many pages went in, too.
 fn put_entries(mut last: Header, pages: &[Arc<Prepared>]) -> (Vec<u8>, usize) {
-    let (mut entries, mut count) = (Vec::new(), 0);
-    for Prepared { digest, .. } in pages.iter().take(MAX_RUN_PAGES as usize).map(Arc::as_ref) {
+    let pages = &pages[..pages.len().min(MAX_RUN_PAGES as usize)];
+    let each_bytes = ENTRY_BYTES + pages.first().map_or(0, |page| page.digest.starts.len());
+    let bytes = (pages.len() * each_bytes).min(Settings::MAX_PAGE_COLUMN_BYTES);
+    let (mut entries, mut count) = (Vec::with_capacity(bytes), 0);
+    for Prepared { digest, .. } in pages.iter().map(Arc::as_ref) {
         let rounds = digest.header.round.0.wrapping_sub(last.round.0);
         let full = entries.len() > Settings::MAX_PAGE_COLUMN_BYTES;
         if full || digest.header.directory != last.directory || rounds > u16::MAX.into() {

@@ -1,15 +1,22 @@
 //! The XOR of many subsets of one bucket's blocks, in one pass over them.
 //!
 //! A subset takes half of the blocks, so summing each alone is as slow as the memory that they are in.
+//! A pass instead tabulates the 16 sums of every four blocks, and each subset adds one of those.
 
 pub(super) const LINE_BYTES: usize = 64;
-pub(super) type CacheLine = [u8; LINE_BYTES];
 
-/// Blocks that every subset goes through before the next are read. They fit the fastest cache, and
-/// their bits fit a word wherever in a byte they start.
-const STRIP: usize = 56;
+/// One line of the processor's cache. A vector that straddled two would take two loads.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(super) struct CacheLine(pub [u8; LINE_BYTES]);
+
+const TABLE_BLOCKS: usize = 4;
+const TABLE_SUMS: usize = 1 << TABLE_BLOCKS;
+/// Tables that every subset goes through before the next are made. They fit the fastest cache.
+const TABLES: usize = 8;
+const STRIP: usize = TABLES * TABLE_BLOCKS;
 /// Lines of a sum that stay in registers while a strip is added. A default block has as many.
-const GROUP_LINES: usize = 5;
+const GROUP_LINES: usize = 4;
 
 /// A subset of the blocks from `first` on, and the XOR of those that the pass has reached.
 pub(super) struct Sum<'a> {
@@ -18,13 +25,17 @@ pub(super) struct Sum<'a> {
     /// One for each block, from the least significant.
     pub bits: &'a [u8],
     /// As long as the longest of its blocks.
-    pub lines: Vec<CacheLine>,
+    pub lines: &'a mut [CacheLine],
 }
 
 struct Pass<'a, 'b>(&'a [&'a [CacheLine]], &'a mut [Sum<'b>]);
 
 pub(super) fn add_all(blocks: &[&[CacheLine]], sums: &mut [Sum<'_>]) {
     pulp::Arch::new().dispatch(Pass(blocks, sums));
+}
+
+impl CacheLine {
+    pub const ZERO: Self = Self([0; LINE_BYTES]);
 }
 
 /// It is compiled for each width of vector, so all that it calls must be inlined.
@@ -34,10 +45,16 @@ impl pulp::WithSimd for Pass<'_, '_> {
     #[inline(always)]
     fn with_simd<S: pulp::Simd>(self, _: S) {
         let (Self(blocks, sums), mut start) = (self, 0);
+        let room = &mut vec![CacheLine::ZERO; TABLES * TABLE_SUMS * GROUP_LINES];
         for alike in blocks.chunk_by(|one, other| one.len() == other.len()) {
             for strip in alike.chunks(STRIP) {
-                for sum in &mut *sums {
-                    sum.add_strip(start, strip);
+                for line in (0..strip[0].len()).step_by(GROUP_LINES) {
+                    match strip[0].len() - line {
+                        1 => add_strip::<1>(sums, (start, strip), line, room),
+                        2 => add_strip::<2>(sums, (start, strip), line, room),
+                        3 => add_strip::<3>(sums, (start, strip), line, room),
+                        _ => add_strip::<GROUP_LINES>(sums, (start, strip), line, room),
+                    }
                 }
                 start += strip.len();
             }
@@ -45,56 +62,69 @@ impl pulp::WithSimd for Pass<'_, '_> {
     }
 }
 
-impl Sum<'_> {
-    /// `strip` is the blocks from `start` on.
-    #[inline(always)]
-    fn add_strip(&mut self, start: usize, strip: &[&[CacheLine]]) {
-        let from = start.max(self.first);
-        let end = (start + strip.len()).min(self.first + self.blocks);
-        if from >= end {
-            return;
-        }
-        let (strip, bit) = (&strip[from - start..], from - self.first);
-        let bytes = self.bits[bit / 8..].iter().take(8).rev();
-        let word = bytes.fold(0, |word, byte| word << 8 | u64::from(*byte));
-        let chosen = word >> (bit % 8) & ((1 << (end - from)) - 1);
-        let lines = &mut self.lines[..strip[0].len()];
-        for (group, lines) in lines.chunks_mut(GROUP_LINES).enumerate() {
-            let first = group * GROUP_LINES;
-            match lines.len() {
-                1 => add::<1>(lines, strip, chosen, first),
-                2 => add::<2>(lines, strip, chosen, first),
-                3 => add::<3>(lines, strip, chosen, first),
-                4 => add::<4>(lines, strip, chosen, first),
-                _ => add::<GROUP_LINES>(lines, strip, chosen, first),
+/// Adds `N` lines, from `line` on, of the blocks in `strip`, which are those from `start` on.
+#[inline(always)]
+fn add_strip<const N: usize>(
+    sums: &mut [Sum<'_>],
+    (start, strip): (usize, &[&[CacheLine]]),
+    line: usize,
+    room: &mut [CacheLine],
+) {
+    let tables = room.as_chunks_mut::<N>().0.as_chunks_mut::<TABLE_SUMS>().0;
+    let tables = &mut tables[..TABLES];
+    // A short strip leaves stale sums behind its last block, which no subset chooses.
+    tables
+        .iter_mut()
+        .for_each(|it| it[0] = [CacheLine::ZERO; N]);
+    for (table, blocks) in tables.iter_mut().zip(strip.chunks(TABLE_BLOCKS)) {
+        for (bit, block) in blocks.iter().enumerate() {
+            let block: [CacheLine; N] = *block[line..].first_chunk().expect("blocks are alike");
+            for without in 0..1 << bit {
+                let mut with = table[without];
+                xor(&mut with, &block);
+                table[without | 1 << bit] = with;
             }
         }
     }
+    for sum in sums {
+        let chosen = sum.chosen(start, strip.len()) as usize;
+        if chosen == 0 {
+            continue;
+        }
+        let mut added = [CacheLine::ZERO; N];
+        for (index, table) in tables.iter().enumerate() {
+            xor(
+                &mut added,
+                &table[(chosen >> (index * TABLE_BLOCKS)) % TABLE_SUMS],
+            );
+        }
+        xor(&mut sum.lines[line..line + N], &added);
+    }
 }
 
-/// Adds `N` lines, from `first` on, of each block whose bit is set in `chosen`.
-#[inline(always)]
-fn add<const N: usize>(
-    sum: &mut [CacheLine],
-    blocks: &[&[CacheLine]],
-    mut chosen: u64,
-    first: usize,
-) {
-    let mut added = [[0; LINE_BYTES]; N];
-    while chosen != 0 {
-        xor(
-            &mut added,
-            &blocks[chosen.trailing_zeros() as usize][first..first + N],
-        );
-        chosen &= chosen - 1;
+impl Sum<'_> {
+    /// A bit for each of so many blocks from `start` on.
+    #[inline(always)]
+    fn chosen(&self, start: usize, blocks: usize) -> u64 {
+        let from = start.max(self.first);
+        let end = (start + blocks).min(self.first + self.blocks);
+        if from >= end {
+            return 0;
+        }
+        let bit = from - self.first;
+        let bytes = &self.bits[bit / 8..];
+        let word = match bytes.first_chunk() {
+            Some(bytes) => u64::from_le_bytes(*bytes),
+            None => (bytes.iter().rev()).fold(0, |word, byte| word << 8 | u64::from(*byte)),
+        };
+        (word >> (bit % 8) & ((1 << (end - from)) - 1)) << (from - start)
     }
-    xor(sum, &added);
 }
 
 #[inline(always)]
 fn xor(sum: &mut [CacheLine], lines: &[CacheLine]) {
     for (sum, line) in sum.iter_mut().zip(lines) {
-        for (byte, other) in sum.iter_mut().zip(line) {
+        for (byte, other) in sum.0.iter_mut().zip(line.0) {
             *byte ^= other;
         }
     }

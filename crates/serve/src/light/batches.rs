@@ -8,22 +8,22 @@ use lantern_feed::Refusal;
 use lantern_protocol::Bucket;
 use lantern_protocol::light::Query;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use super::kept::Kept;
+use super::sums::malformed;
 
 /// Between two buckets' batches.
 const STAGGER_MS: u64 = 4;
 /// Long enough for the buckets of one relay in Lantern Mutual.
 const CYCLE_MS: u64 = 32 * STAGGER_MS;
 /// Bounds how long a pass keeps its thread from other phones.
-const PASS_QUERIES: usize = 160;
+const PASS_QUERIES: usize = 256;
 
 /// A connection or a ticket has one query at a time, which bounds these.
 struct Waiting {
     query: Query,
-    answer: oneshot::Sender<Option<Bytes>>,
+    deliver: Box<dyn FnOnce(Result<Bytes, Refusal>) + Send>,
 }
 
 pub(super) struct Batches {
@@ -43,21 +43,18 @@ impl Batches {
     }
 
     /// The query's pages must be recent, and held. `next` is the page to come.
-    pub async fn answer(
+    pub fn add(
         self: &Arc<Self>,
-        bucket: Bucket,
+        (bucket, next): (Bucket, u64),
         query: Query,
-        next: u64,
-    ) -> Result<Option<Bytes>, Refusal> {
-        let (answer, answered) = oneshot::channel();
-        {
-            let mut waiting = self.waiting[usize::from(bucket.0)].lock();
-            if waiting.is_empty() {
-                tokio::spawn(self.clone().answer_batch(bucket, next));
-            }
-            waiting.push(Waiting { query, answer });
+        deliver: impl FnOnce(Result<Bytes, Refusal>) + Send + 'static,
+    ) {
+        let mut waiting = self.waiting[usize::from(bucket.0)].lock();
+        if waiting.is_empty() {
+            tokio::spawn(self.clone().answer_batch(bucket, next));
         }
-        answered.await.or(Err(Refusal::CatchingUp))
+        let deliver = Box::new(deliver);
+        waiting.push(Waiting { query, deliver });
     }
 
     async fn answer_batch(self: Arc<Self>, bucket: Bucket, next: u64) {
@@ -68,16 +65,11 @@ impl Batches {
             let queries: Vec<&Query> = pass.iter().map(|each| &each.query).collect();
             let spans = queries.iter().map(|query| query.pages());
             let all = spans.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
-            if let Ok(pages) = self
-                .kept
-                .recent(bucket, all.unwrap_or_default(), next)
-                .await
-            {
-                let answers = Query::answer_all(&queries, &pages);
-                for (each, answer) in pass.into_iter().zip(answers) {
-                    // The phone may have gone.
-                    let _ = each.answer.send(answer);
-                }
+            let pages = self.kept.recent(bucket, all.unwrap_or_default(), next);
+            match pages.await.map(|pages| Query::answer_all(&queries, &pages)) {
+                Ok(answers) => (pass.into_iter().zip(answers))
+                    .for_each(|(each, sums)| (each.deliver)(sums.ok_or_else(malformed))),
+                Err(_) => (pass.into_iter()).for_each(|it| (it.deliver)(Err(Refusal::CatchingUp))),
             }
             tokio::task::yield_now().await;
         }

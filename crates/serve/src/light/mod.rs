@@ -13,8 +13,10 @@ mod partner;
 mod service;
 mod session;
 mod sums;
+mod threads;
 mod tickets;
 
 pub(crate) use http::{columns, digests};
 pub(crate) use service::Light;
 pub(crate) use session::converse;
+pub(crate) use threads::Threads;

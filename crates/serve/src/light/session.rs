@@ -10,10 +10,10 @@ use lantern_protocol::light::{
     Ask, Fetch, Follow, Frame, Introduction, Pass, Query, Reply, Share, UPGRADE,
 };
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use tokio_rustls::server::TlsStream;
 
-use super::frames::{IDLE_LIMIT, MAX_ASK_BYTES, receive, refused, send};
+use super::frames::{Asks, refused, send};
 use super::partner;
 use super::service::Light;
 use super::sums::malformed;
@@ -31,14 +31,14 @@ pub(crate) async fn converse(
         format!("{head}\r\nupgrade: {UPGRADE}\r\n\r\n").as_bytes(),
     )
     .await?;
-    let (mut introduction, mut owed) = (None, None);
+    let (mut introduction, mut owed, mut asks) = (None, None, Asks::new());
     let refusal = loop {
         let ask = match owed.take() {
             Some((follow, due)) => {
                 sleep_until(due).await;
                 Ok(Ask::Follow(follow))
             }
-            None => timeout(IDLE_LIMIT, receive(stream, MAX_ASK_BYTES)).await?,
+            None => asks.next(stream).await,
         };
         let reply = match ask {
             Ok(Ask::Follow(follow)) => digests(light, bucket, follow).await,
@@ -116,11 +116,8 @@ async fn both_sums(
         counter,
         fetch,
     };
-    let (own, other) = tokio::join!(
-        light.sums.answer(bucket, Some(query)),
-        light.links.pass(partner, pass)
-    );
-    let own = own?;
-    let add = |other: Bytes| Reply::Sums(own.iter().zip(other).map(|(a, b)| a ^ b).collect());
-    Ok(other.map_or_else(Reply::PartnerRefused, add))
+    let other = light.links.pass(partner, pass);
+    let own = light.sums.answer(bucket, Some(query)).await?;
+    let add = |other: Bytes| Reply::Sums(own.iter().zip(&other[..]).map(|(a, b)| a ^ b).collect());
+    Ok(other.await.map_or_else(Reply::PartnerRefused, add))
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lantern_feed::{Refusal, within};
 use lantern_protocol::Bucket;
 use lantern_protocol::light::Query;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::batches::Batches;
@@ -22,11 +22,13 @@ pub(super) const WAIT_LIMIT: Duration = Duration::from_secs(1);
 const BACKLOG_THREADS: usize = 2;
 /// Enough for a phone that has just come back to fetch from the newest pages.
 const MAX_BATCHED_FETCHES: usize = 24;
+/// The most of a phone that keeps up, dozing or not.
+const TICK_FETCHES: usize = 2;
 
 pub(super) struct Sums {
     shared: Arc<Shared>,
     kept: Arc<Kept>,
-    batches: Arc<Batches>,
+    pub batches: Arc<Batches>,
     backlog_threads: Arc<Semaphore>,
 }
 
@@ -46,15 +48,23 @@ impl Sums {
     pub async fn answer(&self, bucket: Bucket, query: Option<Query>) -> Result<Bytes, Refusal> {
         let query = query.ok_or_else(malformed)?;
         let next = self.held_up_to(bucket, &query.pages()).await?;
-        let is_small = query.fetches() <= MAX_BATCHED_FETCHES;
-        let answer = if is_small && Kept::is_recent(query.pages().start, next) {
-            self.batches.answer(bucket, query, next).await?
-        } else {
-            let answer =
-                move |kept: &Kept| Some(query.answer(&kept.read(bucket, query.pages(), next)?));
-            self.as_backlog(answer).await?
-        };
-        answer.ok_or_else(malformed)
+        if query.fetches() <= MAX_BATCHED_FETCHES && Kept::is_recent(query.pages().start, next) {
+            let (answer, answered) = oneshot::channel();
+            // The phone may have gone.
+            (self.batches).add((bucket, next), query, |sums| drop(answer.send(sums)));
+            return answered.await.or(Err(Refusal::CatchingUp))?;
+        }
+        let answer =
+            move |kept: &Kept| Some(query.answer(&kept.read(bucket, query.pages(), next)?));
+        self.as_backlog(answer).await?.ok_or_else(malformed)
+    }
+
+    /// The page to come, if the query is an ordinary tick's and can go into a batch at once.
+    pub fn takes_at_once(&self, bucket: Bucket, query: &Query) -> Option<u64> {
+        let (held, pages) = (self.shared.cache.source.pages(bucket).ok()?, query.pages());
+        let is_held = held.start <= pages.start && pages.end <= held.end;
+        let is_tick = query.fetches() <= TICK_FETCHES && Kept::is_recent(pages.start, held.end);
+        (is_held && is_tick).then_some(held.end)
     }
 
     pub async fn pages(

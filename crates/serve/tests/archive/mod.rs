@@ -113,30 +113,39 @@ impl Archive {
         reader: &mut Reader,
         chosen: &[usize],
     ) -> Result<Option<Reply>> {
-        let pages = &self.pages[usize::from(reader.bucket.0)][..end];
+        let (ask, check) = self.next_fetch(end, reader, chosen);
+        match reader.client.ask(reader.bucket, &ask)? {
+            Reply::Sums(sums) => check(&sums).map(|()| None),
+            other => Ok(Some(other)),
+        }
+    }
+
+    /// The frame for that, and a check of its sums.
+    pub fn next_fetch<'a>(
+        &'a self,
+        end: usize,
+        reader: &mut Reader,
+        chosen: &'a [usize],
+    ) -> (Ask, impl FnOnce(&[u8]) -> Result<()> + use<'a>) {
+        let bucket = reader.bucket;
         let shares = Share::both(reader.keys[0], reader.keys[1], reader.counter);
         reader.counter += 1;
-        let columns = pages.len() * pages[0].page.columns().len();
-        let fetch = Fetch::new(shares, 0, pages.len() as u16, columns, chosen);
+        let columns = end * self.pages[0][0].page.columns().len();
+        let fetch = Fetch::new(shares, 0, end as u16, columns, chosen);
         let ask = match (reader.introduction.take(), reader.push_after_ms) {
             (None, Some(after_ms)) => Ask::FetchAndFollow(fetch.clone(), after_ms),
             (introduction, _) => Ask::Fetch(introduction, fetch.clone()),
         };
-        let mut blocks = match reader.client.ask(reader.bucket, &ask)? {
-            Reply::Sums(sums) => Vec::from(sums),
-            other => return Ok(Some(other)),
+        let check = move |sums: &[u8]| {
+            let (head, mut blocks) = (&self.heads[usize::from(bucket.0)][end - 1], sums.to_vec());
+            (shares.iter()).for_each(|share| share.mask(&fetch, head, &mut blocks));
+            for (block, place) in blocks.chunks(blocks.len() / chosen.len()).zip(chosen) {
+                let is_right = block.starts_with(self.rest_of_column(bucket, *place));
+                ensure!(is_right, "a wrong answer");
+            }
+            Ok(())
         };
-        let head = &self.heads[usize::from(reader.bucket.0)][pages.len() - 1];
-        shares
-            .iter()
-            .for_each(|share| share.mask(&fetch, head, &mut blocks));
-        for (block, place) in blocks.chunks(blocks.len() / chosen.len()).zip(chosen) {
-            ensure!(
-                block.starts_with(self.rest_of_column(reader.bucket, *place)),
-                "a wrong answer"
-            );
-        }
-        Ok(None)
+        (ask, check)
     }
 
     /// What the digest leaves out of the column with this place among all of the bucket's.
