@@ -1,7 +1,6 @@
 //! The XOR of many subsets of one bucket's blocks, in one pass over them.
 //!
 //! A subset takes half of the blocks, so summing each alone is as slow as the memory that they are in.
-//! A pass instead tabulates the 16 sums of every four blocks, and each subset adds one of those.
 
 pub(super) const LINE_BYTES: usize = 64;
 
@@ -10,11 +9,9 @@ pub(super) const LINE_BYTES: usize = 64;
 #[repr(align(64))]
 pub(super) struct CacheLine(pub [u8; LINE_BYTES]);
 
-const TABLE_BLOCKS: usize = 4;
-const TABLE_SUMS: usize = 1 << TABLE_BLOCKS;
-/// Tables that every subset goes through before the next are made. They fit the fastest cache.
-const TABLES: usize = 8;
-const STRIP: usize = TABLES * TABLE_BLOCKS;
+/// Blocks that every subset goes through before the next are read. They fit the fastest cache, and
+/// their bits fit a word wherever in a byte they start.
+const STRIP: usize = 56;
 /// Lines of a sum that stay in registers while a strip is added. A default block has as many.
 const GROUP_LINES: usize = 4;
 
@@ -45,15 +42,17 @@ impl pulp::WithSimd for Pass<'_, '_> {
     #[inline(always)]
     fn with_simd<S: pulp::Simd>(self, _: S) {
         let (Self(blocks, sums), mut start) = (self, 0);
-        let room = &mut vec![CacheLine::ZERO; TABLES * TABLE_SUMS * GROUP_LINES];
         for alike in blocks.chunk_by(|one, other| one.len() == other.len()) {
             for strip in alike.chunks(STRIP) {
+                // Loads that wait for no branch come from memory side by side.
+                let lines = strip.iter().flat_map(|block| block.iter());
+                std::hint::black_box(lines.fold(0, |any, line| any | line.0[0]));
                 for line in (0..strip[0].len()).step_by(GROUP_LINES) {
                     match strip[0].len() - line {
-                        1 => add_strip::<1>(sums, (start, strip), line, room),
-                        2 => add_strip::<2>(sums, (start, strip), line, room),
-                        3 => add_strip::<3>(sums, (start, strip), line, room),
-                        _ => add_strip::<GROUP_LINES>(sums, (start, strip), line, room),
+                        1 => add_strip::<1>(sums, start, strip, line),
+                        2 => add_strip::<2>(sums, start, strip, line),
+                        3 => add_strip::<3>(sums, start, strip, line),
+                        _ => add_strip::<GROUP_LINES>(sums, start, strip, line),
                     }
                 }
                 start += strip.len();
@@ -66,37 +65,24 @@ impl pulp::WithSimd for Pass<'_, '_> {
 #[inline(always)]
 fn add_strip<const N: usize>(
     sums: &mut [Sum<'_>],
-    (start, strip): (usize, &[&[CacheLine]]),
+    start: usize,
+    strip: &[&[CacheLine]],
     line: usize,
-    room: &mut [CacheLine],
 ) {
-    let tables = room.as_chunks_mut::<N>().0.as_chunks_mut::<TABLE_SUMS>().0;
-    let tables = &mut tables[..TABLES];
-    // A short strip leaves stale sums behind its last block, which no subset chooses.
-    tables
-        .iter_mut()
-        .for_each(|it| it[0] = [CacheLine::ZERO; N]);
-    for (table, blocks) in tables.iter_mut().zip(strip.chunks(TABLE_BLOCKS)) {
-        for (bit, block) in blocks.iter().enumerate() {
-            let block: [CacheLine; N] = *block[line..].first_chunk().expect("blocks are alike");
-            for without in 0..1 << bit {
-                let mut with = table[without];
-                xor(&mut with, &block);
-                table[without | 1 << bit] = with;
-            }
-        }
+    // One for each bit of a word, so that the loop below checks no bounds.
+    let mut groups = [&[CacheLine::ZERO; N]; u64::BITS as usize];
+    for (group, block) in groups.iter_mut().zip(strip) {
+        *group = block[line..].first_chunk().expect("the blocks are alike");
     }
     for sum in sums {
-        let chosen = sum.chosen(start, strip.len()) as usize;
+        let mut chosen = sum.chosen(start, strip.len());
         if chosen == 0 {
             continue;
         }
         let mut added = [CacheLine::ZERO; N];
-        for (index, table) in tables.iter().enumerate() {
-            xor(
-                &mut added,
-                &table[(chosen >> (index * TABLE_BLOCKS)) % TABLE_SUMS],
-            );
+        while chosen != 0 {
+            xor(&mut added, groups[chosen.trailing_zeros() as usize]);
+            chosen &= chosen - 1;
         }
         xor(&mut sum.lines[line..line + N], &added);
     }
