@@ -12,7 +12,7 @@ use crate::opened::Opened;
 use crate::pair::Day;
 use crate::pending::{LOOKBACK_PAGES, MAX_PENDING, Pending};
 use crate::unvouched::Bundle;
-use crate::want::{PartOdds, Want};
+use crate::want::Want;
 use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle};
 
 mod stored;
@@ -250,15 +250,16 @@ impl Contact {
             .pending
             .iter()
             .filter(|held| page.number >= held.first_page);
-        for (key, of_cohort) in waiting.filter_map(|held| Some((held.key()?, held.of_cohort))) {
-            let want = if of_cohort {
-                Want::Cohort
-            } else {
-                Want::Part(PartOdds::Sure)
+        for (key, held) in waiting.filter_map(|held| Some((held.key()?, held))) {
+            let from_page = held.first_page.saturating_add(LOOKBACK_PAGES);
+            let want = match held.of_cohort {
+                true => Want::Cohort,
+                false => Want::Linked { from_page },
             };
-            let marked = page.tags.matches(key).into_iter();
-            let marked =
-                marked.filter(|&(index, slot)| open::may_hold_part(key, page.start(index), slot));
+            let may_hold = |&(index, slot): &(usize, usize)| {
+                open::may_hold_part(key, page.layout, page.start(index), slot)
+            };
+            let marked = page.tags.matches(key).into_iter().filter(may_hold);
             wants.extend(marked.map(|(index, _)| (index, want)));
         }
         wants

@@ -128,9 +128,9 @@ impl Unvouched {
             (first..=it.last_page.saturating_add(VOUCHER_PAGES)).contains(&page.number)
         };
         let wants = |it: &Bundle| {
-            let bundle_page = page.number.clamp(it.first_page, it.last_page);
+            let from_page = page.number.clamp(it.first_page, it.last_page);
             let matches = page.tags.matches(&it.key.tag_key()).into_iter();
-            matches.map(move |(index, _)| (index, Want::Voucher { bundle_page }))
+            matches.map(move |(index, _)| (index, Want::Linked { from_page }))
         };
         self.0.iter().filter(is_near).flat_map(wants)
     }

@@ -5,11 +5,11 @@
 pub enum Want {
     /// The member's tag is in this slot. A lone alert is in slot 0, and a match by chance in any.
     Record { slot: usize },
-    /// Text for a record of her own that waits.
+    /// The voucher or the text that her bundle or record on `from_page` lacks. Such marks also match by
+    /// chance, anywhere in the look-back, while the true one is usually near.
+    Linked { from_page: u64 },
+    /// In format 1, text for a record of her own that waits.
     Part(PartOdds),
-    /// The tag of the voucher that her bundle on this page lacks. Two searches in five also meet one
-    /// by chance, anywhere in the look-back, while the true one is nearly always near the bundle.
-    Voucher { bundle_page: u64 },
     /// A cohort's tag, or text for a cohort's record. Any member of the cohort can forge the mark,
     /// and her own record follows, so it may be skipped.
     Cohort,
@@ -18,7 +18,7 @@ pub enum Want {
 /// How likely a column is to hold a part of a message, the likeliest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PartOdds {
-    /// A segment's header lies in the digest, and it has data. From format 2 on it always does.
+    /// A segment's header lies in the digest, and it has data.
     Sure,
     /// The header lies past the digest.
     Unknown,

@@ -72,11 +72,11 @@ pub struct Light {
 }
 
 impl Default for Light {
-    /// Three ticks and a failed replica fit in the promised 10 s: a record, its text, and a bundle's
-    /// voucher or a tag that matched by chance. journal/light-tick.md has what that costs.
+    /// A bundle, its voucher and the text fit in the promised 10 s, with either a failed replica or a
+    /// tag that matched by chance. journal/light-cost.md has what that costs.
     fn default() -> Self {
         Self {
-            tick: Duration::from_millis(2500),
+            tick: Duration::from_millis(2400),
             columns: 1,
             doze: false,
         }

@@ -231,7 +231,7 @@ fn fetches_of_light_readers(layout: Layout, members: usize, text_bytes: usize) -
             let odds = |(_, want): &(usize, Want)| match want {
                 Want::Record { .. } | Want::Cohort => PartOdds::Remote,
                 Want::Part(odds) => *odds,
-                Want::Voucher { .. } => PartOdds::Sure,
+                Want::Linked { .. } => PartOdds::Sure,
             };
             let column = unread.remove(wants.into_iter().min_by_key(odds).unwrap().0);
             let column = Columns::new(0, NOW_MS, layout, column.to_vec().into());

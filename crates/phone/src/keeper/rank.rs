@@ -8,7 +8,7 @@ use lantern_protocol::PageNumber;
 
 const TEXT_PAGES: u64 = LOOKBACK_PAGES + 8;
 
-/// A page, and then a voucher's distance from its bundle.
+/// A page, and then a linked column's distance from it.
 type Order = (u64, u64);
 
 /// All the reasons to fetch one column.
@@ -26,9 +26,9 @@ impl Rank {
             Want::Cohort => return self.cohort = Some(after(0)),
             Want::Record { slot: 0 } => after(0),
             Want::Part(PartOdds::Sure) => after(TEXT_PAGES),
-            Want::Voucher { bundle_page } => (
-                bundle_page.saturating_add(TEXT_PAGES),
-                bundle_page.abs_diff(page),
+            Want::Linked { from_page } => (
+                from_page.saturating_add(TEXT_PAGES),
+                from_page.abs_diff(page),
             ),
             Want::Record { .. } => after(TEXT_PAGES + 8),
             Want::Part(PartOdds::Unknown) => after(TEXT_PAGES + LOOKBACK_PAGES),

@@ -363,8 +363,8 @@ fn dozing_trial(world: &World) -> Trial {
 #[test]
 fn a_dozing_phone_gets_a_bundle_its_voucher_and_the_text_in_one_wake_up() {
     let mut world = bundled_world();
-    for others in 40..60 {
-        world.send_after(others, 100);
+    for _ in 0..10 {
+        world.send_in_bundle();
         world.publish(67);
     }
     assert!(longest_wait_ms(&world, &dozing_trial(&world)) <= 61_000);

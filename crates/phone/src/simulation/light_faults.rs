@@ -53,28 +53,50 @@ fn so_is_one_whose_page_also_has_a_tag_that_matches_by_chance() {
 fn so_is_one_to_a_list_long_enough_for_bundles() {
     let mut world = bundled_world();
     for _ in 0..40 {
-        world.send_after(150, ORDINARY);
+        world.send_in_bundle();
         let pages = world.rng.random_range(10..20);
         world.publish(pages);
     }
-    let mut calm = light_trial(&world, 0);
-    calm.run(&world, BEGINS_MS..world.now_ms(), 0);
     assert!(
-        longest_wait_ms(&world, &calm) > 6000,
+        longest_calm_wait_ms(&world) > 6000,
         "none took three fetches"
     );
     assert_in_time_under_every_fault(&world, 9000);
 }
 
-/// Lists of these lengths end with a bundle. Its key matches a tag in the look-back for two in five.
-#[test]
-fn so_is_one_whose_bundle_has_false_vouchers_in_earlier_pages() {
+/// After a whole look-back of pages, so that a bundle's key matches some tag there for two in five.
+fn bundles(matches_by_chance: bool) -> World {
     let mut world = bundled_world();
     world.publish(130);
-    for others in 40..80 {
-        world.send_after(others, 100);
-        let pages = world.rng.random_range(10..20);
+    for _ in 0..25 {
+        let matching = matches_by_chance.then(|| world.column_that_matches_by_chance());
+        let matching = matching.unwrap_or_default();
+        world.send_in_bundle();
+        world.publish_altered(|body| body[..matching.len()].copy_from_slice(&matching));
+        let pages = world.rng.random_range(6..12);
         world.publish(pages);
     }
-    assert_in_time_under_every_fault(&world, 9000);
+    world
+}
+
+/// Over several phases of the phone's clock.
+fn longest_calm_wait_ms(world: &World) -> u64 {
+    let wait_ms = |seed| {
+        let mut trial = light_trial(world, seed);
+        trial.run(world, BEGINS_MS..world.now_ms(), 0);
+        longest_wait_ms(world, &trial)
+    };
+    (0..4).map(wait_ms).max().unwrap()
+}
+
+#[test]
+fn false_vouchers_and_texts_in_earlier_pages_cost_a_bundle_no_fetch() {
+    let wait_ms = longest_calm_wait_ms(&bundles(false));
+    assert!((6000..7500).contains(&wait_ms), "{wait_ms} ms");
+}
+
+#[test]
+fn a_bundle_and_a_tag_that_matches_by_chance_are_in_time_while_no_replica_fails() {
+    let wait_ms = longest_calm_wait_ms(&bundles(true));
+    assert!((9000..=10_000).contains(&wait_ms), "{wait_ms} ms");
 }

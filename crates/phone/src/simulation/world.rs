@@ -125,6 +125,15 @@ impl World {
 
     /// An alert for so many others in the bucket, and for the member last.
     pub fn send_after(&mut self, others: usize, text_bytes: usize) -> AlertId {
+        self.send_between([others, 0], text_bytes)
+    }
+
+    /// One that takes her three columns: her bundle, its voucher and the head.
+    pub fn send_in_bundle(&mut self) -> AlertId {
+        self.send_between([40, 40], 100)
+    }
+
+    fn send_between(&mut self, others: [usize; 2], text_bytes: usize) -> AlertId {
         let letters = (0..text_bytes).map(|_| self.rng.random_range('!'..='~'));
         let text = letters.collect();
         let content = Content {
@@ -163,19 +172,22 @@ impl World {
     }
 
     pub fn send_content(&mut self, content: Content) -> AlertId {
-        self.push(0, content)
+        self.push([0, 0], content)
     }
 
-    fn push(&mut self, others: usize, content: Content) -> AlertId {
+    fn push(&mut self, [before, after]: [usize; 2], content: Content) -> AlertId {
         let (id, text) = (content.id, content.text.clone());
         let alert = notification::Alert::new(content).unwrap();
         let device = SigningKey::from_bytes(self.local.organizers[0].seed()).verifying_key();
-        for _ in 0..others {
+        for place in 0..=before + after {
+            if place == before {
+                self.packer.push(&alert, Priority::Bulk, [(0, &self.pair)]);
+                continue;
+            }
             let key = MemberKey::generate(&mut self.rng).public();
             let pair = Pair::from_shared_secret(&self.rng.random(), key, &device, BEGINS_MS);
             self.packer.push(&alert, Priority::Bulk, [(1, &pair)]);
         }
-        self.packer.push(&alert, Priority::Bulk, [(0, &self.pair)]);
         self.sent.insert(id, Sent { text, page: None });
         id
     }
