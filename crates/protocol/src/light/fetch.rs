@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ctr::cipher::{KeyIvInit, StreamCipher};
 use serde::{Deserialize, Serialize};
 
-use super::point::{self, Scratch};
+use super::point::{Scratch, Tree};
 use crate::Hash;
 
 /// A secret between a reader and one replica, for one visit.
@@ -44,7 +44,7 @@ impl Fetch {
         chosen: &[usize],
     ) -> Self {
         let corrections = |(index, chosen): (usize, &usize)| {
-            point::corrections(shares.map(|share| share.seed(index)), columns, *chosen)
+            Tree::shortest(columns).corrections(shares.map(|share| share.seed(index)), *chosen)
         };
         Self {
             first,
@@ -72,13 +72,14 @@ impl Share {
         columns: usize,
         scratch: &mut Scratch,
     ) -> Option<Vec<u8>> {
-        let (each_bytes, mut bits) = (point::corrections_bytes(columns), Vec::new());
-        if fetch.corrections.len() != usize::from(fetch.fetches) * each_bytes {
-            return None;
-        }
+        let (bytes, fetches) = (fetch.corrections.len(), usize::from(fetch.fetches));
+        let each_bytes = bytes
+            .checked_div(fetches)
+            .filter(|each| each * fetches == bytes)?;
+        let (tree, mut bits) = (Tree::with_corrections_of(each_bytes, columns)?, Vec::new());
         for (index, corrections) in fetch.corrections.chunks(each_bytes).enumerate() {
             let root = (self.seed(index), self.is_partner);
-            point::subset(root, corrections, columns, scratch, &mut bits);
+            tree.subset(root, corrections, scratch, &mut bits);
         }
         Some(bits)
     }
