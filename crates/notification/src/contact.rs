@@ -230,7 +230,7 @@ impl Contact {
         for holder in keys.iter().flat_map(|keys| &keys.holders) {
             let want = |(index, slot)| match holder.position {
                 None => Some((index, Want::Record { slot })),
-                Some(_) => is_short.then_some((index, Want::Cohort)),
+                Some(_) => is_short.then_some((index, Want::Cohort { likely: slot == 0 })),
             };
             wants.extend(
                 page.tags
@@ -253,7 +253,7 @@ impl Contact {
         for (key, held) in waiting.filter_map(|held| Some((held.key()?, held))) {
             let from_page = held.first_page.saturating_add(LOOKBACK_PAGES);
             let want = match held.of_cohort {
-                true => Want::Cohort,
+                true => Want::Cohort { likely: true },
                 false => Want::Linked { from_page },
             };
             let may_hold = |&(index, slot): &(usize, usize)| {

@@ -11,8 +11,9 @@ pub enum Want {
     /// In format 1, text for a record of her own that waits.
     Part(PartOdds),
     /// A cohort's tag, or text for a cohort's record. Any member of the cohort can forge the mark,
-    /// and her own record follows, so it may be skipped.
-    Cohort,
+    /// and her own record follows, so it may be skipped. `likely` is false for a tag past slot 0, where
+    /// most matches by chance are and few cohorts' records.
+    Cohort { likely: bool },
 }
 
 /// How likely a column is to hold a part of a message, the likeliest first.

@@ -254,7 +254,7 @@ fn holder_of_a_cohorts_key_cannot_pass_his_own_alert_to_the_cohort() {
     let digests = starts(world.layout, [&forged.column()[..]]);
     assert_eq!(
         contact.wants(key, &world.device.verifying_key(), &digests),
-        [(0, Want::Cohort)]
+        [(0, Want::Cohort { likely: true })]
     );
 }
 

@@ -183,7 +183,10 @@ fn a_cohorts_record_that_lacks_its_text_is_never_counted_as_waiting() {
         &world.device.verifying_key(),
         &starts(world.layout, [&tail.column[..]]),
     );
-    assert_eq!((contact.pending(), wants), (0, vec![(0, Want::Cohort)]));
+    assert_eq!(
+        (contact.pending(), wants),
+        (0, vec![(0, Want::Cohort { likely: true })])
+    );
     world.save(tail);
     assert_eq!(have(&world, 1), 12);
 }

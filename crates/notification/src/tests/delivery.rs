@@ -229,7 +229,7 @@ fn fetches_of_light_readers(layout: Layout, members: usize, text_bytes: usize) -
         while found.is_empty() {
             let wants = contact.wants(key, &device, &starts(layout, unread.iter().copied()));
             let odds = |(_, want): &(usize, Want)| match want {
-                Want::Record { .. } | Want::Cohort => PartOdds::Remote,
+                Want::Record { .. } | Want::Cohort { .. } => PartOdds::Remote,
                 Want::Part(odds) => *odds,
                 Want::Linked { .. } => PartOdds::Sure,
             };

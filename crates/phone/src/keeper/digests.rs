@@ -8,13 +8,9 @@ use lantern_protocol::PageNumber;
 use lantern_protocol::light::MAX_QUERY_COLUMNS;
 
 use super::member::{Found, Member};
-use super::rank::Rank;
+use super::rank::{Rank, Wasted};
 use super::window::Devices;
 use crate::chain::{ChainedDigest, ColumnId};
-
-/// Cohorts' tags lose their place at the front once so many within the reach have held nothing. It is
-/// what a member of the cohort can waste by forging them.
-const MAX_EMPTY_COHORT_COLUMNS: usize = 6;
 
 /// The digests that the reader can still fetch from, and [`LOOKBACK_PAGES`] before them, so that a
 /// text which is out of reach is noticed.
@@ -23,8 +19,7 @@ pub(super) struct Digests {
     /// Consecutive. Those that the last fetch did not cover are one replica's word.
     pages: VecDeque<ChainedDigest>,
     wanted: BTreeMap<ColumnId, Rank>,
-    /// Those within the reach that were fetched for a cohort's tag, and held nothing new.
-    empty_cohort_columns: Vec<ColumnId>,
+    wasted: Wasted,
     /// Fetched, or given up.
     done: BTreeSet<ColumnId>,
     /// The reader is about to read these in the open.
@@ -111,8 +106,8 @@ impl Digests {
                 let layout = Layout::of(&page.directory().settings);
                 let column = Columns::new(id.page.0, page.time_ms(), layout, column.into());
                 let found = member.scan_columns(&self.devices, &column, &self.fetched);
-                if found.is_empty() && rank.is_some_and(|it| !it.is_needed()) {
-                    self.empty_cohort_columns.push(id);
+                if let Some(rank) = rank.filter(|_| found.is_empty()) {
+                    self.wasted.note(id.page, rank);
                 }
                 alerts.extend(found);
                 self.fetched.push(column);
@@ -122,7 +117,7 @@ impl Digests {
         }
         self.give_up_before(oldest);
         self.records_from = self.records_from.max(oldest);
-        self.empty_cohort_columns.retain(|id| id.page >= oldest);
+        self.wasted.forget_before(oldest);
         // An opened record points to more columns, and a finished one no longer does.
         if any_wanted {
             self.wanted.clear();
@@ -139,7 +134,7 @@ impl Digests {
 
     /// A phone that `dozes` finds her own records beside the cohort's, which is one fetch for their three.
     pub fn wanted(&self, dozes: bool) -> Vec<ColumnId> {
-        let cohorts_first = dozes && self.empty_cohort_columns.len() < MAX_EMPTY_COHORT_COLUMNS;
+        let cohorts_first = self.wasted.is_bearable().map(|it| it && dozes);
         let private = |(id, _): &(&ColumnId, _)| !self.repeats.contains(id);
         let mut wanted: Vec<_> = self.wanted.iter().filter(private).collect();
         wanted.sort_by_key(|(_, rank)| rank.order(cohorts_first));

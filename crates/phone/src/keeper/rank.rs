@@ -7,6 +7,9 @@ use lantern_notification::{LOOKBACK_PAGES, PartOdds, Want};
 use lantern_protocol::PageNumber;
 
 const TEXT_PAGES: u64 = LOOKBACK_PAGES + 8;
+/// What unlikely and likely marks may waste of a dozing phone's fetches within a reach. A member of
+/// many cohorts soon meets the first by chance, and only a forger brings about the second.
+const MAX_WASTED: [usize; 2] = [2, 5];
 
 /// A page, and then a linked column's distance from it.
 type Order = (u64, u64);
@@ -16,14 +19,19 @@ type Order = (u64, u64);
 pub(super) struct Rank {
     /// The most urgent, of those that stem from her own key.
     own: Option<Order>,
-    cohort: Option<Order>,
+    /// By whether a cohort's mark is likely to be true.
+    cohort: [Option<Order>; 2],
 }
+
+/// The columns within the reach that were fetched for a cohort's mark and held nothing new, as in [`Rank`].
+#[derive(Default)]
+pub(super) struct Wasted([Vec<PageNumber>; 2]);
 
 impl Rank {
     pub fn add(&mut self, PageNumber(page): PageNumber, want: Want) {
         let after = |pages| (page.saturating_add(pages), 0);
         let order = match want {
-            Want::Cohort => return self.cohort = Some(after(0)),
+            Want::Cohort { likely } => return self.cohort[usize::from(likely)] = Some(after(0)),
             Want::Record { slot: 0 } => after(0),
             Want::Part(PartOdds::Sure) => after(TEXT_PAGES),
             Want::Linked { from_page } => (
@@ -42,10 +50,28 @@ impl Rank {
         self.own.is_some()
     }
 
-    /// Unless `cohorts_first`, a cohort's tag gets only a fetch that nothing else wants.
-    pub fn order(self, cohorts_first: bool) -> (bool, Option<Order>) {
-        let first = [self.own, self.cohort.filter(|_| cohorts_first)];
-        let first = first.into_iter().flatten().min();
-        (first.is_none(), first.or(self.cohort))
+    /// A cohort's mark gets only a fetch that nothing else wants, unless marks of its kind go `first`.
+    pub fn order(self, first: [bool; 2]) -> (bool, Option<Order>) {
+        let cohort = (self.cohort.into_iter().zip(first)).map(|(it, first)| it.filter(|_| first));
+        let first = cohort.chain([self.own]).flatten().min();
+        let spare = || self.cohort.into_iter().flatten().min();
+        (first.is_none(), first.or_else(spare))
+    }
+}
+
+impl Wasted {
+    pub fn note(&mut self, page: PageNumber, rank: Rank) {
+        for (pages, mark) in self.0.iter_mut().zip(rank.cohort) {
+            pages.extend((mark.is_some() && !rank.is_needed()).then_some(page));
+        }
+    }
+
+    pub fn forget_before(&mut self, oldest: PageNumber) {
+        (self.0.iter_mut()).for_each(|pages| pages.retain(|page| *page >= oldest));
+    }
+
+    /// The kinds of mark that may still go first.
+    pub fn is_bearable(&self) -> [bool; 2] {
+        [0, 1].map(|likely| self.0[likely].len() < MAX_WASTED[likely])
     }
 }
