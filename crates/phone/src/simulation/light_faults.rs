@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
-use super::faults::FaultPeriod;
+use super::faults::{Fault, FaultPeriod};
 use super::light::{bundled_world, light_trial, longest_wait_ms, ordinary_alerts};
 use super::schedules::FAULTS;
 use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
@@ -99,4 +100,29 @@ fn false_vouchers_and_texts_in_earlier_pages_cost_a_bundle_no_fetch() {
 fn a_bundle_and_a_tag_that_matches_by_chance_are_in_time_while_no_replica_fails() {
     let wait_ms = longest_calm_wait_ms(&bundles(true));
     assert!((9000..=10_000).contains(&wait_ms), "{wait_ms} ms");
+}
+
+#[test]
+fn a_bundle_is_in_time_whenever_two_replicas_fall_silent_together() {
+    let world = bundles(false);
+    let replicas = world.local.directory.replicas(SHARD);
+    let pages = BTreeSet::from_iter(world.sent.values().map(|sent| sent.page.unwrap()));
+    for seed in 0..12 {
+        let mut trial = light_trial(&world, seed);
+        // Every second alert, so that one fault is over before the next.
+        for &page in pages.iter().step_by(2) {
+            let saved_ms = world.pages[page].saved_ms;
+            let during = saved_ms + trial.rng.random_range(0..7500)..saved_ms + 12_000;
+            for &relay in replicas.sample(&mut trial.rng, 2) {
+                trial.periods.push(FaultPeriod {
+                    relay,
+                    during: during.clone(),
+                    fault: Fault::Paused,
+                });
+            }
+        }
+        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+        let wait_ms = longest_wait_ms(&world, &trial);
+        assert!(wait_ms <= 10_000, "seed {seed}: {wait_ms} ms");
+    }
 }

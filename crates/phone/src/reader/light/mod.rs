@@ -11,6 +11,7 @@
 //!
 //! Nothing moves on until a whole tick has succeeded, so failures cost no column.
 
+mod dialling;
 mod pairing;
 mod reach;
 mod tick;
@@ -26,6 +27,7 @@ use crate::error::Trouble;
 use crate::options::Light;
 use crate::report::Track;
 use crate::transport::{Head, Source};
+use dialling::Dialling;
 use pairing::{ANSWER_MS, Blame, Pairing};
 use reach::Reach;
 use tick::Plan;
@@ -49,6 +51,7 @@ pub(super) struct Progress {
     step_pages: u64,
     /// Whether the last visit ended on its source's word that the partner had failed.
     blamed_partner: bool,
+    dialling: Dialling,
 }
 
 impl Default for Progress {
@@ -58,6 +61,7 @@ impl Default for Progress {
             next_tick_ms: None,
             step_pages: PREVIEW_PAGES,
             blamed_partner: false,
+            dialling: Dialling::default(),
         }
     }
 }
@@ -65,6 +69,7 @@ impl Default for Progress {
 impl Reading {
     pub(super) async fn visit_lightly(&mut self, light: Light, progress: &mut Progress) {
         self.begin_visit().await;
+        progress.dialling.begin_visit();
         let outcome = match self.read_light(light, progress).await {
             Err(Trouble::NeedsDirectory(version)) => self.fetch_directories(version).await,
             outcome => outcome,
@@ -78,7 +83,7 @@ impl Reading {
     async fn read_light(&mut self, light: Light, progress: &mut Progress) -> Result<(), Trouble> {
         let head = self.find_start(light, progress).await?;
         progress.reach.iter_mut().for_each(Reach::begin_visit);
-        let mut blamed = match self.meet().await {
+        let mut blamed = match self.meet(&progress.dialling).await {
             Ok(mut pairing) => self.ticks(light, head, progress, &mut pairing).await?,
             Err(Blame(blamed)) => blamed,
         };
@@ -120,6 +125,7 @@ impl Reading {
             let fitting = pages * ANSWER_MS / 2 / took_ms.max(1);
             progress.step_pages = fitting.clamp(plan.pages, MAX_FOLLOW_PAGES);
             progress.blamed_partner = false;
+            progress.dialling.handle_tick();
             if followed.more {
                 reach.owed_ticks = reach.owed_ticks.max(1);
                 continue;
@@ -148,8 +154,10 @@ impl Reading {
     }
 
     async fn find_start(&mut self, light: Light, progress: &mut Progress) -> Result<Head, Trouble> {
-        self.allow(ANSWER_MS);
+        self.allow_dial(&progress.dialling);
+        let dialled_ms = self.now_ms();
         let head = self.head().await?;
+        progress.dialling.handle_head(self.now_ms() - dialled_ms);
         self.check_clock(head).await?;
         let [reach, preview] = &mut progress.reach;
         // A query covers pages before the cursor, which are pruned first.

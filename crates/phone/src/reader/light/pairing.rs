@@ -6,6 +6,7 @@ use lantern_protocol::RelayId;
 use lantern_protocol::light::{Ask, Frame, Introduction, Key, Reply, Share, Ticket};
 use rand::RngExt;
 
+use super::dialling::Dialling;
 use crate::error::Trouble;
 use crate::reader::visit::Reading;
 use crate::transport::{Request, Source, parse_reply};
@@ -51,7 +52,7 @@ impl Pairing {
 
 impl Reading {
     /// Gets a key from the best replica outside the source's cooperative, and hangs up on it.
-    pub(super) async fn meet(&mut self) -> Result<Pairing, Blame> {
+    pub(super) async fn meet(&mut self, dialling: &Dialling) -> Result<Pairing, Blame> {
         let cooperative = |source| match source {
             Source::Relay(id) => {
                 (self.directories.iter().rev()).find_map(|it| Some(&it.relay(id)?.cooperative))
@@ -64,7 +65,9 @@ impl Reading {
             return Err(Blame::one(self.source, Trouble::NoPartner));
         };
         self.clock.sleep_until(rested_ms).await;
-        let (ticket, key) = match self.ask(source, &Ask::Meet).await {
+        self.allow_dial(dialling);
+        let meet = Request::Light(self.bucket, &Ask::Meet);
+        let (ticket, key) = match self.reply_to(source, meet).await {
             Ok(Reply::Met(ticket, key)) => (ticket, key),
             other => {
                 return Err(Blame::one(
@@ -95,10 +98,11 @@ impl Reading {
         source: Source,
         request: Request<'_>,
     ) -> Result<Reply, Trouble> {
-        self.allow(match request {
-            Request::Light(_, Ask::Meet) => ANSWER_MS,
-            _ => TICK_ANSWER_MS,
-        });
+        self.allow(TICK_ANSWER_MS);
+        self.reply_to(source, request).await
+    }
+
+    async fn reply_to(&mut self, source: Source, request: Request<'_>) -> Result<Reply, Trouble> {
         (self.connections).send(&self.directories, source, request);
         parse_reply(&self.connections.body(Reply::MAX_BYTES).await?)
     }
