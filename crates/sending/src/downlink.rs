@@ -6,11 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::{Directory, RelayId, Settings, Shard};
-use lantern_round::ToRelay;
-use rand::Rng;
-
-use crate::Follower;
+use lantern_protocol::{RelayId, Settings};
 
 /// Requests may add one receipt for every so many that come anyway.
 const SPARE_DIVISOR: u16 = 4;
@@ -23,72 +19,25 @@ const LEAST_CROWD: u16 = 3;
 /// How long a relay's lateness counts.
 const LATE_ROUNDS: u64 = 4;
 
-/// Every shard's [`Follower`]. Times are on a clock that never jumps.
-pub struct Followers {
-    shards: Vec<Follower>,
-    downlink: Downlink,
-}
-
 #[derive(Default)]
 pub struct Downlink {
     /// When the requests so far will have been paid for.
     spent_until_ms: u64,
     /// Until when each relay counts as late.
     late: BTreeMap<RelayId, u64>,
-    is_crowded: bool,
+    pub(crate) is_crowded: bool,
     /// Shards whose receipts nobody is sending. Their part of the link is spare too.
-    idle_shards: u64,
-}
-
-impl Followers {
-    pub fn new(settings: &Settings) -> Self {
-        Self {
-            shards: settings.all_shards().map(Follower::new).collect(),
-            downlink: Downlink::default(),
-        }
-    }
-
-    pub fn of(&mut self, shard: Shard) -> Option<&mut Follower> {
-        self.shards.get_mut(usize::from(shard.0))
-    }
-
-    /// The link to `relay` has ended.
-    pub fn handle_loss(&mut self, relay: RelayId, settings: &Settings) {
-        (self.shards.iter_mut()).for_each(|it| it.handle_loss(relay, settings));
-    }
-
-    /// Whether many replicas were late together at the last poll.
-    pub fn is_crowded(&self) -> bool {
-        self.downlink.is_crowded
-    }
-
-    /// The frames that move to other replicas. The shard that has waited longest has the budget first.
-    pub fn poll(
-        &mut self,
-        directory: &Directory,
-        is_linked: impl Fn(RelayId) -> bool,
-        now_ms: u64,
-        rng: &mut impl Rng,
-    ) -> Vec<(RelayId, ToRelay)> {
-        let settings = &directory.settings;
-        let late = self.shards.iter().filter_map(|it| it.late_source(now_ms));
-        self.downlink.judge(late, settings, now_ms);
-        self.downlink.idle_shards = self.shards.iter().filter(|it| it.is_idle()).count() as u64;
-        let mut shards = Vec::from_iter(settings.all_shards().zip(&mut self.shards));
-        shards.sort_by_key(|(_, follower)| follower.heard_ms());
-        let mut frames = Vec::new();
-        for (shard, follower) in shards {
-            let replicas = directory.replicas(shard).iter().copied();
-            let linked = replicas.filter(|relay| is_linked(*relay));
-            frames.extend(follower.poll_switch(linked, &mut self.downlink, settings, now_ms, rng));
-        }
-        frames
-    }
+    pub(crate) idle_shards: u64,
 }
 
 impl Downlink {
     /// Relays count, and not shards: one liar may be followed in many.
-    fn judge(&mut self, late: impl Iterator<Item = RelayId>, settings: &Settings, now_ms: u64) {
+    pub(crate) fn judge(
+        &mut self,
+        late: impl Iterator<Item = RelayId>,
+        settings: &Settings,
+        now_ms: u64,
+    ) {
         let until_ms = now_ms + LATE_ROUNDS * u64::from(settings.round_ms);
         self.late.retain(|_, until_ms| *until_ms > now_ms);
         self.late.extend(late.map(|relay| (relay, until_ms)));

@@ -12,6 +12,7 @@ mod column;
 mod credit;
 mod downlink;
 mod follow;
+mod followers;
 mod handoff;
 mod invites;
 mod lane_limit;
@@ -23,8 +24,9 @@ mod table;
 mod timetable;
 mod traffic;
 
-pub use downlink::{Downlink, Followers};
+pub use downlink::Downlink;
 pub use follow::Follower;
+pub use followers::Followers;
 pub use handoff::{Handoff, Plan, RealColumn};
 pub use invites::{CLOCK_TOLERANCE_MS, Invites, Rejection};
 pub use lane_limit::LaneLimit;

@@ -107,12 +107,7 @@ impl Worker {
                 "No relay answers through the proxy {proxy}, so nothing is going out. Check that the proxy is running."
             );
         }
-        let is_listed = self
-            .dispatch
-            .sender
-            .directory()
-            .organizer_with_key(&self.listing.key)
-            .is_some();
+        let is_listed = self.is_listed();
         // A wrong clock also makes the wrong directory seem to be in force.
         if !is_listed && !traffic.clock_is_off {
             of_links = vec![match self.listing.next_change_ms(self.clock.wall_ms()) {
@@ -184,13 +179,13 @@ impl Worker {
         coming.or(changed).into_iter().chain(past)
     }
 
+    fn is_listed(&self) -> bool {
+        let directory = self.dispatch.sender.directory();
+        directory.organizer_with_key(&self.listing.key).is_some()
+    }
+
     fn warnings(&self, traffic: &Traffic) -> Vec<Finding> {
-        let is_listed = self
-            .dispatch
-            .sender
-            .directory()
-            .organizer_with_key(&self.listing.key)
-            .is_some();
+        let is_listed = self.is_listed();
         let handover = self.listing.next_change_ms(self.clock.wall_ms()).filter(|_| is_listed).map(|at_ms| {
             let text = "This device leaves the directory, and will not send what is then unsent or scheduled, on";
             Finding::new(Concern::Handover, text).at(Some(at_ms))

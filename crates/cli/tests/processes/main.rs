@@ -1,6 +1,6 @@
-//! Every test of real `lantern` processes.
+//! Tests of real `lantern` processes.
 //!
-//! They mostly wait for rounds. Cargo runs test programs one after another, so they are all in this one,
+//! They mostly wait for rounds. Cargo runs test programs one after another, so they are in this one,
 //! where their waits overlap. They start in order of name, and the longest come early.
 
 mod budget;

@@ -14,7 +14,7 @@ pub use scenario::check;
 pub struct Options {
     /// The binary to check.
     pub lantern: PathBuf,
-    /// An earlier release, which each process of a mesh runs until it is first restarted.
+    /// An earlier release, which each process of a cluster runs until it is first restarted.
     pub upgrade_from: Option<PathBuf>,
     /// Decides the members, the load, the faults and the coins. Timing is the machine's own.
     pub seed: u64,

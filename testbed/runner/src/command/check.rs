@@ -30,7 +30,7 @@ pub struct Args {
     /// More than five adds mixed faults, privacy trials and a roster of 600,000.
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(5..=600))]
     minutes: u16,
-    /// Relays in each mesh.
+    /// Relays in each cluster.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(6..=96))]
     relays: u16,
     /// The round in `privacy` and `altered`. Longer rounds take fewer cores, and give fewer trials.
@@ -51,7 +51,7 @@ pub struct Args {
     /// Tell the relays this uplink, and with --lossy hold them to it.
     #[arg(long, value_name = "MBIT_PER_S")]
     uplink_mbit: Option<f64>,
-    /// An earlier build with the same round and formats. Meshes start on it, and each restart upgrades a process.
+    /// An earlier build with the same round and formats. Clusters start on it, and each restart upgrades a process.
     #[arg(long, value_name = "BINARY")]
     upgrade_from: Option<PathBuf>,
     /// Give every path 1,500-byte packets, a round trip of 40 to 80 ms, 1% loss and CUBIC.
@@ -93,7 +93,7 @@ fn check(args: &Args) -> anyhow::Result<Report> {
     })?;
     eprintln!("Seed {seed}. The evidence goes to {}.", folder.display());
     let options = Options {
-        lantern: super::lantern()?,
+        lantern: super::program::lantern()?,
         upgrade_from: (args.upgrade_from.as_ref().map(fs::canonicalize).transpose())
             .context("cannot find the binary to upgrade from")?,
         seed: seed.into(),

@@ -12,13 +12,12 @@ use anyhow::Context;
 use clap::Parser;
 
 use crate::network::router::{self, Paths};
-use program::lantern;
 
 /// Puts a federation under load and faults, and judges it.
 #[derive(Parser)]
 #[command(name = "lantern", bin_name = "lantern", version)]
 enum Command {
-    /// Run a mesh under load and faults, and judge it against each promise.
+    /// Run a cluster under load and faults, and judge it against each promise.
     Check(check::Args),
     /// Play a workload on a real federation and record every delivery.
     Replay(replay::Args),

@@ -124,7 +124,7 @@ fn whole(args: Args) -> Result<Summary> {
     let choices = (&args.setup, args.ending, is_routed);
     let folders = (scratch.path(), out.as_path());
     let summary = replay::conduct(
-        &super::lantern()?,
+        &super::program::lantern()?,
         &workload,
         choices,
         folders,

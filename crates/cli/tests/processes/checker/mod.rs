@@ -2,4 +2,3 @@
 
 mod check;
 mod replay;
-mod uplink;

@@ -192,7 +192,7 @@ fn probe(
     probes: Arc<Mutex<Probes>>,
 ) -> impl Future<Output = Result<()>> + use<> {
     rogue::play(
-        testbed.mesh.federation().clone(),
+        testbed.cluster.federation().clone(),
         move |federation, duty| {
             let column = rogue::random_column(federation);
             let shares = rogue::shares(federation, duty, Class::LAST, &column);

@@ -45,7 +45,7 @@ impl FakeReplicas {
             |&relay: &usize| TcpListener::bind(&testbed.directory().relays[relay].public_address);
         Ok(Self {
             listeners: replicas.iter().map(listen).collect::<Result<_, _>>()?,
-            federation: testbed.mesh.federation().clone(),
+            federation: testbed.cluster.federation().clone(),
             directories: testbed.history.get(),
             bucket: Bucket(bucket as u16),
             log: Vec::new(),

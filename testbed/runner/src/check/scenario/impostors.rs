@@ -136,7 +136,7 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
     };
     let mut testbed = Testbed::found(&options.plain(), folder, shape)?;
     let mut all = Impostors {
-        federation: testbed.mesh.federation().clone(),
+        federation: testbed.cluster.federation().clone(),
         shard: Shard(testbed.members.buckets[0] as u16),
         interceptor: Interceptor::start(&testbed, None)?,
         log: (0, Round(0)),

@@ -66,7 +66,7 @@ impl Interceptor {
     pub fn start(testbed: &Testbed, meddling: Option<Meddling>) -> Result<Self> {
         let runtime = Runtime::new()?;
         let shared = Arc::new(Shared {
-            federation: testbed.mesh.federation().clone(),
+            federation: testbed.cluster.federation().clone(),
             meddling,
             links: Mutex::default(),
             arrivals: Mutex::default(),

@@ -1,4 +1,4 @@
-//! Runs every organizer and the observer around some work on the mesh, and completes the record.
+//! Runs every organizer and the observer around some work on the cluster, and completes the record.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;

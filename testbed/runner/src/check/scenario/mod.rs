@@ -36,7 +36,7 @@ use lantern_judge::record::{Audit, Record};
 use lantern_judge::{Promise, Report, Rule, Run};
 use scripts::FAULTS;
 
-/// The faults are dealt out to this many meshes.
+/// The faults are dealt out to this many clusters.
 const FAULT_MESHES: usize = 4;
 /// These look for leaks of milliseconds, which the other scenarios' load would hide. They run last.
 const TIMED: [&str; 2] = ["privacy", "control-leaky"];
@@ -87,17 +87,17 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let mut episodes: Vec<Episode> = FAULTS.iter().map(|fault| vec![fault]).collect();
     episodes.shuffle(&mut rng);
-    // An episode takes about 20 s, and a mesh two minutes to start and to drain.
+    // An episode takes about 20 s, and a cluster two minutes to start and to drain.
     let total = (FAULT_MESHES * 3 * minutes.saturating_sub(2)).max(FAULTS.len() + FAULT_MESHES);
     episodes.resize_with(total, || faults::mixed(&mut rng));
-    for mesh in 0..FAULT_MESHES {
+    for cluster in 0..FAULT_MESHES {
         let hand: Vec<Episode> = episodes
             .iter()
-            .skip(mesh)
+            .skip(cluster)
             .step_by(FAULT_MESHES)
             .cloned()
             .collect();
-        let name = format!("faults-{}", mesh + 1);
+        let name = format!("faults-{}", cluster + 1);
         all.push(scenario(
             name,
             Tests(faults::RULES),

@@ -105,7 +105,7 @@ fn flood(testbed: &Testbed, length: Duration) -> Result<Overload> {
         }
     }
     let rogue = runtime.spawn(rogue::play(
-        testbed.mesh.federation().clone(),
+        testbed.cluster.federation().clone(),
         rogue::garbage,
     ));
     let (from_ms, mut memory) = (now_ms(), BTreeMap::<Node, u64>::new());

@@ -86,7 +86,7 @@ impl Sealer<'_> {
     }
 
     fn packer(&self) -> (Packer, [Pair; 2]) {
-        let identity = &self.testbed.mesh.federation().organizers[self.signer];
+        let identity = &self.testbed.cluster.federation().organizers[self.signer];
         let device = Arc::new(SigningKey::from_bytes(identity.seed()));
         let pair = |member| (self.testbed.members).pair(0, member, &device.verifying_key());
         let pairs = [0, 1].map(pair);

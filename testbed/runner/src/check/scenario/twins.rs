@@ -1,6 +1,6 @@
-//! Two meshes with the same settings, seed and faults run side by side on the same rounds. In each
+//! Two clusters with the same settings, seed and faults run side by side on the same rounds. In each
 //! trial a coin picks which gets which workload, so neither the machine's noise nor a quirk of one
-//! mesh can pass for a leak.
+//! cluster can pass for a leak.
 
 use std::path::Path;
 use std::thread;
@@ -24,7 +24,7 @@ const MEMBERS: usize = 300;
 /// Told any uplink, the twins get this one, and a crowd of phones on each relay that overfills it.
 const THIN_UPLINK_MBIT: f64 = 0.1;
 const CROWD: usize = 4;
-/// Every so many trials both meshes suffer the same fault for one trial.
+/// Every so many trials both clusters suffer the same fault for one trial.
 const FAULT_EVERY: usize = 20;
 
 #[derive(Clone, Copy, PartialEq)]

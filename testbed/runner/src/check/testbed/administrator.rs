@@ -1,14 +1,11 @@
 //! The administrator changes a running federation, with the commands of docs/administrator.md.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use lantern_agent::{Agent, AlertDecision, Decisions, InvitationDecision, Lock};
 use lantern_protocol::{DirectoryStore, OrganizerId, Selection};
-use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::Testbed;
@@ -17,9 +14,6 @@ use lantern_judge::record::Node;
 
 /// Time for a new version to reach everyone who is running.
 const NOTICE_S: u64 = 3;
-
-/// The organizers whose agents may refuse an alert because the directory does not list them.
-pub type Revoked = Arc<Mutex<BTreeSet<usize>>>;
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Change {
@@ -74,7 +68,7 @@ impl Testbed {
             "fed --dir . --offline {command} --yes --in {}",
             self.ahead_s + NOTICE_S
         ))?;
-        let directories = DirectoryStore::new(self.mesh.directories_dir()).load()?;
+        let directories = DirectoryStore::new(self.cluster.directories_dir()).load()?;
         if let Change::ReplaceRelay(relay) = *change {
             let store = DirectoryStore::new(self.disk(Node::Relay(relay)).join("directories"));
             directories.iter().try_for_each(|one| store.save(one))?;
@@ -84,7 +78,8 @@ impl Testbed {
         self.history.set(directories);
         // `publish` waits for relays that are paused or cut off, and the script must not.
         let mut publish = self.command("fed --dir . publish --yes");
-        let mut publish = (self.mesh).spawn(publish.stdout(Stdio::null()).stderr(Stdio::null()))?;
+        let mut publish =
+            (self.cluster).spawn(publish.stdout(Stdio::null()).stderr(Stdio::null()))?;
         std::thread::spawn(move || publish.wait());
         Ok(())
     }
@@ -111,7 +106,7 @@ impl Testbed {
             self.lantern("fed --dir . publish --yes")?;
         }
         let mut status = self.command("fed --dir . status --relays");
-        // It needs the mesh's time, and no fault has hold of a phone's shim between episodes.
+        // It needs the cluster's time, and no fault has hold of a phone's shim between episodes.
         self.shims[&Node::Phone(0)].preload(&mut status);
         succeed(status)?;
         self.revoked.lock().clear();

@@ -1,4 +1,4 @@
-//! What the checker can do to a mesh, and the outages that it owns up to in return.
+//! What the checker can do to a cluster, and the outages that it owns up to in return.
 
 use std::fs;
 use std::path::PathBuf;
@@ -10,6 +10,8 @@ use serde::Serialize;
 use super::{Change, Testbed};
 use crate::shim::{Control, Loss};
 use lantern_judge::record::{Node, Outage, OutageKind};
+
+use super::cause::{Cause, Cut};
 
 /// An action that makes no sense, such as starting what runs, does nothing. So any two scripts mix.
 #[derive(Clone, Debug, Serialize)]
@@ -40,28 +42,6 @@ pub enum Action {
     Corrupt(usize, f64),
     /// Kills whatever it replaces.
     Administer(Change),
-}
-
-/// Separates `side` from the other relays.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Cut {
-    pub side: Vec<Node>,
-    pub inward: bool,
-    pub outward: bool,
-    /// Whether it is cut off from agents and phones too.
-    pub clients: bool,
-}
-
-/// Why an outage is open.
-#[derive(PartialEq)]
-pub(super) enum Cause {
-    Dead(Node),
-    /// It replaces another relay, and may not be a voter yet.
-    Joining(Node),
-    Paused(Node),
-    Trickling(Node),
-    Set(Node, Control),
-    Cut(Cut),
 }
 
 impl Testbed {
@@ -118,11 +98,11 @@ impl Testbed {
             Action::Snapshot(relay) => self.snapshot(*relay)?,
             Action::Wipe(relay) => {
                 self.lose_power(&[Node::Relay(*relay)], Loss::Clean)?;
-                self.mesh.wipe(*relay)?;
+                self.cluster.wipe(*relay)?;
             }
             Action::Rollback(relay) => {
                 self.crash(&[Node::Relay(*relay)], OutageKind::Crashed)?;
-                self.mesh.wipe(*relay)?;
+                self.cluster.wipe(*relay)?;
                 self.restore(*relay)?;
             }
             Action::Rewind(relay) => {

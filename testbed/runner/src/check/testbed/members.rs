@@ -33,8 +33,8 @@ pub struct Members {
 
 impl Members {
     /// Writes the folder of every agent and phone.
-    pub fn enrol(mesh: &Cluster, folder: &Path, seed: u64, shape: Shape) -> Result<Self> {
-        let federation = mesh.federation();
+    pub fn enrol(cluster: &Cluster, folder: &Path, seed: u64, shape: Shape) -> Result<Self> {
+        let federation = cluster.federation();
         let population = Population::new(seed, crate::time::now_ms());
         let member_keys: Vec<_> = (0..shape.members)
             .map(|member| population.key(member as Id).public())

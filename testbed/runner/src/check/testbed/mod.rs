@@ -1,6 +1,7 @@
-//! A mesh of real relay, agent and phone processes, each under a shim and wired through one proxy.
+//! A cluster of real relay, agent and phone processes, each under a shim and wired through one proxy.
 
 mod administrator;
+mod cause;
 mod fault;
 mod history;
 mod members;
@@ -11,24 +12,26 @@ mod screens;
 mod seizure;
 mod shape;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use lantern_cluster::{Cluster, ReservedPort};
 use lantern_protocol::{Directories, Directory, RelayEntry};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
 pub use administrator::Change;
-pub use fault::{Action, Cut};
+pub use cause::Cut;
+pub use fault::Action;
 pub use history::History;
 pub use members::{GROUPS, Members, group};
 pub use observer::Observer;
@@ -43,17 +46,18 @@ use crate::shim::{Control, Shim};
 use crate::time::wait_for;
 use lantern_judge::record::{Node, Record};
 
-/// A link in the mesh's folder, to the binary that a process runs when it starts.
+/// A link in the cluster's folder, to the binary that a process runs when it starts.
 const INSTALLED: &str = "lantern";
 pub const DAY_S: u64 = 86_400;
-/// How long a mesh has to come up, or to come back after a fault.
+/// How long a cluster has to come up, or to come back after a fault.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-/// Under a budget, keys go out at the lowest pace.
-const KEYS_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The organizers whose agents may refuse an alert because the directory does not list them.
+type Revoked = Arc<Mutex<BTreeSet<usize>>>;
 
 pub struct Testbed {
     pub folder: PathBuf,
-    pub mesh: Cluster,
+    pub cluster: Cluster,
     pub proxy: Proxy,
     pub members: Members,
     pub history: History,
@@ -66,16 +70,16 @@ pub struct Testbed {
     /// This organizer makes no audience keys, and so is idle unless she is told to send.
     pub keyless: Option<usize>,
     pub phone_argument: Option<String>,
-    /// How far ahead all the right clocks in the mesh are.
+    /// How far ahead all the right clocks in the cluster are.
     ahead_s: u64,
     pub options: Options,
-    revoked: administrator::Revoked,
-    /// Agents and phones that run. The mesh holds the relays.
+    revoked: Revoked,
+    /// Agents and phones that run. The cluster holds the relays.
     clients: BTreeMap<Node, Child>,
     admin_ports: Vec<ReservedPort>,
     _hosts: Vec<Host>,
     /// The outages in `record` that have not ended.
-    open: Vec<(fault::Cause, usize)>,
+    open: Vec<(cause::Cause, usize)>,
     /// The data files of the relay that was copied last.
     snapshot: BTreeMap<PathBuf, Vec<u8>>,
     fault_log: File,
@@ -88,7 +92,7 @@ impl Testbed {
         fs::create_dir_all(folder)?;
         let first = options.upgrade_from.as_ref().unwrap_or(&options.lantern);
         symlink(first, folder.join(INSTALLED))?;
-        let mesh = Cluster::found(folder.join(INSTALLED), folder, shape.plan(options))?;
+        let cluster = Cluster::found(folder.join(INSTALLED), folder, shape.plan(options))?;
         let proxy = Proxy::start()?;
         let relays = (0..shape.relays.into()).map(Node::Relay);
         let clients = (0..shape.organizers)
@@ -99,7 +103,7 @@ impl Testbed {
             let number = proxy.add_caller(node)?;
             shims.insert(node, Shim::new(&folder.join("shim"), number, proxy.port())?);
         }
-        let directory = &mesh.federation().directory;
+        let directory = &cluster.federation().directory;
         let (mut admin_ports, mut hosts) = (Vec::new(), Vec::new());
         for (relay, entry) in directory.relays.iter().enumerate() {
             proxy.add_callee(Node::Relay(relay), mesh_listener(entry)?);
@@ -118,7 +122,7 @@ impl Testbed {
             ..Record::default()
         };
         Ok(Self {
-            members: Members::enrol(&mesh, folder, options.seed, shape)?,
+            members: Members::enrol(&cluster, folder, options.seed, shape)?,
             screens: Screens::default(),
             fault_log: File::create(folder.join("faults.jsonl"))?,
             http: crate::http::client(None)?,
@@ -133,7 +137,7 @@ impl Testbed {
             ahead_s: 0,
             phone_argument: None,
             snapshot: BTreeMap::new(),
-            mesh,
+            cluster,
             history,
             proxy,
             shims,
@@ -159,7 +163,7 @@ impl Testbed {
 
     /// The first version.
     pub fn directory(&self) -> &Directory {
-        &self.mesh.federation().directory
+        &self.cluster.federation().directory
     }
 
     pub fn nodes(&self, kind: fn(usize) -> Node) -> Vec<Node> {
@@ -212,26 +216,11 @@ impl Testbed {
         })
     }
 
-    /// Waits until these organizers' agents have delivered all their audience keys.
-    pub fn wait_for_keys(&self, organizers: Range<usize>) -> Result<()> {
-        let mut agents = organizers.map(|organizer| AgentClient::new(self, organizer));
-        agents.try_for_each(|agent| {
-            wait_for(KEYS_TIMEOUT, || {
-                let keys = &agent.status()?["audience_keys"];
-                ensure!(
-                    keys["settled"] == true,
-                    "audience keys are not delivered: {keys}"
-                );
-                Ok(())
-            })
-        })
-    }
-
     /// Restarts what has stopped by itself, as a service manager would, and records it.
     pub fn revive(&mut self) -> Result<()> {
         let mut stopped = Vec::new();
         while let Err(lantern_cluster::ClusterError::Exited { relay, .. }) =
-            self.mesh.check_running()
+            self.cluster.check_running()
         {
             stopped.push(Node::Relay(relay));
         }
@@ -267,7 +256,7 @@ impl Testbed {
                     .args(&self.relay_argument);
                 shim.preload(command.env("RUNTIME_DIRECTORY", runtime));
             };
-            return Ok(self.mesh.start_with(relay, adjust)?);
+            return Ok(self.cluster.start_with(relay, adjust)?);
         }
         if self.clients.contains_key(&node) {
             return Ok(());
@@ -304,7 +293,7 @@ impl Testbed {
             .stdin(Stdio::null())
             .stderr(log);
         shim.preload(&mut command);
-        let mut child = self.mesh.spawn(&mut command)?;
+        let mut child = self.cluster.spawn(&mut command)?;
         if let (Node::Phone(member), Some(output)) = (node, child.stdout.take()) {
             self.screens.watch(member, output);
         }
@@ -314,7 +303,7 @@ impl Testbed {
 
     pub fn pid(&self, node: Node) -> Option<u32> {
         match node {
-            Node::Relay(relay) => self.mesh.pid(relay),
+            Node::Relay(relay) => self.cluster.pid(relay),
             _ => self.clients.get(&node).map(Child::id),
         }
     }
@@ -331,7 +320,7 @@ impl Testbed {
 
     fn kill(&mut self, node: Node) -> Result<()> {
         if let Node::Relay(relay) = node {
-            self.mesh.kill(relay)?;
+            self.cluster.kill(relay)?;
         } else if let Some(mut child) = self.clients.remove(&node) {
             child.kill()?;
             child.wait()?;

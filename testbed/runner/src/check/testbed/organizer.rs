@@ -1,5 +1,6 @@
 //! An organizer at her agent's HTTP interface: she hands in alerts and notes every answer.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,16 +15,20 @@ use reqwest::blocking::Client;
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
+use super::Revoked;
 use super::Testbed;
-use super::administrator::Revoked;
 use super::members::name;
 use lantern_judge::record::{Node, Outcome, Recipient, Send};
+
+use crate::time::wait_for;
 
 /// Every text holds this, so that a search of a relay needs one pattern.
 pub const MARKER: &str = "meet at the lighthouse";
 /// A text that holds this is sent as a merged one.
 pub const NAME: &str = "{{name}}";
 const WORDS: [&str; 6] = ["vote", "إخلاء", "安全", "выселение", "\"hall\"\n", "🏮"];
+/// Under a budget, keys go out at the lowest pace.
+const KEYS_TIMEOUT: Duration = Duration::from_secs(300);
 pub const POLL: Duration = Duration::from_millis(200);
 
 /// One agent's interface. Its address changes whenever it restarts.
@@ -32,6 +37,23 @@ pub struct AgentClient {
     http: Client,
     organizer: usize,
     revoked: Revoked,
+}
+
+impl Testbed {
+    /// Waits until these organizers' agents have delivered all their audience keys.
+    pub fn wait_for_keys(&self, organizers: Range<usize>) -> Result<()> {
+        let mut agents = organizers.map(|organizer| AgentClient::new(self, organizer));
+        agents.try_for_each(|agent| {
+            wait_for(KEYS_TIMEOUT, || {
+                let keys = &agent.status()?["audience_keys"];
+                ensure!(
+                    keys["settled"] == true,
+                    "audience keys are not delivered: {keys}"
+                );
+                Ok(())
+            })
+        })
+    }
 }
 
 impl AgentClient {

@@ -37,7 +37,7 @@ impl Testbed {
         Ok(())
     }
 
-    /// Returns each bucket's longest log. All the heads are taken first, since the mesh goes on.
+    /// Returns each bucket's longest log. All the heads are taken first, since the cluster goes on.
     fn pull_logs(&mut self) -> Result<Vec<Vec<Vec<u8>>>> {
         let replicas = (0..self.history.machines()).map(|relay| Replica::new(&self.history, relay));
         let replicas: Vec<Replica> = replicas.collect::<Result<_>>()?;

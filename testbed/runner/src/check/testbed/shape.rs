@@ -1,4 +1,4 @@
-//! The size of a mesh, and the settings that follow from it.
+//! The size of a cluster, and the settings that follow from it.
 
 use lantern_cluster::Plan;
 use lantern_protocol::{Budget, Selection, Settings, sizing};

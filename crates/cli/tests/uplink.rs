@@ -1,13 +1,22 @@
 //! Relays whose phones need more than their uplinks carry.
+//!
+//! This counts rounds without a page, and other tests beside it would add to those. So it is a program of its own.
+
+use std::path::Path;
+use std::process::Command;
 
 use lantern_protocol::CertifiedPage;
 use serde_json::Value;
 
-use crate::support::command;
+fn command(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lantern"));
+    command.args(line.split_whitespace()).current_dir(folder);
+    command
+}
 
 #[test]
 fn relays_that_are_short_of_uplink_skip_at_most_half_the_rounds_and_lose_nothing() {
-    let folder = crate::support::folder();
+    let folder = tempfile::tempdir().unwrap();
     let root = folder.path();
     let workload = "workload trickle --members 2000 --organizers 4 --over 6 --out .";
     assert!(command(root, workload).status().unwrap().success());
