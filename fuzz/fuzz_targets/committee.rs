@@ -65,12 +65,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             }
         }
         let Some((from, to, mut message)) = flying.pop_front() else {
-            assert!(is_chosen || !body.is_empty() || target % 128 > 0);
-            assert!(count < 128, "the input cannot name the last messages");
+            assert!(is_chosen || !body.is_empty() || target > 0);
+            assert!(count < 256, "the input cannot name the last messages");
             return;
         };
         count += 1;
-        match (&mut message, count == usize::from(target % 128)) {
+        match (&mut message, count == usize::from(target)) {
             (Message::Step(_, bytes), true) if kind % 3 == 0 => *bytes = body.to_vec().into(),
             // Most steps have one right length, which a mask keeps.
             (Message::Step(_, bytes), true) if kind % 3 == 1 => {
