@@ -35,7 +35,7 @@ pub fn times(send_ms: Option<u64>, expires_ms: Option<u64>) -> String {
 
 pub fn preview(preview: &Preview) -> String {
     let pace = match preview.estimated_ms {
-        Some(ms) => format!("About {} s on a quiet mesh", ms.div_ceil(1000)),
+        Some(ms) => format!("About {} s if the relays are quiet", ms.div_ceil(1000)),
         None if preview.delayed == 0 => "It may be held up (see `lantern org status`)".into(),
         None => format!(
             "Alerts are not all going out now, and {} must wait (see `lantern org status`)",

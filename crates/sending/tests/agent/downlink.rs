@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use lantern_protocol::founding::{self, Local};
-use lantern_protocol::{
-    Certificate, CertifiedReceipt, Directories, PageNumber, Receipt, RelayId, Round, Settings,
-    Shard,
-};
+use lantern_protocol::founding::{self};
+use lantern_protocol::{Directories, PageNumber, RelayId, Round, Settings, Shard};
 use lantern_round::ToRelay;
 use lantern_sending::Followers;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+
+use crate::receipts::receipt;
 
 const RELAYS: u16 = 24;
 const ROUND_MS: u64 = 2000;
@@ -49,36 +48,6 @@ impl Outcome {
 
 fn published_ms(shard: Shard, number: u64) -> u64 {
     number * ROUND_MS + u64::from(shard.0) * ROUND_MS / u64::from(RELAYS)
-}
-
-fn receipt(keys: &Local, shard: Shard, number: u64) -> CertifiedReceipt {
-    let receipt = Receipt {
-        shard,
-        number: PageNumber(number),
-        round: Round(number + 1),
-        previous_round: Round(number),
-        directory: 1,
-        buckets: vec![Default::default()],
-        key: None,
-        seats: None,
-        absent: Default::default(),
-    };
-    let (hash, mut signers) = (
-        receipt.hash(&keys.directory),
-        keys.directory.replicas(shard)[..3].to_vec(),
-    );
-    signers.sort();
-    let sign = |it: RelayId| {
-        (
-            it,
-            Certificate::sign(&keys.relays[usize::from(it.0)], &hash),
-        )
-    };
-    let certificate = Certificate(signers.into_iter().map(sign).collect());
-    CertifiedReceipt {
-        receipt,
-        certificate,
-    }
 }
 
 /// Plays 80 s. Numbers are small, and pass the queue as they do when a receipt's packet is lost.
@@ -144,8 +113,12 @@ fn play(conditions: Conditions) -> Outcome {
         {
             free_ms = now_ms + conditions.receipt_ms;
             let (follower, at_ms) = (followers.of(shard).unwrap(), published_ms(shard, number));
-            if follower.handle_receipt(&receipt(&keys, shard, number), relay, &directories, now_ms)
-            {
+            if follower.handle_receipt(
+                &receipt(&keys, shard, number, 3),
+                relay,
+                &directories,
+                now_ms,
+            ) {
                 outcome.waits_ms.push((at_ms, now_ms - at_ms));
             }
         }

@@ -3,13 +3,14 @@
 use lantern_protocol::committee::{Duty, DutyError, Seats};
 use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
-    Certificate, CertifiedReceipt, ColumnHash, Directories, PageNumber, Receipt, RelayId, Round,
-    Settings, Shard,
+    CertifiedReceipt, ColumnHash, Directories, PageNumber, RelayId, Round, Settings, Shard,
 };
 use lantern_round::{Invite, Task, ToRelay};
 use lantern_sending::{Downlink, Follower, Invites, Rejection};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+
+use crate::receipts::receipt;
 
 const SHARD: Shard = Shard(1);
 const ROUND: Round = Round(1000);
@@ -78,34 +79,7 @@ impl Relays {
     }
 
     fn receipt(&self, number: u64, signers: usize) -> CertifiedReceipt {
-        let directory = &self.keys.directory;
-        let receipt = Receipt {
-            shard: SHARD,
-            number: PageNumber(number),
-            round: Round(number + 1),
-            previous_round: Round(number),
-            directory: 1,
-            buckets: vec![Default::default()],
-            key: None,
-            seats: None,
-            absent: None,
-        };
-        let mut replicas = directory.replicas(SHARD)[..signers].to_vec();
-        replicas.sort();
-        let sign = |it: RelayId| {
-            (
-                it,
-                Certificate::sign(
-                    &self.keys.relays[usize::from(it.0)],
-                    &receipt.hash(directory),
-                ),
-            )
-        };
-        let certificate = Certificate(replicas.into_iter().map(sign).collect());
-        CertifiedReceipt {
-            receipt,
-            certificate,
-        }
+        receipt(&self.keys, SHARD, number, signers)
     }
 
     /// The replicas that are newly asked, and from which page. One that is only watched has none.
