@@ -13,7 +13,7 @@ Cargo runs programs one after another, so on many cores the second row is the fl
 
 | Change | Gain |
 | --- | --- |
-| Ten of those eleven programs became one | 136 s for all of them, on the same crowded machine |
+| Those programs became one, but for one test (below) | 136 s for all of them, on the same crowded machine |
 | `opt-level = 3` for the protocol in test builds | A test of light reads under faults took 11 s of processor time for 52. Half of it had been the XOR of columns, which is not vectorized at level 1 |
 | The twins' search for a planted flaw tries its seeds on all cores | It was one thread for 54 s |
 
