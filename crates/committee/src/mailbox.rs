@@ -140,6 +140,14 @@ impl Mail {
 }
 
 impl Message {
+    /// Whether it is sent several trips before it is needed. Such messages are most of a round's bytes.
+    pub fn is_early(&self) -> bool {
+        matches!(
+            self,
+            Self::Pieces(_) | Self::Step(Step::Ranks(_) | Step::Wheels(_), _)
+        )
+    }
+
     /// Whether it can overtake the leader's word that the receiver has a seat. Such messages are tiny.
     pub fn may_come_first(&self) -> bool {
         match self {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_feed::{Load, follower};
 use lantern_link::Order;
 use lantern_protocol::{Release, Shard};
-use lantern_relay_core::ToPeer;
+use lantern_relay_core::{Body, ToPeer};
 use serde::{Deserialize, Serialize};
 
 pub const PING_PERIOD: Duration = Duration::from_secs(2);
@@ -47,6 +47,10 @@ impl Call {
         match self {
             Self::Raft { shard, .. } => in_shard_order(*shard),
             Self::Budget(_) => IN_ORDER,
+            Self::Round(ToPeer {
+                body: Body::Committee(message),
+                ..
+            }) if message.is_early() => Order::Early,
             Self::Ping { .. } | Self::Round(_) => Order::Any,
             // Every replica says these, and says them again within two rounds.
             Self::Follow(_, follower::Message::Has { .. } | follower::Message::Word(_)) => {

@@ -13,6 +13,8 @@ pub const LEAST_COST_BYTES: usize = 256;
 pub enum Order {
     /// Delivered as soon as it is whole.
     Any,
+    /// As `Any`, for what is not needed until some round trips later, and so gets no parity ahead of it.
+    Early,
     /// Delivered after the earlier messages of this sequence, and waits for no others.
     Within(u32),
     /// As `Any`, at a fraction of the cost if it is short and the peer sends messages too. But if its

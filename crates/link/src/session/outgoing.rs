@@ -51,6 +51,7 @@ pub struct Message {
     pub header: Header,
     pub bytes: Bytes,
     pub rank: Rank,
+    pub is_early: bool,
     room: Room,
     pool: Pool,
     cost_bytes: usize,
@@ -125,7 +126,7 @@ impl Outgoing {
         self.queued_bytes += bytes.len();
         let number = self.retired + self.queue.len() as u64 + 1;
         let (pool, after) = match order {
-            Order::Any | Order::Note => (Pool::Unordered, None),
+            Order::Any | Order::Early | Order::Note => (Pool::Unordered, None),
             Order::Within(sequence) => (Pool::Ordered, self.last_within.insert(sequence, number)),
         };
         let is_note = order == Order::Note;
@@ -141,6 +142,7 @@ impl Outgoing {
             header: Header { number, back, has },
             bytes,
             rank,
+            is_early: order == Order::Early,
             room,
             pool,
             cost_bytes,

@@ -69,6 +69,7 @@ impl Writer {
             } = message;
             let priority = priority(*rank, stream);
             connection.send_stream(stream).set_priority(priority).ok();
+            let with_parity = with_parity && !message.is_early;
             if with_parity && !rank.is_bulk {
                 send_parity(connection, stream.index(), message, false);
                 has_parity = true;

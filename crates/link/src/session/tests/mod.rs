@@ -122,6 +122,17 @@ fn a_path_that_loses_nothing_gets_no_parity() {
 }
 
 #[test]
+fn an_early_message_gets_parity_only_when_it_is_overdue() {
+    let mut path = Path::new(0, Traffic::Relay, wide_area(0.0));
+    let before = path.ends[0].trace.len();
+    path.lose(&[0]);
+    path.push(Order::Early, vec![0; 1000]);
+    assert_eq!(path.ends[0].trace.len(), before + 1);
+    path.run_ms(200);
+    assert_eq!(lengths(&path), [1000]);
+}
+
+#[test]
 fn the_window_outlasts_idleness_and_random_loss() {
     let mut path = Path::new(0, Traffic::Relay, wide_area(0.01));
     let mut times: Vec<u128> = (0..100).map(|_| path.time_ms(180_000)).collect();
