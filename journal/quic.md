@@ -74,7 +74,7 @@ The profile is flat. Of the agents' time, a third is the kernel's, 13% quinn's, 
 quinn will not delay an acknowledgement past a round trip, so they cannot wait for the next offer. mimalloc gained nothing, and link-time optimization was not tried.
 The agents' gain in the fifth row is more than its two changes explain by the profile, so take cores to be good to a tenth.
 
-One thread for all of an agent's links would save wake-ups, and was left: an acknowledgement would then wait for the making of an offer, and show how long that took.
+[link-cpu.md](link-cpu.md) has what was done about it.
 
 In IP bytes a one-packet message costs 68 more than its length, as before, and its acknowledgement 57 against 73.
 

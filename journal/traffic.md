@@ -8,7 +8,7 @@ One copy of her columns is 4.95 GB a day. She sent two, so that no one helper co
 ## Figures
 
 `benches/agent-traffic.sh` counts IP bytes at two agents' own interfaces, with 48 relay processes, 256 buckets, and no delay or loss. Each row is one run of 20 or 30 s on
-8 virtual cores. The first three list 298 more organizers who are off, which adds 0.08 GB a day of receipts. The last two are development builds.
+8 virtual cores. The first three list 298 more organizers who are off, which adds 0.08 GB a day of receipts. The fourth and fifth are development builds.
 
 | | Two lanes: GB a day up | Down | The most lanes: Mbit/s up |
 | --- | --- | --- | --- |
@@ -17,6 +17,7 @@ One copy of her columns is 4.95 GB a day. She sent two, so that no one helper co
 | QUIC | 13.3 | 5.7 | 3.16 |
 | Pieces, and keyed hashes | 10.6 | 3.35 | 2.42 |
 | The same, with pages of 22 columns of 204 bytes | 9.7 | 3.5 | 2.24 |
+| Invites and numbers as [notes](link-cpu.md), in a release build for 40 s | 8.96 | 3.5 | 2.16 |
 
 The two changes were not run apart, since one acts on each direction. Pieces save about 2.6 GB up. Keyed hashes save 2.0 GB down, and leaving out a certificate's zeros 0.13.
 A receipt now fits one packet, which saves the rest.
@@ -33,7 +34,7 @@ The fourth row in bytes for each shard and round, of which a day has 2.07 millio
 | | | Acknowledgements | 256 |
 | All | 5,120 | All | 1,659 |
 
-`AgentTraffic` in `crates/protocol/src/egress.rs` is fitted to these runs and to one on a rota, and is within 2% of each. It was not measured in a small federation, over TCP, or with loss.
+`AgentTraffic` in `crates/protocol/src/egress.rs` is fitted to the last run and to one on a rota, and is within 2% of each. It was not measured in a small federation, over TCP, or with loss.
 
 ## Pieces
 
@@ -77,6 +78,6 @@ A round in an earlier release's log gets the plain receipt that it always had, s
 
 ## What is left
 
-Invites, numbers and acknowledgements are 1.3 GB a day down and 0.75 up, nearly all of it packets' headers. Two invites must come from three helpers, and word of a receipt from three replicas, or one relay could choose her.
+Invites, numbers and acknowledgements are 1.3 GB a day down, nearly all of it packets' headers. Two invites must come from three helpers, and word of a receipt from three replicas, or one relay could choose her.
 A relay could hold a number back to share a packet, but it sends her something only every 300 ms or so, and the number is what shows a withheld receipt. So 2 GB down is out of reach without fewer shards or longer rounds.
 Datagrams of 1,452 bytes would carry most offers in one packet, for about 0.25 GB a day by arithmetic.

@@ -54,7 +54,7 @@ pub struct AgentTraffic {
 /// What a shard's round costs an agent beside her columns and the receipt's hashes: seeds, invites,
 /// the certificate, acknowledgements and packets' headers. journal/traffic.md itemizes them.
 const COMMITTEE_ROUND: AgentTraffic = AgentTraffic {
-    up: 1315.0,
+    up: 965.0,
     down: 855.0,
 };
 const ROTA_ROUND: AgentTraffic = AgentTraffic {
@@ -130,10 +130,8 @@ mod tests {
     #[test]
     fn an_agents_traffic_is_within_a_twentieth_of_what_was_measured() {
         for (pace, column_bytes, lanes, up, down) in [
-            (20, 224, 2, 122_617.0, 38_777.0),
-            (20, 224, 6, 302_449.0, 38_911.0),
-            (22, 204, 2, 111_791.0, 40_361.0),
-            (22, 204, 6, 279_768.0, 40_749.0),
+            (22, 204, 2, 103_733.0, 40_499.0),
+            (22, 204, 6, 270_072.0, 40_576.0),
         ] {
             let settings = Settings {
                 pace,
