@@ -54,6 +54,9 @@ pub(super) struct Feeds {
     drift_ms: u64,
     /// The feed is to be replaced, though it works.
     pub must_move: bool,
+    /// Every second dial is to a replica, since only they may be left.
+    pub seeks_replica: bool,
+    was_last_a_replica: bool,
     has_had_answer: bool,
     /// Whether a new page has come since the phone woke.
     has_read: bool,
@@ -70,6 +73,8 @@ impl Feeds {
             woke_ms: reading.now_ms(),
             drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
             must_move: false,
+            seeks_replica: false,
+            was_last_a_replica: false,
             has_had_answer: false,
             has_read: false,
         }
@@ -279,12 +284,16 @@ impl Feeds {
     fn dial_next(&mut self, reading: &mut Reading, held: &Held, is_successor: bool) {
         reading.list_sources();
         let is_free = |source| self.open.iter().all(|feed| feed.source != source);
-        let best = reading
-            .order
-            .best(reading.now_ms(), |it| is_free(it.source));
+        let (order, now_ms) = (&reading.order, reading.now_ms());
+        let replica =
+            (order.best(now_ms, |it| it.is_replica && is_free(it.source))).filter(|(_, at_ms)| {
+                self.seeks_replica && !self.was_last_a_replica && *at_ms <= now_ms
+            });
+        let best = replica.or_else(|| order.best(now_ms, |it| is_free(it.source)));
         let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();
         match best.filter(|_| dials < MAX_DIALS) {
             Some((source, at_ms)) if reading.clock.has_come(at_ms) => {
+                self.was_last_a_replica = replica.is_some();
                 self.dial(reading, held, (source, None)).is_successor = is_successor;
             }
             Some(_) => {}

@@ -166,7 +166,10 @@ impl Whole<'_> {
                     if next.saturating_add(MAX_NEWEST) < top {
                         self.suggests_directory = Some(feed.source);
                     }
-                    if feed.is_successor || self.feeds.is_first_answer() {
+                    if self.feeds.is_first_answer()
+                        || feed.is_successor
+                        || (self.feeds.seeks_replica && !self.watch.is_on())
+                    {
                         self.grace_ms = reading.now_ms() + NEW_FEED_MS;
                     }
                     reading.announce(next);
@@ -287,7 +290,11 @@ impl Whole<'_> {
             is_late && !is_sending && !reading.cached,
             self.feeds.timeouts.is_link_thin(),
         );
-        if !is_thin && (must_ask || (is_late && self.watch.is_on())) {
+        // A phone with no feed asks the replicas for one instead. When all relays have just started,
+        // every handshake that it spares gets another phone its pages.
+        let has_feed = self.feeds.answered().next().is_some();
+        self.feeds.seeks_replica = must_ask && !has_feed;
+        if !is_thin && ((must_ask && has_feed) || (is_late && self.watch.is_on())) {
             self.watch.run(reading, self.feeds.is_one_alive(reading));
             self.suggests_directory = self.suggests_directory.or(self.watch.behind(top));
             let is_new = |feed: &Feed| {
