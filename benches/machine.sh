@@ -6,7 +6,8 @@
 #
 # STAGE is from `lantern replay prepare --full-uplinks`, and START is in Unix seconds. A relay shapes
 # DEVICE to its uplink, plays the workload's `silence`, `kill` and `restart` faults on itself, and
-# notes its metrics in RECORDS every 2 s. It stops LINGER seconds (90) after the duration.
+# notes its metrics in RECORDS every 2 s. After the duration it stops once no phone has asked for
+# anything for a minute and a half, which outlasts a dozing phone's sleep.
 set -euo pipefail
 
 lantern=$1 workload=$2 stage=$3 scratch=$4 records=$5 start=$6 duration=$7 role=$8 index=$9
@@ -60,4 +61,5 @@ done <<<"$faults"
 sleep_until "$duration"
 tc -s qdisc show dev "$device"
 ps -o cputimes=,etimes=,rss= -p "$relay" | awk '{ print $1 / $2 " cores, " $3 / 1024 " MiB" }'
-sleep_until $((duration + ${LINGER:-90}))
+served() { curl -s -m 5 $admin/metrics | grep '^lantern_served_bytes' || true; }
+while before=$(served) && sleep 90 && [[ $(served) != "$before" ]]; do :; done
