@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use crate::load::Load;
 use crate::queue::Network;
+use crate::steady::SteadyBacklog;
 use crate::uplink::Uplink;
 
 /// One network counts for at most this part of the link, unless this many others ask as much. It may
@@ -15,6 +16,15 @@ const OTHERS: usize = 5;
 const GREEDY_TIMES: u64 = 2;
 /// Rates are averaged over about this time: two rounds, since the mesh's traffic comes in lumps.
 const MEMORY_S: f64 = 4.0;
+/// The most lag that is put down to lead-ins, and the least part of the link that works it off.
+const MOST_LENT_S: f64 = 1.5;
+const LEAST_SPARE: f64 = 0.05;
+/// Steady backlog is assured of this many times its rate, since it comes a bucket at a time, but of no
+/// more than this part of the room that the counted networks leave.
+const STEADY_TIMES: f64 = 3.0;
+const STEADY_OF_SPARE: f64 = 0.9;
+/// The longest sleep of a dozing phone that always counts in full.
+const SLEEP_S: f64 = 120.0;
 
 #[derive(Default)]
 pub(crate) struct Demand {
@@ -22,6 +32,12 @@ pub(crate) struct Demand {
     mesh: Rate,
     /// What one network counted for at most, when last measured.
     most_bytes_per_s: u64,
+    steady: SteadyBacklog,
+    steady_bytes_per_s: u64,
+    /// Of lead-ins, since the last measurement.
+    lent_bytes: usize,
+    /// The link's time that they have taken from new pages, and that its spare room has not made up.
+    lent_s: f64,
 }
 
 #[derive(Default)]
@@ -57,6 +73,14 @@ impl Demand {
         self.networks.entry(network).or_default().pulls.new_bytes += wire_bytes;
     }
 
+    pub fn add_backlog(&mut self, network: Network, wire_bytes: u64) {
+        self.steady.add(network, wire_bytes);
+    }
+
+    pub fn add_lead_in(&mut self, wire_bytes: usize) {
+        self.lent_bytes += wire_bytes;
+    }
+
     pub fn add_mesh(&mut self, wire_bytes: usize) {
         self.mesh.new_bytes += wire_bytes;
     }
@@ -86,12 +110,33 @@ impl Demand {
         let waits = (asked.filter(|(asked, _)| *asked <= most))
             .filter_map(|(asked, wait)| Some((wait?, asked + 1)))
             .collect();
-        Load {
+        let one_phone_bytes = (SLEEP_S * stream_bytes_per_s) as u64;
+        self.steady_bytes_per_s = self.steady.measure((most, one_phone_bytes), elapsed_s);
+        let mut load = Load {
             uplink_kbit: uplink.kbit.map(|link| link.try_into().unwrap_or(u32::MAX)),
             mesh_kbit: kbit(self.mesh.update(elapsed_s) as u64),
             phones_kbit: kbit(bytes_per_s),
             lag_ms: (crate::load::quantile(waits, 0.5).unwrap_or(0) / 1000) as u32,
+        };
+        // Backlog never lowers the pace.
+        let lent_bytes = std::mem::take(&mut self.lent_bytes) as f64;
+        let lent_s = self.lent_s + (uplink.bytes_per_s()).map_or(0.0, |link| lent_bytes / link);
+        let repaid_s = LEAST_SPARE.max(1.0 - load.fill()) * elapsed_s;
+        self.lent_s = (lent_s - repaid_s).clamp(0.0, MOST_LENT_S);
+        load.lag_ms = load.lag_ms.saturating_sub((1e3 * self.lent_s) as u32);
+        load
+    }
+
+    /// The part of the room that recent backlog keeps while new pages wait. Only networks that ask for
+    /// more than they count for go short by it.
+    pub fn steady_part(&self, load: Load) -> f64 {
+        let phones_kbit = kbit(self.steady_bytes_per_s);
+        let steady = Load {
+            phones_kbit,
+            ..load
         }
+        .fill();
+        (STEADY_TIMES * steady).min(STEADY_OF_SPARE * (1.0 - load.fill()))
     }
 
     /// The networks that ask for far more than they count for, if the link cannot carry all that is asked.

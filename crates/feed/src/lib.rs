@@ -17,6 +17,7 @@ mod queue;
 mod recent;
 mod refusal;
 pub mod route;
+mod steady;
 mod uplink;
 
 pub use allowance::Allowance;

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use lantern_protocol::feed::{MAX_NEWEST, RECENT_PAGES};
+use lantern_protocol::feed::{MAX_NEWEST, RECENT_PAGES, SPAN_PAGES};
 
 /// A source network, under a name that outlasts neither its connections nor the process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +54,8 @@ pub(crate) struct Queue<T> {
     pub is_processor_short: bool,
     /// Networks that would take all the room that the newest class leaves.
     pub greedy: HashSet<Network>,
+    /// The part of the link that recent backlog gets beside the newest class, if its weight gives it less.
+    pub recent_part: f64,
 }
 
 struct Flows<T> {
@@ -70,7 +72,8 @@ impl Class {
     /// The class of a page that is this far from the end: 1 for the newest.
     pub fn of_age(pages: u64) -> Self {
         match pages {
-            _ if pages <= MAX_NEWEST => Self::Newest,
+            // With the lead-in of a phone that polls.
+            _ if pages <= MAX_NEWEST + SPAN_PAGES => Self::Newest,
             _ if pages <= RECENT_PAGES => Self::Recent,
             _ => Self::Old,
         }
@@ -93,12 +96,19 @@ impl<T> Default for Queue<T> {
             handshakes_out: 0,
             is_processor_short: false,
             greedy: HashSet::new(),
+            recent_part: 0.0,
         }
     }
 }
 
 impl<T> Queue<T> {
-    pub fn push(&mut self, class: Class, network: Network, bytes: usize, item: T) {
+    /// The item goes where it would if its network had had `ahead_bytes` less.
+    pub fn push_ahead(
+        &mut self,
+        (class, network): (Class, Network),
+        (bytes, ahead_bytes): (usize, i64),
+        item: T,
+    ) {
         let flows = &mut self.classes[match (class, self.greedy.contains(&network)) {
             (Class::Newest, true) => GREEDY_NEWEST,
             (Class::Recent | Class::Old, true) => GREEDY_BACKLOG,
@@ -116,7 +126,10 @@ impl<T> Queue<T> {
             Class::Handshake => !self.arrivals,
             _ => self.arrivals,
         };
-        flows.waiting.insert((start, order), (item, bytes));
+        flows.waiting.insert(
+            (start.saturating_add_signed(-ahead_bytes), order),
+            (item, bytes),
+        );
         flows.bytes += bytes;
     }
 
@@ -129,19 +142,29 @@ impl<T> Queue<T> {
         let class = self
             .ready()
             .min_by_key(|it| self.classes[*it].class_start)?;
-        let is_work = class == Class::Handshake as usize && self.is_processor_short;
-        let byte_cost = BYTE_COSTS[class] * if is_work { HANDSHAKE_WORK } else { 1 };
+        let byte_cost = self.byte_cost(class);
         let flows = &mut self.classes[class];
         flows.class_start = flows.class_start.max(self.now);
         let ((start, _), (item, bytes)) = flows.waiting.pop_first()?;
         (self.now, flows.now) = (flows.class_start, start.max(flows.now));
-        flows.class_start += bytes as u64 * byte_cost;
+        flows.class_start += (bytes as f64 * byte_cost) as u64;
         flows.bytes -= bytes;
         // What a network had of an idle link is not held against it.
         if flows.waiting.is_empty() {
             flows.finishes.clear();
         }
         Some(item)
+    }
+
+    fn byte_cost(&self, class: usize) -> f64 {
+        let [usual, newest] = [class, Class::Newest as usize].map(|it| BYTE_COSTS[it] as f64);
+        if class == Class::Handshake as usize && self.is_processor_short {
+            usual * HANDSHAKE_WORK as f64
+        } else if class == Class::Recent as usize && self.recent_part > 0.0 {
+            usual.min(newest * (1.0 / self.recent_part - 1.0))
+        } else {
+            usual
+        }
     }
 
     /// Whether [`Self::pop`] has anything.
@@ -177,6 +200,12 @@ impl<T> Queue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl<T> Queue<T> {
+        fn push(&mut self, class: Class, network: Network, bytes: usize, item: T) {
+            self.push_ahead((class, network), (bytes, 0), item);
+        }
+    }
 
     #[test]
     fn a_network_with_many_items_holds_up_no_other() {

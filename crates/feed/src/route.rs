@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::str::FromStr;
 
-use lantern_protocol::Settings;
 use lantern_protocol::feed::{self, RECENT_PAGES};
 use serde::Serialize;
 
@@ -173,12 +172,6 @@ impl Held {
             false => Err(Refusal::CatchingUp),
         }
     }
-}
-
-/// Pages that were published while the relay kept a phone waiting for its handshake are not backlog.
-pub fn make_up_for_wait(request: &mut feed::Request, waited_ms: u64, settings: &Settings) {
-    let gap_ms = settings.page_gap_ms();
-    request.newest = (request.newest.max(1)).saturating_add((waited_ms + gap_ms / 2) / gap_ms);
 }
 
 fn text<'a>(query: &'a str, name: &str) -> Option<&'a str> {

@@ -37,12 +37,10 @@ pub(crate) struct Subscriber {
 }
 
 pub(crate) enum Subscription {
-    Feed(Request),
+    /// With the milliseconds that its handshake waited.
+    Feed(Request, u64),
     /// Page `next` is in memory, or still to come. Pages from `chained_from` on go without their context.
-    Stream {
-        next: u64,
-        chained_from: u64,
-    },
+    Stream { next: u64, chained_from: u64 },
 }
 
 /// The thread's queue holds at most one entry for each connection and each page published while it
@@ -158,8 +156,8 @@ impl Worker {
             Work::Join(bucket, subscription, subscriber) => {
                 let place = (bucket, subscriber.place.network());
                 let id = match subscription {
-                    Subscription::Feed(request) => {
-                        dispatcher.handle_feed(place, &request, pages, now_us)
+                    Subscription::Feed(request, waited_ms) => {
+                        dispatcher.handle_feed(place, (&request, waited_ms), pages, now_us)
                     }
                     Subscription::Stream { next, chained_from } => {
                         dispatcher.handle_stream(place, (next, chained_from), pages, now_us)

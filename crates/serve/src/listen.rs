@@ -14,7 +14,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use lantern_feed::route::{RESPONSE_HEAD_BYTES, make_up_for_wait};
+use lantern_feed::route::RESPONSE_HEAD_BYTES;
 use lantern_feed::{Allowance, Class, Network, Refusal};
 use lantern_protocol::Bucket;
 use rustix::net::sockopt;
@@ -134,16 +134,14 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
     let allowance = Mutex::new(Allowance::new(place.network()));
     let takeover = exchange(&mut stream, &listener, &allowance).await;
     let (bucket, subscription) = match takeover {
-        Some(Answer::Feed(bucket, mut request)) => {
-            let directories = shared.cache.source.directories();
-            make_up_for_wait(&mut request, waited_ms, &directories.latest().settings);
+        Some(Answer::Feed(bucket, request)) => {
             // It goes with the first frame.
             stream
                 .get_mut()
                 .1
                 .writer()
                 .write_all(stream_head().as_bytes())?;
-            (bucket, Subscription::Feed(request))
+            (bucket, Subscription::Feed(request, waited_ms))
         }
         Some(Answer::Stream {
             bucket,

@@ -17,6 +17,15 @@ struct Options {
     /// The surge's columns in each bucket. Standing groups need about 250.
     #[arg(long)]
     columns: Option<u32>,
+    /// The sixths of the phones that are away, in a case where some are.
+    #[arg(long, default_value_t = 2)]
+    away_sixths: u32,
+    /// A tenth of the phones poll and a tenth doze, in any case.
+    #[arg(long)]
+    mixed: bool,
+    /// The greedy client's connections to each relay.
+    #[arg(long)]
+    greedy: Option<u32>,
     /// Prints the relays' figures for every so many seconds.
     #[arg(long)]
     every: Option<usize>,
@@ -27,6 +36,9 @@ fn main() {
     let mut scenario = options.case.scenario(options.size);
     (scenario.without, scenario.pace) = (options.without, options.pace);
     scenario.surge.1 = options.columns.unwrap_or(scenario.surge.1);
+    scenario.away_sixths = options.away_sixths;
+    scenario.is_mixed |= options.mixed;
+    scenario.greed = (scenario.greed).map(|(greed, each)| (greed, options.greedy.unwrap_or(each)));
     let outcome = run(scenario.clone());
     for (second, relays) in (1..).zip(&outcome.seconds) {
         if options.every.is_some_and(|every| second % every == 0) {

@@ -64,6 +64,7 @@ impl Case {
             has_liar: self == Self::Liar,
             outages: Vec::new(),
             absence: None,
+            away_sixths: 2,
             is_mixed: self == Self::Mixed,
             greed: None,
             starved: None,

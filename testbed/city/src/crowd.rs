@@ -1,4 +1,6 @@
 //! One thread's phones, and how long each waited for each page.
+//!
+//! For promise 1, a page counts as read once those that its alerts may begin in are read too.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -6,6 +8,7 @@ use std::time::Duration;
 use lantern_fake_network::Flights;
 use lantern_notification::MemberKey;
 use lantern_phone::{Event, Member, Pool, Reads, SimulatedPhone};
+use lantern_protocol::feed::SPAN_PAGES;
 use lantern_protocol::{Directories, PageNumber, Shard};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -15,7 +18,8 @@ use crate::scenario::Part;
 use crate::wires::{Access, Shared};
 use crate::world::{BEGINS_MS, PROMISED_MS, SETTLED_MS, Saved, World};
 
-const STARTS_WITHIN_MS: u64 = 10_000;
+/// Later starters would still be getting their lead-ins when the measuring begins.
+const STARTS_WITHIN_MS: u64 = 5000;
 /// Phones that were away come back within this time.
 const RETURNS_WITHIN_MS: u64 = 1000;
 const DOZE: Duration = Duration::from_secs(60);
@@ -75,10 +79,11 @@ impl<'a> Crowd<'a> {
 
     fn add(&mut self, network: u32, member: Member, pool: Pool) {
         let (scenario, index, rng) = (&self.world.scenario, self.phones.len(), &mut self.rng);
-        let absence = scenario.absence.clone().filter(|_| rng.random_ratio(1, 3));
+        let absence = scenario.absence.clone();
+        let absence = absence.filter(|_| rng.random_ratio(scenario.away_sixths, 6));
         let group = match (&absence, rng.random_range(0..10)) {
-            (Some(_), _) => Group::Returning,
             (_, 0) if scenario.is_mixed => Group::Polling,
+            (Some(_), _) => Group::Returning,
             (_, 1) if scenario.is_mixed => Group::Dozing,
             _ => Group::Streaming,
         };
@@ -149,7 +154,11 @@ impl<'a> Crowd<'a> {
             }
         }
         for number in pages {
-            if handset.note(number) {
+            if !handset.has(number) {
+                let saved = self.world.saved(handset.shard, number);
+                handset.tally_surge(&saved, now_ms, &mut self.tallies);
+            }
+            for number in handset.note(number) {
                 let saved = self.world.saved(handset.shard, number);
                 handset.tally(&saved, (now_ms, true), &mut self.tallies);
             }
@@ -160,9 +169,12 @@ impl<'a> Crowd<'a> {
     /// Pages that were never read count as read now.
     pub fn finish(mut self, now_ms: u64) -> Tallies {
         for handset in &self.phones {
-            let is_unread = |number: &u64| handset.ahead.binary_search(&(*number as u32)).is_err();
+            let is_unread = |number: &u64| !handset.has_span(*number);
             for number in (handset.next..self.world.next_page(handset.shard)).filter(is_unread) {
                 let saved = self.world.saved(handset.shard, number);
+                if !handset.has(number) {
+                    handset.tally_surge(&saved, now_ms, &mut self.tallies);
+                }
                 handset.tally(&saved, (now_ms, false), &mut self.tallies);
             }
         }
@@ -204,14 +216,20 @@ impl<'a> Crowd<'a> {
 }
 
 impl Handset {
-    /// Returns whether the page is new to it.
-    fn note(&mut self, number: u64) -> bool {
-        let Err(place) = self.ahead.binary_search(&(number as u32)) else {
-            return false;
-        };
-        if number < self.next {
-            return false;
+    fn has(&self, number: u64) -> bool {
+        number < self.next || self.ahead.binary_search(&(number as u32)).is_ok()
+    }
+
+    fn has_span(&self, last: u64) -> bool {
+        (last.saturating_sub(SPAN_PAGES)..=last).all(|number| self.has(number))
+    }
+
+    /// Returns the pages that count as read now, and did not before.
+    fn note(&mut self, number: u64) -> Vec<u64> {
+        if self.has(number) {
+            return Vec::new();
         }
+        let place = self.ahead.partition_point(|it| u64::from(*it) < number);
         self.ahead.insert(place, number as u32);
         let follows = |(page, next): &(&u32, u64)| u64::from(**page) == *next;
         let run = self
@@ -222,10 +240,10 @@ impl Handset {
             .count();
         self.ahead.drain(..run);
         self.next += run as u64;
-        true
+        Vec::from_iter((number..=number + SPAN_PAGES).filter(|last| self.has_span(*last)))
     }
 
-    fn tally(&self, saved: &Saved, (now_ms, is_read): (u64, bool), tallies: &mut Tallies) {
+    fn tally_surge(&self, saved: &Saved, now_ms: u64, tallies: &mut Tallies) {
         let tally = &mut tallies[self.group];
         if let Some(sent_ms) = saved.sent_ms {
             let from_ms = sent_ms.max(Some(self.away.end).filter(|ms| *ms <= now_ms).unwrap_or(0));
@@ -233,6 +251,10 @@ impl Handset {
                 .surge
                 .add(now_ms - from_ms, saved.surge_columns.into());
         }
+    }
+
+    fn tally(&self, saved: &Saved, (now_ms, is_read): (u64, bool), tallies: &mut Tallies) {
+        let tally = &mut tallies[self.group];
         let was_away = now_ms >= self.away.start && saved.saved_ms < self.away.end;
         if was_away && saved.promised_from_ms + PROMISED_MS >= self.away.start {
             tally.backlog_pages += 1;

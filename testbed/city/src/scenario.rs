@@ -40,8 +40,9 @@ pub struct Scenario {
     /// From the surge on, relay 0 hides new pages, ticks, and signs every replica's word itself.
     pub has_liar: bool,
     pub outages: Vec<Outage>,
-    /// When a third of the phones are away.
+    /// When so many sixths of the phones are away.
     pub absence: Option<Range<u64>>,
+    pub away_sixths: u32,
     /// A tenth of the phones poll, and a tenth doze.
     pub is_mixed: bool,
     /// One client's connections to each relay, from the surge on.

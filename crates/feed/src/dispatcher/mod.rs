@@ -7,6 +7,8 @@
 //! [`Dispatcher::handle_time`] about ten times a second.
 
 mod interface;
+mod lead_in;
+mod measure;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -23,16 +25,12 @@ use crate::load::Load;
 use crate::queue::{Class, Network, Queue};
 use crate::uplink::Uplink;
 pub use interface::{Conditions, Counts, Output, Pages, StreamId, Waiter};
-use stream::{Moving, Part, Stream};
+use lead_in::LeadIn;
+use stream::{Part, Stream};
 
 const MEASURE_EVERY_US: u64 = 1_000_000;
-/// The part of its surplus that a relay asks to move in each second. They take about 3 s to go.
-const MOVE_PER_S: f64 = 0.2;
 /// New pages wait for the whole of an answer, so a run of pages takes at most this much of the link.
 const LONGEST_RUN_S: f64 = 0.05;
-/// Pages that wait this long, on a link that is less full than this, wait for the processor.
-const SHORT_LAG_MS: u32 = 500;
-const FULL_LINK: f64 = 0.9;
 /// What a relay sends to open and close a connection.
 pub const HANDSHAKE_BYTES: usize = 2000;
 
@@ -43,9 +41,12 @@ pub struct Dispatcher<W> {
     streams: BTreeMap<StreamId, Stream>,
     audiences: BTreeMap<Bucket, Audience>,
     ended: VecDeque<StreamId>,
+    /// When each feed's next page of lead-in is due.
+    lead_ins: BTreeSet<(u64, StreamId)>,
     streams_begun: u64,
     /// What one stream takes at the full pace.
     stream_bytes_per_s: f64,
+    page_gap_us: u64,
     tick_after_us: u64,
     majority: usize,
     measured_at_us: u64,
@@ -87,8 +88,10 @@ impl<W: Waiter> Dispatcher<W> {
             streams: BTreeMap::new(),
             audiences: BTreeMap::new(),
             ended: VecDeque::new(),
+            lead_ins: BTreeSet::new(),
             streams_begun: 0,
             stream_bytes_per_s: 0.0,
+            page_gap_us: 0,
             tick_after_us: 0,
             majority: 0,
             measured_at_us: now_us,
@@ -122,14 +125,28 @@ impl<W: Waiter> Dispatcher<W> {
         link.saturating_sub(self.queue.bytes(class))
     }
 
+    /// The relay kept the phone waiting `waited_ms` for its handshake. Pages that were published meanwhile
+    /// are not backlog.
     pub fn handle_feed(
         &mut self,
-        (bucket, network): (Bucket, Network),
-        request: &Request,
+        place: (Bucket, Network),
+        (request, waited_ms): (&Request, u64),
         pages: &impl Pages,
         now_us: u64,
     ) -> StreamId {
-        let stream = Stream::feed(bucket, network, request, pages.held(bucket));
+        let (held, gap_us, waited_us) = (pages.held(place.0), self.page_gap_us, 1000 * waited_ms);
+        let published_us = &self.audiences.entry(place.0).or_default().published_us;
+        let ages_us = published_us
+            .iter()
+            .map(|at_us| now_us.saturating_sub(*at_us));
+        let lead_in = LeadIn::new((request, waited_us), (held.end, ages_us), gap_us, now_us);
+        let request = Request {
+            newest: (request.newest.max(1)).saturating_add((waited_us + gap_us / 2) / gap_us),
+            ..request.clone()
+        };
+        let stream = Stream::feed(place, &request, held.clone(), lead_in);
+        let page_bytes = egress::with_packets(Self::page_bytes(place.0, &held, pages));
+        (self.demand).add_backlog(place.1, stream.backlog_pages(&held) * page_bytes as u64);
         self.begin(stream, pages, now_us)
     }
 
@@ -252,6 +269,10 @@ impl<W: Waiter> Dispatcher<W> {
                 self.end_plain_streams(bucket, pages.held(bucket).end);
             }
         }
+        let later = self.lead_ins.split_off(&(now_us, StreamId(0)));
+        for (_, id) in std::mem::replace(&mut self.lead_ins, later) {
+            self.requeue(id, pages, now_us);
+        }
         if now_us >= self.measured_at_us + MEASURE_EVERY_US {
             let elapsed_s =
                 (now_us - std::mem::replace(&mut self.measured_at_us, now_us)) as f64 / 1e6;
@@ -271,7 +292,7 @@ impl<W: Waiter> Dispatcher<W> {
         }
         while self.uplink.idle_at_us() <= now_us {
             let item = self.queue.pop()?;
-            if item.class == Class::Newest {
+            if item.class == Class::Newest && !matches!(item.what, What::Stream(_, Part::LeadIn)) {
                 let since_us = self.due_since_us(&item, pages).unwrap_or(item.queued_at_us);
                 (self.demand).add_wait(item.network, now_us.saturating_sub(since_us));
             }
@@ -302,6 +323,7 @@ impl<W: Waiter> Dispatcher<W> {
         self.uplink.kbit = conditions.uplink_kbit;
         self.majority = conditions.settings.majority();
         self.stream_bytes_per_s = egress::stream_bytes_per_s(conditions.settings);
+        self.page_gap_us = 1000 * conditions.settings.page_gap_ms();
         self.tick_after_us = 1000 * feed::tick_after_ms(conditions.settings);
     }
 
@@ -332,10 +354,12 @@ impl<W: Waiter> Dispatcher<W> {
             return;
         };
         let (bucket, held) = (stream.bucket, pages.held(stream.bucket));
-        let wanted = [Part::Live, Part::Backlog].map(|it| stream.wants(it, &held).then_some(it));
+        let wanted = Part::ALL.map(|it| stream.wants(it, &held, now_us).then_some(it));
         for part in wanted.into_iter().flatten() {
             self.enqueue(id, part, Self::page_bytes(bucket, &held, pages), now_us);
         }
+        let due_us = self.streams[&id].lead_in_due_us();
+        (self.lead_ins).extend(due_us.filter(|it| *it > now_us).map(|it| (it, id)));
     }
 
     fn enqueue(&mut self, id: StreamId, part: Part, bytes: usize, now_us: u64) {
@@ -357,13 +381,19 @@ impl<W: Waiter> Dispatcher<W> {
         bytes: usize,
         now_us: u64,
     ) {
+        let ahead_s = match what {
+            What::Stream(id, part) => self.streams[&id].ahead_s(part, now_us),
+            _ => 0.0,
+        };
+        let ahead_bytes = (ahead_s * usual_bytes_per_s(self.stream_bytes_per_s)) as i64;
         let item = Item {
             what,
             class,
             network,
             queued_at_us: now_us,
         };
-        (self.queue).push(class, network, egress::with_packets(bytes.max(1)), item);
+        let wire_bytes = egress::with_packets(bytes.max(1));
+        (self.queue).push_ahead((class, network), (wire_bytes, ahead_bytes), item);
     }
 
     fn wait(
@@ -406,7 +436,9 @@ impl<W: Waiter> Dispatcher<W> {
     ) -> Option<Output<W>> {
         let stream = self.streams.get_mut(&id)?;
         stream.is_queued[part as usize] = false;
-        if stream.is_blocked {
+        // The lead-in may have gone as backlog meanwhile.
+        let is_early = part == Part::LeadIn && !stream.is_lead_in_due(now_us);
+        if stream.is_blocked || is_early {
             return None;
         }
         if stream.next < pages.held(stream.bucket).start {
@@ -417,6 +449,9 @@ impl<W: Waiter> Dispatcher<W> {
         let (signals, page) = stream.take(part, pages, self.majority);
         self.requeue(id, pages, now_us);
         let bytes = signals.len() + page.len();
+        if part == Part::LeadIn {
+            self.demand.add_lead_in(egress::with_packets(bytes));
+        }
         (bytes > 0).then(|| {
             self.serve(part.class(), bytes, now_us);
             Output::Write(id, signals, page)
@@ -453,39 +488,6 @@ impl<W: Waiter> Dispatcher<W> {
             if self.streams[&id].feed.is_none() && self.streams[&id].next >= end {
                 self.end(id);
             }
-        }
-    }
-
-    fn measure(&mut self, pages: &impl Pages, elapsed_s: f64) {
-        self.load = (self.demand).measure(&self.uplink, self.stream_bytes_per_s, elapsed_s);
-        self.queue.greedy = self.demand.greedy(self.load);
-        let sent = self.counts.wire_bytes
-            - std::mem::replace(&mut self.measured_bytes, self.counts.wire_bytes);
-        let is_link_full =
-            (self.uplink.bytes_per_s()).is_some_and(|it| sent as f64 > FULL_LINK * it * elapsed_s);
-        self.queue.is_processor_short = !is_link_full && self.load.lag_ms > SHORT_LAG_MS;
-        self.queue.sweep(|item| match &item.what {
-            What::Stream(id, _) => self.streams.contains_key(id),
-            What::Answer(waiter, _) | What::Handshake(waiter) => !waiter.is_gone(),
-        });
-        let owed = self.audiences.iter().map(|(bucket, audience)| {
-            let held = pages.held(*bucket);
-            let owed = (audience.streams.iter()).map(|id| self.streams[id].backlog_pages(&held));
-            owed.sum::<u64>() * Self::page_bytes(*bucket, &held, pages) as u64
-        });
-        let answers = self.queue.bytes(Class::Old) as u64;
-        self.counts.owed_bytes = owed.sum::<u64>() + answers;
-    }
-
-    /// The oldest feeds go first. A phone is asked once, so one that stays is not asked in another's place.
-    fn ask_to_move(&mut self, surplus: f64, elapsed_s: f64) {
-        let too_many = surplus * self.streams.len() as f64;
-        self.moves_due = self.moves_due.fract() + too_many * (MOVE_PER_S * elapsed_s).min(1.0);
-        let feeds = self.streams.values_mut().filter_map(|it| it.feed.as_mut());
-        let staying = feeds.filter(|feed| feed.moving == Moving::No);
-        for feed in staying.take(self.moves_due as usize) {
-            feed.moving = Moving::ToBeAsked;
-            self.counts.asked_to_move += 1;
         }
     }
 }

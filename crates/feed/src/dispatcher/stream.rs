@@ -8,12 +8,19 @@ use lantern_protocol::feed::{MAX_NEWEST, Request, Signal};
 use lantern_protocol::page::{self, CONTEXT_BYTES};
 
 use super::Pages;
+use super::lead_in::{self, LeadIn};
 use crate::queue::{Class, Network};
+
+/// While its phone is just back, a feed's first two minutes of backlog pass that of the others.
+/// A dozing phone then reads in time beside a crowd that is still catching up.
+const JUST_BACK_AHEAD_S: f64 = 60.0;
 
 /// A stream has at most one item of each kind in the queue.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Part {
     Live,
+    /// A page of the backlog on which an alert in a new page may depend.
+    LeadIn,
     Backlog,
 }
 
@@ -28,7 +35,7 @@ pub(super) struct Stream {
     chained_from: u64,
     /// `None` for a plain stream, which is all in order and has no signals.
     pub feed: Option<Feed>,
-    pub is_queued: [bool; 2],
+    pub is_queued: [bool; Part::ALL.len()],
     /// Its socket is full.
     pub is_blocked: bool,
 }
@@ -36,6 +43,7 @@ pub(super) struct Stream {
 pub(super) struct Feed {
     /// The pages that the start skipped, and then those that the phone named. Each is sent from its end.
     backlog: [Range<u64>; 2],
+    lead_in: LeadIn,
     start: Option<Signal>,
     pub tick_due: bool,
     pub moving: Moving,
@@ -49,9 +57,11 @@ pub(super) enum Moving {
 }
 
 impl Part {
+    pub const ALL: [Self; 3] = [Self::Live, Self::LeadIn, Self::Backlog];
+
     pub fn class(self) -> Class {
         match self {
-            Self::Live => Class::Newest,
+            Self::Live | Self::LeadIn => Class::Newest,
             Self::Backlog => Class::Recent,
         }
     }
@@ -66,18 +76,24 @@ impl Stream {
             next,
             chained_from,
             feed: None,
-            is_queued: [false; 2],
+            is_queued: [false; Part::ALL.len()],
             is_blocked: false,
         }
     }
 
-    pub fn feed(bucket: Bucket, network: Network, request: &Request, held: Range<u64>) -> Self {
+    pub fn feed(
+        (bucket, network): (Bucket, Network),
+        request: &Request,
+        held: Range<u64>,
+        lead_in: LeadIn,
+    ) -> Self {
         let newest = held.end.saturating_sub(request.newest.clamp(1, MAX_NEWEST));
         let next = newest.max(held.start).max(request.from.unwrap_or(0));
         let from = request.from.unwrap_or(next);
         let in_memory = |pages: Range<u64>| pages.start.max(held.start)..pages.end.min(held.end);
         let feed = Feed {
             backlog: [from..next, request.back.start..request.back.end.min(from)].map(in_memory),
+            lead_in,
             start: Some(Signal::Start {
                 first: held.start,
                 next: held.end,
@@ -99,22 +115,49 @@ impl Stream {
         }
     }
 
+    /// When the next page of the backlog is due, if it belongs to the lead-in.
+    pub fn lead_in_due_us(&self) -> Option<u64> {
+        let feed = self.feed.as_ref()?;
+        let pages = feed.backlog.iter().find(|pages| !pages.is_empty())?;
+        feed.lead_in.due_us(pages.end - 1)
+    }
+
+    pub fn is_lead_in_due(&self, now_us: u64) -> bool {
+        self.lead_in_due_us().is_some_and(|due_us| due_us <= now_us)
+    }
+
+    /// How far before its turn this part goes.
+    pub fn ahead_s(&self, part: Part, now_us: u64) -> f64 {
+        let Some(feed) = &self.feed else {
+            return 0.0;
+        };
+        match part {
+            Part::LeadIn => lead_in::AHEAD_S,
+            Part::Live if feed.start.is_none() && self.lead_in_due_us().is_some() => {
+                -lead_in::BEHIND_S
+            }
+            Part::Backlog if feed.lead_in.is_just_back(now_us) => JUST_BACK_AHEAD_S,
+            _ => 0.0,
+        }
+    }
+
     /// Whether this part has something to send. A plain stream that is far behind has only backlog,
     /// apart from the one page that each new page earns it.
-    pub fn wants(&self, part: Part, held: &Range<u64>) -> bool {
+    pub fn wants(&self, part: Part, held: &Range<u64>, now_us: u64) -> bool {
         match (part, &self.feed) {
             (Part::Live, Some(feed)) => {
                 self.next < held.end || feed.start.is_some() || feed.tick_due
             }
             (Part::Live, None) => self.next < held.end && self.backlog_pages(held) == 0,
-            (Part::Backlog, Some(Feed { start: Some(_), .. })) => false,
+            (_, Some(Feed { start: Some(_), .. })) => false,
+            (Part::LeadIn, _) => self.is_lead_in_due(now_us),
             (Part::Backlog, _) => self.backlog_pages(held) > 0,
         }
     }
 
     /// The signals and the page to write now. Either may be empty.
     pub fn take(&mut self, part: Part, pages: &impl Pages, majority: usize) -> (Vec<u8>, Bytes) {
-        if let (Part::Backlog, Some(feed)) = (part, &mut self.feed) {
+        if let (Part::Backlog | Part::LeadIn, Some(feed)) = (part, &mut self.feed) {
             let number = feed.backlog.iter_mut().find_map(Range::next_back);
             let page = number.and_then(|number| pages.page(self.bucket, number));
             return (Vec::new(), page.unwrap_or_default());

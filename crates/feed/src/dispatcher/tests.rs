@@ -10,6 +10,8 @@ use crate::Recent;
 
 const BUCKET: Bucket = Bucket(0);
 const SECOND: u64 = 1_000_000;
+/// By this page, the link has made up for the lead-ins of phones that came back before page 200.
+const LEVEL_PAGE: u64 = 210;
 
 #[derive(Debug, PartialEq)]
 enum Frame {
@@ -74,7 +76,8 @@ impl Relay {
             frames: HashMap::new(),
             granted_at_us: HashMap::new(),
         };
-        (0..200).for_each(|_| relay.publish());
+        (0..199).for_each(|_| relay.store());
+        relay.publish();
         relay
     }
 
@@ -82,18 +85,22 @@ impl Relay {
         lantern_protocol::CertifiedPage::wire_bytes(&self.settings, self.settings.pace)
     }
 
-    fn publish(&mut self) {
+    fn store(&mut self) {
         let number = self.memory.0.held().end;
         let mut page = vec![0; self.page_bytes() - 8];
         page.extend(number.to_be_bytes());
         self.memory.0.insert(number, page.into());
+    }
+
+    fn publish(&mut self) {
+        self.store();
         (self.dispatcher).handle_page(BUCKET, &self.memory, self.now_us);
     }
 
     fn feed(&mut self, network: u32, from: u64, newest: u64, back: Range<u64>) -> StreamId {
         let from = Some(from);
         let (place, request) = ((BUCKET, Network(network)), Request { from, newest, back });
-        (self.dispatcher).handle_feed(place, &request, &self.memory, self.now_us)
+        (self.dispatcher).handle_feed(place, (&request, 0), &self.memory, self.now_us)
     }
 
     fn run(&mut self, time_us: u64) {
@@ -152,11 +159,15 @@ impl Relay {
 
     /// The longest that any page from 200 on took to reach one of these, if all came.
     fn longest_wait_us(&self, ids: &[StreamId]) -> Option<u64> {
+        self.longest_wait_from_us(200, ids)
+    }
+
+    fn longest_wait_from_us(&self, first: u64, ids: &[StreamId]) -> Option<u64> {
         let wait = |id, page: u64| {
             let is_it = |it: &&(u64, Frame)| matches!(it.1, Frame::Whole(n) | Frame::Chained(n) if n == page);
             Some(self.frames[id].iter().find(is_it)?.0 - (page - 200) * 2 * SECOND)
         };
-        let pages = 200..self.memory.0.held().end;
+        let pages = first..self.memory.0.held().end;
         let waits = ids
             .iter()
             .flat_map(|id| pages.clone().map(move |page| wait(id, page)));
@@ -202,7 +213,7 @@ fn a_feed_gets_a_tick_for_each_missing_page_unless_the_relay_has_lost_touch() {
 }
 
 #[test]
-fn phones_that_return_delay_no_new_page_and_read_their_backlog_at_the_floor() {
+fn phones_that_return_delay_no_others_and_read_their_lead_in_in_time_and_the_rest_at_the_floor() {
     let mut relay = Relay::new(300);
     let mut phones = Vec::from_iter((0..200).map(|it| relay.feed(it, 200, 1, 0..0)));
     phones.extend((200..300).map(|it| relay.feed(it, 170, 1, 0..0)));
@@ -211,7 +222,16 @@ fn phones_that_return_delay_no_new_page_and_read_their_backlog_at_the_floor() {
     assert!(relay.dispatcher.counts().owed_bytes > 0);
     relay.run_rounds(3);
     assert_eq!(relay.dispatcher.counts().owed_bytes, 0);
-    assert!(relay.longest_wait_us(&phones).unwrap() < 2_400_000);
+    let (stayed, returned) = phones.split_at(200);
+    assert!(relay.longest_wait_us(stayed).unwrap() < 2_400_000);
+    assert!(relay.longest_wait_us(returned).unwrap() < 5 * SECOND);
+    assert!(relay.longest_wait_from_us(LEVEL_PAGE, returned).unwrap() < 2_400_000);
+    // An alert in page 200 may begin in page 197.
+    let has_lead_in = |id: &StreamId| {
+        let in_time = |it: &(u64, Frame)| it.0 < 9 * SECOND && it.1 == Frame::Whole(197);
+        relay.frames[id].iter().any(in_time)
+    };
+    assert!(returned.iter().all(has_lead_in));
     assert_eq!(relay.dispatcher.load().carried_percent(), 100);
 }
 
@@ -270,9 +290,9 @@ fn an_idle_link_saves_up_no_burst() {
     assert_eq!((last_us.unwrap() - 60 * SECOND) / 100_000, 16);
 }
 
-/// The longest wait of the first large network's phones, and the pages of backlog that a hundred
+/// The longest wait of the first large network's phones, ever and from [`LEVEL_PAGE`] on, and the pages of backlog that a hundred
 /// others get in 20 rounds, on a link for 300.
-fn beside_large_networks(sizes: &[u32]) -> (Option<u64>, u64) {
+fn beside_large_networks(sizes: &[u32]) -> ([Option<u64>; 2], u64) {
     let mut relay = Relay::new(300);
     let networks = (100..)
         .zip(sizes)
@@ -281,7 +301,8 @@ fn beside_large_networks(sizes: &[u32]) -> (Option<u64>, u64) {
     (0..100).for_each(|it| _ = relay.feed(it, 100, 1, 0..0));
     relay.run_rounds(20);
     let pages = relay.dispatcher.counts().backlog_bytes / relay.page_bytes() as u64;
-    (relay.longest_wait_us(&phones[..sizes[0] as usize]), pages)
+    let wait_us = |first| relay.longest_wait_from_us(first, &phones[..sizes[0] as usize]);
+    ([200, LEVEL_PAGE].map(wait_us), pages)
 }
 
 #[test]
@@ -296,10 +317,32 @@ fn a_network_that_overfills_the_link_leaves_half_of_the_spare_room_to_backlog() 
 #[test]
 fn large_networks_stay_ahead_of_backlog_if_they_fit_or_are_six() {
     for sizes in [&[200][..], &[70, 70, 60]] {
-        assert!(beside_large_networks(sizes).0.unwrap() < 3 * SECOND);
+        let [ever, once_level] = beside_large_networks(sizes).0.map(Option::unwrap);
+        assert!(ever < 4 * SECOND && once_level < 3 * SECOND);
     }
     // These overfill the link, so backlog has only its thirty-second of 360 pages a round.
     assert!(beside_large_networks(&[60, 55, 50, 50, 45, 40]).1 < 20 * 360 / 28);
+}
+
+/// A tenth of 300 phones doze, each waking once in 30 rounds.
+#[test]
+fn a_client_that_takes_just_the_spare_room_delays_no_dozing_phone() {
+    let mut relay = Relay::new(300);
+    (0..270).for_each(|it| _ = relay.feed(it, 200, 1, 0..0));
+    let mut awake = VecDeque::new();
+    for round in 0..90 {
+        if round == 30 {
+            (0..80).for_each(|_| _ = relay.feed(999, 230, 1, 0..0));
+        }
+        let oldest = 170 + round;
+        awake.push_back((relay.feed(300 + round as u32 % 30, oldest, 1, 0..0), oldest));
+        relay.run_rounds(1);
+        if let Some((id, oldest)) = awake.pop_front_if(|_| round >= 4) {
+            assert!(relay.take(id).contains(&Frame::Whole(oldest)), "{round}");
+            relay.dispatcher.handle_closed(id);
+        }
+    }
+    assert_eq!(relay.dispatcher.load().carried_percent(), 100);
 }
 
 #[test]

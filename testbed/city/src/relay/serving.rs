@@ -239,12 +239,7 @@ impl<'a> Serving<'a> {
             .servable(bucket)?
             .plan(ask.expect("a whole reader's request"))?;
         let (body, class) = match plan {
-            Plan::Feed(mut request, wanted) => {
-                route::make_up_for_wait(
-                    &mut request,
-                    self.ends[&connection].waited_ms,
-                    self.world.settings(),
-                );
+            Plan::Feed(request, wanted) => {
                 self.refuse_backlog(Class::of_age(wanted.end.saturating_sub(wanted.start)))?;
                 self.memory.recall(bucket, wanted);
                 self.feed(connection, bucket, &request, now_ms, post);
@@ -315,7 +310,12 @@ impl<'a> Serving<'a> {
                     1000 * now_ms,
                 )
             }
-            _ => (self.dispatcher).handle_feed(place, request, &self.memory, 1000 * now_ms),
+            _ => (self.dispatcher).handle_feed(
+                place,
+                (request, self.ends[&connection].waited_ms),
+                &self.memory,
+                1000 * now_ms,
+            ),
         };
         self.streams.insert(id, connection);
         self.ends

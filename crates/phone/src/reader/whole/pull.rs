@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::task::Poll;
 
-use lantern_protocol::feed::RECENT_PAGES;
+use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
 
 use super::held::{BATCH_PAGES, Held};
 use crate::buffered::BufferedConnection;
@@ -22,7 +22,8 @@ const CONNECT_MS: u64 = 1500;
 const PAGE_MS: [u64; 4] = [4000, 8000, 60_000, 120_000];
 /// Or this many times what the last page took.
 const SLOWER: u64 = 4;
-const FIRST_RUN_PAGES: u64 = 4;
+/// Those that an alert in the next new page may begin in.
+const FIRST_RUN_PAGES: u64 = SPAN_PAGES;
 
 #[derive(Default)]
 pub(super) struct Pull {
