@@ -6,6 +6,7 @@
 
 use lantern_committee::Class;
 use lantern_notification::{Draft, Priority, Role};
+use lantern_protocol::feed::SPAN_PAGES;
 
 /// A column gains this many classes each time that its age, plus `AGE_KNEE_S`, doubles.
 const AGE_CLASSES: f32 = 3.0;
@@ -22,6 +23,12 @@ const FOLLOW_START: f32 = -6.0;
 /// That takes it no further than just behind a fresh urgent alert.
 const BEGUN_CLASSES: f32 = 2.0;
 const BEGUN_MOST: f32 = 9.0;
+/// It goes that far for the last two pages that are near enough to its first.
+const PRESSING_PAGES: u64 = SPAN_PAGES - 1;
+/// Urgent alerts soon all have the highest gain, so the rest of one that has begun has a class to itself.
+const BEGUN_URGENT: Class = Class::new(1);
+/// To free that class, this gain shares the one behind it.
+const MERGED_GAIN: u8 = 11;
 
 /// All that a column's class depends on, apart from the time.
 #[derive(Clone, Copy)]
@@ -42,20 +49,21 @@ impl Claim {
         }
     }
 
-    /// For the offer at `offer_ms`. It `has_begun` if a page has a column of one of its alerts.
-    pub fn class(self, offer_ms: u64, has_begun: bool) -> Class {
+    /// For the offer at `offer_ms`. The last `begun_pages` pages go back to its alerts' first column.
+    pub fn class(self, offer_ms: u64, begun_pages: u64) -> Class {
         let start = match (self.role, self.priority) {
             (Role::Key, _) => return Class::LAST,
             (Role::Show, Priority::Express) => return Class::FIRST,
+            (Role::Show, Priority::Urgent) if begun_pages > 0 => return BEGUN_URGENT,
             (Role::Show, _) => SHOW_START,
             (Role::Follow, _) => FOLLOW_START,
         };
         let gained = start + self.age_classes(offer_ms) + self.worth.clamp(WORTH.0, WORTH.1).log2();
-        let gained = match has_begun && self.role == Role::Show {
-            true => (gained + BEGUN_CLASSES).min(BEGUN_MOST).max(gained),
-            false => gained,
-        };
-        from_back(gained)
+        from_back(gained.max(match (self.role, begun_pages) {
+            (Role::Follow | Role::Key, _) | (_, 0) => gained,
+            (_, ..PRESSING_PAGES) => (gained + BEGUN_CLASSES).min(BEGUN_MOST),
+            _ => BEGUN_MOST,
+        }))
     }
 
     /// For a column that may prove needless, which should take only room that no other like it wants.
@@ -77,7 +85,8 @@ impl Claim {
 
 fn from_back(gained: f32) -> Class {
     let back = Class::LAST.number() - 1;
-    Class::new(back - (gained as u8).min(back - 1))
+    let gained = (gained as u8).min(back - 1);
+    Class::new(back - gained + u8::from(gained >= MERGED_GAIN))
 }
 
 #[cfg(test)]
@@ -93,7 +102,7 @@ mod tests {
             worth,
             since_ms: 0,
         }
-        .class(waited_s * 1000, false)
+        .class(waited_s * 1000, 0)
     }
 
     #[test]
@@ -111,8 +120,26 @@ mod tests {
             worth: 9.0,
             since_ms: 0,
         };
-        assert!(claim.class(10_000, true) < claim.class(10_000, false));
-        assert!(class(Show, Urgent, 1.0, 0) < claim.class(50_000, true));
+        assert!(claim.class(10_000, 1) < claim.class(10_000, 0));
+        assert!(class(Show, Urgent, 1.0, 0) < claim.class(50_000, 1));
+        let lone = Claim {
+            worth: 1.0,
+            ..claim
+        };
+        assert!(lone.class(10_000, PRESSING_PAGES) < claim.class(10_000, 1));
+        assert!(class(Show, Urgent, 1.0, 0) < lone.class(50_000, PRESSING_PAGES));
+    }
+
+    #[test]
+    fn an_urgent_alert_that_has_begun_passes_all_but_express_ones() {
+        let claim = Claim {
+            role: Show,
+            priority: Urgent,
+            worth: 1.0,
+            since_ms: 0,
+        };
+        assert!(claim.class(0, 1) < class(Show, Urgent, 1000.0, 9000));
+        assert!(class(Show, Express, 1.0, 0) < claim.class(0, 1));
     }
 
     #[test]

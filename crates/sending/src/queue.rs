@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use lantern_notification::{Alert, AlertId, CohortKey, Fields, Packer, Pair, Priority, Role};
-use lantern_protocol::{Bucket, Round};
+use lantern_protocol::{Bucket, PageNumber, Round};
 
 use crate::timetable::{Dice, Need, Rank, Tries};
 
@@ -87,8 +87,8 @@ struct Job {
     /// The first round that it was offered in since it last competed for a published page, and how
     /// many columns it has offered since.
     unanswered: Option<(Round, u16)>,
-    /// A page has a column of it.
-    has_begun: bool,
+    /// The first page that has a column of it.
+    begun: Option<PageNumber>,
 }
 
 /// The next offer.
@@ -271,7 +271,7 @@ impl Queue {
             tries,
             planned: Default::default(),
             unanswered: None,
-            has_begun: false,
+            begun: None,
         };
         job.plan(&self.dice, self.round);
         let id = id.unwrap_or(AlertId(u64::MAX - self.serial));
@@ -294,15 +294,19 @@ impl Queue {
     }
 
     /// A page has a column of the alert.
-    pub fn handle_saved(&mut self, id: AlertId) {
+    pub fn handle_saved(&mut self, id: AlertId, page: PageNumber) {
         if let Some(job) = self.jobs.get_mut(&id) {
-            job.has_begun = true;
+            job.begun.get_or_insert(page);
         }
         self.end_if_saved(id);
     }
 
-    pub fn has_begun(&self, alerts: &[AlertId]) -> bool {
-        (alerts.iter()).any(|id| self.jobs.get(id).is_some_and(|it| it.has_begun))
+    /// The first page that has a column of one of them.
+    pub fn begun(&self, alerts: &[AlertId]) -> Option<PageNumber> {
+        alerts
+            .iter()
+            .filter_map(|id| self.jobs.get(id)?.begun)
+            .min()
     }
 
     /// Ends the alert's tries, if nothing of it is left.

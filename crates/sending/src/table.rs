@@ -26,6 +26,8 @@ pub(crate) struct Table {
     pub queue: Queue,
     /// In the order in which they should go.
     columns: Vec<Column>,
+    /// The page of the last receipt.
+    newest: PageNumber,
 }
 
 /// What a receipt says of one bucket.
@@ -44,6 +46,7 @@ impl Table {
         Self {
             queue,
             columns: Vec::new(),
+            newest: PageNumber::default(),
         }
     }
 
@@ -54,8 +57,11 @@ impl Table {
         waiting.sort_by_key(|(it, is_spare)| (it.rank, *is_spare));
         waiting.retain(|it| spent.lanes() < coming.lanes && self.queue.spend(&it.0.alerts, spent));
         // The lanes keep their classes, and an earlier column never loses to a later one.
-        let class =
-            |it: &Column| (it.claim).class(coming.offer_ms, self.queue.has_begun(&it.alerts));
+        let class = |it: &Column| {
+            let begun = self.queue.begun(&it.alerts);
+            let pages = begun.map_or(0, |page| self.newest.0.saturating_sub(page.0) + 1);
+            it.claim.class(coming.offer_ms, pages)
+        };
         let mut classes = Vec::from_iter(waiting.iter().filter(|it| !it.1).map(|it| class(it.0)));
         classes.sort_unstable_by(|a, b| b.cmp(a));
         Vec::from_iter(waiting.into_iter().filter_map(|(it, is_spare)| {
@@ -93,6 +99,7 @@ impl Table {
     /// Adds to `saved` the notifications that a phone can now show.
     pub fn handle_receipt(&mut self, page: &Published, saved: &mut Vec<Notification>) {
         let (packer, mut published, mut passed) = (&mut self.queue.packer, Vec::new(), Vec::new());
+        packer.handle_page(page.number.0);
         // From the back, so that what returns to the packer keeps its order.
         for column in self.columns.iter_mut().rev() {
             let mut found = None;
@@ -130,7 +137,8 @@ impl Table {
         let advanced = Vec::from_iter(published.into_iter().flat_map(|it| it.1));
         self.queue.handle_answer(&passed);
         self.queue.handle_answer(&advanced);
-        (advanced.into_iter()).for_each(|it| self.queue.handle_saved(it));
+        (advanced.into_iter()).for_each(|it| self.queue.handle_saved(it, page.number));
+        self.newest = page.number;
     }
 
     /// Those whom the columns could show an alert to: all columns, or only those that relays may have.

@@ -33,8 +33,8 @@ pub struct Wait {
     pub organizer: usize,
     pub shown_s: f64,
     pub saved_s: f64,
-    /// From the first page that had a column of her alert to the one that showed it.
-    pub pages_after_text: usize,
+    /// How far before the page that saved it a reader must start, to be shown it by then.
+    pub span_pages: usize,
 }
 
 struct Organizer {
@@ -57,8 +57,8 @@ struct Bucket<'a> {
     number: u16,
     organizers: Vec<Organizer>,
     pages: Vec<Columns>,
-    /// By send and member.
-    saved_ms: HashMap<(u64, u64), u64>,
+    /// The page that saved each notification, by send and member.
+    saved: HashMap<(u64, u64), usize>,
     rng: StdRng,
     played: Played,
 }
@@ -79,7 +79,7 @@ pub fn play(options: &Options, workload: &Workload, directory: &Directory, numbe
         }
     };
     let organizers = workload.rosters.iter().map(organizer).collect();
-    let (pages, saved_ms, played) = Default::default();
+    let (pages, saved, played) = Default::default();
     let mut bucket = Bucket {
         options,
         workload,
@@ -89,7 +89,7 @@ pub fn play(options: &Options, workload: &Workload, directory: &Directory, numbe
         number,
         organizers,
         pages,
-        saved_ms,
+        saved,
         rng,
         played,
     };
@@ -329,9 +329,16 @@ impl Bucket<'_> {
             .into_iter()
             .zip(&mut self.organizers);
         for (index, (lanes, organizer)) in allowed.enumerate().filter(|it| it.1.0 > 0) {
+            if self.rng.random_ratio(self.options.absent_percent, 100) {
+                continue;
+            }
             let Organizer {
                 packer, waiting, ..
             } = organizer;
+            // An agent drafts a round ahead, before the last page's receipt.
+            if !self.options.no_repeats {
+                packer.handle_page(self.pages.len().saturating_sub(2) as u64);
+            }
             while let Some(stale) = waiting
                 .iter()
                 .position(|it| !packer.is_current(it.id, now_ms))
@@ -350,12 +357,21 @@ impl Bucket<'_> {
                 waiting.extend(packer.draft(now_ms, &mut self.rng));
             }
             for draft in waiting.iter().take(lanes) {
-                let has_begun = draft.alerts.iter().any(|it| self.begun.contains_key(it));
-                let gain =
-                    u8::from(has_begun && draft.role == Role::Show) * self.options.begun_classes;
+                let begun = draft.alerts.iter().filter_map(|it| self.begun.get(it));
+                let begun = begun.min();
+                let gain = match begun.filter(|_| draft.role == Role::Show) {
+                    Some(page) if self.pages.len() >= page + self.options.pressing_pages => 13,
+                    Some(_) => self.options.begun_classes,
+                    None => 0,
+                };
                 let class = self.options.order.class(draft, now_ms);
                 // It stays behind a fresh urgent alert.
                 let class = class.saturating_sub(gain).max(4).min(class);
+                let class = class + u8::from(class <= 2 && self.options.urgent_pages < 999);
+                let is_first = draft.role == Role::Show
+                    && draft.priority != Priority::Bulk
+                    && begun.is_some_and(|page| self.pages.len() >= page + self.options.urgent_pages);
+                let class = if is_first { 1 } else { class };
                 offers.push((class, index, draft.id));
             }
         }
@@ -377,11 +393,11 @@ impl Bucket<'_> {
             self.played.showing += usize::from(draft.role == Role::Show);
             page.extend(draft.column);
             let saved = packer.saved(id, self.pages.len() as u64, now_ms);
-            self.saved_ms.extend(
+            self.saved.extend(
                 saved
                     .into_iter()
                     .filter(|(_, token)| *token != COHORT)
-                    .map(|(alert, member)| ((alert.0, member), now_ms)),
+                    .map(|(alert, member)| ((alert.0, member), self.pages.len())),
             );
             self.played.columns += 1;
         }
@@ -394,29 +410,34 @@ impl Bucket<'_> {
         for (index, organizer) in self.organizers.iter_mut().enumerate() {
             let device = organizer.device.verifying_key();
             for (member, (_, contact)) in &mut organizer.members {
+                let fresh = contact.clone();
+                let span_pages = |id: AlertId, saved: usize| {
+                    let shows_from = |first: &usize| {
+                        let (mut contact, pages) = (fresh.clone(), &self.pages[*first..=saved]);
+                        let scan = |nth| contact.scan(&key, &device, &pages[nth], &pages[..nth]);
+                        (0..pages.len()).flat_map(scan).any(|it| it.content().id == id)
+                    };
+                    saved - (0..=saved).rfind(shows_from).expect("it is shown")
+                };
                 for (number, page) in self.pages.iter().enumerate() {
                     for verified in contact.scan(&key, &device, page, &self.pages[..number]) {
                         let Content {
                             id, text, sent_ms, ..
                         } = verified.content();
-                        assert_eq!(
-                            *text,
-                            self.workload
-                                .text(&self.workload.sends[id.0 as usize], *member)
-                        );
+                        let send = &self.workload.sends[id.0 as usize];
+                        assert_eq!(*text, self.workload.text(send, *member));
                         let wait = |time_ms: u64| (time_ms + LAG_MS - sent_ms) as f64 / 1000.0;
-                        self.played
-                            .waits
-                            .extend(self.saved_ms.remove(&(id.0, *member)).map(|saved_ms| Wait {
-                                organizer: index,
-                                shown_s: wait(page.time_ms()),
-                                saved_s: wait(saved_ms),
-                                pages_after_text: number - self.begun[id],
-                            }));
+                        let saved = self.saved.remove(&(id.0, *member));
+                        self.played.waits.extend(saved.map(|saved| Wait {
+                            organizer: index,
+                            shown_s: wait(page.time_ms()),
+                            saved_s: wait(self.pages[saved].time_ms()),
+                            span_pages: span_pages(*id, saved),
+                        }));
                     }
                 }
             }
         }
-        assert!(self.saved_ms.is_empty(), "whatever is saved is shown");
+        assert!(self.saved.is_empty(), "whatever is saved is shown");
     }
 }

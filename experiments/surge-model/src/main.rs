@@ -49,6 +49,18 @@ pub struct Options {
     /// An alert that has a column in a page gains this many classes.
     #[arg(long, default_value_t = 2)]
     begun_classes: u8,
+    /// From this many pages after that column, it goes just behind a fresh urgent alert.
+    #[arg(long, default_value_t = 2)]
+    pressing_pages: usize,
+    /// From this many, an urgent one has a class of its own, for which two others are merged.
+    #[arg(long, default_value_t = 1)]
+    urgent_pages: usize,
+    /// Packers are not told of pages, and so repeat nothing for phones that return.
+    #[arg(long)]
+    no_repeats: bool,
+    /// Of an agent's offers, which come too late for their round.
+    #[arg(long, default_value_t = 0)]
+    absent_percent: u32,
     /// Each send goes to a standing group whose keys have been delivered.
     #[arg(long)]
     keys: bool,
@@ -113,17 +125,16 @@ fn main() -> anyhow::Result<()> {
             played.iter().map(count).sum::<usize>() / played.len()
         };
         println!(
-            "{:9} shown p50 {:5.1} p99 {:5.1} last {:5.1} | saved p99 {:5.1} | small {:5.1} | text over 2 pages back {:4.1}% | alerts {:3} recipients {:4} columns {:4} showing {:4} lanes {}",
+            "{:9} shown p50 {:5.1} p99 {:5.2} last {:5.1} | saved p99 {:5.1} | small {:5.1} | spans over 2 to 6 pages {:?} of {} | alerts {:3} columns {:4} showing {:4} lanes {}",
             folder.file_name().unwrap_or_default().to_string_lossy(),
             shown(0.5),
             shown(0.99),
             shown(1.0),
             percentile(all().map(|it| it.saved_s).collect(), 0.99),
             small.iter().sum::<f64>() / small.len() as f64,
-            100.0 * all().filter(|it| it.pages_after_text > 2).count() as f64
-                / all().count() as f64,
+            [2, 3, 4, 5, 6].map(|pages| all().filter(|it| it.span_pages > pages).count()),
+            all().count(),
             mean(|it| it.alerts),
-            mean(|it| it.waits.len()),
             mean(|it| it.columns),
             mean(|it| it.showing),
             workload

@@ -1,6 +1,6 @@
 //! Ways to give a column a class.
 
-use lantern_notification::{Draft, Role};
+use lantern_notification::{Draft, Priority, Role};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Order {
@@ -25,7 +25,8 @@ impl Order {
             Self::Age => 1.0 + waited_s / 15.0,
             Self::Product => {
                 let start = if follows { -6.0 } else { 2.0 };
-                start + 3.0 * (1.0 + waited_s / 20.0).log2() + draft.worth.clamp(0.25, 4.0).log2()
+                let age_s = waited_s + f32::from(draft.priority != Priority::Bulk) * 120.0;
+                start + 3.0 * (1.0 + age_s / 20.0).log2() + draft.worth.clamp(0.25, 4.0).log2()
             }
         };
         13 - (gained as u8).min(12)

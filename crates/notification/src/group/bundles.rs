@@ -21,6 +21,8 @@ struct Progress {
     /// The head that a saved or stray copy of its voucher links to. A reader follows only the first
     /// voucher that she finds, so the bundle is of no use without that head.
     head: Option<Name>,
+    /// The page of the first retired head that a stray copy links to.
+    retired_page: Option<u64>,
     published: Option<(Vec<Recipient>, SavedAt)>,
 }
 
@@ -56,10 +58,23 @@ impl Bundles {
         self.0.entry(bundle).and_modify(|it| it.is_signed = true);
     }
 
-    /// A voucher that is published, or may be, links to `head`. The bundle must be given up before
-    /// its voucher is signed under another.
-    pub fn handle_link(&mut self, bundle: DraftId, head: Option<&Name>) {
+    /// A voucher that is published, or may be, links to `head`. Before it is signed under another,
+    /// the bundle must be given up, or else that head `retired`, which says where it is saved.
+    pub fn handle_link(
+        &mut self,
+        bundle: DraftId,
+        head: Option<&Name>,
+        retired: impl Fn(&Name) -> Option<SavedAt>,
+    ) {
         if let Some((it, head)) = self.0.get_mut(&bundle).zip(head) {
+            if let Some(at) = it
+                .head
+                .as_ref()
+                .filter(|old| *old != head)
+                .and_then(retired)
+            {
+                (it.head, it.retired_page) = (None, it.retired_page.or(Some(at.page)));
+            }
             it.head.get_or_insert_with(|| head.clone());
         }
     }
@@ -85,7 +100,9 @@ impl Bundles {
         let join = |(_, it): (_, Progress)| {
             let ((records, at), voucher) = it.published.zip(it.voucher)?;
             let near = at.page.saturating_sub(LOOKBACK_PAGES)..=at.page + VOUCHER_PAGES;
-            if !near.contains(&voucher.page) || voucher.day > at.day.patience() {
+            let reached = at.page.max(voucher.page);
+            let is_head_old = (it.retired_page).is_some_and(|page| page + LOOKBACK_PAGES < reached);
+            if is_head_old || !near.contains(&voucher.page) || voucher.day > at.day.patience() {
                 return Some(Err(records));
             }
             Some(Ok(Textless {
@@ -93,7 +110,8 @@ impl Bundles {
                 day: at.day,
                 head: it.head,
                 lacking,
-                reached: at.page.max(voucher.page),
+                reached,
+                earliest: at.page.min(voucher.page),
             }))
         };
         self.0.extract_if(.., is_whole).filter_map(join).collect()

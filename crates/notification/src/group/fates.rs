@@ -71,7 +71,7 @@ impl Group {
             self.unsure.extend(exposed);
         }
         if how != Dropped::Unseen {
-            (load.vouchers()).for_each(|it| self.bundles.handle_link(it, load.head()));
+            self.link_vouchers(load.vouchers(), load.head());
         }
         match load {
             Load::Head { .. } if self.head.as_ref().is_some_and(|it| it.draft == draft) => {
@@ -100,7 +100,13 @@ impl Group {
     }
 
     /// Returns the tokens of the notifications that are now wholly saved.
-    pub fn saved(&mut self, load: Load, draft: DraftId, at: SavedAt) -> Vec<u64> {
+    /// With `keeps_near`, those that are too far from their text may go again instead.
+    pub fn saved(
+        &mut self,
+        (load, draft): (Load, DraftId),
+        at: SavedAt,
+        keeps_near: bool,
+    ) -> Vec<u64> {
         self.loads_out -= 1;
         match load {
             Load::Tail(index) => self.tails.handle_saved(index, at),
@@ -122,7 +128,7 @@ impl Group {
                 Err(records) => self.requeue_published(records),
             }
         }
-        let tokens = self.take_complete();
+        let tokens = self.take_complete(keeps_near);
         self.has_strays |= self.tails.has_expired();
         if self.has_strays {
             let waiting = Vec::from_iter(self.waiting());
@@ -167,7 +173,7 @@ impl Group {
     }
 
     fn is_head(&self, name: &Name) -> bool {
-        self.head.as_ref().is_some_and(|head| head.name == *name)
+        self.head_named(name).is_some()
     }
 
     fn requeue_published(&mut self, records: Vec<Recipient>) {
@@ -185,10 +191,9 @@ impl Group {
     }
 
     fn signed_saved(&mut self, mut records: Vec<Recipient>, head: Option<Name>, at: SavedAt) {
-        for bundle in records.iter().filter_map(Recipient::bundle) {
-            self.bundles.handle_link(bundle, head.as_ref());
-            self.bundles.handle_voucher(bundle, at);
-        }
+        let vouchers = records.iter().filter_map(Recipient::bundle);
+        self.link_vouchers(vouchers.clone(), head.as_ref());
+        vouchers.for_each(|bundle| self.bundles.handle_voucher(bundle, at));
         records.retain(|it| it.bundle().is_none());
         self.textless
             .extend((!records.is_empty()).then_some(Textless {
@@ -197,20 +202,23 @@ impl Group {
                 head,
                 lacking: self.tails.count(),
                 reached: at.page,
+                earliest: at.page,
             }));
     }
 
     /// The tokens of the records whose readers now have the whole message.
-    fn take_complete(&mut self) -> Vec<u64> {
+    fn take_complete(&mut self, keeps_near: bool) -> Vec<u64> {
         let (mut tokens, mut head_is_old) = (Vec::new(), false);
         for mut records in std::mem::take(&mut self.textless) {
             if !self.follow_links(&mut records, &mut head_is_old) {
                 self.requeue_published(records.records);
-            } else if records.head.is_none() && records.lacking == 0 {
+            } else if records.head.is_some() || records.lacking > 0 {
+                self.textless.push(records);
+            } else if keeps_near && self.repeat_if_far(&records) {
+                self.requeue_published(records.records);
+            } else {
                 self.unshown -= records.records.iter().map(Recipient::shows).sum::<usize>();
                 tokens.extend(records.records.iter().filter_map(Recipient::token));
-            } else {
-                self.textless.push(records);
             }
         }
         if head_is_old {
@@ -223,17 +231,18 @@ impl Group {
     /// As [`Tails::follow`](super::Tails::follow), but first through the head, if they lack that.
     fn follow_links(&mut self, records: &mut Textless, head_is_old: &mut bool) -> bool {
         if let Some(name) = &records.head {
-            let Some(head) = self.head.as_ref().filter(|head| head.name == *name) else {
+            let Some(head) = self.head_named(name) else {
                 return false;
             };
             let Some(at) = head.saved_at else {
                 return true;
             };
             let is_old = at.page < records.reached.saturating_sub(LOOKBACK_PAGES);
-            *head_is_old |= is_old;
+            *head_is_old |= is_old && self.head.as_ref().is_some_and(|it| it.name == *name);
             if is_old || at.day > records.day.patience() {
                 return false;
             }
+            records.earliest = records.earliest.min(at.page);
             (records.head, records.reached) = (None, records.reached.max(at.page));
         }
         self.tails.follow(records)

@@ -60,6 +60,8 @@ pub(super) struct Textless {
     pub head: Option<Name>,
     pub lacking: usize,
     pub reached: u64,
+    /// The first page that they need, of those with their records, voucher and head.
+    pub earliest: u64,
 }
 
 /// In the order in which they are drafted.

@@ -11,6 +11,7 @@
 mod bundles;
 mod fates;
 mod load;
+mod span;
 mod tails;
 
 use ed25519_dalek::VerifyingKey;
@@ -28,6 +29,7 @@ pub(crate) use fates::Dropped;
 use load::Queue::{self, Cohorts, Following, FollowingVouchers, Showing, ShowingVouchers};
 pub(crate) use load::{Load, Recipient, SavedAt};
 use load::{Queues, Textless};
+use span::Span;
 use tails::Tails;
 
 /// Splitting a message costs 36 bytes, so a gap is left empty unless it can take more than that.
@@ -60,6 +62,7 @@ pub(crate) struct Group {
     /// This much of the message is in no tail.
     head_bytes: usize,
     head: Option<Head>,
+    span: Span,
     tails: Tails,
     queues: Queues,
     bundles: Bundles,
@@ -86,6 +89,7 @@ impl Group {
             layout,
             bundles: Bundles::default(),
             head: None,
+            span: Span::default(),
             tails: Tails::default(),
             queues: Default::default(),
             textless: Vec::new(),
@@ -177,7 +181,7 @@ impl Group {
         if self.queues.count(SHOWING) > 0 && self.head.as_ref().is_some_and(is_behind) {
             self.give_up_head();
         }
-        if self.tails.count() == 0 && self.head.is_none() {
+        if self.tails.count() == 0 && self.head.is_none() && self.span.retired.is_empty() {
             self.cut(*room, may_split, rng);
         }
         let load = self
@@ -186,6 +190,7 @@ impl Group {
             .map(Load::Tail)
             .or_else(|| self.load_records(room))?;
         self.loads_out += 1;
+        self.span.loads += 1;
         Some(load)
     }
 

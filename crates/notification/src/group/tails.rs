@@ -91,6 +91,15 @@ impl Tails {
         self.cuts[index].state = CutState::Queued;
     }
 
+    /// Queues those that are saved again. Readers may still count on the earlier copies.
+    pub fn repeat(&mut self) {
+        let resting = self
+            .cuts
+            .iter_mut()
+            .filter(|cut| cut.state == CutState::Resting);
+        resting.for_each(|cut| cut.state = CutState::Queued);
+    }
+
     pub fn handle_saved(&mut self, index: usize, at: SavedAt) {
         let cut = &mut self.cuts[index];
         cut.state = CutState::Resting;

@@ -29,7 +29,11 @@ impl Packer {
     /// copy of it. What happens to one draft can end another that links to it.
     pub fn is_current(&self, id: DraftId, time_ms: u64) -> bool {
         self.drafts.get(&id.draft).is_some_and(|out| {
-            let is_current = |(rank, load): &_| self.groups[rank].is_current(load, out.copies[0].0);
+            let is_current = |(rank, load): &_| {
+                let group = &self.groups[rank];
+                let is_too_far = |page: u64| group.is_too_far(load, page + 1);
+                group.is_current(load, out.copies[0].0) && !self.page.is_some_and(is_too_far)
+            };
             out.day == Day::at(time_ms) && out.loads().iter().all(is_current)
         })
     }
@@ -95,12 +99,12 @@ impl Packer {
         for copy in Vec::from_iter(lost.iter().map(|it| it.0)) {
             self.missed(copy);
         }
-        let mut saved = Vec::new();
+        let (mut saved, keeps_near) = (Vec::new(), self.page.is_some());
         match self.drafts.remove(&id.draft).map(|it| it.contents) {
             Some(Contents::Alerts(loads)) => {
                 for (rank, load) in loads {
                     let group = self.group(rank);
-                    let tokens = group.saved(load, id, SavedAt { page, day });
+                    let tokens = group.saved((load, id), SavedAt { page, day }, keeps_near);
                     saved.extend(tokens.into_iter().map(|token| (group.alert.id(), token)));
                     self.refile(rank);
                 }

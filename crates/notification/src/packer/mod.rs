@@ -59,6 +59,8 @@ pub struct Packer {
     drafts: HashMap<u64, Out>,
     serial: u64,
     unsure: Vec<u64>,
+    /// The bucket's newest, once it has been told.
+    page: Option<u64>,
 }
 
 impl Packer {
@@ -80,6 +82,7 @@ impl Packer {
             drafts: HashMap::new(),
             serial: 0,
             unsure: Vec::new(),
+            page: None,
         }
     }
 
@@ -188,6 +191,12 @@ impl Packer {
             position: position as u8,
             members,
         });
+    }
+
+    /// The bucket has this page. Call it for each, ahead of [`saved`](Self::saved), and the packer keeps
+    /// a notification's columns within [`SPAN_PAGES`](lantern_protocol::feed::SPAN_PAGES).
+    pub fn handle_page(&mut self, page: u64) {
+        self.page = Some(page);
     }
 
     /// Signs and masks the next column, for a round that starts at about `time_ms`.
@@ -388,6 +397,10 @@ impl Packer {
         let mut room = Room::new(self.layout);
         let mut loads = Vec::new();
         for (index, &(_, rank)) in next.iter().enumerate() {
+            // A column is signed while the offer before it awaits its page.
+            if let Some(page) = self.page {
+                self.group(rank).keep_text_near(page + 2);
+            }
             // A split text takes a reader two columns. That pays only if others wait behind it.
             let may_split = rank.0 != Priority::Express && index + 1 < next.len();
             while let Some(load) = self.group(rank).load(&mut room, may_split, rng) {

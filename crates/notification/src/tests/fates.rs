@@ -156,7 +156,11 @@ impl Run {
         }
         columns.extend(self.strays.extract_if(.., |_| world.rng.random_bool(0.2)));
         columns.shuffle(&mut world.rng);
-        world.publish(columns.concat());
+        let number = world.publish(columns.concat());
+        // A packer that is not told of pages repeats nothing for their sake.
+        if self.seed % 3 > 0 {
+            world.packer.handle_page(number);
+        }
         if world.rng.random_bool(0.02) {
             for _ in 0..world.rng.random_range(0..=5 * LOOKBACK_PAGES) {
                 world.publish(Vec::new());

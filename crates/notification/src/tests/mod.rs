@@ -13,6 +13,7 @@ mod merged;
 mod randomness;
 mod repeats;
 mod review;
+mod spans;
 mod vectors;
 
 use std::sync::Arc;
