@@ -72,5 +72,5 @@ A review found three ways to inflate the load, and each now has a test:
 ## What no queue can do
 
 A record may lie up to 128 pages after its text. If a phone comes back between the two, the alert is saved while she is online, and still waits for the backlog page with its text,
-at 4 s a page. No phone may ask for that page first, since that would show that it has an alert. Repeating the text with every column of records would cost about half as many bytes again in every surge. So promise 1 is
-about pages, and says so. [order-of-service.md](order-of-service.md) has what the order of service does to make the case rare.
+at 4 s a page. No phone may ask for that page first, since that would show that it has an alert. Repeating the text with every column of records would cost about half as many bytes again in every surge. We concluded that promise 1 could
+only be about pages. That was wrong: [returning-phones.md](returning-phones.md) combines a little of each cure.

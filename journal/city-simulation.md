@@ -134,6 +134,8 @@ Nor did we find why the last row is worse than simulated. One crowded thread mad
 
 ## Not solved
 
+[returning-phones.md](returning-phones.md) has what was done later about the first two.
+
 - **A greedy client that asks for just the spare room still takes it from backlog.** A carrier's shared address looks the same, and its phones' new pages matter more than others' backlog.
   With `--greedy 300 --reads mixed`, over 500 phones were still behind 100 s after the surge. That was not run again after the cure above, and greedy pulls were not measured beside backlog.
 - After a restart of all relays a phone makes 3.2 handshakes, and at 48 relays 3 pages of 1.7 million are late. The retry is unproved on real processes: the one run with it, on a crowded machine,

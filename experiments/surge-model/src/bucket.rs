@@ -370,7 +370,8 @@ impl Bucket<'_> {
                 let class = class + u8::from(class <= 2 && self.options.urgent_pages < 999);
                 let is_first = draft.role == Role::Show
                     && draft.priority != Priority::Bulk
-                    && begun.is_some_and(|page| self.pages.len() >= page + self.options.urgent_pages);
+                    && begun
+                        .is_some_and(|page| self.pages.len() >= page + self.options.urgent_pages);
                 let class = if is_first { 1 } else { class };
                 offers.push((class, index, draft.id));
             }
@@ -415,7 +416,9 @@ impl Bucket<'_> {
                     let shows_from = |first: &usize| {
                         let (mut contact, pages) = (fresh.clone(), &self.pages[*first..=saved]);
                         let scan = |nth| contact.scan(&key, &device, &pages[nth], &pages[..nth]);
-                        (0..pages.len()).flat_map(scan).any(|it| it.content().id == id)
+                        (0..pages.len())
+                            .flat_map(scan)
+                            .any(|it| it.content().id == id)
                     };
                     saved - (0..=saved).rfind(shows_from).expect("it is shown")
                 };

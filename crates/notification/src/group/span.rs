@@ -64,13 +64,13 @@ impl Group {
     }
 
     /// Whether these records, whose readers have the whole message, are to go again with a new text.
-    /// Only one near miss does. A worse or a second one says that the next would miss too.
+    /// Only one near miss does. A worse or a second one, or a lost round, says that the next would miss too.
     pub(super) fn repeat_if_far(&mut self, whole: &Textless) -> bool {
         let repeats = whole.earliest + SPAN_PAGES + 1 == whole.reached
             && whole.records.iter().any(|it| it.shows() > 0)
             && (self.alert.field_bytes, self.tails.count()) == (0, 0)
             && self.has_room_for_text()
-            && !self.span.has_repeated_records;
+            && !(self.span.has_repeated_records || self.has_strays);
         if repeats {
             self.span.has_repeated_records = true;
             let is_far = |head: &Head| {

@@ -158,7 +158,7 @@ impl Run {
         columns.shuffle(&mut world.rng);
         let number = world.publish(columns.concat());
         // A packer that is not told of pages repeats nothing for their sake.
-        if self.seed % 3 > 0 {
+        if !self.seed.is_multiple_of(3) {
             world.packer.handle_page(number);
         }
         if world.rng.random_bool(0.02) {
