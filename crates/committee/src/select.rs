@@ -246,32 +246,37 @@ impl<'a> Choice<'a> {
         let (places, width) = (self.shape.columns, self.shape.column_bytes);
         Terms::product((BITS, bits), (Octets, columns), |bits, columns| {
             let mut pages = vec![0; self.shape.buckets * places * width];
-            let buckets = bits
-                .chunks(inputs * places)
-                .zip(columns.chunks(inputs * width));
+            let buckets = (bits.chunks(inputs * places)).zip(columns.chunks(inputs * width));
             for (page, (bits, columns)) in pages.chunks_mut(places * width).zip(buckets) {
-                let fours = bits.chunks(4 * places).zip(columns.chunks(4 * width));
-                for (bits, columns) in fours {
-                    add_chosen(page, bits, columns, width);
-                }
+                multiply(page, bits, columns, width);
             }
             pages
         })
     }
 }
 
-/// Adds to each place of the page those of up to four columns whose bit is set. Four at once
-/// spare three quarters of the page's loads and stores.
-fn add_chosen(page: &mut [u8], bits: &[u16], columns: &[u8], width: usize) {
+/// One bucket's part of [`Choice::product`]. It takes the columns in strips whose sums fit in registers.
+fn multiply(page: &mut [u8], bits: &[u16], columns: &[u8], width: usize) {
+    const WORDS: usize = 14;
+    const STRIP_BYTES: usize = 8 * WORDS;
     let places = page.len() / width;
-    let column = |nth: usize| columns.get(nth * width..(nth + 1) * width);
-    let [a, b, c, d] = [0, 1, 2, 3].map(|nth| &column(nth).unwrap_or(columns)[..width]);
-    for (place, sum) in page.chunks_exact_mut(width).enumerate() {
-        let bit = |nth: usize| *bits.get(nth * places + place).unwrap_or(&0) as u8;
-        // No branch: another seat lacks this share, and could time one.
-        let keep = std::hint::black_box([0, 1, 2, 3].map(|nth| bit(nth).wrapping_neg()));
-        for at in 0..width {
-            sum[at] ^= a[at] & keep[0] ^ b[at] & keep[1] ^ c[at] & keep[2] ^ d[at] & keep[3];
+    // No branch: another seat lacks this share, and could time one.
+    let keeps = std::hint::black_box(Vec::from_iter(bits.iter().map(|it| -(*it as i8))));
+    for start in (0..width).step_by(STRIP_BYTES) {
+        let strip = start..width.min(start + STRIP_BYTES);
+        let inputs = Vec::from_iter(columns.chunks(width).map(|column| {
+            let mut words = [[0; 8]; WORDS];
+            words.as_flattened_mut()[..strip.len()].copy_from_slice(&column[strip.clone()]);
+            words.map(i64::from_ne_bytes)
+        }));
+        for (place, column) in page.chunks_mut(width).enumerate() {
+            let mut sum = [0; WORDS];
+            for (input, keeps) in inputs.iter().zip(keeps.chunks_exact(places)) {
+                let keep = i64::from(keeps[place]);
+                (sum.iter_mut().zip(input)).for_each(|(sum, word)| *sum ^= word & keep);
+            }
+            let sum = sum.map(i64::to_ne_bytes);
+            column[strip.clone()].copy_from_slice(&sum.as_flattened()[..strip.len()]);
         }
     }
 }
