@@ -12,7 +12,7 @@ pub enum Flaw {
     KeepsIdleLeader,
     /// Replicas take a round however long its leader has held it.
     TakesHeldRounds,
-    /// Relays begin every round, however far behind they are.
+    /// Relays begin every round, however far behind they are, and give a slow one no extra time.
     Unthrottled,
     /// An agent gives a leader three offers past the last that was published, and then one in ten.
     Credit,

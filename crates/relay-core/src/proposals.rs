@@ -34,7 +34,7 @@ impl Proposals {
             let (shard, round) = key;
             let schedule = Schedule::of(directories.latest(), shard, round);
             let is_open =
-                (schedule.earliest_ms()..schedule.expiry_ms).contains(&surroundings.now_ms);
+                (schedule.earliest_ms()..schedule.last_expiry_ms).contains(&surroundings.now_ms);
             let status = surroundings.replicas.get(&shard).filter(|_| is_open);
             let is_ours = attestation.seats.leader() == me;
             match status.map(|it| (it.leader, it.refusal)) {

@@ -220,9 +220,12 @@ impl Rounds {
                 continue;
             }
             let leader = (self.leaders.entry(shard)).or_insert_with(|| Leader::new(self.me, shard));
-            let moves = match seated {
-                Some(_) => Vec::new(),
-                None => leader.handle_time(&directories, surroundings, self.agents.len()),
+            // The throttle takes some rounds to act, and more work now would sink what is under way.
+            let mut own = self.sittings.range((shard, Round(0))..(shard, round));
+            let is_behind = own.any(|(_, it)| it.is_crawling()) && !Flaw::Unthrottled.is_planted();
+            let moves = match seated.is_some() || is_behind {
+                true => Vec::new(),
+                false => leader.handle_time(&directories, surroundings, self.agents.len()),
             };
             wakes.extend(leader.next_wake_ms(directories.latest(), now_ms));
             (moves.into_iter()).for_each(|next| self.make(shard, next, now_ms, rng));

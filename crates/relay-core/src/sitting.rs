@@ -151,11 +151,10 @@ impl Sitting {
         self.nearly_full_ms = is_nearly_full.then(|| self.nearly_full_ms.unwrap_or(now_ms));
         let closes = !self.is_closed && now_ms >= self.closing_ms();
         self.is_closed |= closes;
+        let is_open = (self.schedule.earliest_ms()..self.expiry_ms()).contains(&now_ms);
         let ending = match &mut self.work {
             // The clock can also jump back.
-            _ if !(self.schedule.earliest_ms()..self.schedule.expiry_ms).contains(&now_ms) => {
-                Err("it ran out of time".to_owned())
-            }
+            _ if !is_open => Err("it ran out of time".to_owned()),
             Work::Rota(rota) if closes => {
                 outputs.push_back(Output::Propose {
                     shard,
@@ -203,17 +202,29 @@ impl Sitting {
         matches!(&self.work, Work::Seat(seat) if seat.duty().seats.leader() != self.me)
     }
 
+    pub fn is_crawling(&self) -> bool {
+        self.is_crawling
+    }
+
     pub fn overdue_ms(&self, now_ms: u64) -> u64 {
         now_ms
-            .min(self.schedule.expiry_ms)
+            .min(self.expiry_ms())
             .saturating_sub(self.schedule.offer_ms)
     }
 
     pub fn next_wake_ms(&self, now_ms: u64) -> Option<u64> {
-        let deadlines = [self.closing_ms(), self.schedule.expiry_ms].into_iter();
+        let deadlines = [self.closing_ms(), self.expiry_ms()].into_iter();
         deadlines
             .skip(self.is_closed.into())
             .find(|it| *it > now_ms)
+    }
+
+    /// Most of a crawling committee's work is spent, and a late page is better than none.
+    fn expiry_ms(&self) -> u64 {
+        match self.is_crawling {
+            true => self.schedule.last_expiry_ms,
+            false => self.schedule.expiry_ms,
+        }
     }
 
     /// Stragglers get their time from the other offers' arrival too. By its clock alone, a helper that is

@@ -3,16 +3,17 @@
 //! Relays that are short of processor time, or whose links are congested, would otherwise work on
 //! every round and finish none before it expires. So each judges by its own committees, and votes to
 //! skip rounds while most of those crawl. One that has lost a seat stands still, and does not count.
-//! journal/full-pages.md has the measurements.
+//! journal/full-pages.md and journal/relay-cpu.md have the measurements.
 
 use lantern_protocol::RelayId;
 use lantern_protocol::planted::Flaw;
 
 /// Above 100, so that one hiccup skips nothing.
-const MOST_PERCENT: f64 = 170.0;
+const MOST_PERCENT: f64 = 130.0;
 /// One round in eight.
 const LEAST_PERCENT: f64 = 12.5;
-const DECREASE: f64 = 0.6;
+/// A cut shows only some rounds later, so several follow each other.
+const DECREASE: f64 = 0.8;
 const INCREASE_PERCENT: f64 = 3.0;
 /// While no committee is slow, the strain has passed.
 const RECOVERY: f64 = 2.0;

@@ -1,5 +1,6 @@
 //! The deadlines of one round of one shard, as eighths of a round before and after its offer time.
 
+use lantern_protocol::planted::Flaw;
 use lantern_protocol::{Directory, Round, Shard};
 
 /// In Unix milliseconds.
@@ -21,8 +22,10 @@ pub struct Schedule {
     pub last_close_ms: u64,
     /// A committee that is still at work is short of processor time or of bandwidth.
     pub crawl_ms: u64,
-    /// It gives the round up.
+    /// It gives up a round that stands still.
     pub expiry_ms: u64,
+    /// It gives up one that crawls. A leader's replica takes no round after this.
+    pub last_expiry_ms: u64,
     pub eighth_ms: u64,
 }
 
@@ -46,6 +49,11 @@ impl Schedule {
             last_close_ms: at(6),
             crawl_ms: at(10),
             expiry_ms: at(16),
+            last_expiry_ms: at(if Flaw::Unthrottled.is_planted() {
+                16
+            } else {
+                20
+            }),
             eighth_ms: eighth_ms.into(),
         }
     }

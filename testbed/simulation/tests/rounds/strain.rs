@@ -104,7 +104,7 @@ fn starved(frames_per_s: u64) -> (usize, usize) {
 #[test]
 fn relays_short_of_processor_time_slow_down_and_do_not_stop() {
     assert_eq!(starved(150), (100, 0));
-    for (frames_per_s, least_percent) in [(80, 40), (40, 12)] {
+    for (frames_per_s, least_percent) in [(80, 60), (40, 22)] {
         let (percent, elected) = starved(frames_per_s);
         assert!(percent >= least_percent && elected <= 16);
     }
