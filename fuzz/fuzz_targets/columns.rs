@@ -39,8 +39,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         [(0, &pair)],
     );
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    let drafts = std::iter::from_fn(|| packer.draft(0, &mut rng));
-    let mut page: Vec<u8> = drafts.flat_map(|draft| draft.column).collect();
+    let packed_columns = std::iter::from_fn(|| packer.pack(0, &mut rng));
+    let mut page: Vec<u8> = packed_columns.flat_map(|packed| packed.column).collect();
     page.iter_mut()
         .zip(noise)
         .for_each(|(byte, noise)| *byte ^= noise);

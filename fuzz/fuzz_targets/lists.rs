@@ -52,7 +52,7 @@ fn pack(layout: Layout, (count, words, merges): List, reader: usize) -> (Vec<Vec
         );
     }
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    let packed = std::iter::from_fn(|| packer.draft(0, &mut rng));
+    let packed = std::iter::from_fn(|| packer.pack(0, &mut rng));
     (packed.map(|it| it.column).collect(), content)
 }
 

@@ -75,8 +75,13 @@ impl Contact {
         let today = Day::at(time_ms);
         self.stored.pair.forget_before(time_ms);
         self.stored.cohorts.forget_before(time_ms);
-        self.stored.pending.retain(|it| it.day.patience() >= today);
-        self.stored.long.0.retain(|it| it.day.patience() >= today);
+        self.stored
+            .pending
+            .retain(|it| it.day.last_of_wait() >= today);
+        self.stored
+            .long
+            .0
+            .retain(|it| it.day.last_of_wait() >= today);
         self.stored.unvouched.forget_before(today);
         self.keys.take_if(|keys| keys.day < today);
         self.opened.forget_before(self.stored.pair.ratchet.day);

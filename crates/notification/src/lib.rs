@@ -1,7 +1,7 @@
 //! Sealing and opening notifications. No I/O: time and randomness are arguments.
 //!
 //! 1. An [`Invitation`] and its [`Reply`] give a member and an organizer one [`Pair`].
-//! 2. The organizer queues an [`Alert`] in each bucket's [`Packer`], which drafts columns and is
+//! 2. The organizer queues an [`Alert`] in each bucket's [`Packer`], which packs columns and is
 //!    told whether each was saved or missed. A [`CohortKey`] lets many members count as one recipient.
 //! 3. The member's [`Contact`] scans the [`Columns`] of every page and returns what it has
 //!    [`Verified`].
@@ -15,7 +15,6 @@ mod code_body;
 mod cohort;
 mod contact;
 mod delivery;
-mod draft;
 mod error;
 mod fields;
 mod group;
@@ -27,6 +26,7 @@ mod member;
 mod merge;
 mod open;
 mod opened;
+mod packed;
 mod packer;
 mod pair;
 mod pending;
@@ -47,7 +47,6 @@ pub use alert::{Alert, AlertId, Content, Kind, Notice};
 pub use code::{Code, Found, find_codes};
 pub use cohort::{CohortKey, KEY_DAYS, MAX_HELD_KEYS};
 pub use contact::Contact;
-pub use draft::{Draft, DraftId, Priority, Role};
 pub use error::Error;
 pub use fields::{Fields, MAX_FIELDS};
 pub use invitation::{Invitation, InvitationSecret, Reply};
@@ -55,6 +54,7 @@ pub use layout::Layout;
 pub use leave::Leave;
 pub use member::MemberKey;
 pub use merge::Piece;
+pub use packed::{PackedColumn, PackedId, Priority, Role};
 pub use packer::Packer;
 pub use pair::{Pair, RATCHET_MS};
 pub use pending::LOOKBACK_PAGES;

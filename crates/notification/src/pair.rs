@@ -25,7 +25,7 @@ impl Day {
     }
 
     /// The last day on which a reader still waits for the text of a record from this one.
-    pub fn patience(self) -> Self {
+    pub fn last_of_wait(self) -> Self {
         Self(self.0.saturating_add(1))
     }
 

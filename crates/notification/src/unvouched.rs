@@ -136,6 +136,6 @@ impl Unvouched {
     }
 
     pub fn forget_before(&mut self, today: Day) {
-        self.0.retain(|it| it.day.patience() >= today);
+        self.0.retain(|it| it.day.last_of_wait() >= today);
     }
 }

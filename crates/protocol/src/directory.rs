@@ -269,14 +269,6 @@ impl Directory {
         relay.uplink_kbit.map(u64::from).or(usual)
     }
 
-    /// A relay's part of the phones is its weight over the sum of the working relays' weights. The
-    /// weight is what the mesh leaves of its uplink, and at least a sixteenth of it.
-    pub fn weight(&self, relay: &RelayEntry) -> u64 {
-        let assumed = u64::from(crate::sizing::DEFAULT_UPLINK_MBIT) * 1000;
-        let kbit = self.uplink_kbit(relay).unwrap_or(assumed);
-        (kbit.saturating_sub(crate::egress::mesh_kbit(self))).max(kbit.div_ceil(16))
-    }
-
     /// How many cooperatives run the working relays.
     pub fn cooperatives(&self) -> usize {
         let names = self

@@ -1,7 +1,7 @@
 //! What the mesh costs on relays' uplinks, and on an organizer's link.
 
 use crate::lanes::most_lanes;
-use crate::{CertifiedPage, Directory, PageHashes, Selection, Settings};
+use crate::{CertifiedPage, Directory, PageHashes, RelayEntry, Selection, Settings};
 
 /// A TLS 1.3 record's header, type and tag, and the most that it carries.
 const RECORD_HEADER_BYTES: usize = 22;
@@ -69,6 +69,16 @@ const STAMPS: AgentTraffic = AgentTraffic {
 /// Longer offers take more packets, each with its headers.
 const UP_PER_BYTE: f64 = 1.045;
 const MONTH_S: f64 = 30.0 * 86_400.0;
+
+impl Directory {
+    /// A relay's part of the phones is its weight over the sum of the working relays' weights. The
+    /// weight is what the mesh leaves of its uplink, and at least a sixteenth of it.
+    pub fn weight(&self, relay: &RelayEntry) -> u64 {
+        let assumed = u64::from(DEFAULT_UPLINK_MBIT) * 1000;
+        let kbit = self.uplink_kbit(relay).unwrap_or(assumed);
+        (kbit.saturating_sub(mesh_kbit(self))).max(kbit.div_ceil(16))
+    }
+}
 
 impl AgentTraffic {
     /// For an organizer who is listed with these lanes, at the full pace.

@@ -5,7 +5,7 @@
 //! records that follow a cohort's start far behind. journal/order-of-service.md has the measurements.
 
 use lantern_committee::Class;
-use lantern_notification::{Draft, Priority, Role};
+use lantern_notification::{PackedColumn, Priority, Role};
 use lantern_protocol::feed::SPAN_PAGES;
 
 /// A column gains this many classes each time that its age, plus `AGE_KNEE_S`, doubles.
@@ -40,12 +40,12 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    pub fn of(draft: &Draft) -> Self {
+    pub fn of(packed: &PackedColumn) -> Self {
         Self {
-            role: draft.role,
-            priority: draft.priority,
-            worth: draft.worth,
-            since_ms: draft.since_ms,
+            role: packed.role,
+            priority: packed.priority,
+            worth: packed.worth,
+            since_ms: packed.since_ms,
         }
     }
 

@@ -13,7 +13,7 @@
 //! on purpose, and know the columns that come back for real ones.
 
 use bytes::Bytes;
-use lantern_notification::{AlertId, Draft, DraftId, Packer};
+use lantern_notification::{AlertId, PackedColumn, PackedId, Packer};
 use lantern_protocol::Round;
 use lantern_protocol::committee::Seats;
 
@@ -24,7 +24,7 @@ pub(crate) struct Column {
     pub alerts: Vec<AlertId>,
     pub rank: Rank,
     pub claim: Claim,
-    /// It was drafted from all that there was, so later work may fit in too.
+    /// It was packed from all that there was, so later work may fit in too.
     pub has_room: bool,
     /// Oldest first, and never none. Other columns refer only to the first.
     pub copies: Vec<Salted>,
@@ -33,7 +33,7 @@ pub(crate) struct Column {
 }
 
 pub(crate) struct Salted {
-    pub id: DraftId,
+    pub id: PackedId,
     pub bytes: Bytes,
     pub state: State,
 }
@@ -57,7 +57,7 @@ pub(crate) struct Offer {
 }
 
 impl Salted {
-    pub fn new((id, column): (DraftId, Vec<u8>)) -> Self {
+    pub fn new((id, column): (PackedId, Vec<u8>)) -> Self {
         Self {
             id,
             bytes: column.into(),
@@ -78,19 +78,19 @@ impl Salted {
 }
 
 impl Column {
-    pub fn new(draft: Draft, has_room: bool) -> Self {
-        let rank = Rank::of(draft.role, draft.priority);
+    pub fn new(packed: PackedColumn, has_room: bool) -> Self {
+        let rank = Rank::of(packed.role, packed.priority);
         Self {
             rank,
-            claim: Claim::of(&draft),
+            claim: Claim::of(&packed),
             has_room: has_room && rank != Rank::Key,
-            alerts: draft.alerts,
-            copies: vec![Salted::new((draft.id, draft.column))],
+            alerts: packed.alerts,
+            copies: vec![Salted::new((packed.id, packed.column))],
             losses: 0,
         }
     }
 
-    pub fn id(&self) -> DraftId {
+    pub fn id(&self) -> PackedId {
         self.copies[0].id
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_committee::Class;
-use lantern_notification::DraftId;
+use lantern_notification::PackedId;
 use lantern_protocol::committee::Seats;
 use lantern_protocol::{Round, Settings, Shard};
 use parking_lot::Mutex;
@@ -16,14 +16,14 @@ pub(crate) const LOCK_WAIT: Duration = Duration::from_millis(5);
 /// A real column.
 pub struct RealColumn {
     pub class: Class,
-    pub(crate) draft: DraftId,
+    pub(crate) packed: PackedId,
     pub bytes: Bytes,
 }
 
 /// One shard's offer in one round.
 #[derive(Default)]
 pub struct Plan {
-    /// Which [`Sender`](crate::Sender) made it. Its drafts mean nothing to any other.
+    /// Which [`Sender`](crate::Sender) made it. Its packed columns mean nothing to any other.
     pub(crate) generation: u64,
     pub(crate) column_bytes: u16,
     /// The only round that it may go in, since it holds that round's tries. `None` for any of a rota's.

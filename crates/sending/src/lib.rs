@@ -34,5 +34,5 @@ pub use links::{LinkState, Links, Notice, Now, Output, Shared, Transport};
 pub use offer::Assignment;
 pub use queue::{Batch, KeyDelivery, Notification, Recipients, Source};
 pub use sender::{Exposure, Forecast, Refill, Sender};
-pub use timetable::{Bookings, Dice, Need, Opening, Rank, Timetables, Tries};
+pub use timetable::{Bookings, Need, Opening, Rank, TimetableKey, Timetables, Tries};
 pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms};

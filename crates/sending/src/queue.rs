@@ -8,11 +8,11 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use lantern_notification::{Alert, AlertId, CohortKey, Fields, Packer, Pair, Priority, Role};
 use lantern_protocol::{Bucket, PageNumber, Round};
 
-use crate::timetable::{Dice, Need, Rank, Tries};
+use crate::timetable::{Need, Rank, TimetableKey, Tries};
 
 /// So many alerts may share a column, so that a packer has short ones to choose from for its gaps.
 const CANDIDATES: usize = 8;
-/// More than one draft takes, so that a packer never runs out, and forgets a text, while more follow.
+/// More than one packed column takes, so that a packer never runs out, and forgets a text, while more follow.
 const FED_COLUMNS: usize = 3;
 const FOLLOWING_RECORDS: usize = 32;
 /// A key's tries are minutes apart, so one lost round would otherwise be reported for as long.
@@ -127,7 +127,7 @@ pub(crate) struct Queue {
     /// How many alerts have a backlog.
     backlogs: usize,
     serial: u64,
-    dice: Dice,
+    timetable_key: TimetableKey,
     /// The coming round. `None` if every job may always use all lanes.
     round: Option<Round>,
     pub packer: Packer,
@@ -231,9 +231,12 @@ impl Backlog {
 }
 
 impl Job {
-    fn plan(&mut self, dice: &Dice, round: Option<Round>) {
+    fn plan(&mut self, timetable_key: &TimetableKey, round: Option<Round>) {
         self.planned = std::array::from_fn(|ahead| match round {
-            Some(round) => self.tries.in_round(dice, Round(round.0 + ahead as u64)) as u16,
+            Some(round) => {
+                self.tries
+                    .in_round(timetable_key, Round(round.0 + ahead as u64)) as u16
+            }
             None => u16::MAX,
         });
     }
@@ -249,13 +252,13 @@ impl Job {
 }
 
 impl Queue {
-    pub fn new(packer: Packer, dice: Dice) -> Self {
+    pub fn new(packer: Packer, timetable_key: TimetableKey) -> Self {
         Self {
             jobs: HashMap::new(),
             due: BTreeSet::new(),
             backlogs: 0,
             serial: 0,
-            dice,
+            timetable_key,
             round: None,
             packer,
         }
@@ -273,7 +276,7 @@ impl Queue {
             unanswered: None,
             begun: None,
         };
-        job.plan(&self.dice, self.round);
+        job.plan(&self.timetable_key, self.round);
         let id = id.unwrap_or(AlertId(u64::MAX - self.serial));
         self.take(id);
         self.put(id, job);
@@ -283,7 +286,7 @@ impl Queue {
     pub fn renew(&mut self, id: AlertId, tries: impl FnOnce() -> Tries) {
         if let Some(mut job) = self.take(id) {
             (job.tries, job.unanswered) = (tries(), None);
-            job.plan(&self.dice, self.round);
+            job.plan(&self.timetable_key, self.round);
             self.put(id, job);
         }
     }
@@ -318,7 +321,7 @@ impl Queue {
 
     pub fn handle_round(&mut self, round: Option<Round>) {
         if std::mem::replace(&mut self.round, round) != round {
-            (self.jobs.values_mut()).for_each(|it| it.plan(&self.dice, round));
+            (self.jobs.values_mut()).for_each(|it| it.plan(&self.timetable_key, round));
             self.due = (self.jobs.iter().filter_map(|(id, it)| it.place(*id))).collect();
         }
     }
@@ -327,7 +330,7 @@ impl Queue {
         self.jobs.is_empty()
     }
 
-    /// Whether some alert has more to draft, with a try or without.
+    /// Whether some alert has more to pack, with a try or without.
     pub fn has_alerts(&self) -> bool {
         self.backlogs > 0 || (self.packer.next_role()).is_some_and(|it| it.0 != Role::Key)
     }
@@ -339,7 +342,7 @@ impl Queue {
         payer.is_some()
     }
 
-    /// The jobs to draft from next, if one that has a try left has work at `rank` or a better one.
+    /// The jobs to pack from next, if one that has a try left has work at `rank` or a better one.
     pub fn next(&self, rank: Rank, spent: &Spent) -> Option<Vec<AlertId>> {
         let has_try = |it: &(Rank, u64, AlertId)| self.has_try(it.2, spent);
         let fed = self.packer.queued().filter_map(|(id, role, priority)| {
@@ -382,8 +385,12 @@ impl Queue {
         let columns = (unfed + self.packer.queued_columns(id) + signed).max(1);
         let (next, tries) = (coming.next, &job.tries);
         let by_lanes = Round(next.0 + ((columns - 1) / coming.lanes.max(1)) as u64);
-        let timed =
-            (coming.round).map(|_| (tries.last_due(), tries.reach(&self.dice, next, columns)));
+        let timed = (coming.round).map(|_| {
+            (
+                tries.last_due(),
+                tries.reach(&self.timetable_key, next, columns),
+            )
+        });
         let (due, reach) = timed.unwrap_or_default();
         let at_best = by_lanes.max(due);
         let by_tries = at_best.max(reach);

@@ -16,7 +16,7 @@ use crate::queue::{
     Backlog, Coming, KeyDelivery, Notification, PLANNED_ROUNDS, Queue, Recipients, Source,
 };
 use crate::table::{Published, Table};
-use crate::timetable::{Dice, Timetables, Tries};
+use crate::timetable::{TimetableKey, Timetables, Tries};
 use crate::traffic::{leaves_out, outage_ms};
 use crate::{CLOCK_TOLERANCE_MS, Now};
 
@@ -102,8 +102,9 @@ impl Sender {
             .all_shards()
             .for_each(|shard| drop(handoff.leave(shard, Vec::new())));
         let packer = || Packer::new(device.clone(), Layout::of(settings));
-        let dice = Dice::new(device, &directory);
-        let tables = (0..settings.buckets).map(|_| Table::new(Queue::new(packer(), dice.clone())));
+        let timetable_key = TimetableKey::new(device, &directory);
+        let tables =
+            (0..settings.buckets).map(|_| Table::new(Queue::new(packer(), timetable_key.clone())));
         let mut sender = Self {
             key: PublicKey(device.verifying_key().to_bytes()),
             lanes: 0,

@@ -4,7 +4,7 @@
 //! whether its round was lost. A column that is needless in one of the two cases is a *spare*, and
 //! takes only room that no other wants. journal/lost-rounds.md has the measurements.
 
-use lantern_notification::{AlertId, DraftId, Priority};
+use lantern_notification::{AlertId, PackedId, Priority};
 use lantern_protocol::committee::Seats;
 use lantern_protocol::{PageHashes, PageNumber, ReceiptKey, Round};
 use rand::CryptoRng;
@@ -71,7 +71,7 @@ impl Table {
                     true => it.claim.spare_class(coming.offer_ms),
                     false => classes.pop()?,
                 },
-                draft: copy.id,
+                packed: copy.id,
                 bytes: copy.bytes.clone(),
             })
         }))
@@ -83,7 +83,7 @@ impl Table {
         lanes: &[RealColumn],
         overdue_ms: u64,
     ) {
-        let is_taken = |it: &&mut Salted| lanes.iter().any(|lane| lane.draft == it.id);
+        let is_taken = |it: &&mut Salted| lanes.iter().any(|lane| lane.packed == it.id);
         for column in &mut self.columns {
             if let Some(copy) = column.copies.iter_mut().find(is_taken) {
                 copy.state = State::Offered(Offer {
@@ -177,10 +177,10 @@ impl Table {
                 || self.wants_copy(it, coming)
         };
         let mending = self.columns.iter().filter(is_due).map(|it| it.rank);
-        let drafting = self.wanted(coming).map(|(rank, _)| rank);
+        let packing = self.wanted(coming).map(|(rank, _)| rank);
         let repacking = self.first_to_repack().map(|_| Rank::Following);
         mending
-            .chain(drafting)
+            .chain(packing)
             .chain(repacking)
             .min()
             .map(Rank::priority)
@@ -225,10 +225,10 @@ impl Table {
                 continue;
             }
             let (packer, may_go) = (&mut self.queue.packer, |id| ids.contains(&id));
-            let Some(draft) = packer.draft_among(may_go, coming.start_ms, rng) else {
+            let Some(packed) = packer.pack_among(may_go, coming.start_ms, rng) else {
                 break;
             };
-            let column = Column::new(draft, !self.queue.has_alerts());
+            let column = Column::new(packed, !self.queue.has_alerts());
             let place = (self.columns).partition_point(|it| it.order() <= column.order());
             self.columns.insert(place, column);
         }
@@ -249,7 +249,7 @@ impl Table {
 
     /// Whether its first copy is unanswered, or a head or a bundle that it is no use without.
     fn is_spare(&self, column: &Column) -> bool {
-        let is_unanswered = |id: DraftId| {
+        let is_unanswered = |id: PackedId| {
             (self.columns.iter()).any(|it| it.id() == id && it.copies[0].offer().is_some())
         };
         let is_copy = column.copies[0].offer().is_some() && column.losses < MOST_SPARED_LOSSES;
@@ -285,7 +285,7 @@ impl Table {
         as_good.map(|it| it.offers().count()).sum::<usize>() < most
     }
 
-    /// The best rank that has a lane, a try and something to carry, and the alerts to draft it from.
+    /// The best rank that has a lane, a try and something to carry, and the alerts to pack it from.
     fn wanted(&self, coming: Coming) -> Option<(Rank, Vec<AlertId>)> {
         let mut spent = Spent::default();
         for rank in Rank::ALL.into_iter().filter(|_| !self.queue.is_empty()) {

@@ -103,7 +103,7 @@ pub struct Tries {
 
 /// What draws an organizer's secret rounds. It is the same after a restart or a restore.
 #[derive(Clone)]
-pub struct Dice {
+pub struct TimetableKey {
     secret: Hash,
     round_ms: u64,
 }
@@ -258,7 +258,7 @@ impl Tries {
     /// How many tries there are in `round`, or her lanes if that is fewer.
     ///
     /// A clock that is fast puts the send time after rounds that are still to come. Those count as the first.
-    pub fn in_round(&self, dice: &Dice, round: Round) -> usize {
+    pub fn in_round(&self, timetable_key: &TimetableKey, round: Round) -> usize {
         let (round, lanes) = (round.max(self.start), u64::from(self.lanes));
         let due = (round.0 - self.start.0 + 1).saturating_mul(lanes);
         // The youngest have the most tries.
@@ -266,16 +266,17 @@ impl Tries {
             let places = run.places().start..run.end().min(due);
             places.rev().map(move |nth| (run, nth))
         });
-        let tries = timetables.filter(|(run, nth)| self.next_try(dice, run, *nth, round) == round);
+        let tries =
+            timetables.filter(|(run, nth)| self.next_try(timetable_key, run, *nth, round) == round);
         tries.take(self.lanes.into()).count()
     }
 
     /// The round by which there will have been so many tries, counting from `round`. It may be late
     /// while timetables are young, since only each one's next two are counted.
-    pub(crate) fn reach(&self, dice: &Dice, round: Round, count: usize) -> Round {
+    pub(crate) fn reach(&self, timetable_key: &TimetableKey, round: Round, count: usize) -> Round {
         let two = |run, nth| {
-            let next = self.next_try(dice, run, nth, round);
-            [next, self.next_try(dice, run, nth, next.next())]
+            let next = self.next_try(timetable_key, run, nth, round);
+            [next, self.next_try(timetable_key, run, nth, next.next())]
         };
         let timetables = (self.runs.iter()).flat_map(|run| run.places().map(move |nth| (run, nth)));
         let mut tries = Vec::from_iter(timetables.flat_map(|(run, nth)| two(run, nth)));
@@ -299,13 +300,15 @@ impl Tries {
     }
 
     /// The first try of the `nth` timetable in `round` or after it.
-    fn next_try(&self, dice: &Dice, run: &Run, nth: u64, round: Round) -> Round {
+    fn next_try(&self, timetable_key: &TimetableKey, run: &Run, nth: u64, round: Round) -> Round {
         let (due, lane) = place(self.start, self.lanes, nth);
-        let draw = |window: u64| dice.draw(run, (due, lane), window);
+        let draw = |window: u64| timetable_key.draw(run, (due, lane), window);
         let least = u64::from(self.least_window);
-        let longest = rounds_in(LONGEST_WINDOW, dice.round_ms).max(least);
+        let longest = rounds_in(LONGEST_WINDOW, timetable_key.round_ms).max(least);
         let pressing = match run.rank {
-            Rank::Express | Rank::Urgent if least == 1 => rounds_in(PRESSING_FOR, dice.round_ms),
+            Rank::Express | Rank::Urgent if least == 1 => {
+                rounds_in(PRESSING_FOR, timetable_key.round_ms)
+            }
             _ => 0,
         };
         let mut age = round.0.saturating_sub(due.0);
@@ -330,7 +333,7 @@ impl Tries {
     }
 }
 
-impl Dice {
+impl TimetableKey {
     pub fn new(device: &SigningKey, directory: &Directory) -> Self {
         Self {
             secret: Hash::of(&[b"lantern timetables\0", device.as_bytes()]),

@@ -7,7 +7,7 @@ use lantern_protocol::{RelayId, Shard};
 use rand::rngs::StdRng;
 
 /// With the wait for the next tick, a round trip takes 40 to 80 ms.
-pub const WEATHER: Conditions = Conditions {
+pub const CONDITIONS: Conditions = Conditions {
     trip_ms: 30,
     ..Conditions::LOSSY
 };
@@ -54,7 +54,7 @@ pub struct Post {
 impl Post {
     /// It arrives no sooner than `last_ms`, which keeps a connection's packets in order.
     pub fn send(&mut self, (sent_ms, last_ms): (u64, &mut u64), bytes: usize, packet: Packet) {
-        *last_ms = (sent_ms + WEATHER.delay_ms(bytes, &mut self.rng)).max(*last_ms);
+        *last_ms = (sent_ms + CONDITIONS.delay_ms(bytes, &mut self.rng)).max(*last_ms);
         let thread = match &packet {
             Packet::Relay(relay, _) => usize::from(relay.0) % self.batches.len(),
             Packet::Client(connection, _) => connection.0.into(),

@@ -15,7 +15,7 @@ use lantern_notification::{Alert, AlertId, COHORT_MEMBERS, Content, Kind, Layout
 use lantern_protocol::committee::{MIN_COLUMNS, most_lanes};
 use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{Bucket, Directory, Round, Settings, founding, sizing};
-use lantern_sending::{Bookings, Dice, Need, Opening, Rank, Tries};
+use lantern_sending::{Bookings, Need, Opening, Rank, TimetableKey, Tries};
 use lantern_workload::Recipe;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -79,7 +79,7 @@ struct Job {
 
 struct Day {
     directory: Directory,
-    dice: Vec<Dice>,
+    timetable_key: Vec<TimetableKey>,
     /// What the adversary's lanes leave of a page.
     room: usize,
     lanes: Vec<usize>,
@@ -211,10 +211,11 @@ fn day(options: &Options, seed: u64) -> Day {
         settings.pace
     };
     let most = most_lanes(page).min(options.most_lanes.unwrap_or(u16::MAX));
-    let dice =
-        |it: &lantern_protocol::Identity| Dice::new(&SigningKey::from_bytes(it.seed()), directory);
+    let timetable_key = |it: &lantern_protocol::Identity| {
+        TimetableKey::new(&SigningKey::from_bytes(it.seed()), directory)
+    };
     Day {
-        dice: keys.organizers.iter().map(dice).collect(),
+        timetable_key: keys.organizers.iter().map(timetable_key).collect(),
         directory: Directory::clone(directory),
         room: (page - most).into(),
         lanes: lanes.into_iter().map(|it| it.min(most).into()).collect(),
@@ -231,7 +232,9 @@ impl Day {
         for round in (start..).filter(|it| !options.at_rest || it.is_multiple_of(3)) {
             let tries = match options.every_round {
                 true => job.columns,
-                false => job.tries.in_round(&self.dice[job.organizer], Round(round)),
+                false => job
+                    .tries
+                    .in_round(&self.timetable_key[job.organizer], Round(round)),
             };
             let tries = tries.min(self.lanes[job.organizer]);
             life.extend((tries > 0).then_some((round, tries)));

@@ -11,8 +11,8 @@ use lantern_protocol::founding::Local;
 use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{
-    Batch, Bookings, Dice, Handoff, LinkState, Links, Notice, Notification, Now, Opening, Output,
-    Recipients, Sender, Source, Timetables, Transport, Trouble,
+    Batch, Bookings, Handoff, LinkState, Links, Notice, Notification, Now, Opening, Output,
+    Recipients, Sender, Source, TimetableKey, Timetables, Transport, Trouble,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -230,7 +230,7 @@ impl Agent {
     /// counts from the round before its first, whose offer may be late.
     pub fn held(&self, bucket: Bucket, round: Round) -> usize {
         let directory = self.sender.directory();
-        let dice = Dice::new(&self.disk.device, directory);
+        let timetable_key = TimetableKey::new(&self.disk.device, directory);
         let fates = self.fates.keys();
         let here = fates.filter(|it| self.members[it.person as usize].bucket == bucket);
         let tries = BTreeSet::from_iter(here.map(|it| it.alert))
@@ -239,7 +239,7 @@ impl Agent {
                 let tries = self.disk.alerts[alert as usize].2.tries(directory, bucket);
                 let fast_rounds = self.clock_ahead_ms.max(0) as u64 / crate::ROUND_MS;
                 let is_sent = round.0 + 2 + fast_rounds > tries.start().0;
-                tries.in_round(&dice, round) * usize::from(is_sent)
+                tries.in_round(&timetable_key, round) * usize::from(is_sent)
             });
         tries.sum::<usize>().min(self.sender.lanes())
     }
@@ -313,8 +313,8 @@ impl Agent {
             let Ok(()) = self.sender.refill(16, now.unix_ms, |refills, _| {
                 for refill in refills {
                     let rng = &mut self.secret_rngs[usize::from(refill.bucket().0)];
-                    let Ok(drafted) = refill.run(&Outbox(&self.disk, &self.members), rng);
-                    (self.disk.written_ahead).extend(drafted.into_iter().map(|it| it.1));
+                    let Ok(packed) = refill.run(&Outbox(&self.disk, &self.members), rng);
+                    (self.disk.written_ahead).extend(packed.into_iter().map(|it| it.1));
                 }
                 meanwhile(&self.links.shared().handoff);
                 Ok::<_, Infallible>(())

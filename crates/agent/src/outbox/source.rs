@@ -110,9 +110,9 @@ impl<'a> Source<'a> {
     }
 
     /// Call it before any column that could show these an alert is offered.
-    pub fn write_ahead(&self, drafted: Vec<Exposure>) -> Result<(), Error> {
+    pub fn write_ahead(&self, packed: Vec<Exposure>) -> Result<(), Error> {
         let (store, outbox) = &mut *self.rows.lock();
-        outbox.write_ahead(store, self.roster, drafted)
+        outbox.write_ahead(store, self.roster, packed)
     }
 
     /// What `read` finds for each. Those whose rows are damaged are held.

@@ -23,10 +23,10 @@ impl Outbox {
         &mut self,
         store: &Store,
         roster: &Roster,
-        drafted: Vec<Exposure>,
+        packed: Vec<Exposure>,
     ) -> Result<(), Error> {
         let mut is_wider = false;
-        for (number, (mut people, cohorts)) in by_alert(drafted) {
+        for (number, (mut people, cohorts)) in by_alert(packed) {
             if !self.has(store, number)? {
                 continue;
             }

@@ -114,11 +114,11 @@ pub fn refill(
     let buckets = (PIECE_COLUMNS / sender.lanes().max(1)).max(2) * threads;
     let run = |refill: lantern_sending::Refill| refill.run(source, &mut fresh::rng());
     sender.refill(buckets, now_ms, |refills, priority| {
-        let drafted: Result<Vec<_>, Error> = match priority {
+        let packed: Result<Vec<_>, Error> = match priority {
             // An express alert is signed here, so that it never queues behind another agent's surge.
             Priority::Express => refills.into_iter().map(run).collect(),
             _ => threads::signers().install(|| refills.into_par_iter().map(run).collect()),
         };
-        source.write_ahead(drafted?.concat())
+        source.write_ahead(packed?.concat())
     })
 }

@@ -1,21 +1,21 @@
-//! The bundles of one alert that are drafted or published, until their vouchers are too.
+//! The bundles of one alert that are packed or published, until their vouchers are too.
 
 use std::collections::BTreeMap;
 
 use super::load::{Recipient, SavedAt, Textless};
-use crate::draft::DraftId;
+use crate::packed::PackedId;
 use crate::pending::LOOKBACK_PAGES;
 use crate::segment::Name;
 use crate::unvouched::VOUCHER_PAGES;
 
 /// By the one copy of each that has a voucher.
 #[derive(Default)]
-pub(super) struct Bundles(BTreeMap<DraftId, Progress>);
+pub(super) struct Bundles(BTreeMap<PackedId, Progress>);
 
 #[derive(Default)]
 struct Progress {
     tokens: Vec<u64>,
-    /// Its voucher has been in a draft, so its members may come to see the alert.
+    /// Its voucher has been in a packed column, so its members may come to see the alert.
     is_signed: bool,
     voucher: Option<SavedAt>,
     /// The head that a saved or stray copy of its voucher links to. A reader follows only the first
@@ -27,34 +27,34 @@ struct Progress {
 }
 
 impl Bundles {
-    pub fn begin(&mut self, bundle: DraftId, records: &[Recipient]) {
+    pub fn begin(&mut self, bundle: PackedId, records: &[Recipient]) {
         self.0.entry(bundle).or_default().tokens =
             records.iter().filter_map(Recipient::token).collect();
     }
 
-    pub fn has(&self, bundle: DraftId) -> bool {
+    pub fn has(&self, bundle: PackedId) -> bool {
         self.0.contains_key(&bundle)
     }
 
-    pub fn is_saved(&self, bundle: DraftId) -> bool {
+    pub fn is_saved(&self, bundle: PackedId) -> bool {
         self.0.get(&bundle).is_some_and(|it| it.published.is_some())
     }
 
     /// Returns its records, if it was published.
-    pub fn handle_missed(&mut self, bundle: DraftId) -> Vec<Recipient> {
+    pub fn handle_missed(&mut self, bundle: PackedId) -> Vec<Recipient> {
         let published = self.0.remove(&bundle).and_then(|it| it.published);
         published.map(|it| it.0).unwrap_or_default()
     }
 
-    pub fn handle_saved(&mut self, bundle: DraftId, records: Vec<Recipient>, at: SavedAt) {
+    pub fn handle_saved(&mut self, bundle: PackedId, records: Vec<Recipient>, at: SavedAt) {
         (self.0.entry(bundle)).and_modify(|it| it.published = Some((records, at)));
     }
 
-    pub fn handle_voucher(&mut self, bundle: DraftId, at: SavedAt) {
+    pub fn handle_voucher(&mut self, bundle: PackedId, at: SavedAt) {
         self.0.entry(bundle).and_modify(|it| it.voucher = Some(at));
     }
 
-    pub fn handle_signed(&mut self, bundle: DraftId) {
+    pub fn handle_signed(&mut self, bundle: PackedId) {
         self.0.entry(bundle).and_modify(|it| it.is_signed = true);
     }
 
@@ -62,7 +62,7 @@ impl Bundles {
     /// the bundle must be given up, or else that head `retired`, which says where it is saved.
     pub fn handle_link(
         &mut self,
-        bundle: DraftId,
+        bundle: PackedId,
         head: Option<&Name>,
         retired: impl Fn(&Name) -> Option<SavedAt>,
     ) {
@@ -79,11 +79,11 @@ impl Bundles {
         }
     }
 
-    pub fn links(&self) -> impl Iterator<Item = (DraftId, &Name)> {
+    pub fn links(&self) -> impl Iterator<Item = (PackedId, &Name)> {
         (self.0.iter()).filter_map(|(bundle, it)| Some((*bundle, it.head.as_ref()?)))
     }
 
-    pub fn members(&self, bundle: DraftId) -> &[u64] {
+    pub fn members(&self, bundle: PackedId) -> &[u64] {
         &self.0[&bundle].tokens
     }
 
@@ -102,7 +102,7 @@ impl Bundles {
             let near = at.page.saturating_sub(LOOKBACK_PAGES)..=at.page + VOUCHER_PAGES;
             let reached = at.page.max(voucher.page);
             let is_head_old = (it.retired_page).is_some_and(|page| page + LOOKBACK_PAGES < reached);
-            if is_head_old || !near.contains(&voucher.page) || voucher.day > at.day.patience() {
+            if is_head_old || !near.contains(&voucher.page) || voucher.day > at.day.last_of_wait() {
                 return Some(Err(records));
             }
             Some(Ok(Textless {

@@ -1,11 +1,11 @@
-//! What the fate of each draft means for a group.
+//! What the fate of each packed column means for a group.
 //!
 //! **Whatever a relay may have seen may be published**, at any time, and no receipt need say so. Nothing
 //! counts on such a *stray*, and nothing that is saved can be undone by one.
 
 use super::load::{Load, Recipient, SavedAt, Textless};
 use super::{Group, Head};
-use crate::draft::DraftId;
+use crate::packed::PackedId;
 use crate::pending::LOOKBACK_PAGES;
 use crate::seal::Named;
 use crate::segment::Name;
@@ -21,19 +21,19 @@ pub(crate) enum Dropped {
 
 impl Group {
     /// Other records are to link to this copy of a column's first segment, or to vouch for it.
-    pub fn named(&mut self, load: &Load, draft: DraftId, given: Named) {
+    pub fn named(&mut self, load: &Load, packed: PackedId, given: Named) {
         let shows = load.records().iter().map(Recipient::shows).sum();
         match (load, given) {
             (Load::Head { shared: true, .. }, Named::Segment(name)) => {
                 self.head.get_or_insert(Head {
-                    draft,
+                    packed,
                     name,
                     saved_at: None,
                     shows: shows > 0,
                 });
             }
             (Load::Bundle { records }, Named::Bundle(key)) => {
-                let bundle = draft;
+                let bundle = packed;
                 self.bundles.begin(bundle, records);
                 self.queues.push(Recipient::Voucher { bundle, key, shows });
             }
@@ -41,18 +41,18 @@ impl Group {
         }
     }
 
-    /// Whether readers could still complete `load`, whose first copy is `draft`.
-    pub fn is_current(&self, load: &Load, draft: DraftId) -> bool {
-        let own = matches!(load, Load::Bundle { .. }).then_some(draft);
+    /// Whether readers could still complete `load`, whose first copy is `packed`.
+    pub fn is_current(&self, load: &Load, packed: PackedId) -> bool {
+        let own = matches!(load, Load::Bundle { .. }).then_some(packed);
         !self.cancelled
             && load.head().is_none_or(|name| self.is_head(name))
             && load.vouchers().chain(own).all(|it| self.bundles.has(it))
     }
 
     /// The unsaved head and bundles that `load` is no use without.
-    pub fn awaited<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = DraftId> {
+    pub fn awaited<'a>(&'a self, load: &'a Load) -> impl Iterator<Item = PackedId> {
         let is_awaited = |it: &&Head| it.saved_at.is_none() && Some(&it.name) == load.head();
-        let head = self.head.iter().filter(is_awaited).map(|it| it.draft);
+        let head = self.head.iter().filter(is_awaited).map(|it| it.packed);
         head.chain(load.vouchers().filter(|it| !self.bundles.is_saved(*it)))
     }
 
@@ -64,7 +64,7 @@ impl Group {
     }
 
     /// Nothing may count on this copy of `load`. Others may be left.
-    pub fn drop_copy(&mut self, load: &Load, draft: DraftId, how: Dropped) {
+    pub fn drop_copy(&mut self, load: &Load, packed: PackedId, how: Dropped) {
         if how == Dropped::Stray {
             self.has_strays = true;
             let exposed = Vec::from_iter(self.could_show(load));
@@ -74,13 +74,13 @@ impl Group {
             self.link_vouchers(load.vouchers(), load.head());
         }
         match load {
-            Load::Head { .. } if self.head.as_ref().is_some_and(|it| it.draft == draft) => {
+            Load::Head { .. } if self.head.as_ref().is_some_and(|it| it.packed == packed) => {
                 let orphans = self.drop_head();
                 self.requeue(orphans);
             }
             Load::Bundle { .. } => {
-                self.bundles.handle_missed(draft);
-                self.queues.drop_vouchers(draft);
+                self.bundles.handle_missed(packed);
+                self.queues.drop_vouchers(packed);
             }
             _ => {}
         }
@@ -103,7 +103,7 @@ impl Group {
     /// With `keeps_near`, those that are too far from their text may go again instead.
     pub fn saved(
         &mut self,
-        (load, draft): (Load, DraftId),
+        (load, packed): (Load, PackedId),
         at: SavedAt,
         keeps_near: bool,
     ) -> Vec<u64> {
@@ -111,14 +111,16 @@ impl Group {
         match load {
             Load::Tail(index) => self.tails.handle_saved(index, at),
             Load::Head { records, .. } => {
-                if let Some(head) = self.head.as_mut().filter(|head| head.draft == draft) {
+                if let Some(head) = self.head.as_mut().filter(|head| head.packed == packed) {
                     head.saved_at = Some(at);
                 }
                 self.signed_saved(records, None, at);
             }
             Load::Follower { records, head } => self.signed_saved(records, head, at),
-            Load::Bundle { records } if !self.bundles.has(draft) => self.requeue_published(records),
-            Load::Bundle { records } => self.bundles.handle_saved(draft, records, at),
+            Load::Bundle { records } if !self.bundles.has(packed) => {
+                self.requeue_published(records)
+            }
+            Load::Bundle { records } => self.bundles.handle_saved(packed, records, at),
         }
         let misled = self.take_misled();
         self.requeue(misled);
@@ -239,7 +241,7 @@ impl Group {
             };
             let is_old = at.page < records.reached.saturating_sub(LOOKBACK_PAGES);
             *head_is_old |= is_old && self.head.as_ref().is_some_and(|it| it.name == *name);
-            if is_old || at.day > records.day.patience() {
+            if is_old || at.day > records.day.last_of_wait() {
                 return false;
             }
             records.earliest = records.earliest.min(at.page);

@@ -1,9 +1,9 @@
-//! Records, the queues that they wait in, and an alert's share of a draft.
+//! Records, the queues that they wait in, and an alert's part of a packed column.
 
 use std::collections::VecDeque;
 
 use crate::cohort::CohortKey;
-use crate::draft::{DraftId, Role};
+use crate::packed::{PackedId, Role};
 use crate::pair::{Day, DayKey, Ratchet};
 use crate::segment::Name;
 
@@ -14,7 +14,7 @@ pub(crate) enum Recipient {
         members: usize,
     },
     Voucher {
-        bundle: DraftId,
+        bundle: PackedId,
         key: DayKey,
         /// How many of the bundle's members wait for it to see the alert.
         shows: usize,
@@ -27,7 +27,7 @@ pub(crate) enum Recipient {
     },
 }
 
-/// A group's share of one draft.
+/// A group's part of one packed column.
 pub(crate) enum Load {
     Tail(usize),
     /// With `shared`, more records will link to it, so a digest must show it.
@@ -64,7 +64,7 @@ pub(super) struct Textless {
     pub earliest: u64,
 }
 
-/// In the order in which they are drafted.
+/// In the order in which they are packed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Queue {
     Cohorts,
@@ -110,7 +110,7 @@ impl Recipient {
     }
 
     /// The bundle that it is the voucher of.
-    pub fn bundle(&self) -> Option<DraftId> {
+    pub fn bundle(&self) -> Option<PackedId> {
         match self {
             Self::Voucher { bundle, .. } => Some(*bundle),
             _ => None,
@@ -133,7 +133,7 @@ impl Load {
     }
 
     /// The bundles that it has the vouchers of.
-    pub(super) fn vouchers(&self) -> impl Iterator<Item = DraftId> {
+    pub(super) fn vouchers(&self) -> impl Iterator<Item = PackedId> {
         self.records().iter().filter_map(Recipient::bundle)
     }
 
@@ -171,7 +171,7 @@ impl Queues {
         records
     }
 
-    pub fn drop_vouchers(&mut self, bundle: DraftId) {
+    pub fn drop_vouchers(&mut self, bundle: PackedId) {
         for queue in [Queue::ShowingVouchers, Queue::FollowingVouchers] {
             self.of(queue).retain(|it| it.bundle() != Some(bundle));
         }

@@ -18,8 +18,8 @@ use ed25519_dalek::VerifyingKey;
 use rand::CryptoRng;
 
 use crate::alert::Alert;
-use crate::draft::{DraftId, Role};
 use crate::layout::Layout;
+use crate::packed::{PackedId, Role};
 use crate::pair::Day;
 use crate::room::{self, Packing, Room};
 use crate::seal::Plan;
@@ -48,7 +48,7 @@ const SHARED: &[Queue] = &[Cohorts, ShowingVouchers, FollowingVouchers];
 
 /// The head that new records link to. A new salt gives a head a new name, so it is never sent twice.
 struct Head {
-    draft: DraftId,
+    packed: PackedId,
     name: Name,
     saved_at: Option<SavedAt>,
     /// It has a record that someone waits for, and so goes ahead of following records.
@@ -68,7 +68,7 @@ pub(crate) struct Group {
     bundles: Bundles,
     textless: Vec<Textless>,
     loads_out: usize,
-    /// Records that are queued, in a draft, or saved without their text.
+    /// Records that are queued, in a packed column, or saved without their text.
     pub unsaved: usize,
     /// Members who cannot see the alert yet, as far as is known here.
     unshown: usize,
@@ -80,7 +80,7 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    /// An express column always has a copy standing by, and each copy of a bundle needs a voucher.
+    /// An express column always has a spare copy, and each copy of a bundle needs a voucher.
     pub fn new(alert: Alert, layout: Layout, is_express: bool) -> Self {
         Self {
             head_bytes: alert.message(layout).len(),
@@ -108,7 +108,7 @@ impl Group {
         self.queues.push(recipient);
     }
 
-    /// That of what it would draft next, if anything.
+    /// That of what it would pack next, if anything.
     pub fn role(&self) -> Option<Role> {
         let has_tail = self.tails.queued().next().is_some();
         if self.cancelled || (self.queued() == 0 && !has_tail) {

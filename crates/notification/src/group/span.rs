@@ -8,7 +8,7 @@ use lantern_protocol::feed::SPAN_PAGES;
 
 use super::load::{Load, Textless};
 use super::{Group, Head, SHOWING};
-use crate::draft::DraftId;
+use crate::packed::PackedId;
 use crate::segment::Name;
 
 /// A text is repeated only after this many times its own columns.
@@ -32,7 +32,7 @@ impl Group {
         }
     }
 
-    /// Whether a draft has waited so long that it had better link to a newer head, to go in `page`.
+    /// Whether a packed column has waited so long that it had better link to a newer head, to go in `page`.
     pub fn is_too_far(&self, load: &Load, page: u64) -> bool {
         let head = load.head().and_then(|name| self.head_named(name));
         head.is_some_and(|head| self.is_outdated(head, page))
@@ -50,7 +50,7 @@ impl Group {
     /// These vouchers are published, or may be. Earlier ones may have led to a retired head.
     pub(super) fn link_vouchers(
         &mut self,
-        vouchers: impl Iterator<Item = DraftId>,
+        vouchers: impl Iterator<Item = PackedId>,
         head: Option<&Name>,
     ) {
         let retired = |name: &Name| {

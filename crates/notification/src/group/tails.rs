@@ -27,7 +27,7 @@ struct Cut {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CutState {
     Queued,
-    Drafted,
+    Packed,
     Resting,
 }
 
@@ -67,7 +67,7 @@ impl Tails {
         });
     }
 
-    /// Drafts the queued tail that fills most of `room`.
+    /// Packs the queued tail that fills most of `room`.
     pub fn load(&mut self, room: &mut Room) -> Option<usize> {
         let free = room.findable()?;
         let bytes = |index: usize| self.cuts[index].tail.data.len();
@@ -76,7 +76,7 @@ impl Tails {
             .filter(|&index| bytes(index) <= free.tail_bytes());
         let index = fitting.min_by_key(|&index| free.tail_bytes() - bytes(index))?;
         *room = free.after(Shape::tail(bytes(index)), 0);
-        self.cuts[index].state = CutState::Drafted;
+        self.cuts[index].state = CutState::Packed;
         Some(index)
     }
 
@@ -110,7 +110,7 @@ impl Tails {
     /// no longer look back to. Returns whether they can still reach the end.
     pub fn follow(&mut self, records: &mut Textless) -> bool {
         let mut saved = self.cuts.iter().filter_map(|cut| cut.saved_at);
-        if saved.any(|at| at.day > records.day.patience()) {
+        if saved.any(|at| at.day > records.day.last_of_wait()) {
             return false;
         }
         for (index, cut) in self.cuts[..records.lacking].iter_mut().enumerate().rev() {

@@ -11,10 +11,10 @@ use rand::CryptoRng;
 use crate::alert::{Alert, AlertId};
 use crate::cohort::{CohortKey, KEY_MESSAGE_BYTES};
 use crate::delivery::Delivery;
-use crate::draft::{Draft, DraftId, Priority, Role};
 use crate::fields::Fields;
 use crate::group::{Group, Load, Recipient};
 use crate::layout::{Layout, WIDTHS};
+use crate::packed::{PackedColumn, PackedId, Priority, Role};
 use crate::pair::{Day, Pair, Ratchet};
 use crate::proof::COHORT_MEMBERS;
 use crate::room::Room;
@@ -24,39 +24,39 @@ use crate::segment::Shape;
 /// How many of the next alerts are tried for what is left of a column.
 const CANDIDATES: usize = 8;
 
-/// Within a role, groups are drafted by priority, and then in order of arrival.
+/// Within a role, groups are packed by priority, and then in order of arrival.
 type Rank = (Priority, u64);
 
-/// What a draft holds.
+/// What a packed column holds.
 enum Contents {
     Alerts(Vec<(Rank, Load)>),
     Key(Delivery),
 }
 
-/// A draft that is out.
+/// A packed column that is out.
 struct Out {
     day: Day,
     contents: Contents,
     /// Oldest first. Only the first is linked to, or vouched for.
-    copies: Vec<(DraftId, Named)>,
+    copies: Vec<(PackedId, Named)>,
 }
 
 /// Turns alerts into columns, and the fates of columns into saved notifications.
 ///
-/// [`push`](Self::push) alerts and take any number of [`draft`](Self::draft)s. Offer each while it
-/// [`is_current`](Self::is_current). A draft ends when one of its copies is [`saved`](Self::saved), or
+/// [`push`](Self::push) alerts and take any number of columns from [`pack`](Self::pack). Offer each while it
+/// [`is_current`](Self::is_current). A packed column ends when one of its copies is [`saved`](Self::saved), or
 /// when each has been [`missed`](Self::missed) or [`withdrawn`](Self::withdraw), in any order. Nothing
 /// here needs to survive a restart: push the unsaved recipients again.
 pub struct Packer {
     device: Arc<SigningKey>,
     layout: Layout,
     groups: BTreeMap<Rank, Group>,
-    /// Exactly the groups that have something to draft.
+    /// Exactly the groups that have something to pack.
     ready: BTreeSet<(Role, Rank)>,
     /// Each group, by the address of the message that it keeps alive.
     ranks: HashMap<(Priority, usize), Rank>,
     deliveries: VecDeque<Delivery>,
-    drafts: HashMap<u64, Out>,
+    packed_columns: HashMap<u64, Out>,
     serial: u64,
     unsure: Vec<u64>,
     /// The bucket's newest, once it has been told.
@@ -79,7 +79,7 @@ impl Packer {
             ready: BTreeSet::new(),
             ranks: HashMap::new(),
             deliveries: VecDeque::new(),
-            drafts: HashMap::new(),
+            packed_columns: HashMap::new(),
             serial: 0,
             unsure: Vec::new(),
             page: None,
@@ -165,7 +165,7 @@ impl Packer {
     }
 
     /// Queues one column that gives `key` to the cohort's members from `position` on. It holds
-    /// nothing else, and is drafted only when no alert is queued. `id` stands for an alert's in
+    /// nothing else, and is packed only when no alert is queued. `id` stands for an alert's in
     /// [`saved`](Self::saved), and is never sent.
     pub fn push_key<'a>(
         &mut self,
@@ -200,17 +200,17 @@ impl Packer {
     }
 
     /// Signs and masks the next column, for a round that starts at about `time_ms`.
-    pub fn draft(&mut self, time_ms: u64, rng: &mut impl CryptoRng) -> Option<Draft> {
-        self.draft_among(|_| true, time_ms, rng)
+    pub fn pack(&mut self, time_ms: u64, rng: &mut impl CryptoRng) -> Option<PackedColumn> {
+        self.pack_among(|_| true, time_ms, rng)
     }
 
-    /// As [`draft`](Self::draft), from only the alerts and keys that `may_go`.
-    pub fn draft_among(
+    /// As [`pack`](Self::pack), from only the alerts and keys that `may_go`.
+    pub fn pack_among(
         &mut self,
         may_go: impl Fn(AlertId) -> bool,
         time_ms: u64,
         rng: &mut impl CryptoRng,
-    ) -> Option<Draft> {
+    ) -> Option<PackedColumn> {
         let ready = (self.ready.iter()).filter(|(_, rank)| may_go(self.groups[rank].alert.id()));
         let (day, next) = (
             Day::at(time_ms),
@@ -229,8 +229,8 @@ impl Packer {
         let alerts = Vec::from_iter(self.alerts_in(&contents));
         let (column, name) = self.seal(&contents, day, rng);
         self.serial += 1;
-        let (draft, copy) = (self.serial, 0);
-        let id = DraftId { draft, copy };
+        let (packed, copy) = (self.serial, 0);
+        let id = PackedId { packed, copy };
         let (worth, since_ms) = match &contents {
             Contents::Alerts(loads) => {
                 let (rank, first) = &loads[0];
@@ -253,8 +253,8 @@ impl Packer {
             contents,
             copies,
         };
-        self.drafts.insert(draft, out);
-        Some(Draft {
+        self.packed_columns.insert(packed, out);
+        Some(PackedColumn {
             id,
             alerts,
             role,
@@ -265,7 +265,7 @@ impl Packer {
         })
     }
 
-    /// Drafts no more of the alert. Drafts that are already out still report what they save.
+    /// Packs no more of the alert. Packed columns that are already out still report what they save.
     pub fn cancel(&mut self, id: AlertId) {
         let matching = self
             .groups
@@ -280,12 +280,12 @@ impl Packer {
         }
     }
 
-    /// Whether nothing is queued and no draft is out.
+    /// Whether nothing is queued and no packed column is out.
     pub fn is_empty(&self) -> bool {
-        self.groups.is_empty() && self.deliveries.is_empty() && self.drafts.is_empty()
+        self.groups.is_empty() && self.deliveries.is_empty() && self.packed_columns.is_empty()
     }
 
-    /// That of the next draft, if there is one to take.
+    /// That of the next packed column, if there is one to take.
     pub fn next_role(&self) -> Option<(Role, Priority)> {
         let key = self.deliveries.front().map(|_| (Role::Key, Priority::Bulk));
         self.ready
@@ -294,22 +294,22 @@ impl Packer {
             .or(key)
     }
 
-    /// Each alert and key that has something to draft, with the role of that, the most pressing first.
+    /// Each alert and key that has something to pack, with the role of that, the most pressing first.
     pub fn queued(&self) -> impl Iterator<Item = (AlertId, Role, Priority)> {
         let alerts = self.ready.iter();
         let alerts = alerts.map(|(role, rank)| (self.groups[rank].alert.id(), *role, rank.0));
         alerts.chain((self.deliveries.iter()).map(|it| (it.id, Role::Key, Priority::Bulk)))
     }
 
-    /// Whether any of the alert or key is queued, in a draft, or saved without its text.
+    /// Whether any of the alert or key is queued, in a packed column, or saved without its text.
     pub fn holds(&self, id: AlertId) -> bool {
         self.groups.values().any(|it| it.alert.id() == id)
             || self.deliveries.iter().any(|it| it.id == id)
-            || (self.drafts.values())
+            || (self.packed_columns.values())
                 .any(|it| matches!(&it.contents, Contents::Key(key) if key.id == id))
     }
 
-    /// About how many more drafts that show the alert there are.
+    /// About how many more packed columns that show the alert there are.
     pub fn queued_columns(&self, id: AlertId) -> usize {
         let showing = self.ready.iter().filter(|(role, _)| *role == Role::Show);
         let groups = showing.map(|(_, rank)| &self.groups[rank]);
@@ -327,7 +327,7 @@ impl Packer {
         }
     }
 
-    /// How many of the alert's following records are in no draft yet. Keep some queued while more are
+    /// How many of the alert's following records are in no packed column yet. Keep some queued while more are
     /// to come, or the packer will forget the text and send it again.
     pub fn queued_following(&self, alert: &Alert, priority: Priority) -> usize {
         let rank = self.ranks.get(&(priority, alert.address()));
@@ -419,7 +419,7 @@ impl Packer {
     fn group(&mut self, rank: Rank) -> &mut Group {
         self.groups
             .get_mut(&rank)
-            .expect("a group outlives its drafts")
+            .expect("a group outlives its packed columns")
     }
 
     /// Restores the invariants of `ready` and `ranks` after a group has changed.

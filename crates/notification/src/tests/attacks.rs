@@ -103,7 +103,7 @@ impl Opened {
 /// A one-column alert to the first members, as the first of them opens it.
 pub(super) fn opened(world: &mut World, text: &str, members: usize) -> Opened {
     world.push(&content(1, text), Priority::Bulk, 0..members);
-    let column = world.draft().unwrap().column;
+    let column = world.pack().unwrap().column;
     let opened = Opened::new(&day_key(world, 0), &column, 0);
     assert_eq!(world.shown_by(members - 1, &opened.column()).len(), 1);
     opened
@@ -140,7 +140,7 @@ fn no_flipped_bit_changes_what_is_shown() {
         let mut world = World::of(3, 12, layout);
         let sent = content(1, &world.noise(default_width()));
         world.push(&sent, Priority::Bulk, 0..12);
-        let columns = joined(&world.draft_all());
+        let columns = joined(&world.pack_all());
         let mut refused = 0;
         for at in 0..columns.len() {
             let mut altered = columns.clone();
@@ -263,15 +263,15 @@ fn fellow_recipient_can_neither_change_nor_block_the_tails() {
     let mut world = World::new(6, 2, default_width());
     let sent = content(1, &world.noise(1200));
     world.push(&sent, Priority::Bulk, 0..2);
-    let mut drafts = world.draft_all();
-    let records = drafts.pop().unwrap();
+    let mut packed_columns = world.pack_all();
+    let records = packed_columns.pop().unwrap();
     let key = Opened::new(&day_key(&world, 0), &records.column, 0)
         .segment
         .link
         .unwrap();
     let mut lies = Vec::new();
-    for (draft, byte) in drafts.iter().cycle().zip(1..=255) {
-        let plain = open::unmask(&key, &draft.column).unwrap();
+    for (packed, byte) in packed_columns.iter().cycle().zip(1..=255) {
+        let plain = open::unmask(&key, &packed.column).unwrap();
         let Some(Segment::Tail(mut tail)) = Segment::read(world.layout, &plain, 8) else {
             panic!("he can read every tail");
         };
@@ -292,10 +292,10 @@ fn fellow_recipient_can_neither_change_nor_block_the_tails() {
         lies.extend(seal::column(&world.device, &[plan], world.layout, &mut world.rng).0);
     }
     let mut saved = world.save(records);
-    for draft in drafts.into_iter().rev() {
+    for packed in packed_columns.into_iter().rev() {
         world.publish(lies.clone());
         assert_eq!(world.shown(), 0);
-        saved.extend(world.save(draft));
+        saved.extend(world.save(packed));
     }
     assert_eq!(saved.len(), 2);
     assert_eq!(world.members[1].inbox, [sent]);
@@ -306,7 +306,7 @@ fn fellow_recipient_cannot_change_the_head_that_a_later_record_links_to() {
     let mut world = World::new(12, 12, default_width());
     let head = opened(&mut world, "Q7#z", 1);
     world.push(&content(2, "Q8#z"), Priority::Bulk, 0..12);
-    let [first, follower] = world.draft_all().try_into().unwrap();
+    let [first, follower] = world.pack_all().try_into().unwrap();
     let true_one = Opened::new(&day_key(&world, 0), &first.column, 0);
     let mut altered = true_one.clone();
     *altered.segment.data.last_mut().unwrap() ^= 1;
@@ -370,7 +370,7 @@ fn knowing_a_long_text_does_not_find_it_in_another_bucket() {
         world
             .packer
             .push(&alert, Priority::Bulk, [(0, &world.members[0].pair)]);
-        let records = world.draft_all().pop().unwrap().column;
+        let records = world.pack_all().pop().unwrap().column;
         Opened::new(&day_key(&world, 0), &records, 0)
             .segment
             .link
@@ -385,7 +385,7 @@ fn every_notification_has_its_own_pseudonym() {
     let cohort = world.cohort(1, 0..12);
     world.push(&content(1, "first"), Priority::Bulk, 0..12);
     world.push_cohort(&Alert::new(content(2, "second")).unwrap(), &cohort, 0..12);
-    let page = Columns::new(9, NOW_MS, world.layout, joined(&world.draft_all()).into());
+    let page = Columns::new(9, NOW_MS, world.layout, joined(&world.pack_all()).into());
     let device = world.device.verifying_key();
     let mut keys = std::collections::HashSet::from([device.to_bytes()]);
     for Member { key, contact, .. } in &mut world.members {
@@ -404,7 +404,7 @@ fn mutated_columns_and_messages_never_panic() {
     let mut world = World::new(8, 3, default_width());
     let sent = content(1, "Meet at the hall at 7. Собрание в семь. 七点开会。");
     world.push(&sent, Priority::Bulk, 0..3);
-    let columns = joined(&world.draft_all());
+    let columns = joined(&world.pack_all());
     let message = Alert::new(sent.clone())
         .unwrap()
         .message(world.layout)

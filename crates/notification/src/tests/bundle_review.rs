@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use super::attacks::day_key;
-use super::bundles::{drafted, false_bundles};
+use super::bundles::{false_bundles, packed_pair};
 use super::*;
 use crate::pending::MAX_PENDING;
 use crate::unvouched::VOUCHER_PAGES;
@@ -56,8 +56,8 @@ fn no_late_copy_of_any_columns_hides_an_alert_from_a_light_reader_with_a_backlog
     let mut world = World::of(1, 60, layouts()[1]);
     let sent = content(1, &world.noise(300));
     world.push(&sent, Priority::Bulk, 0..60);
-    let drafts = world.draft_all();
-    let log = Vec::from_iter((0..).zip(drafts.iter().map(|it| &it.column[..])));
+    let packed_columns = world.pack_all();
+    let log = Vec::from_iter((0..).zip(packed_columns.iter().map(|it| &it.column[..])));
     for member in [0, 30, 59] {
         let is_hers = |(page, it): &&(u64, &[u8])| Reader::new(&world, member).wants(*page, it);
         let (own_page, own) = *log.iter().find(is_hers).unwrap();
@@ -84,7 +84,7 @@ fn no_late_copy_of_any_columns_hides_an_alert_from_a_light_reader_with_a_backlog
 
 #[test]
 fn a_true_voucher_ends_all_that_false_bundles_can_make_a_reader_hold_or_fetch() {
-    let (world, sent, bundle, head) = drafted(2);
+    let (world, sent, bundle, head) = packed_pair(2);
     let flood = false_bundles(&world, &bundle.column, 6);
     let (before, after) = flood.split_at(flood.len() / 2);
     let false_one = &before[..world.layout.column_bytes];
@@ -107,7 +107,7 @@ fn a_true_voucher_ends_all_that_false_bundles_can_make_a_reader_hold_or_fetch() 
 /// A phone that comes back reads the newest pages between those of its backlog.
 #[test]
 fn false_bundles_in_the_newest_pages_push_out_no_true_one_of_the_backlog() {
-    let (world, sent, bundle, head) = drafted(3);
+    let (world, sent, bundle, head) = packed_pair(3);
     let flood = false_bundles(&world, &bundle.column, MAX_PENDING + 1);
     let mut reader = Reader::new(&world, 1);
     reader.read(0, &bundle.column);
@@ -123,9 +123,9 @@ fn a_generator_that_repeats_itself_gives_another_alert_to_the_same_list_other_bu
     for id in [1, 2] {
         world.rng = snapshot.clone();
         world.push(&content(id, "Meet at six."), Priority::Bulk, 0..40);
-        for draft in world.draft_all() {
-            assert!(salts.insert(draft.column[..8].to_vec()), "alert {id}");
-            world.save(draft);
+        for packed in world.pack_all() {
+            assert!(salts.insert(packed.column[..8].to_vec()), "alert {id}");
+            world.save(packed);
         }
     }
     let ids = |member: &Member| Vec::from_iter(member.inbox.iter().map(|it| it.id.0));
@@ -138,9 +138,9 @@ fn a_bundle_takes_no_other_alerts_voucher_and_no_record_from_another_bundle() {
     let mut world = World::of(5, 25, layouts()[1]);
     let texts = [1, 2].map(|id| content(id, &world.noise(100)));
     world.push(&texts[0], Priority::Bulk, 0..13);
-    let [first, first_head] = world.draft_all().try_into().unwrap();
+    let [first, first_head] = world.pack_all().try_into().unwrap();
     world.push(&texts[1], Priority::Bulk, [0].into_iter().chain(13..25));
-    let [second, second_head] = world.draft_all().try_into().unwrap();
+    let [second, second_head] = world.pack_all().try_into().unwrap();
     let mut spliced = second.column.clone();
     spliced[..32].copy_from_slice(&first.column[..32]);
     let secret = bundle::secret(&day_key(&world, 0), &first.column, 0).unwrap();
@@ -164,7 +164,7 @@ fn a_bundle_takes_no_other_alerts_voucher_and_no_record_from_another_bundle() {
 /// Her organizer's stolen laptop holds every pair's secret and the old device key.
 #[test]
 fn a_replaced_device_cannot_vouch_for_a_bundle_that_still_waits() {
-    let (world, sent, bundle, head) = drafted(6);
+    let (world, sent, bundle, head) = packed_pair(6);
     let successor = SigningKey::from_bytes(&[3; 32]).verifying_key();
     for (device, shown) in [(successor, 0), (world.device.verifying_key(), 1)] {
         let mut reader = Reader::new(&world, 1);
@@ -186,9 +186,9 @@ fn alerts_to_one_list_and_their_copies_share_no_bytes() {
     let mut seen = HashSet::new();
     for id in 0..20 {
         world.push(&content(id, "Meet at six."), Priority::Bulk, 0..40);
-        for draft in world.draft_all() {
-            let copy = world.copy(&draft).map(|it| it.column);
-            for column in copy.iter().chain([&draft.column]) {
+        for packed in world.pack_all() {
+            let copy = world.copy(&packed).map(|it| it.column);
+            for column in copy.iter().chain([&packed.column]) {
                 assert!(column.windows(8).all(|it| seen.insert(it.to_vec())));
             }
         }

@@ -20,11 +20,11 @@ const BUNDLED: usize = 12;
 const RECIPIENTS: usize = 13;
 
 /// An alert, its bundle, and the head with the voucher.
-pub(super) fn drafted(seed: u64) -> (World, Content, Draft, Draft) {
+pub(super) fn packed_pair(seed: u64) -> (World, Content, PackedColumn, PackedColumn) {
     let mut world = World::of(seed, RECIPIENTS + 1, bundled(WIDTH));
     let sent = content(1, &world.noise(100));
     world.push(&sent, Priority::Bulk, 0..RECIPIENTS);
-    let [bundle, head] = world.draft_all().try_into().unwrap();
+    let [bundle, head] = world.pack_all().try_into().unwrap();
     (world, sent, bundle, head)
 }
 
@@ -49,7 +49,7 @@ pub(super) fn false_bundles(world: &World, column: &[u8], count: usize) -> Vec<u
 
 #[test]
 fn a_bundle_and_its_voucher_show_the_alert_in_either_order_and_neither_alone() {
-    let (world, sent, bundle, head) = drafted(1);
+    let (world, sent, bundle, head) = packed_pair(1);
     let mut pseudonyms = HashSet::new();
     for member in 0..BUNDLED {
         assert_eq!(world.shown_by(member, &bundle.column), []);
@@ -81,7 +81,7 @@ fn a_bundle_and_its_voucher_show_the_alert_in_either_order_and_neither_alone() {
 
 #[test]
 fn no_changed_bit_of_a_bundle_passes_even_with_its_secret() {
-    let (mut world, sent, bundle, head) = drafted(2);
+    let (mut world, sent, bundle, head) = packed_pair(2);
     let shown = |world: &World, column: &[u8]| world.shown_by(1, &[column, &head.column].concat());
     assert_eq!(
         shown(&world, &altered(&world, &bundle.column, |_, _| {})),
@@ -110,7 +110,7 @@ fn no_changed_bit_of_a_bundle_passes_even_with_its_secret() {
 
 #[test]
 fn a_recipient_with_the_victims_pair_secret_cannot_put_her_in_a_bundle() {
-    let (mut world, _, bundle, head) = drafted(3);
+    let (mut world, _, bundle, head) = packed_pair(3);
     let victim = day_key(&world, RECIPIENTS);
     for slot in 1..BUNDLED {
         let forged = altered(&world, &bundle.column, |column, secret| {
@@ -134,7 +134,7 @@ fn a_recipient_with_the_victims_pair_secret_cannot_put_her_in_a_bundle() {
 
 #[test]
 fn only_the_organizers_voucher_counts_and_only_as_a_shared_record() {
-    let (mut world, _, bundle, _) = drafted(4);
+    let (mut world, _, bundle, _) = packed_pair(4);
     let key = bundle::open(&day_key(&world, 0), &bundle.column, 0)
         .unwrap()
         .key;
@@ -159,7 +159,7 @@ fn only_the_organizers_voucher_counts_and_only_as_a_shared_record() {
 
 #[test]
 fn a_bundle_gives_no_audience_key_and_opens_on_no_other_day_or_format() {
-    let (mut world, _, bundle, head) = drafted(5);
+    let (mut world, _, bundle, head) = packed_pair(5);
     let message = CohortKey::generate(1, NOW_MS, &mut world.rng).message(Day::at(NOW_MS), 0);
     let plan = Plan::Signed {
         records: vec![(
@@ -196,7 +196,7 @@ fn a_fellow_recipient_can_neither_read_nor_change_fields() {
     let recipients = (0..3).map(|it| (it as u64, &world.members[it].pair, &fields[it]));
     let alert = alert.unwrap().unwrap();
     world.packer.push_merged(&alert, Priority::Bulk, recipients);
-    let [bundle, head] = world.draft_all().try_into().unwrap();
+    let [bundle, head] = world.pack_all().try_into().unwrap();
     let (own, salt) = (day_key(&world, 0), *bundle.column.first_chunk().unwrap());
     let at = slot_offset(3) + alert.field_bytes;
     let mut read = bundle.column[at..][..alert.field_bytes].to_vec();
@@ -216,7 +216,7 @@ fn a_fellow_recipient_can_neither_read_nor_change_fields() {
 
 #[test]
 fn no_count_or_length_in_a_trailer_makes_a_reader_panic() {
-    let (world, _, bundle, _) = drafted(7);
+    let (world, _, bundle, _) = packed_pair(7);
     let (own, mut column) = (day_key(&world, 0), bundle.column);
     let (salt, secret) = (
         *column.first_chunk().unwrap(),
@@ -235,7 +235,7 @@ fn no_count_or_length_in_a_trailer_makes_a_reader_panic() {
 
 #[test]
 fn false_bundles_before_and_after_push_out_no_true_one_and_are_dropped_later() {
-    let (mut world, sent, bundle, head) = drafted(8);
+    let (mut world, sent, bundle, head) = packed_pair(8);
     world.members.truncate(2);
     let flood = false_bundles(&world, &bundle.column, 2 * MAX_PENDING + 1);
     let (before, rest) = flood.split_at(MAX_PENDING * WIDTH);
@@ -252,7 +252,7 @@ fn false_bundles_before_and_after_push_out_no_true_one_and_are_dropped_later() {
 
 #[test]
 fn false_bundles_are_dropped_in_time_even_if_no_voucher_comes() {
-    let (mut world, _, bundle, _) = drafted(13);
+    let (mut world, _, bundle, _) = packed_pair(13);
     world.members.truncate(2);
     let flood = false_bundles(&world, &bundle.column, MAX_PENDING + 1);
     let (early, late) = flood.split_at(MAX_PENDING * WIDTH);
@@ -267,7 +267,7 @@ fn false_bundles_are_dropped_in_time_even_if_no_voucher_comes() {
 fn members_are_sent_again_only_if_a_reader_may_not_join_bundle_and_voucher() {
     for (bundle_is_first, most) in [(true, VOUCHER_PAGES), (false, LOOKBACK_PAGES)] {
         for gap in [most, most + 1] {
-            let (mut world, _, bundle, head) = drafted(9);
+            let (mut world, _, bundle, head) = packed_pair(9);
             let (first, second) = if bundle_is_first {
                 (bundle, head)
             } else {
@@ -290,7 +290,7 @@ fn members_are_sent_again_only_if_a_reader_may_not_join_bundle_and_voucher() {
 #[test]
 fn whichever_copy_of_a_bundle_is_published_it_is_saved_only_once_it_shows() {
     for (is_copy, saved) in [(false, RECIPIENTS), (true, 1)] {
-        let (mut world, _, bundle, head) = drafted(10);
+        let (mut world, _, bundle, head) = packed_pair(10);
         let copy = world.copy(&bundle).unwrap();
         let bundle = if is_copy { copy } else { bundle };
         assert_eq!(world.save(head).len() + world.save(bundle).len(), saved);
@@ -302,7 +302,7 @@ fn whichever_copy_of_a_bundle_is_published_it_is_saved_only_once_it_shows() {
 
 #[test]
 fn a_replayed_bundle_is_not_held_again() {
-    let (mut world, _, bundle, head) = drafted(11);
+    let (mut world, _, bundle, head) = packed_pair(11);
     world.publish([&bundle.column[..], &head.column].concat());
     (0..LOOKBACK_PAGES + 1).for_each(|_| _ = world.publish(Vec::new()));
     world.publish(bundle.column);
@@ -317,7 +317,7 @@ fn a_long_list_takes_a_column_for_over_ten_members_unless_it_is_express() {
     for (priority, columns) in [(Priority::Bulk, 19), (Priority::Express, 25)] {
         let mut world = World::of(12, 196, bundled(WIDTH));
         world.push(&content(1, "At six"), priority, 0..196);
-        assert_eq!(world.draft_all().len(), columns);
+        assert_eq!(world.pack_all().len(), columns);
     }
 }
 
@@ -325,13 +325,13 @@ fn a_long_list_takes_a_column_for_over_ten_members_unless_it_is_express() {
 fn a_long_list_starts_to_arrive_at_once_and_a_bundle_could_show_only_once_its_voucher_is_signed() {
     let mut world = World::of(13, 60, bundled(WIDTH));
     world.push(&content(1, "At six"), Priority::Bulk, 0..60);
-    let [head, bundle] = [(); 2].map(|()| world.draft().unwrap());
+    let [head, bundle] = [(); 2].map(|()| world.pack().unwrap());
     let first = world.save(head).len();
     assert!(first > 0 && world.shown() == first);
     assert_eq!(world.packer.could_show(bundle.id).count(), 0);
-    let voucher = world.draft_all().pop().unwrap();
-    for draft in [bundle, voucher] {
-        let tokens = HashSet::<_>::from_iter(world.packer.could_show(draft.id));
+    let voucher = world.pack_all().pop().unwrap();
+    for packed in [bundle, voucher] {
+        let tokens = HashSet::<_>::from_iter(world.packer.could_show(packed.id));
         assert!((first..first + BUNDLED).all(|it| tokens.contains(&(it as u64))));
     }
 }

@@ -23,14 +23,14 @@ fn one_column_shows_whole_cohorts_and_only_own_records_save() {
     world
         .packer
         .push(&alert, Priority::Bulk, [(128, &world.members[128].pair)]);
-    let head = world.draft().unwrap();
+    let head = world.pack().unwrap();
     assert_eq!((head.role, head.worth), (Role::Show, 129.0));
     let mut saved = world.save(head);
     assert_eq!(have(&world, 1), 129);
     assert!(saved.len() < 10 && saved.contains(&(AlertId(1), 128)));
-    for draft in world.draft_all() {
-        assert_eq!(draft.role, Role::Follow);
-        saved.extend(world.save(draft));
+    for packed in world.pack_all() {
+        assert_eq!(packed.role, Role::Follow);
+        saved.extend(world.save(packed));
     }
     assert_eq!((saved.len(), have(&world, 1)), (2 + 129, 129));
     assert!(world.packer.is_empty());
@@ -43,7 +43,7 @@ fn a_phone_without_the_key_loses_nothing_however_late_its_record_comes() {
         let key = world.cohort(1, 0..12);
         world.members[11].contact = Contact::new(world.members[11].pair.clone());
         world.push_cohort(&alert(1), &key, 0..12);
-        let head = world.draft().unwrap();
+        let head = world.pack().unwrap();
         let (start, mut saved) = (world.pages.len() as u64, world.save(head));
         assert_eq!(have(&world, 1), 11);
         for _ in 0..gap {
@@ -65,7 +65,7 @@ fn a_cohort_whose_own_records_fit_beside_the_text_needs_no_record() {
     let mut world = World::new(3, 2, default_width());
     let key = world.cohort(1, 0..2);
     world.push_cohort(&alert(1), &key, 0..2);
-    let [only] = world.draft_all().try_into().unwrap();
+    let [only] = world.pack_all().try_into().unwrap();
     assert_eq!(
         (only.role, world.save(only).len(), world.shown()),
         (Role::Show, 2, 2)
@@ -85,7 +85,7 @@ fn keys_go_last_and_alone() {
         );
     }
     world.push(&content(1, "x"), Priority::Bulk, [2]);
-    let (first, second) = (world.draft().unwrap(), world.draft().unwrap());
+    let (first, second) = (world.pack().unwrap(), world.pack().unwrap());
     assert_eq!((first.role, second.role), (Role::Show, Role::Key));
     assert_eq!(world.save(first), [(AlertId(1), 2)]);
     assert_eq!(world.members[0].contact.audience_keys(), 0);
@@ -104,7 +104,7 @@ fn keys_survive_storage_ratchet_daily_and_expire() {
     world
         .packer
         .push_cohort(&alert(0), Priority::Bulk, COHORT, &key, 12);
-    let first_day = world.draft().unwrap();
+    let first_day = world.pack().unwrap();
     world.packer.cancel(AlertId(0));
     world.members.truncate(1);
     assert_eq!(world.shown_by(0, &first_day.column).len(), 1);
@@ -175,7 +175,7 @@ fn a_cohorts_record_that_lacks_its_text_is_never_counted_as_waiting() {
     let key = world.cohort(1, 0..12);
     let long = Alert::new(content(1, &world.noise(300))).unwrap();
     world.push_cohort(&long, &key, 0..12);
-    let (tail, head) = (world.draft().unwrap(), world.draft().unwrap());
+    let (tail, head) = (world.pack().unwrap(), world.pack().unwrap());
     world.save(head);
     let Member { key, contact, .. } = &mut world.members[11];
     let wants = contact.wants(
@@ -200,15 +200,15 @@ fn after_a_lost_round_no_cohort_waits_for_following_records() {
     for (key, members) in cohorts {
         world.push_cohort(&alert, &key, members);
     }
-    let [head, second] = [(); 2].map(|()| world.draft().unwrap());
+    let [head, second] = [(); 2].map(|()| world.pack().unwrap());
     assert_eq!([head.role, second.role], [Role::Show; 2]);
     let copy = world.copy(&head).unwrap();
     world.packer.missed(head.id);
-    assert_eq!(world.draft().unwrap().role, Role::Follow);
+    assert_eq!(world.pack().unwrap().role, Role::Follow);
     world.packer.missed(second.id);
     world.save(copy);
-    while let Some(draft) = world.draft().filter(|it| it.role == Role::Show) {
-        world.save(draft);
+    while let Some(packed) = world.pack().filter(|it| it.role == Role::Show) {
+        world.save(packed);
     }
     assert_eq!(have(&world, 1), 48);
 }

@@ -26,11 +26,15 @@ fn every_field_arrives_at_every_length_and_width() {
             world.push(&sent, Priority::Bulk, 0..2);
             let mut saved = Vec::new();
             while !world.packer.is_empty() {
-                let drafts = world.draft_all();
-                let page =
-                    world.publish(drafts.iter().flat_map(|each| each.column.clone()).collect());
+                let packed_columns = world.pack_all();
+                let page = world.publish(
+                    packed_columns
+                        .iter()
+                        .flat_map(|each| each.column.clone())
+                        .collect(),
+                );
                 saved.extend(
-                    drafts
+                    packed_columns
                         .iter()
                         .flat_map(|each| world.packer.saved(each.id, page, NOW_MS)),
                 );
@@ -58,7 +62,7 @@ fn oversized_content_is_refused() {
     assert_eq!(Alert::new(late).unwrap_err(), Error::TimeOutOfRange);
 }
 
-/// Drafts are missed, salted afresh, published late and out of order, and reported later still.
+/// Packed columns are missed, salted afresh, published late and out of order, and reported later still.
 #[test]
 fn saved_means_shown_under_contention() {
     for (seed, layout) in (0..12).flat_map(|seed| layouts().map(|it| (seed, it))) {
@@ -75,21 +79,21 @@ fn saved_means_shown_under_contention() {
         let (mut out, mut published, mut saved) = (Vec::new(), Vec::new(), Vec::new());
         while !world.packer.is_empty() {
             assert!(world.pages.len() < 80_000, "seed {seed} does not finish");
-            out.extend((0..2).filter_map(|_| world.draft()));
+            out.extend((0..2).filter_map(|_| world.pack()));
             out.shuffle(&mut world.rng);
-            for draft in out.split_off(out.len() / 3) {
-                let mut draft = draft;
+            for packed in out.split_off(out.len() / 3) {
+                let mut packed = packed;
                 if world.rng.random_bool(0.1)
-                    && let Some(mut copy) = world.copy(&draft)
+                    && let Some(mut copy) = world.copy(&packed)
                 {
                     if world.rng.random() {
-                        std::mem::swap(&mut draft, &mut copy);
+                        std::mem::swap(&mut packed, &mut copy);
                     }
                     world.packer.missed(copy.id);
                 }
                 match world.rng.random_bool(0.3) {
-                    true => published.push((draft.id, world.publish(draft.column))),
-                    false => world.packer.missed(draft.id),
+                    true => published.push((packed.id, world.publish(packed.column))),
+                    false => world.packer.missed(packed.id),
                 }
             }
             for _ in 0..world.rng.random_range(0..=4 * seed) {
@@ -118,11 +122,11 @@ fn saved_means_shown_under_contention() {
 }
 
 /// Returns a world in which a two-column alert's text is out, and then its record.
-fn text_then_record() -> (World, Draft, Draft) {
+fn text_then_record() -> (World, PackedColumn, PackedColumn) {
     let mut world = World::new(2, 1, default_width());
     let text = world.noise(default_width() * 5 / 4);
     world.push(&content(1, &text), Priority::Bulk, [0]);
-    let [text, record] = world.draft_all().try_into().unwrap();
+    let [text, record] = world.pack_all().try_into().unwrap();
     (world, text, record)
 }
 
@@ -159,12 +163,12 @@ fn pending_record_survives_storage_and_is_resent_once_readers_give_up() {
 }
 
 #[test]
-fn draft_published_after_midnight_is_sent_again() {
+fn column_published_after_midnight_is_sent_again() {
     let mut world = World::new(3, 1, default_width());
     world.push(&content(1, "late"), Priority::Bulk, [0]);
-    let draft = world.draft().unwrap();
+    let packed = world.pack().unwrap();
     world.time_ms += RATCHET_MS;
-    assert!(world.save(draft).is_empty());
+    assert!(world.save(packed).is_empty());
     assert_eq!(world.drain().len(), 1);
     assert_eq!(world.shown(), 1);
 }
@@ -173,14 +177,14 @@ fn draft_published_after_midnight_is_sent_again() {
 fn express_passes_a_backlog_and_cancel_stops_it() {
     let mut world = World::new(4, 40, default_width());
     world.push(&content(1, "everyone"), Priority::Bulk, 0..40);
-    let early = world.draft().unwrap();
+    let early = world.pack().unwrap();
     world.push(&content(2, "you"), Priority::Express, [39]);
     assert_eq!(world.packer.queued_columns(AlertId(2)), 1);
     world.packer.cancel(AlertId(1));
-    let express = world.draft().unwrap();
+    let express = world.pack().unwrap();
     assert_eq!(express.priority, Priority::Express);
     assert_eq!(world.save(express), [(AlertId(2), 39)]);
-    assert!(world.draft().is_none());
+    assert!(world.pack().is_none());
     let saved = world.save(early).len();
     assert!((1..40).contains(&saved));
     assert_eq!(world.shown(), 1 + saved);
@@ -221,10 +225,14 @@ fn fetches_of_light_readers(layout: Layout, members: usize, text_bytes: usize) -
     let mut world = World::of(6, members, layout);
     let sent = content(1, &world.noise(text_bytes));
     world.push(&sent, Priority::Bulk, 0..members);
-    let drafts = world.draft_all();
+    let packed_columns = world.pack_all();
     let device = world.device.verifying_key();
     let read = |Member { key, contact, .. }: &mut Member| {
-        let mut unread: Vec<_> = drafts.iter().rev().map(|draft| &draft.column[..]).collect();
+        let mut unread: Vec<_> = packed_columns
+            .iter()
+            .rev()
+            .map(|packed| &packed.column[..])
+            .collect();
         let (mut found, mut fetched) = (Vec::new(), Vec::new());
         while found.is_empty() {
             let wants = contact.wants(key, &device, &starts(layout, unread.iter().copied()));
@@ -273,9 +281,9 @@ fn any_lone_alert_of_280_bytes_takes_two_columns_and_ordinary_language_one() {
             ..content(1, &text)
         };
         world.push(&sent, Priority::Express, [0]);
-        let drafts = world.draft_all();
-        assert_eq!(drafts.len(), columns);
-        assert_eq!(world.shown_by(0, &joined(&drafts)), [sent]);
+        let packed_columns = world.pack_all();
+        assert_eq!(packed_columns.len(), columns);
+        assert_eq!(world.shown_by(0, &joined(&packed_columns)), [sent]);
     }
 }
 
@@ -297,7 +305,7 @@ fn records_are_sent_again_if_the_head_that_they_link_to_is_lost_or_salted_afresh
     for resalted in [false, true] {
         let mut world = World::new(9, 25, default_width());
         world.push(&content(1, "for all of you"), Priority::Bulk, 0..25);
-        let [head, early, late] = world.draft_all().try_into().unwrap();
+        let [head, early, late] = world.pack_all().try_into().unwrap();
         assert_eq!(world.save(early), []);
         let mut saved = Vec::new();
         if resalted {
@@ -315,7 +323,7 @@ fn records_are_sent_again_if_the_head_that_they_link_to_is_lost_or_salted_afresh
 }
 
 #[test]
-fn a_draft_says_how_many_wait_for_it_and_since_when() {
+fn a_packed_column_says_how_many_wait_for_it_and_since_when() {
     let mut world = World::new(1, 30, default_width());
     let later = Content {
         sent_ms: NOW_MS + 5,
@@ -324,10 +332,10 @@ fn a_draft_says_how_many_wait_for_it_and_since_when() {
     world.push(&content(1, "first"), Priority::Bulk, 0..9);
     world.push(&later, Priority::Bulk, 9..30);
     let mut next = || {
-        let draft = world.draft().unwrap();
+        let packed = world.pack().unwrap();
         (
-            (draft.worth, draft.since_ms),
-            world.save(draft).len() as f32,
+            (packed.worth, packed.since_ms),
+            world.save(packed).len() as f32,
         )
     };
     let (head, saved) = next();
@@ -345,10 +353,10 @@ fn a_text_for_several_is_not_split_to_fill_a_gap() {
         let text = world.noise(60);
         world.push(&content(id, &text), Priority::Bulk, 0..2);
     }
-    let drafts = world.draft_all();
-    assert_eq!(drafts.len(), 6);
-    for draft in drafts.into_iter().rev() {
-        assert_eq!(world.save(draft).len(), 2);
+    let packed_columns = world.pack_all();
+    assert_eq!(packed_columns.len(), 6);
+    for packed in packed_columns.into_iter().rev() {
+        assert_eq!(world.save(packed).len(), 2);
     }
 }
 
@@ -376,19 +384,19 @@ fn a_pair_from_the_future_holds_back_nobody() {
     early.pair.forget_before(NOW_MS + 3 * RATCHET_MS);
     early.contact = Contact::new(early.pair.clone());
     world.push(&content(1, "now"), Priority::Bulk, 0..2);
-    let draft = world.draft().unwrap();
-    assert_eq!((world.save(draft).len(), world.shown()), (2, 2));
+    let packed = world.pack().unwrap();
+    assert_eq!((world.save(packed).len(), world.shown()), (2, 2));
 }
 
 #[test]
-fn a_resalted_copy_does_for_the_draft_until_midnight() {
+fn a_resalted_copy_does_for_the_first_until_midnight() {
     let mut world = World::new(1, 1, default_width());
     world.push(&content(1, "again"), Priority::Bulk, [0]);
-    let draft = world.draft().unwrap();
-    let mut resalt = |time_ms| world.packer.resalt(draft.id, time_ms, &mut world.rng);
+    let packed = world.pack().unwrap();
+    let mut resalt = |time_ms| world.packer.resalt(packed.id, time_ms, &mut world.rng);
     assert_eq!(resalt(NOW_MS + RATCHET_MS), None);
-    let copy = world.copy(&draft).unwrap();
-    assert_ne!(copy.column, draft.column);
+    let copy = world.copy(&packed).unwrap();
+    assert_ne!(copy.column, packed.column);
     assert_eq!(world.save(copy).len(), 1);
     assert_eq!(world.shown(), 1);
 }
@@ -397,7 +405,7 @@ fn a_resalted_copy_does_for_the_draft_until_midnight() {
 fn records_that_were_published_before_their_head_was_salted_afresh_may_have_been_shown() {
     let mut world = World::new(1, 12, default_width());
     world.push(&content(1, "for all of you"), Priority::Bulk, 0..12);
-    let [head, follower] = world.draft_all().try_into().unwrap();
+    let [head, follower] = world.pack_all().try_into().unwrap();
     world.save(follower);
     let copy = world.copy(&head).unwrap();
     world.packer.cancel(AlertId(1));

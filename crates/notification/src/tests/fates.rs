@@ -9,9 +9,9 @@ use super::*;
 
 const MEMBERS: usize = 45;
 
-/// One copy of a draft that is out.
+/// One copy of a packed column that is out.
 struct Out {
-    draft: Draft,
+    packed: PackedColumn,
     is_offered: bool,
     /// Its page's number and time.
     page: Option<(u64, u64)>,
@@ -24,7 +24,7 @@ struct Run {
     seed: u64,
     world: World,
     out: Vec<Out>,
-    /// Copies of drafts that have ended, which anyone who saw them can still publish.
+    /// Copies of packed columns that have ended, which anyone who saw them can still publish.
     strays: Vec<Vec<u8>>,
     sent: BTreeMap<(AlertId, u64), Content>,
     saved: BTreeSet<(AlertId, u64)>,
@@ -33,7 +33,7 @@ struct Run {
     open: Vec<Unfed>,
     cancelled: BTreeSet<AlertId>,
     /// As an agent writes them to her disk.
-    drafted: BTreeSet<u64>,
+    packed: BTreeSet<u64>,
     unsure: BTreeSet<u64>,
 }
 
@@ -90,8 +90,8 @@ impl Run {
     fn restart(&mut self) {
         self.world.packer = Packer::new(self.world.device.clone(), self.world.layout);
         let offered = self.out.drain(..).filter(|it| it.is_offered);
-        self.strays.extend(offered.map(|it| it.draft.column));
-        self.unsure.extend(&self.drafted);
+        self.strays.extend(offered.map(|it| it.packed.column));
+        self.unsure.extend(&self.packed);
         self.unfed = self.open.clone();
         for (alert, _, to) in &mut self.unfed {
             to.retain(|it| !self.saved.contains(&(alert.id(), token(alert.id(), it.0))));
@@ -125,21 +125,22 @@ impl Run {
 
     fn sign(&mut self, copy_odds: f64) {
         let world = &mut self.world;
-        let mut drafts = Vec::new();
+        let mut packed_columns = Vec::new();
         for out in &self.out {
             if world.rng.random_bool(copy_odds) {
-                drafts.extend(world.copy(&out.draft));
+                packed_columns.extend(world.copy(&out.packed));
             }
         }
         let lanes = world.rng.random_range(0..=6);
-        drafts.extend((0..lanes).map_while(|_| world.draft()));
-        self.out.extend(drafts.into_iter().map(|draft| Out {
-            draft,
-            is_offered: false,
-            page: None,
-        }));
-        let shows = |it: &Out| world.packer.could_show(it.draft.id);
-        self.drafted.extend(self.out.iter().flat_map(shows));
+        packed_columns.extend((0..lanes).map_while(|_| world.pack()));
+        self.out
+            .extend(packed_columns.into_iter().map(|packed| Out {
+                packed,
+                is_offered: false,
+                page: None,
+            }));
+        let shows = |it: &Out| world.packer.could_show(it.packed.id);
+        self.packed.extend(self.out.iter().flat_map(shows));
     }
 
     /// A copy is offered only while it is current, but a page may take it at any time after.
@@ -148,10 +149,10 @@ impl Run {
         let page = (world.pages.len() as u64, world.time_ms);
         for out in self.out.iter_mut().filter(|it| it.page.is_none()) {
             out.is_offered |=
-                world.packer.is_current(out.draft.id, world.time_ms) && world.rng.random_bool(0.8);
+                world.packer.is_current(out.packed.id, world.time_ms) && world.rng.random_bool(0.8);
             if out.is_offered && world.rng.random_bool(odds) {
                 out.page = Some(page);
-                columns.push(out.draft.column.clone());
+                columns.push(out.packed.column.clone());
             }
         }
         columns.extend(self.strays.extract_if(.., |_| world.rng.random_bool(0.2)));
@@ -177,7 +178,7 @@ impl Run {
         self.out.shuffle(&mut world.rng);
         let answered = Vec::from_iter(self.out.extract_if(.., |_| world.rng.random_bool(odds)));
         for out in answered {
-            let id = out.draft.id;
+            let id = out.packed.id;
             let receipt = out.page.filter(|_| !world.rng.random_bool(lost_odds));
             let receipts = std::iter::repeat_n(receipt, world.rng.random_range(1..=2));
             for (page, time_ms) in receipts.flatten() {
@@ -193,7 +194,7 @@ impl Run {
                 false => world.packer.withdraw(id),
             }
             let is_stray = out.is_offered && world.rng.random_bool(0.3);
-            self.strays.extend(is_stray.then_some(out.draft.column));
+            self.strays.extend(is_stray.then_some(out.packed.column));
         }
     }
 
@@ -201,7 +202,7 @@ impl Run {
     fn check(&mut self) {
         self.unsure.extend(self.world.packer.take_unsure());
         let offered = self.out.iter().filter(|it| it.is_offered);
-        let shows = offered.flat_map(|it| self.world.packer.could_show(it.draft.id));
+        let shows = offered.flat_map(|it| self.world.packer.could_show(it.packed.id));
         let unanswered = BTreeSet::from_iter(shows);
         for (nth, member) in self.world.members.iter().enumerate() {
             for shown in &member.inbox {
@@ -213,7 +214,7 @@ impl Run {
                 );
                 let is_doubted = self.unsure.contains(&token) || unanswered.contains(&token);
                 let is_known = self.saved.contains(&(shown.id, token))
-                    || (is_doubted && self.drafted.contains(&token));
+                    || (is_doubted && self.packed.contains(&token));
                 assert!(is_known, "seed {seed}: {token} is shown unawares");
             }
         }
@@ -235,7 +236,7 @@ fn run(seed: u64) {
         unfed: Vec::new(),
         open: Vec::new(),
         cancelled: BTreeSet::new(),
-        drafted: BTreeSet::new(),
+        packed: BTreeSet::new(),
         unsure: BTreeSet::new(),
     };
     let [copy, publish, answer, lost] =
@@ -265,14 +266,14 @@ fn run(seed: u64) {
 }
 
 /// A head, the bundles after it, and the two followers that have their vouchers and the last records.
-fn long_list() -> (World, Draft, Vec<Draft>, Vec<Draft>) {
+fn long_list() -> (World, PackedColumn, Vec<PackedColumn>, Vec<PackedColumn>) {
     let mut world = World::of(1, 60, bundled(204));
     let sent = content(1, &world.noise(100));
     world.push(&sent, Priority::Bulk, 0..60);
-    let mut drafts = world.draft_all();
-    let (followers, head) = (drafts.split_off(5), drafts.remove(0));
+    let mut packed_columns = world.pack_all();
+    let (followers, head) = (packed_columns.split_off(5), packed_columns.remove(0));
     assert_eq!(followers.len(), 2);
-    (world, head, drafts, followers)
+    (world, head, packed_columns, followers)
 }
 
 #[test]
@@ -301,9 +302,9 @@ fn a_voucher_that_no_relay_saw_costs_its_bundle_nothing() {
 #[test]
 fn copies_that_prove_needless_cost_no_column() {
     let (mut world, head, bundles, followers) = long_list();
-    let drafts = Vec::from_iter([head].into_iter().chain(followers).chain(bundles));
-    assert!(drafts.iter().all(|it| world.copy(it).is_some()));
-    let saved = drafts.into_iter().flat_map(|it| world.save(it));
+    let packed_columns = Vec::from_iter([head].into_iter().chain(followers).chain(bundles));
+    assert!(packed_columns.iter().all(|it| world.copy(it).is_some()));
+    let saved = packed_columns.into_iter().flat_map(|it| world.save(it));
     assert_eq!(saved.count(), 60);
     assert!(world.packer.is_empty() && world.packer.take_unsure().is_empty());
 }
@@ -331,7 +332,7 @@ fn someone_who_waits_for_a_tail_that_anyone_can_replay_is_unsure() {
     let mut world = World::of(1, 1, bundled(204));
     let sent = content(1, &world.noise(250));
     world.push(&sent, Priority::Bulk, [0]);
-    let [tail, head] = world.draft_all().try_into().unwrap();
+    let [tail, head] = world.pack_all().try_into().unwrap();
     let replay = tail.column.clone();
     world.save(tail);
     (0..=LOOKBACK_PAGES).for_each(|_| _ = world.publish(Vec::new()));

@@ -89,7 +89,7 @@ fn no_other_head_answers_a_link_to_it() {
     let mut world = world(4, 10);
     let other = opened(&mut world, "Q7#z", 2);
     world.push(&content(2, "Q8#z"), Priority::Bulk, 0..10);
-    let [head, follower] = world.draft_all().try_into().unwrap();
+    let [head, follower] = world.pack_all().try_into().unwrap();
     let true_one = Opened::new(&day_key(&world, 0), &head.column, 0);
     let (mut altered, mut renamed) = (true_one.clone(), other);
     *altered.segment.data.last_mut().unwrap() ^= 1;

@@ -55,7 +55,7 @@ fn everyone_gets_her_own_text_from_one_template() {
 fn fellow_recipient_can_neither_read_change_nor_swap_fields() {
     let mut world = World::new(2, 2, default_width());
     let alert = push(&mut world, &TEMPLATE);
-    let column = world.draft().unwrap().column;
+    let column = world.pack().unwrap().column;
     let own = Opened::new(
         &world.members[0].pair.ratchet.key(Day::at(NOW_MS)),
         &column,
@@ -133,8 +133,8 @@ fn a_long_list_starts_to_arrive_within_two_columns() {
         let mut world = World::of(5, 40, layout);
         push(&mut world, &TEMPLATE);
         for _ in 0..2 {
-            let draft = world.draft().unwrap();
-            world.save(draft);
+            let packed = world.pack().unwrap();
+            world.save(packed);
         }
         assert!(world.shown() > 0);
         world.drain();

@@ -54,8 +54,11 @@ fn layouts() -> [Layout; 2] {
     [short(default_width()), bundled(204)]
 }
 
-fn joined(drafts: &[Draft]) -> Vec<u8> {
-    drafts.iter().flat_map(|it| it.column.clone()).collect()
+fn joined(packed_columns: &[PackedColumn]) -> Vec<u8> {
+    packed_columns
+        .iter()
+        .flat_map(|it| it.column.clone())
+        .collect()
 }
 
 /// What a light reader has of these columns.
@@ -136,22 +139,22 @@ impl World {
         self.packer.push(&alert, priority, recipients);
     }
 
-    fn draft(&mut self) -> Option<Draft> {
-        self.packer.draft(self.time_ms, &mut self.rng)
+    fn pack(&mut self) -> Option<PackedColumn> {
+        self.packer.pack(self.time_ms, &mut self.rng)
     }
 
-    fn draft_all(&mut self) -> Vec<Draft> {
-        std::iter::from_fn(|| self.draft()).collect()
+    fn pack_all(&mut self) -> Vec<PackedColumn> {
+        std::iter::from_fn(|| self.pack()).collect()
     }
 
-    fn copy(&mut self, draft: &Draft) -> Option<Draft> {
-        let (id, column) = self.packer.resalt(draft.id, self.time_ms, &mut self.rng)?;
-        let alerts = draft.alerts.clone();
-        Some(Draft {
+    fn copy(&mut self, packed: &PackedColumn) -> Option<PackedColumn> {
+        let (id, column) = self.packer.resalt(packed.id, self.time_ms, &mut self.rng)?;
+        let alerts = packed.alerts.clone();
+        Some(PackedColumn {
             id,
             column,
             alerts,
-            ..*draft
+            ..*packed
         })
     }
 
@@ -172,16 +175,16 @@ impl World {
         number
     }
 
-    fn save(&mut self, draft: Draft) -> Vec<(AlertId, u64)> {
-        let page = self.publish(draft.column);
-        self.packer.saved(draft.id, page, self.time_ms)
+    fn save(&mut self, packed: PackedColumn) -> Vec<(AlertId, u64)> {
+        let page = self.publish(packed.column);
+        self.packer.saved(packed.id, page, self.time_ms)
     }
 
     /// Saves a column a page until nothing is queued.
     fn drain(&mut self) -> Vec<(AlertId, u64)> {
         let mut saved = Vec::new();
-        while let Some(draft) = self.draft() {
-            saved.extend(self.save(draft));
+        while let Some(packed) = self.pack() {
+            saved.extend(self.save(packed));
         }
         saved
     }

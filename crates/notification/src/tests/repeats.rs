@@ -16,7 +16,7 @@ fn the_true_column_shows_everything_after_a_copy_with_any_byte_spoiled() {
         let mut world = World::new(1, 1, default_width());
         world.push(&content(1, "a"), Priority::Bulk, [0]);
         world.push(&content(2, "b"), Priority::Bulk, [0]);
-        let [Draft { column, .. }] = &world.draft_all()[..] else {
+        let [PackedColumn { column, .. }] = &world.pack_all()[..] else {
             panic!("both alerts fit one column");
         };
         let mut spoiled = column.clone();
@@ -43,9 +43,9 @@ fn a_generator_that_repeats_itself_gives_other_alerts_other_salts_and_padding() 
     let [first, second] = [1, 2].map(|id| {
         world.rng = snapshot.clone();
         world.push(&content(id, "Meet at six."), Priority::Bulk, [0]);
-        let draft = world.draft().unwrap();
-        let column = draft.column.clone();
-        world.save(draft);
+        let packed = world.pack().unwrap();
+        let column = packed.column.clone();
+        world.save(packed);
         column
     });
     assert_eq!(ids(&world), [1, 2]);

@@ -9,12 +9,12 @@ use crate::seal::Plan;
 const MEMBERS: usize = 14;
 const COHORTS: [std::ops::Range<usize>; 2] = [0..10, 10..12];
 
-/// A bucket in which anything can happen to a draft, and what each member may be shown.
+/// A bucket in which anything can happen to a packed column, and what each member may be shown.
 struct Storm {
     world: World,
     keys: [CohortKey; 2],
-    /// Each draft that is out, with all its copies.
-    out: Vec<Vec<Draft>>,
+    /// Each packed column that is out, with all its copies.
+    out: Vec<Vec<PackedColumn>>,
     sent: BTreeMap<(AlertId, usize), Content>,
     saved: BTreeSet<(AlertId, usize)>,
     /// The alert that was pushed last, unless it was merged.
@@ -84,10 +84,10 @@ impl Storm {
         }
     }
 
-    fn draft(&mut self) {
-        if let Some(draft) = self.world.draft() {
-            assert!(self.salts.insert(draft.column[..8].to_vec()));
-            self.out.push(vec![draft]);
+    fn pack(&mut self) {
+        if let Some(packed) = self.world.pack() {
+            assert!(self.salts.insert(packed.column[..8].to_vec()));
+            self.out.push(vec![packed]);
         }
     }
 
@@ -99,7 +99,7 @@ impl Storm {
         }
     }
 
-    /// Publishes any one copy, even of a draft that is no longer current.
+    /// Publishes any one copy, even of a packed column that is no longer current.
     fn save(&mut self, index: usize) {
         let (world, mut copies) = (&mut self.world, self.out.remove(index));
         let copy = copies.swap_remove(world.rng.random_range(0..copies.len()));
@@ -134,7 +134,7 @@ impl Storm {
                 (self.out.remove(index).iter()).for_each(|it| self.world.packer.missed(it.id))
             }
             (40..65, Some(index)) => self.save(index),
-            _ => self.draft(),
+            _ => self.pack(),
         }
     }
 }
@@ -148,10 +148,10 @@ fn saved_means_shown_to_her_alone_through_copies_gaps_midnights_and_restarts() {
     for seed in 0..48 {
         let mut storm = Storm::new(seed, layouts[seed as usize / 24][seed as usize % 4]);
         (1..150).for_each(|id| storm.step(id));
-        storm.draft();
+        storm.pack();
         while !storm.out.is_empty() {
             storm.save(0);
-            storm.draft();
+            storm.pack();
         }
         assert!(storm.world.packer.is_empty(), "seed {seed}");
         assert!(!storm.saved.is_empty() && storm.saved.iter().eq(storm.sent.keys()));
@@ -162,7 +162,7 @@ fn saved_means_shown_to_her_alone_through_copies_gaps_midnights_and_restarts() {
     }
 }
 
-/// One alert, key and template, over and over: in several buckets, and in copies of one draft.
+/// One alert, key and template, over and over: in several buckets, and in copies of one packed column.
 #[test]
 fn keys_cohorts_fields_and_copies_share_no_bytes_and_have_no_bias() {
     let mut world = World::new(1, MEMBERS, default_width());
@@ -180,9 +180,9 @@ fn keys_cohorts_fields_and_copies_share_no_bytes_and_have_no_bias() {
             .packer
             .push_merged(&merged, Priority::Bulk, with_fields);
         world.packer.push_key(AlertId(0), &key, 0, own().take(4));
-        for draft in world.draft_all().into_iter().rev() {
-            columns.extend(world.copy(&draft).map(|it| it.column));
-            columns.push(draft.column);
+        for packed in world.pack_all().into_iter().rev() {
+            columns.extend(world.copy(&packed).map(|it| it.column));
+            columns.push(packed.column);
         }
     }
     let mut seen = HashSet::new();
@@ -236,7 +236,7 @@ fn a_new_device_does_not_by_itself_shut_a_thief_out_of_a_cohort() {
     world.packer = Packer::new(world.device.clone(), world.layout);
     let alert = Alert::new(content(1, "after the theft")).unwrap();
     world.push_cohort(&alert, &stolen, 0..MEMBERS);
-    let (column, day) = (world.draft().unwrap().column, Day::at(NOW_MS));
+    let (column, day) = (world.pack().unwrap().column, Day::at(NOW_MS));
     let device = world.device.verifying_key();
     let opens = |key, position, slot| {
         open::record(
@@ -289,14 +289,14 @@ fn a_recipient_cannot_unmask_another_alert_in_her_column() {
     let mut world = World::new(5, 2, default_width());
     world.push(&content(1, "hers"), Priority::Bulk, [0]);
     world.push(&content(2, "his"), Priority::Bulk, [1]);
-    let [draft] = world.draft_all().try_into().unwrap();
+    let [packed] = world.pack_all().try_into().unwrap();
     let key = world.members[0].pair.ratchet.key(Day::at(NOW_MS));
-    let pad = key.derive("record", draft.column.first_chunk().unwrap(), 0);
-    let name = open::unmask_record(world.layout, &draft.column, 0, &pad).unwrap();
-    let plain = open::unmask(&name, &draft.column).unwrap();
+    let pad = key.derive("record", packed.column.first_chunk().unwrap(), 0);
+    let name = open::unmask_record(world.layout, &packed.column, 0, &pad).unwrap();
+    let plain = open::unmask(&name, &packed.column).unwrap();
     let has = |id: u64| plain.windows(8).any(|run| run == id.to_be_bytes());
     assert_eq!((has(1), has(2)), (true, false));
-    assert_eq!(world.shown_by(1, &draft.column), [content(2, "his")]);
+    assert_eq!(world.shown_by(1, &packed.column), [content(2, "his")]);
 }
 
 #[test]
@@ -307,9 +307,9 @@ fn whoever_is_shown_a_resalted_alert_is_reported_as_saved_or_unsure() {
         Priority::Express,
         0..30,
     );
-    let drafts = world.draft_all();
-    let copies = Vec::from_iter(drafts.iter().filter_map(|it| world.copy(it)));
-    world.publish(joined(&drafts));
+    let packed_columns = world.pack_all();
+    let copies = Vec::from_iter(packed_columns.iter().filter_map(|it| world.copy(it)));
+    world.publish(joined(&packed_columns));
     let saved = copies.into_iter().flat_map(|it| world.save(it));
     let mut reported = Vec::from_iter(saved.map(|it| it.1));
     assert!(world.shown() > reported.len(), "the case did not arise");
@@ -324,7 +324,7 @@ fn a_replayed_record_is_not_opened_again() {
     let mut world = World::new(8, 1, default_width());
     let text = world.noise(600);
     world.push(&content(1, &text), Priority::Bulk, [0]);
-    let columns = Vec::from_iter(world.draft_all().into_iter().map(|it| it.column));
+    let columns = Vec::from_iter(world.pack_all().into_iter().map(|it| it.column));
     world.publish(columns.concat());
     (0..=LOOKBACK_PAGES).for_each(|_| _ = world.publish(Vec::new()));
     for column in columns {

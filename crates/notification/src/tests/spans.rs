@@ -18,19 +18,19 @@ fn play(members: usize, bytes: usize, lanes: usize, closed: impl Fn(u64) -> bool
     let (mut waiting, mut played, mut saved) = (Vec::new(), Played { columns: 0, far: 0 }, 0);
     while !world.packer.is_empty() {
         let number = world.pages.len() as u64;
-        let is_stale = |it: &mut Draft| !world.packer.is_current(it.id, world.time_ms);
+        let is_stale = |it: &mut PackedColumn| !world.packer.is_current(it.id, world.time_ms);
         for stale in Vec::from_iter(waiting.extract_if(.., is_stale)) {
             world.packer.withdraw(stale.id);
         }
         let free = lanes - waiting.len();
-        waiting.extend((0..free).map_while(|_| world.draft()));
-        let drafts = Vec::from_iter(waiting.extract_if(.., |_| !closed(number)));
-        world.publish(joined(&drafts));
-        played.columns += drafts.len();
+        waiting.extend((0..free).map_while(|_| world.pack()));
+        let packed_columns = Vec::from_iter(waiting.extract_if(.., |_| !closed(number)));
+        world.publish(joined(&packed_columns));
+        played.columns += packed_columns.len();
         world.packer.handle_page(number);
         let near = &world.pages[number.saturating_sub(SPAN_PAGES) as usize..];
-        for draft in drafts {
-            for (_, token) in world.packer.saved(draft.id, number, world.time_ms) {
+        for packed in packed_columns {
+            for (_, token) in world.packer.saved(packed.id, number, world.time_ms) {
                 let Member { key, contact, .. } = &mut fresh[token as usize].clone();
                 let device = world.device.verifying_key();
                 let scan = |nth| contact.scan(key, &device, &near[nth], &near[..nth]);
@@ -57,18 +57,18 @@ fn a_long_list_repeats_its_text_for_a_twentieth_more_columns() {
 }
 
 /// Publishes a head and eight bundles, and leaves their vouchers' column out for four pages.
-fn with_late_vouchers() -> (World, Draft) {
+fn with_late_vouchers() -> (World, PackedColumn) {
     let mut world = World::of(1, 99, bundled(204));
     let text = world.noise(90);
     world.push(&content(1, &text), Priority::Bulk, 0..99);
-    let mut drafts = world.draft_all();
-    let (vouchers, head) = (drafts.pop().unwrap(), drafts.remove(0));
+    let mut packed_columns = world.pack_all();
+    let (vouchers, head) = (packed_columns.pop().unwrap(), packed_columns.remove(0));
     world.save(head);
     (1..SPAN_PAGES).for_each(|_| _ = world.publish(Vec::new()));
-    let page = world.publish(joined(&drafts));
+    let page = world.publish(joined(&packed_columns));
     assert!(world.packer.is_current(vouchers.id, world.time_ms));
     world.packer.handle_page(page);
-    (drafts.iter()).for_each(|it| _ = world.packer.saved(it.id, page, world.time_ms));
+    (packed_columns.iter()).for_each(|it| _ = world.packer.saved(it.id, page, world.time_ms));
     (world, vouchers)
 }
 
@@ -77,10 +77,10 @@ fn a_voucher_that_was_signed_under_two_heads_counts_only_once_the_second_is_save
     let (mut world, vouchers) = with_late_vouchers();
     assert!(!world.packer.is_current(vouchers.id, world.time_ms));
     world.packer.missed(vouchers.id);
-    let mut drafts = world.draft_all();
-    assert_eq!(drafts.len(), 2);
-    assert_eq!(world.save(drafts.remove(1)), []);
-    assert!(!world.save(drafts.remove(0)).is_empty());
+    let mut packed_columns = world.pack_all();
+    assert_eq!(packed_columns.len(), 2);
+    assert_eq!(world.save(packed_columns.remove(1)), []);
+    assert!(!world.save(packed_columns.remove(0)).is_empty());
     world.drain();
     assert!(world.packer.is_empty() && world.members.iter().all(|it| !it.inbox.is_empty()));
 }

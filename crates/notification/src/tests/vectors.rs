@@ -107,9 +107,9 @@ fn example(layout: Layout) -> Value {
             crowd,
         );
     }
-    let drafts = world.draft_all();
-    world.publish(joined(&drafts));
-    columns.extend(drafts.into_iter().map(|draft| draft.column));
+    let packed_columns = world.pack_all();
+    world.publish(joined(&packed_columns));
+    columns.extend(packed_columns.into_iter().map(|packed| packed.column));
     assert_eq!(world.members[1].inbox.len(), 8 + bundles.count());
     json!({
         "enrolment": enrolment,

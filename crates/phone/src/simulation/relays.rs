@@ -87,11 +87,11 @@ fn phones_spread_over_all_relays_and_stay_on_one_connection() {
 fn with_five_relays_silent_a_page_is_seconds_late_and_costs_one_handshake() {
     let (world, mut waits_ms, mut dials) = (city(20), Vec::new(), 0);
     for seed in 0..300 {
-        let (own, mut dice) = (first_choice(&world, seed), Trial::new(&world, !seed).rng);
+        let (own, mut timetable_key) = (first_choice(&world, seed), Trial::new(&world, !seed).rng);
         let mut others = Vec::from_iter(all_relays().filter(|relay| *relay != own));
-        others.shuffle(&mut dice);
+        others.shuffle(&mut timetable_key);
         let silent = others.into_iter().take(4).chain([own]);
-        let from_ms = dice.random_range(10_000..12_000);
+        let from_ms = timetable_key.random_range(10_000..12_000);
         let mut trial = trial_with(&world, seed, silent, (Fault::Paused, from_ms..u64::MAX));
         trial.run(&world, BEGINS_MS..BEGINS_MS + 19_900, 0);
         waits_ms

@@ -153,10 +153,10 @@ impl World {
     pub fn column_that_matches_by_chance(&mut self) -> Vec<u8> {
         let (id, time_ms) = (self.send(1), self.now_ms());
         self.sent.remove(&id);
-        let draft = self.packer.draft(time_ms, &mut self.rng).unwrap();
+        let packed = self.packer.pack(time_ms, &mut self.rng).unwrap();
         self.packer
-            .saved(draft.id, self.pages.len() as u64, time_ms);
-        let mut column = draft.column.to_vec();
+            .saved(packed.id, self.pages.len() as u64, time_ms);
+        let mut column = packed.column.to_vec();
         let digest_bytes = usize::from(self.local.directory.settings.digest_bytes);
         self.rng.fill_bytes(&mut column[digest_bytes..]);
         column
@@ -262,11 +262,11 @@ impl World {
         let mut body = vec![0; usize::from(settings.pace) * column_bytes];
         self.rng.fill_bytes(&mut body);
         for column in body.chunks_mut(column_bytes).rev() {
-            let Some(draft) = self.packer.draft(time_ms, &mut self.rng) else {
+            let Some(packed) = self.packer.pack(time_ms, &mut self.rng) else {
                 break;
             };
-            column.copy_from_slice(&draft.column);
-            let saved = self.packer.saved(draft.id, number as u64, time_ms);
+            column.copy_from_slice(&packed.column);
+            let saved = self.packer.saved(packed.id, number as u64, time_ms);
             for (id, _) in saved.into_iter().filter(|(_, token)| *token == 0) {
                 self.sent.get_mut(&id).unwrap().page = Some(number);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use lantern_protocol::{Bucket, Round, Settings, SignedDirectory, founding};
-use lantern_sending::{Bookings, Dice, Need, Opening, Rank};
+use lantern_sending::{Bookings, Need, Opening, Rank, TimetableKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -34,8 +34,10 @@ fn tries(device: u8, opening: Opening, alerts: &[(Rank, u32)], rounds: u64) -> V
         bookings.book(&directory, 16, (SEND_MS, opening), [need])
     }));
     let tries = booked.last().unwrap().tries(&directory, BUCKET);
-    let dice = Dice::new(&SigningKey::from_bytes(&[device; 32]), &directory);
-    Vec::from_iter((0..rounds).map(|age| tries.in_round(&dice, Round(tries.start().0 + age))))
+    let timetable_key = TimetableKey::new(&SigningKey::from_bytes(&[device; 32]), &directory);
+    Vec::from_iter(
+        (0..rounds).map(|age| tries.in_round(&timetable_key, Round(tries.start().0 + age))),
+    )
 }
 
 fn ages(device: u8, opening: Opening, rank: Rank, rounds: u64) -> Vec<usize> {

@@ -134,12 +134,12 @@ impl History {
             let mut body = vec![0; usize::from(settings.pace * settings.column_bytes)];
             rng.fill_bytes(&mut body);
             for column in body.chunks_mut(settings.column_bytes.into()) {
-                let Some(draft) = packer.draft(time_ms, rng) else {
+                let Some(packed) = packer.pack(time_ms, rng) else {
                     break;
                 };
-                column.copy_from_slice(&draft.column);
+                column.copy_from_slice(&packed.column);
                 let hers = packer
-                    .saved(draft.id, number, time_ms)
+                    .saved(packed.id, number, time_ms)
                     .into_iter()
                     .filter(|it| it.1 == 0);
                 history

@@ -1,6 +1,6 @@
 //! The uplink itself, which carries what it is given in order, whatever the dispatcher reckons.
 
-use crate::packet::WEATHER;
+use crate::packet::CONDITIONS;
 
 pub struct Link {
     kbit: u64,
@@ -19,7 +19,7 @@ impl Link {
 
     /// Returns when they have left, with the packets that had to be sent again.
     pub fn carry(&mut self, wire_bytes: usize, now_ms: u64) -> u64 {
-        let bytes = (wire_bytes as f64 * (1.0 + WEATHER.resent)) as u64;
+        let bytes = (wire_bytes as f64 * (1.0 + CONDITIONS.resent)) as u64;
         self.wire_bytes += bytes;
         self.idle_at_ns = self.idle_at_ns.max(now_ms * 1_000_000) + bytes * 8_000_000 / self.kbit;
         self.idle_at_ns / 1_000_000

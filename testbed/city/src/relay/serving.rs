@@ -17,7 +17,7 @@ use super::link::Link;
 use super::memory::Memory;
 use super::processor::{ANSWER_US, CORES, HANDSHAKE_US, Processor, WRITE_US};
 use crate::outcome::Sample;
-use crate::packet::{ConnectionId, Packet, Post, ToClient, WEATHER};
+use crate::packet::{CONDITIONS, ConnectionId, Packet, Post, ToClient};
 use crate::scenario::Part;
 use crate::world::World;
 
@@ -109,7 +109,8 @@ impl<'a> Serving<'a> {
         };
         self.ends.insert(connection, end);
         self.send(connection, ToClient::Accepted, SYN_ACK_BYTES, now_ms, post);
-        self.hellos.push(now_ms + 2 * WEATHER.trip_ms, connection);
+        self.hellos
+            .push(now_ms + 2 * CONDITIONS.trip_ms, connection);
     }
 
     pub fn handle_get(

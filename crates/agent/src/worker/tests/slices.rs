@@ -21,7 +21,7 @@ fn crowded_round(bench: &mut Bench) -> usize {
 }
 
 #[test]
-fn after_a_miss_what_was_drafted_behind_it_shares_its_columns() {
+fn after_a_miss_what_was_packed_behind_it_shares_its_columns() {
     let mut bench = Bench::new(1);
     // The allowance of routine express alerts is used up first.
     for _ in 0..15 {

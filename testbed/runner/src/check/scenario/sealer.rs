@@ -94,7 +94,7 @@ impl Sealer<'_> {
     }
 
     fn drain(&mut self, mut packer: Packer) -> Columns {
-        let drafts = std::iter::from_fn(|| packer.draft(self.time_ms, self.rng));
-        drafts.map(|draft| draft.column).collect()
+        let packed_columns = std::iter::from_fn(|| packer.pack(self.time_ms, self.rng));
+        packed_columns.map(|packed| packed.column).collect()
     }
 }

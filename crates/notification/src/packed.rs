@@ -21,17 +21,17 @@ pub enum Role {
     Key,
 }
 
-/// One copy of a draft.
+/// One copy of a packed column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct DraftId {
-    pub(crate) draft: u64,
+pub struct PackedId {
+    pub(crate) packed: u64,
     pub(crate) copy: u64,
 }
 
 /// A signed and masked column.
 #[derive(Debug)]
-pub struct Draft {
-    pub id: DraftId,
+pub struct PackedColumn {
+    pub id: PackedId,
     /// Those that have a part in it. For a key, the id that it was pushed with.
     pub alerts: Vec<AlertId>,
     /// Those of the most pressing alert in it.
