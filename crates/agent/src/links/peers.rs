@@ -66,7 +66,7 @@ impl Peers {
                 .get(id)
                 .is_some_and(|relay| relay.mesh_address == peer.address)
         });
-        let open = || Dialler::new(&self.credentials, self.proxy.clone(), None);
+        let open = || Dialler::new(&self.credentials, self.proxy.clone(), None).staggered();
         let dialler = self.dialler.get_or_insert_with(open);
         for (id, relay) in wanted {
             self.peers.entry(id).or_insert_with(|| {

@@ -7,6 +7,7 @@ mod link;
 mod links;
 mod redial;
 mod socket;
+mod stagger;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -26,6 +27,7 @@ pub use link::{Link, Receiver, Sender, is_displaced};
 pub use links::Meter;
 use links::{Links, Role};
 use socket::Socket;
+use stagger::Stagger;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -35,6 +37,7 @@ pub struct Dialler {
     endpoint: Endpoint,
     me: Credentials,
     proxy: Option<Proxy>,
+    stagger: Option<Arc<Stagger>>,
 }
 
 #[derive(Clone)]
@@ -56,6 +59,7 @@ pub async fn connect(address: &str, me: &Credentials, server: PublicKey) -> io::
         endpoint: Endpoint::new(Links::new(me, Role::Dialler, None, None)),
         me: me.clone(),
         proxy: None,
+        stagger: None,
     };
     dialler.connect(address, server).await
 }
@@ -83,7 +87,15 @@ impl Dialler {
             endpoint: Endpoint::new(Links::new(me, Role::Dialler, socket, meter)),
             me: me.clone(),
             proxy,
+            stagger: None,
         }
+    }
+
+    /// For an agent, whose connection may be too thin for all her handshakes at once.
+    #[must_use]
+    pub fn staggered(self) -> Self {
+        let stagger = self.proxy.is_none().then(|| Stagger::new().into());
+        Self { stagger, ..self }
     }
 
     /// Reads no datagram, runs no timer and writes nothing to TCP until then. So a peer that keeps
@@ -94,7 +106,13 @@ impl Dialler {
 
     /// Connects to `address`, where only the holder of `server` will do.
     pub async fn connect(&self, address: &str, server: PublicKey) -> io::Result<Link> {
-        let tcp = dial::tcp(address, self.proxy.as_ref(), HANDSHAKE_LIMIT).await?;
+        let dial = || dial::tcp(address, self.proxy.as_ref(), HANDSHAKE_LIMIT);
+        // After an orderly close, Linux would give the next socket this one's round trip.
+        let reset = |tcp: TcpStream| _ = tcp.set_zero_linger();
+        let tcp = match &self.stagger {
+            Some(stagger) => stagger.connect(dial, reset).await?,
+            None => dial().await?,
+        };
         let peer = tcp.peer_addr()?;
         let over_udp = (self.endpoint.links.socket.as_ref()).map(|socket| socket.address_of(peer));
         let handshake = TlsConnector::from(self.me.client(server)).connect(tls::server_name(), tcp);
