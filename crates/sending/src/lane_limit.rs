@@ -22,11 +22,15 @@ const QUEUED_DIVISOR: usize = 8;
 /// Windows without trouble before one more lane is tried. Each failed try doubles it, up to the most.
 const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
+/// After so many windows without trouble, a link that was once too thin is like any other.
+const FORGETTING_WINDOWS: u32 = 32;
 
 #[derive(Default)]
 pub struct LaneLimit {
     /// `None` while all lanes are in use.
     limit: Option<u16>,
+    /// What trouble last brought it down to. She comes back from an outage with no more.
+    fallback: Option<u16>,
     window: u64,
     /// For each recent offer, its window, how many more relays must call it late, and those that may.
     offers: BTreeMap<(Shard, Round), (u64, usize, BTreeSet<RelayId>)>,
@@ -56,8 +60,12 @@ impl LaneLimit {
         // clock has been set back.
         let window = round.0 / WINDOW_ROUNDS;
         if window > self.window || window + 1 < self.window {
-            self.window = window;
+            let was_away = window > std::mem::replace(&mut self.window, window) + 1;
             self.judge(listed);
+            // Handshakes need room now, and a try may have passed only because no complaint could come.
+            if was_away && self.fallback.is_some() {
+                (self.limit, self.calm_windows, self.is_trying) = (self.fallback, 0, false);
+            }
         } else if self.is_trying && (self.is_troubled() || self.queued > self.queue_bound) {
             self.end_try(listed);
         }
@@ -121,9 +129,14 @@ impl LaneLimit {
 
     /// At the first signs, before a queue has built up.
     fn end_try(&mut self, listed: u16) {
-        self.limit = Some(self.limit.unwrap_or(listed).saturating_sub(1).max(1));
+        self.fall_to(self.limit.unwrap_or(listed).saturating_sub(1));
         self.failed_tries += 1;
-        (self.calm_windows, self.is_trying, self.is_draining) = (0, false, true);
+        (self.is_trying, self.is_draining) = (false, true);
+    }
+
+    fn fall_to(&mut self, lanes: u16) {
+        self.limit = Some(lanes.max(1));
+        (self.fallback, self.calm_windows) = (self.limit, 0);
     }
 
     fn judge(&mut self, listed: u16) {
@@ -145,8 +158,7 @@ impl LaneLimit {
             return self.end_try(listed);
         }
         if is_thin {
-            (self.calm_windows, self.limit) = (0, Some((lanes / 2).max(1)));
-            return;
+            return self.fall_to(lanes / 2);
         }
         if !is_calm {
             self.calm_windows = 0;
@@ -154,6 +166,9 @@ impl LaneLimit {
         }
         let was_trying = std::mem::take(&mut self.is_trying);
         self.calm_windows += 1;
+        if self.limit.is_none() && self.calm_windows >= FORGETTING_WINDOWS && !was_trying {
+            self.fallback = None;
+        }
         if was_trying {
             (self.failed_tries, self.calm_windows) = (0, FIRST_WAIT_WINDOWS);
         }
@@ -245,6 +260,17 @@ mod tests {
                 }
             }
             assert_eq!(lanes.iter().min(), Some(&fewest));
+        }
+    }
+
+    #[test]
+    fn after_an_outage_she_uses_the_lanes_that_trouble_last_left_her_unless_that_is_long_ago() {
+        for (back, lanes) in [(100, 4), (1000, 8)] {
+            let limit = &mut LaneLimit::default();
+            run(limit, 0..5, |_| 4);
+            assert_eq!(run(limit, 5..back - 15, |_| 0).last(), Some(&8));
+            assert_eq!(run(limit, back..back + 8, |_| 0), [lanes; 8]);
+            assert_eq!(run(limit, back + 8..back + 60, |_| 0).last(), Some(&8));
         }
     }
 
