@@ -56,6 +56,13 @@ An agent with no receipt cannot tell a lost round from a slow one, so she signs 
 
 **What is left** is the timetables' price. A surge that lost rounds have stretched past 32 rounds has a try in four, so its last pages are part empty.
 
+## With nothing wrong, the floor is 44.1 s
+
+`--lost 0 --late-ms 0 --pages` prints each page. A bucket takes 504 columns, none of them twice, and its first 22 pages are all full. They reach phones 42.4 to 44.4 s after the send, by the shard's place in the round.
+At best each column that is left holds up one person: 42 after 21 pages and 20 after 22, where the slowest 1% are 23. That puts the p99 at 44.1 s.
+
+We leave 46.5 and 19.5 people on average, and take 44.4 s. The idle columns, which timetables cause, all come after the 22nd page and cost the p99 nothing. So no order of service can gain over 0.3 s, and we changed none. Only fewer bytes can.
+
 ## The tests
 
 Two seeded tests hold that all is saved in the end, that saved means shown, and that whoever is shown an alert was named for its correction. `LANTERN_SEEDS=FIRST..END` widens each.
@@ -66,3 +73,4 @@ Two seeded tests hold that all is saved in the end, that saved means shown, and 
 | testbed/simulation/tests/rounds/fates.rs | Whole senders, with timetables and the handoff: lost rounds, late, skipped and repeated receipts, offers taken in the middle of signing, cancels, corrections and restarts |
 
 With the mend to bundles taken out, the second finds a saved alert that is never shown at seed 192. On the code before this change it finds people left out of a correction at seed 6.
+The first then failed on the new code at seed 10,886: anyone can replay a tail that is too old to count, and so complete a record that the packer took for waiting. We had first blamed the copies of a saved draft, and that fix changed nothing.

@@ -105,6 +105,10 @@ So they are 3.618 rounds apart on average, from a secret phase. A recipient who 
 
 **Timetables are stored**, in a row beside their alert. Working them out again after a restart would have depended on which earlier alerts were saved by then.
 
+**A timetable's age is the time that has passed.** An alert that was sent by a clock a day behind, before any receipt, had tries four minutes apart once the clock was set. Booking it afresh at the first receipt would let
+relays choose when it is young. So it is stored with the clock's lead over the machine's uptime, and moves by as much as that lead does, whenever that comes to light. The same mends a clock that was ahead.
+After the machine restarts there is no uptime to compare with, and nothing tells a slow clock from a day switched off. Treating both as new would renew every alert of a laptop that was opened offline.
+
 **Held alerts are reported.** A leader that loses only the pages with its operator's alert makes no stall once the tries have thinned out. So the agent warns of any alert whose offers have all been lost for 10 s,
 for as long as that lasts.
 

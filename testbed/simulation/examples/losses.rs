@@ -1,9 +1,6 @@
 //! What lost rounds and late receipts cost a citywide alert to lists, in columns and in time.
 //!
 //! `cargo run --release -p lantern-simulation --example losses`
-//!
-//! A run's floor is the time in which its rounds that were not lost make as many pages as the same
-//! bucket needs when nothing goes wrong.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +30,7 @@ struct Options {
     /// Each receipt is late by up to so many milliseconds.
     #[arg(long, value_delimiter = ',', default_value = "0,3000,8000")]
     late_ms: Vec<u64>,
-    /// Print the real columns in each of the first bucket's pages.
+    /// Print each page's real columns, and how many people are still waiting after it.
     #[arg(long)]
     pages: bool,
 }
@@ -41,6 +38,8 @@ struct Options {
 struct Played {
     waits_ms: Vec<u64>,
     rounds: Vec<Option<usize>>,
+    /// When each notification was shown, in order.
+    shown_ms: Vec<u64>,
     /// Saved, and yet never shown.
     lost: usize,
 }
@@ -78,15 +77,18 @@ fn play(workload: &Workload, bucket: u16, mishaps: Mishaps) -> Played {
         }
         contest.run(100);
     }
-    let (mut waits_ms, mut lost) = (Vec::new(), 0);
+    let (mut waits_ms, mut all_ms, mut lost) = (Vec::new(), Vec::new(), 0);
     for agent in &contest.agents {
         for (notification, (sent_ms, saved_ms)) in &agent.fates {
             let shown_ms = agent.shown(notification).0;
             waits_ms.push(shown_ms.unwrap_or(contest.now_ms) - sent_ms);
+            all_ms.extend(shown_ms);
             lost += usize::from(saved_ms.is_some() && shown_ms.is_none());
         }
     }
+    all_ms.sort_unstable();
     Played {
+        shown_ms: all_ms,
         waits_ms,
         rounds: contest.rounds,
         lost,
@@ -126,10 +128,16 @@ fn main() {
             unfinished.count(),
             played.iter().map(|it| it.lost).sum::<usize>(),
         );
-        if options.pages {
-            let counts = played[0].rounds.iter();
+        for played in played.iter().filter(|_| options.pages) {
+            let counts = played.rounds.iter();
             let counts = counts.map(|it| it.map_or("-".into(), |it| it.to_string()));
-            println!("{}", Vec::from_iter(counts).join(" "));
+            let pages = played.shown_ms.chunk_by(|a, b| a == b);
+            let waiting = pages.scan(played.shown_ms.len(), |left, page| {
+                *left -= page.len();
+                Some(left.to_string())
+            });
+            println!("  columns {}", Vec::from_iter(counts).join(" "));
+            println!("  waiting {}", Vec::from_iter(waiting).join(" "));
         }
     }
 }

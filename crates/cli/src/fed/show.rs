@@ -92,17 +92,13 @@ pub fn list(directory: &Directory) {
             (relay.uplink_kbit).map_or(String::new(), |_| format!(", {}", describe::uplink(relay)));
         println!("relay {id:<8} {key}  {address}  {name}{uplink}{stage}");
     }
-    for entry in &directory.organizers {
-        let (id, key, lanes) = (
-            entry.id,
-            entry.card.signing,
-            directory.counted_lanes(entry.lanes),
-        );
-        println!(
-            "organizer {id:<4} {key}  lanes {lanes:<3} {}",
-            plain(&entry.name)
-        );
-    }
+    (directory.organizers.iter()).for_each(|it| println!("{}", organizer(directory, it)));
+}
+
+fn organizer(directory: &Directory, entry: &lantern_protocol::OrganizerEntry) -> String {
+    let (id, key, name) = (entry.id, entry.card.signing, plain(&entry.name));
+    let lanes = directory.counted_lanes(entry.lanes);
+    format!("organizer {id:<4} {key}  lanes {lanes:<3} {name}")
 }
 
 pub fn print_waves(directory: &Directory) {
@@ -124,4 +120,29 @@ pub fn print_waves(directory: &Directory) {
         println!("wave {number}: {}", ids(wave));
     }
     println!("Start each wave once `lantern fed status --relays` exits 0.");
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_protocol::{Selection, founding, fresh};
+
+    use super::*;
+
+    #[test]
+    fn an_organizer_is_shown_with_the_lanes_that_count() {
+        for (selection, shown) in [
+            (Selection::Committee, "lanes 6 "),
+            (Selection::Rota, "lanes 20 "),
+        ] {
+            let settings = Settings {
+                pace: 20,
+                selection: Some(selection),
+                ..Settings::sized_for(6, 1000)
+            };
+            let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); 6];
+            let local = founding::local(settings, &addresses, &[20], &mut fresh::rng());
+            let directory = local.unwrap().directory;
+            assert!(organizer(&directory, &directory.organizers[0]).contains(shown));
+        }
+    }
 }
