@@ -104,8 +104,8 @@ We suspected that a try of the second lane lasted too long. A trace of each wind
 
 A rule that counted QUIC's lost packets never fired. On the full link most links reported none, probably because they had moved to TCP.
 
-**After an outage of 270 s the target is still missed**: four organizers' slowest took 3.6, 5.2, 7.2 and 7.3 s, while builds and tests loaded the machine. That was not traced.
+**After an outage of 270 s the target is still missed**: four organizers' slowest took 3.6, 5.2, 7.2 and 7.3 s, while builds and tests loaded the machine. [thin-links.md](thin-links.md#coming-back-from-a-long-outage) has the causes.
 
 With six lanes the slowest took 3.3 and 4.4 s on 1 Mbit/s, and 3.0 and **10.0 s** on 2 Mbit/s, with the outage and without. That last was not traced.
 
-Not run: an outage of an hour, a thin link with delay, and the whole city under the new rule.
+Not run: a thin link with delay, and the whole city under the new rule.
