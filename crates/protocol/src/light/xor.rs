@@ -44,9 +44,6 @@ impl pulp::WithSimd for Pass<'_, '_> {
         let (Self(blocks, sums), mut start) = (self, 0);
         for alike in blocks.chunk_by(|one, other| one.len() == other.len()) {
             for strip in alike.chunks(STRIP) {
-                // Loads that wait for no branch come from memory side by side.
-                let lines = strip.iter().flat_map(|block| block.iter());
-                std::hint::black_box(lines.fold(0, |any, line| any | line.0[0]));
                 for line in (0..strip[0].len()).step_by(GROUP_LINES) {
                     match strip[0].len() - line {
                         1 => add_strip::<1>(sums, start, strip, line),
