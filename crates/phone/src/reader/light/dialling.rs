@@ -7,14 +7,15 @@
 use super::pairing::ANSWER_MS;
 use crate::reader::visit::Reading;
 
-const SLACK_MS: u64 = 250;
+const SLACK_MS: u64 = 150;
 /// A link that has become slower costs the phone so many replicas, and then gets the usual time.
 const HURRIED_VISITS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Dialling {
-    /// What the last dial and its first answer took, which is three round trips.
-    head_ms: Option<u64>,
+    /// The least time from digests to columns in the last visit that had any. That is the keeper's
+    /// 100 ms and over a round trip. A dial's own time would be swollen by whoever dialled with it.
+    fetch_ms: Option<u64>,
     visits_since_tick: u32,
 }
 
@@ -23,11 +24,9 @@ impl Dialling {
         self.visits_since_tick = self.visits_since_tick.saturating_add(1);
     }
 
-    pub fn handle_head(&mut self, took_ms: u64) {
-        self.head_ms = Some(took_ms);
-    }
-
-    pub fn handle_tick(&mut self) {
+    pub fn handle_tick(&mut self, fetch_ms: u64) {
+        let before_ms = self.fetch_ms.filter(|_| self.visits_since_tick == 0);
+        self.fetch_ms = Some(before_ms.unwrap_or(fetch_ms).min(fetch_ms));
         self.visits_since_tick = 0;
     }
 }
@@ -40,8 +39,8 @@ impl Reading {
         let is_hurried = self.timetable.failures() > 0
             && dialling.visits_since_tick <= HURRIED_VISITS
             && !self.congestion.is_suspected();
-        if let Some(head_ms) = dialling.head_ms.filter(|_| is_hurried) {
-            let at_ms = self.now_ms() + ANSWER_MS.min(head_ms + SLACK_MS);
+        if let Some(fetch_ms) = dialling.fetch_ms.filter(|_| is_hurried) {
+            let at_ms = self.now_ms() + ANSWER_MS.min(fetch_ms + SLACK_MS);
             let deadline = &mut self.connections.deadline;
             (deadline.at_ms, deadline.silence_ms) = (at_ms, deadline.silence_ms.max(ANSWER_MS));
         }

@@ -125,7 +125,7 @@ impl Reading {
             let fitting = pages * ANSWER_MS / 2 / took_ms.max(1);
             progress.step_pages = fitting.clamp(plan.pages, MAX_FOLLOW_PAGES);
             progress.blamed_partner = false;
-            progress.dialling.handle_tick();
+            (progress.dialling).handle_tick(self.now_ms() - began_ms - took_ms);
             if followed.more {
                 reach.owed_ticks = reach.owed_ticks.max(1);
                 continue;
@@ -155,9 +155,7 @@ impl Reading {
 
     async fn find_start(&mut self, light: Light, progress: &mut Progress) -> Result<Head, Trouble> {
         self.allow_dial(&progress.dialling);
-        let dialled_ms = self.now_ms();
         let head = self.head().await?;
-        progress.dialling.handle_head(self.now_ms() - dialled_ms);
         self.check_clock(head).await?;
         let [reach, preview] = &mut progress.reach;
         // A query covers pages before the cursor, which are pruned first.
