@@ -72,5 +72,7 @@ Two seeded tests hold that all is saved in the end, that saved means shown, and 
 | crates/notification/src/tests/fates.rs | The packer and readers. Each copy is saved, missed or withdrawn in any order, with repeated and lost receipts, strays, gaps, midnights, merged texts, cancels and restarts |
 | testbed/simulation/tests/rounds/fates.rs | Whole senders, with timetables and the handoff: lost rounds, late, skipped and repeated receipts, offers taken in the middle of signing, cancels, corrections and restarts |
 
-With the mend to bundles taken out, the second finds a saved alert that is never shown at seed 192. On the code before this change it finds people left out of a correction at seed 6.
+With the mend to bundles reverted, the second found a saved alert that is never shown at seed 192, and with the mend it found people left out of a correction at seed 6.
+On today's code, if a stray voucher no longer ties its bundle to a head, the first fails at seed 201 and the second at seed 7.
 The first then failed on the new code at seed 10,886: anyone can replay a tail that is too old to count, and so complete a record that the packer took for waiting. We had first blamed the copies of a saved draft, and that fix changed nothing.
+With that mended, the first passes seeds 10,000 to 30,000. The second passed 5,000 seeds just before.

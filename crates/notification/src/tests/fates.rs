@@ -344,7 +344,7 @@ fn someone_who_waits_for_a_tail_that_anyone_can_replay_is_unsure() {
 
 #[test]
 fn saved_means_shown_whatever_becomes_of_each_copy() {
-    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..100".into());
+    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..250".into());
     let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is FIRST..END");
     (first.parse().unwrap()..end.parse().unwrap()).for_each(run);
 }
