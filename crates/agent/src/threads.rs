@@ -46,7 +46,7 @@ impl SigningPermit {
 }
 
 /// The thread for a new agent's links, which stay on it. A message passes through several tasks, and
-/// moving them between cores cost a third more: see journal/link-cpu.md.
+/// moving them between cores cost over a tenth more: see journal/link-cpu.md.
 ///
 /// Threads inherit their maker's priority, so no call may come from a lowered one.
 pub fn links() -> &'static Runtime {
