@@ -203,3 +203,15 @@ fn forged_words_hide_no_page() {
     let outcome = play(Case::Liar, &[], 90);
     assert!(outcome.all().late == 0 && outcome.all().online.over(4000) > 100);
 }
+
+/// Under a budget a page is not due for three rounds, although one may be saved in each.
+#[test]
+fn a_relay_that_hides_pages_makes_none_late_under_a_budget() {
+    let outcome = run(Scenario {
+        rests_until_ms: Some(0),
+        duration_ms: 90_000,
+        ..Case::Liar.scenario(SMALL)
+    });
+    println!("{outcome}");
+    assert!(outcome.all().late == 0 && outcome.all().online.over(4000) > 100);
+}

@@ -278,8 +278,9 @@ impl Whole<'_> {
             self.held.top(reading),
             self.feeds.are_sending_pages(reading),
         );
-        let late_ms =
-            (due_ms(reading) + self.feeds.timeouts.late_ms(is_sending)).max(self.grace_ms);
+        let late_ms = (due_ms(reading)
+            + self.feeds.timeouts.late_ms(is_sending, reading.settings()))
+        .max(self.grace_ms);
         let late_ms = self.vouched.put_off(reading, top, late_ms);
         let is_late = reading.clock.has_come(late_ms) && !self.feeds.are_connecting(reading);
         if is_late && is_sending && !std::mem::replace(&mut self.feeds.must_move, true) {

@@ -7,6 +7,8 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use lantern_protocol::Settings;
+
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 
@@ -15,6 +17,8 @@ const FULL_RETRY: Duration = Duration::from_secs(5);
 const SUSPECTS: u32 = 2;
 /// How long after a page was due the phone acts, whatever the ticks say. One lost round is less.
 const LATE_MS: u64 = 4000;
+/// A tick and the replicas' words come within this.
+const LEAST_LATE_MS: u64 = 1000;
 /// While pages keep coming on a full link. It doubles with every further change that does not help.
 const CONGESTED_LATE_MS: u64 = 30_000;
 const MAX_DOUBLINGS: u32 = 4;
@@ -82,14 +86,18 @@ impl Timeouts {
         self.was_page_slow || self.was_handshake_slow
     }
 
-    pub fn late_ms(&self, is_sending_pages: bool) -> u64 {
+    pub fn late_ms(&self, is_sending_pages: bool, settings: &Settings) -> u64 {
         match self
             .slow_feeds
             .checked_sub(SUSPECTS)
             .filter(|_| is_sending_pages)
         {
             Some(more) => CONGESTED_LATE_MS << more.min(MAX_DOUBLINGS),
-            None => LATE_MS,
+            None if is_sending_pages => LATE_MS,
+            // Under a budget a page is due only after several rounds, and may have been saved in the first.
+            None => (LATE_MS + u64::from(settings.round_ms))
+                .saturating_sub(settings.page_gap_ms())
+                .max(LEAST_LATE_MS),
         }
     }
 
