@@ -91,6 +91,11 @@ a phone that just missed its 10 s then waited behind all who came later. So a fe
 A phone whose pages were 4 s overdue asked three replicas for their heads, even with no feed. That was most of the handshakes. [city-simulation.md](city-simulation.md) had left it in, because a phone that every follower refuses must find the replicas.
 It now sends every second dial for a feed to a replica. In the simulation a relay's most connections fell from 1,562 to 469.
 
+## A hidden page under a budget
+
+The checker found an alert 10.1 s late behind a follower that was cut off. A page was due only after the resting gap of three rounds, and the phone then allowed 4 s more, although the pace was full. The gap now counts towards the 4 s.
+With a relay that hides pages, the simulation had 204 late and a longest wait of 11.4 s, and now none and 8.4 s.
+
 ## The run with mixed readers that had no verdict
 
 It was the script. On all 11 machines the count of phones that were behind fell by seven a second, as dozing phones woke in turn, and stopped 45 s into their 60 s with a quarter left. The relays had been stopped by then.
@@ -104,6 +109,7 @@ It was the script. On all 11 machines the count of phones that were behind fell 
 | --- | --- | --- |
 | A third return 10 s into the surge: alerts saved after that which took over 10 s; the longest | 35 of 890; 23.7 s | 5 of 932; 17.4 s |
 | The same: the longest for those who stayed | 1.2 s | 2.3 s |
+| A tenth each polling, dozing and reading lightly, of 3,000: the longest for streams; polls; light; dozing | No verdict | 0.6; 0.6; 13.6; 60.6 s |
 | All relays down for 5 s: dials in the next 6 s; late alerts | 23,838; none | 9,492; none |
 
 The five were one alert to about 60 people, whose bundles and vouchers were over three pages apart. With 100 organizers, a dozen long lists begin in the first page, and four pages cannot hold them all.
