@@ -24,10 +24,12 @@ impl Proposals {
     }
 
     /// Proposes each, or passes it to the leader. With no leader it waits until the round expires.
+    /// It also waits while it `would_overtake` an earlier round, which the log would then refuse.
     pub fn release(
         &mut self,
         me: RelayId,
         (directories, surroundings): (&Directories, &Surroundings),
+        would_overtake: impl Fn((Shard, Round)) -> bool,
         outputs: &mut VecDeque<Output>,
     ) {
         for (key, (pages, attestation)) in std::mem::take(&mut self.0) {
@@ -38,6 +40,7 @@ impl Proposals {
             let status = surroundings.replicas.get(&shard).filter(|_| is_open);
             let is_ours = attestation.seats.leader() == me;
             match status.map(|it| (it.leader, it.refusal)) {
+                Some(_) if would_overtake(key) => self.hold(key, pages, attestation),
                 Some((Some(leader), _)) if leader != me && is_ours => {
                     outputs.push_back(Output::tell(leader, key, Body::Chosen(pages, attestation)));
                 }

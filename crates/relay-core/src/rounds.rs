@@ -256,7 +256,16 @@ impl Rounds {
             }
             false
         });
-        (self.proposals).release(self.me, (&directories, surroundings), &mut self.outputs);
+        let would_overtake = |(shard, round)| {
+            let mut earlier = self.sittings.range((shard, Round(0))..(shard, round));
+            earlier.any(|(_, it)| now_ms < it.busy_until_ms())
+        };
+        (self.proposals).release(
+            self.me,
+            (&directories, surroundings),
+            would_overtake,
+            &mut self.outputs,
+        );
         wakes.into_iter().min()
     }
 

@@ -45,6 +45,8 @@ pub(crate) struct Sitting {
     /// Since when only stragglers have been missing.
     nearly_full_ms: Option<u64>,
     is_crawling: bool,
+    /// When another seat last sent anything.
+    heard_ms: u64,
 }
 
 impl Sitting {
@@ -71,6 +73,7 @@ impl Sitting {
             offers: 0,
             nearly_full_ms: None,
             is_crawling: false,
+            heard_ms: 0,
         }
     }
 
@@ -124,9 +127,10 @@ impl Sitting {
             return None;
         };
         let seats = seat.duty().seats;
-        let is_found = seats.0.contains(&from)
-            && now_ms > self.schedule.crawl_ms
-            && !std::mem::replace(&mut self.is_crawling, true);
+        seats.0.contains(&from).then_some(())?;
+        self.heard_ms = now_ms;
+        let is_found =
+            now_ms > self.schedule.crawl_ms && !std::mem::replace(&mut self.is_crawling, true);
         is_found.then(|| seats.leader())
     }
 
@@ -206,6 +210,11 @@ impl Sitting {
         self.is_crawling
     }
 
+    /// Until when it counts as still at work. One that has lost a seat falls silent.
+    pub fn busy_until_ms(&self) -> u64 {
+        self.heard_ms + 4 * self.schedule.eighth_ms
+    }
+
     pub fn overdue_ms(&self, now_ms: u64) -> u64 {
         now_ms
             .min(self.expiry_ms())
@@ -213,10 +222,9 @@ impl Sitting {
     }
 
     pub fn next_wake_ms(&self, now_ms: u64) -> Option<u64> {
-        let deadlines = [self.closing_ms(), self.expiry_ms()].into_iter();
-        deadlines
-            .skip(self.is_closed.into())
-            .find(|it| *it > now_ms)
+        let deadlines = [self.closing_ms(), self.busy_until_ms(), self.expiry_ms()];
+        let deadlines = deadlines.into_iter().skip(self.is_closed.into());
+        deadlines.filter(|it| *it > now_ms).min()
     }
 
     /// Most of a crawling committee's work is spent, and a late page is better than none.

@@ -220,3 +220,37 @@ fn the_full_pace_returns_within_fourteen_seconds_of_the_strain() {
     world.run(5 * ROUND_MS);
     assert!((0..8).all(|shard| rounds(&world, shard, span).len() == 4));
 }
+
+/// A log takes rounds only in order, so the next round's pages have to wait.
+#[test]
+fn a_committee_that_is_slower_than_the_next_still_gets_its_page() {
+    struct Slow(Round, u64, Flights<Output>);
+    impl Alteration for Slow {
+        fn decide(&mut self, output: Output) -> Vec<Output> {
+            let is_slowed =
+                |it: &ToPeer| it.round == self.0 && matches!(it.body, Body::Committee(_));
+            if matches!(&output, Output::Peer(_, it) if is_slowed(it)) {
+                self.2.push(self.1 + ROUND_MS / 5, output);
+                return Vec::new();
+            }
+            vec![output]
+        }
+
+        fn act(&mut self, now_ms: u64) -> Vec<Output> {
+            self.1 = now_ms;
+            self.2.take(now_ms, |_| true)
+        }
+    }
+    let plan = Plan {
+        shards: 1,
+        ..Plan::default()
+    };
+    let mut world = running(&plan, 1);
+    let (slowed, from_ms) = (world.next_round(Shard(0)).next(), world.now_ms);
+    (0..plan.relays).for_each(|it| world.alter(RelayId(it), Slow(slowed, 0, Flights::default())));
+    world.run(7 * ROUND_MS);
+    assert_eq!(
+        rounds(&world, 0, (from_ms, from_ms + 6 * ROUND_MS)).len(),
+        6
+    );
+}
