@@ -45,12 +45,12 @@ fn main() -> anyhow::Result<()> {
 
     let (mut packer, start) = (Packer::new(device, layout), Instant::now());
     packer.push(&alert, Priority::Bulk, (0..).zip(&pairs));
-    let drafts = Vec::from_iter(std::iter::from_fn(|| packer.draft(0, &mut rand::rng())));
+    let drafts = Vec::from_iter(std::iter::from_fn(|| packer.pack(0, &mut rand::rng())));
     println!(
         "drafting, for a member: {:?}",
         start.elapsed() / MEMBERS as u32
     );
-    let page = |drafts: &[Draft]| {
+    let page = |drafts: &[PackedColumn]| {
         Columns::new(
             0,
             0,

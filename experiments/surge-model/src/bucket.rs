@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use lantern_notification::*;
 use lantern_protocol::{Directory, Round};
-use lantern_sending::{Bookings, Dice, Need, Opening, Rank, Tries};
+use lantern_sending::{Bookings, Need, Opening, Rank, TimetableKey, Tries};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -41,7 +41,7 @@ struct Organizer {
     device: Arc<SigningKey>,
     packer: Packer,
     lanes: usize,
-    waiting: Vec<Draft>,
+    waiting: Vec<PackedColumn>,
     bookings: Bookings,
     tries: Vec<(AlertId, Tries)>,
     members: BTreeMap<u64, (Pair, Contact)>,
@@ -217,7 +217,7 @@ impl Bucket<'_> {
         }
         let round = Round(1 + (now_ms - phase_ms(self.options, self.number)) / ROUND_MS);
         let tries = |it: &Organizer| {
-            let dice = Dice::new(&it.device, self.directory);
+            let dice = TimetableKey::new(&it.device, self.directory);
             let unsaved = it.tries.iter().filter(|(id, _)| it.packer.holds(*id));
             unsaved
                 .map(|(_, tries)| tries.in_round(&dice, round))
@@ -302,7 +302,7 @@ impl Bucket<'_> {
                 .map(|it| (*it, &self.organizers[organizer].members[it].0));
             packer.push_key(AlertId(0), &key, index * each, pairs);
             let column = packer
-                .draft(0, &mut self.rng)
+                .pack(0, &mut self.rng)
                 .expect("a key is queued")
                 .column;
             let page = self.page(0, column);
@@ -354,7 +354,7 @@ impl Bucket<'_> {
                 {
                     break;
                 }
-                waiting.extend(packer.draft(now_ms, &mut self.rng));
+                waiting.extend(packer.pack(now_ms, &mut self.rng));
             }
             for draft in waiting.iter().take(lanes) {
                 let begun = draft.alerts.iter().filter_map(|it| self.begun.get(it));

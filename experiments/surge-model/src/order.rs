@@ -1,6 +1,6 @@
 //! Ways to give a column a class.
 
-use lantern_notification::{Draft, Priority, Role};
+use lantern_notification::{PackedColumn, Priority, Role};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Order {
@@ -14,7 +14,7 @@ pub enum Order {
 }
 
 impl Order {
-    pub fn class(self, draft: &Draft, now_ms: u64) -> u8 {
+    pub fn class(self, draft: &PackedColumn, now_ms: u64) -> u8 {
         let waited_s = now_ms.saturating_sub(draft.since_ms) as f32 / 1000.0;
         let follows = draft.role != Role::Show;
         let gained = match self {
