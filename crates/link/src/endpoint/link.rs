@@ -17,7 +17,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::io::InspectReader;
 
-use super::Endpoint;
+use super::links::Endpoint;
 use super::links::{Entry, Key};
 use crate::session::{
     Fault, MAX_FRAME_BYTES, MOST_HEADER_BYTES, Order, Room, Side, Stats, TcpFrame, Traffic, encode,

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::socket::{Held, Socket};
 use crate::Credentials;
@@ -319,5 +320,22 @@ impl Links {
         }
         shared.alarm = shared.wakes.first().map(|(wake, _)| *wake);
         (shared.alarm, !shared.held.is_empty())
+    }
+}
+
+/// Its task runs while any link or maker of links has it.
+#[derive(Clone)]
+pub(super) struct Endpoint {
+    pub(super) links: Arc<Links>,
+    _task: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Endpoint {
+    pub(super) fn new(links: Links) -> Self {
+        let links = Arc::new(links);
+        Self {
+            _task: Arc::new(AbortOnDropHandle::new(tokio::spawn(links.clone().run()))),
+            links,
+        }
     }
 }

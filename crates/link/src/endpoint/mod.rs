@@ -18,12 +18,12 @@ use lantern_protocol::PublicKey;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::dial::{self, Proxy};
 use crate::session::Side;
 use crate::{Credentials, bind, tls};
 pub use link::{Link, Receiver, Sender, is_displaced};
+use links::Endpoint;
 pub use links::Meter;
 use links::{Links, Role};
 use socket::Socket;
@@ -46,13 +46,6 @@ pub struct Acceptor {
     tls: TlsAcceptor,
 }
 
-/// Its task runs while any link or maker of links has it.
-#[derive(Clone)]
-struct Endpoint {
-    links: Arc<Links>,
-    _task: Arc<AbortOnDropHandle<()>>,
-}
-
 /// One link, over TCP alone.
 pub async fn connect(address: &str, me: &Credentials, server: PublicKey) -> io::Result<Link> {
     let dialler = Dialler {
@@ -62,16 +55,6 @@ pub async fn connect(address: &str, me: &Credentials, server: PublicKey) -> io::
         stagger: None,
     };
     dialler.connect(address, server).await
-}
-
-impl Endpoint {
-    fn new(links: Links) -> Self {
-        let links = Arc::new(links);
-        Self {
-            _task: Arc::new(AbortOnDropHandle::new(tokio::spawn(links.clone().run()))),
-            links,
-        }
-    }
 }
 
 impl Dialler {
