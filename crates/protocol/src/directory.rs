@@ -413,7 +413,11 @@ impl SignedDirectory {
             serde_json::from_slice(json).map_err(DirectoryError::Malformed)?;
         directory.check().map_err(DirectoryError::Invalid)?;
         Ok(Self {
-            index: Index::new(&directory).into(),
+            index: Index::new(
+                directory.selection(),
+                directory.organizers.iter().map(|it| it.card.signing),
+            )
+            .into(),
             directory: Arc::new(directory),
             is_abridged: edition.prefix == Edition::ABRIDGED.prefix,
             id: Hash::of(&[&abridged_signature.unwrap_or(signature).0]),

@@ -25,6 +25,7 @@ mod ids;
 mod index;
 mod lanes;
 pub mod light;
+mod lookups;
 pub mod merkle;
 pub mod page;
 pub mod planted;

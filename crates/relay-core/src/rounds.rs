@@ -26,7 +26,7 @@ const EARLY_MESSAGES: usize = 3;
 
 /// Replicas name their leader two rounds ahead, before any leader can seat a helper. The third round
 /// allows for their clocks.
-const DOCKET_ROUNDS: u64 = 3;
+const SEATING_ROUNDS: u64 = 3;
 
 pub(crate) struct Rounds {
     me: RelayId,
@@ -440,7 +440,7 @@ impl Rounds {
 fn is_near(directories: &Directories, (shard, round): (Shard, Round), now_ms: u64) -> bool {
     let directory = directories.latest();
     let next = directory.next_round(shard, now_ms).0;
-    shard.0 < directory.settings.shards && next.abs_diff(round.0) <= DOCKET_ROUNDS
+    shard.0 < directory.settings.shards && next.abs_diff(round.0) <= SEATING_ROUNDS
 }
 
 fn last_seat_ms(schedule: &Schedule) -> u64 {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::window::Tally;
 
 /// TCP gets an echo request this often, or a NAT would forget it.
-const KNOCK_PERIOD: Duration = Duration::from_secs(50);
+const ECHO_PERIOD: Duration = Duration::from_secs(50);
 /// With three round trips, more than a lost packet takes to mend.
 const LEAST_TIMEOUT: Duration = Duration::from_millis(300);
 /// Between TCP's trips, so that an acknowledgement which came beside the first answer is read.
@@ -205,7 +205,7 @@ impl Health {
 
     fn echo_at(&self) -> Instant {
         let at = (self.heard_at + self.limits.quiet + self.timeout())
-            .min(self.echo_sent_at + KNOCK_PERIOD);
+            .min(self.echo_sent_at + ECHO_PERIOD);
         self.race.as_ref().map_or(at, |race| race.due.min(at))
     }
 

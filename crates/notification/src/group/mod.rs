@@ -29,7 +29,6 @@ pub(crate) use fates::Dropped;
 use load::Queue::{self, Cohorts, Following, FollowingVouchers, Showing, ShowingVouchers};
 pub(crate) use load::{Load, Recipient, SavedAt};
 use load::{Queues, Textless};
-use span::Span;
 use tails::Tails;
 
 /// Splitting a message costs 36 bytes, so a gap is left empty unless it can take more than that.
@@ -77,6 +76,16 @@ pub(crate) struct Group {
     has_strays: bool,
     /// The tokens of those who may have been shown the alert, although it is not saved for them.
     pub unsure: Vec<u64>,
+}
+
+/// What the rules in `span.rs` remember.
+#[derive(Default)]
+struct Span {
+    /// Saved heads that new records no longer link to. Earlier ones still may.
+    retired: Vec<Head>,
+    /// Since the text was last sent.
+    loads: usize,
+    has_repeated_records: bool,
 }
 
 impl Group {

@@ -14,15 +14,6 @@ use crate::segment::Name;
 /// A text is repeated only after this many times its own columns.
 const LOADS_PER_REPEAT: usize = 6;
 
-#[derive(Default)]
-pub(super) struct Span {
-    /// Saved heads that new records no longer link to. Earlier ones still may.
-    pub retired: Vec<Head>,
-    /// Since the text was last sent.
-    pub loads: usize,
-    has_repeated_records: bool,
-}
-
 impl Group {
     /// Repeats the text, if records that are to show it would be too far from it in `page`.
     pub fn keep_text_near(&mut self, page: u64) {

@@ -10,8 +10,8 @@ use lantern_protocol::light::Query;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::frames::malformed;
 use super::kept::Kept;
-use super::sums::malformed;
 
 /// Between two buckets' batches.
 const STAGGER_MS: u64 = 4;

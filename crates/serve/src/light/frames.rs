@@ -67,3 +67,7 @@ pub(super) fn refused(refusal: &Refusal) -> Refused {
         retry_s: retry_s.unwrap_or(0),
     }
 }
+
+pub(super) fn malformed() -> Refusal {
+    Refusal::BadRequest("the query is malformed, too large or for other pages".into())
+}

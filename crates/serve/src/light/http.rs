@@ -9,8 +9,8 @@ use lantern_protocol::light::{MAX_QUERY_BYTES, MAX_RUN_PAGES, Query, Run};
 use tokio::time::timeout;
 
 use super::frames::BODY_LIMIT;
+use super::frames::malformed;
 use super::service::Light;
-use super::sums::malformed;
 use crate::response::Response;
 
 pub(crate) async fn digests(light: &Light, bucket: Bucket, from: u64) -> Result<Response, Refusal> {

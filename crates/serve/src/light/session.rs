@@ -13,10 +13,10 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 use tokio_rustls::server::TlsStream;
 
+use super::frames::malformed;
 use super::frames::{Asks, refused, send};
 use super::partner;
 use super::service::Light;
-use super::sums::malformed;
 
 /// Answers until the phone hangs up, falls silent, is refused or has its ticket.
 pub(crate) async fn converse(

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::batches::Batches;
+use super::frames::malformed;
 use super::kept::{Kept, Pages};
 use crate::shared::Shared;
 
@@ -112,8 +113,4 @@ impl Sums {
         });
         done.await.ok().flatten().ok_or(Refusal::CatchingUp)
     }
-}
-
-pub(super) fn malformed() -> Refusal {
-    Refusal::BadRequest("the query is malformed, too large or for other pages".into())
 }

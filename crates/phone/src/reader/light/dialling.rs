@@ -4,9 +4,10 @@
 //! machine that is up takes a connection in one round trip, however busy its relay is. So after a
 //! failure the phone allows little more than that, and a whole answer's time from then on.
 
-use super::pairing::ANSWER_MS;
 use crate::reader::visit::Reading;
 
+/// What a replica gets for an answer.
+pub(super) const ANSWER_MS: u64 = 2000;
 const SLACK_MS: u64 = 150;
 /// A link that has become slower costs the phone so many replicas, and then gets the usual time.
 const HURRIED_VISITS: u32 = 2;

@@ -27,8 +27,8 @@ use crate::error::Trouble;
 use crate::options::Light;
 use crate::report::Track;
 use crate::transport::{Head, Source};
-use dialling::Dialling;
-use pairing::{ANSWER_MS, Blame, Pairing};
+use dialling::{ANSWER_MS, Dialling};
+use pairing::{Blame, Pairing};
 use reach::Reach;
 use tick::Plan;
 

@@ -11,9 +11,7 @@ use crate::error::Trouble;
 use crate::reader::visit::Reading;
 use crate::transport::{Request, Source, parse_reply};
 
-/// What a replica gets for an answer.
-pub(super) const ANSWER_MS: u64 = 2000;
-/// The same within a tick. With a change of replica, it is what three ticks leave of the promised 10 s.
+/// What a replica gets for an answer within a tick. With a change of replica, it is what three ticks leave of the promised 10 s.
 const TICK_ANSWER_MS: u64 = 1500;
 /// A ticket lasts two hours. Phones that started together must not all renew together.
 const VISIT_MS: Range<u64> = 3_600_000..7_000_000;

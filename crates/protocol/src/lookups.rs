@@ -1,0 +1,30 @@
+//! What a signed directory answers from its [index](crate::index).
+//!
+//! Each method here gives what the [`Directory`](crate::Directory)'s of that name does, and is found before it.
+
+use std::sync::PoisonError;
+
+use crate::{OrganizerEntry, PublicKey, RelayId, Round, Selection, Shard, SignedDirectory};
+
+/// A relay deals with this many at once.
+const KEPT_ROUNDS: usize = 4;
+
+impl SignedDirectory {
+    pub fn selection(&self) -> Selection {
+        self.index.selection
+    }
+
+    pub fn organizer_with_key(&self, key: &PublicKey) -> Option<&OrganizerEntry> {
+        Some(&self.organizers[*self.index.organizers.get(key)?])
+    }
+
+    pub fn candidates(&self, shard: Shard, round: Round) -> Vec<RelayId> {
+        let mut kept = (self.index.shuffles.lock()).unwrap_or_else(PoisonError::into_inner);
+        let place = kept.iter().position(|it| it.0 == round).unwrap_or_else(|| {
+            kept.truncate(KEPT_ROUNDS - 1);
+            kept.push_front((round, self.shuffle(round)));
+            0
+        });
+        self.candidates_in(&kept[place].1, shard)
+    }
+}
