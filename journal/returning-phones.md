@@ -86,10 +86,18 @@ Those few were at most 1.4 s over. The client begins a minute after the phones, 
 Beside a returning third, dozing phones waited for minutes behind the crowd. Putting the backlog of feeds under 10 s old first took their late pages from 7,394 to 2,072. But with a silent relay and no crowd it raised them from 124 to 293, since
 a phone that just missed its 10 s then waited behind all who came later. So a feed keeps its place for 30 s.
 
+## A greedy client stopped the rounds
+
+On real processes, a client with 130 connections to each relay, half of them pulling, made the shards lose about half of their rounds from early in the surge, with or without the changes above. The simulation has no packets, and never showed it.
+TCP was sending 5.7% of its segments again, on a network that loses 1%. The dispatcher does not count those, so we infer that once the link's queue is full it stays full, for as long as someone takes all the room. The link now idles for half of what such
+a network takes. The same run then lost none of 431 rounds and had no alert late. Dozing phones waited at most 59 s, and one light reader 32 s.
+
+Counting what each socket sends again would be the whole cure, and would cover honest backlog too. We did not build it, and ran only this one mix of feeds and pulls.
+
 ## When all relays restart
 
 A phone whose pages were 4 s overdue asked three replicas for their heads, even with no feed. That was most of the handshakes. [city-simulation.md](city-simulation.md) had left it in, because a phone that every follower refuses must find the replicas.
-It now sends every second dial for a feed to a replica. In the simulation a relay's most connections fell from 1,562 to 469.
+It now sends every second dial for a feed to a replica. In the simulation a relay's most connections fell from 1,562 to 469. With 48 relays and 24,000 phones, 1 page of 1.7 million was still late, against 3.
 
 ## A hidden page under a budget
 

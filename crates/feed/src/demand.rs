@@ -44,6 +44,8 @@ pub(crate) struct Demand {
 struct Asked {
     streams: u32,
     pulls: Rate,
+    /// Answers that waited as backlog.
+    backlog: Rate,
     bytes_per_s: u64,
     /// Of anything in the newest class, since the last measurement.
     longest_wait_us: Option<u64>,
@@ -73,6 +75,14 @@ impl Demand {
         self.networks.entry(network).or_default().pulls.new_bytes += wire_bytes;
     }
 
+    /// Notes an answer that has gone as backlog. Returns whether the network takes more of those, and of
+    /// new pages, than it counts for.
+    pub fn add_pulled_backlog(&mut self, network: Network, wire_bytes: usize) -> bool {
+        let asked = self.networks.entry(network).or_default();
+        asked.backlog.new_bytes += wire_bytes;
+        asked.bytes_per_s + asked.backlog.bytes_per_s as u64 > self.most_bytes_per_s
+    }
+
     pub fn add_backlog(&mut self, network: Network, wire_bytes: u64) {
         self.steady.add(network, wire_bytes);
     }
@@ -99,7 +109,7 @@ impl Demand {
             let bytes_per_s = (streams + network.pulls.update(elapsed_s)) as u64;
             network.bytes_per_s = bytes_per_s;
             asked.push((Reverse(bytes_per_s), network.longest_wait_us.take()));
-            bytes_per_s > 0
+            network.backlog.update(elapsed_s) >= 1.0 || bytes_per_s > 0
         });
         let shared = (asked.len() > OTHERS).then(|| asked.select_nth_unstable(OTHERS).1.0.0);
         let most = (most as u64).max(shared.unwrap_or(0));

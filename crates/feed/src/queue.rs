@@ -30,9 +30,9 @@ pub enum Class {
 
 /// The virtual time that a byte of each class takes. When all are waiting, handshakes get a fifth of the
 /// link. Backlog keeps a little, so that no number of streams can stop it.
-const BYTE_COSTS: [u64; 6] = [3, 12, 124, 372, 124, 3720];
-/// Where the newest pages of [`Queue::greedy`] networks wait, level with others' backlog, and where
-/// their own backlog does.
+const BYTE_COSTS: [u64; 6] = [3, 12, 124, 372, 248, 3720];
+/// Where the newest pages of [`Queue::greedy`] networks wait, with half the weight of others' backlog,
+/// and where their own backlog does.
 const GREEDY_NEWEST: usize = 4;
 const GREEDY_BACKLOG: usize = 5;
 

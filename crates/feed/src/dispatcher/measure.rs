@@ -1,16 +1,35 @@
-//! What the dispatcher works out once a second: its load, the queue's weights, and who should move.
+//! What the dispatcher works out from demand: its load, the queue's weights, idle time and who should move.
 
 use super::stream::Moving;
 use super::{Dispatcher, Pages, Waiter, What};
-use crate::queue::Class;
+use crate::queue::{Class, Network};
 
 /// The part of its surplus that a relay asks to move in each second. They take about 3 s to go.
 const MOVE_PER_S: f64 = 0.2;
 /// Pages that wait this long, on a link that is less full than this, wait for the processor.
 const SHORT_LAG_MS: u32 = 500;
 const FULL_LINK: f64 = 0.9;
+/// The link idles for this part of what a network takes that would fill it for ever. Packets that are sent
+/// again are not counted, so its queue would never drain once full, and committees would lose their rounds.
+const IDLE_DIVISOR: usize = 2;
 
 impl<W: Waiter> Dispatcher<W> {
+    /// For bytes that have just gone.
+    pub(super) fn idle_if_heavy(
+        &mut self,
+        (class, network): (Class, Network),
+        is_answer: bool,
+        wire_bytes: usize,
+        now_us: u64,
+    ) {
+        let is_pulled_backlog = is_answer && class != Class::Newest;
+        if (is_pulled_backlog && self.demand.add_pulled_backlog(network, wire_bytes))
+            || (class != Class::Handshake && self.queue.greedy.contains(&network))
+        {
+            self.uplink.send(wire_bytes / IDLE_DIVISOR, now_us);
+        }
+    }
+
     pub(super) fn measure(&mut self, pages: &impl Pages, elapsed_s: f64) {
         self.load = (self.demand).measure(&self.uplink, self.stream_bytes_per_s, elapsed_s);
         self.queue.recent_part = self.demand.steady_part(self.load);

@@ -296,10 +296,16 @@ impl<W: Waiter> Dispatcher<W> {
                 let since_us = self.due_since_us(&item, pages).unwrap_or(item.queued_at_us);
                 (self.demand).add_wait(item.network, now_us.saturating_sub(since_us));
             }
+            let (before, is_answer) = (
+                self.counts.wire_bytes,
+                matches!(item.what, What::Answer(..)),
+            );
             let output = match item.what {
                 What::Stream(id, part) => self.write(id, part, pages, now_us),
                 what => self.grant(what, item.class, now_us).map(Output::Grant),
             };
+            let wire_bytes = (self.counts.wire_bytes - before) as usize;
+            self.idle_if_heavy((item.class, item.network), is_answer, wire_bytes, now_us);
             if output.is_some() {
                 return output;
             }

@@ -324,6 +324,21 @@ fn large_networks_stay_ahead_of_backlog_if_they_fit_or_are_six() {
     assert!(beside_large_networks(&[60, 55, 50, 50, 45, 40]).1 < 20 * 360 / 28);
 }
 
+/// Packets that are sent again need room that the relay does not count.
+#[test]
+fn a_client_that_pulls_without_a_pause_leaves_the_link_some_idle_time() {
+    let mut relay = Relay::new(300);
+    (0..300).for_each(|it| _ = relay.feed(it, 200, 1, 0..0));
+    for waiter in 0..2000 {
+        let (greedy, answer) = (&mut Allowance::new(Network(999)), (Class::Old, 20_000));
+        relay.dispatcher.handle_answer(greedy, answer, waiter, 0);
+    }
+    relay.run_rounds(20);
+    let link_bytes = 40 * 125 * relay.uplink_kbit;
+    let used_percent = 100 * relay.dispatcher.counts().wire_bytes / link_bytes;
+    assert!((90..95).contains(&used_percent), "{used_percent}");
+}
+
 /// A tenth of 300 phones doze, each waking once in 30 rounds.
 #[test]
 fn a_client_that_takes_just_the_spare_room_delays_no_dozing_phone() {
