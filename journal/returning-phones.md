@@ -117,6 +117,8 @@ It was the script. On all 11 machines the count of phones that were behind fell 
 | --- | --- | --- |
 | A third return 10 s into the surge: alerts saved after that which took over 10 s; the longest | 35 of 890; 23.7 s | 5 of 932; 17.4 s |
 | The same: the longest for those who stayed | 1.2 s | 2.3 s |
+| 300 organizers, and a third return 20 s into the surge. 15 of 416 rounds left no page | | None of 609; 8.7 s |
+| Three relays silent for 35 s, which leaves two shards without a majority, with 2,000 phones: p99; the longest from saved to shown | | 72.6 s; 2.7 s |
 | A tenth each polling, dozing and reading lightly, of 3,000: the longest for streams; polls; light; dozing | No verdict | 0.6; 0.6; 13.6; 60.6 s |
 | All relays down for 5 s: dials in the next 6 s; late alerts | 23,838; none | 9,492; none |
 
