@@ -11,7 +11,7 @@ $groups << END
 201 23 "Default"
 47 24 "Light"
 78 72 "400 Mbit/s"
-14 191 "400 Mbit/s, dozing"
+14 169 "400 Mbit/s, dozing"
 END
 $last_lists << END
 201 51

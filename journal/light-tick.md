@@ -1,6 +1,6 @@
 # A light reader's tick of 2.5 s
 
-[light-fetches.md](light-fetches.md) ends with a tick of 3 s at 38 MB a day. It is now 2.5 s at 46.6 MB, and the target of 40 is missed on purpose.
+[light-fetches.md](light-fetches.md) ends with a tick of 3 s at 38 MB a day. This made it 2.5 s at 46.6 MB, and missed the target of 40 on purpose. [light-cost.md](light-cost.md) goes on from there.
 
 ## The problem
 
