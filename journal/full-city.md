@@ -52,7 +52,7 @@ The whole city with `--lossy` on one 32-core machine, alternating with 0.3.0, ju
 | Ours | 110.1, 101.0, 102.6 | 21 to 24% | 60, 48, 72 |
 
 We took 2.2 times the processor time. On a slice, QUIC alone had cost the agents 17% and a relay 29% ([quic.md](quic.md)), and we had not run the whole city on one machine since. We averaged 24 of the 32 cores against 19, and the simulated network delivered 36% of packets over 10 ms late against 5 to 8%. We infer that the machine fills, so that offers are late and rounds are lost, but did not prove it.
-Nor did we find how much of the rest is the links and how much the larger committee's work. It is the first thing to profile.
+Nor did we find how much of the rest is the links and how much the larger committee's work. [relay-cpu.md](relay-cpu.md) has what the profile then showed.
 
 With bundles mended we played that load twice more, on another 32-core machine, and **neither run gave a verdict**. The first shared the machine with the tests, and we stopped it at 400 s. The second took 370 s to play,
 logged about 3,000 lost rounds, and reached our limit of 480 s while it read the replicas' logs. The earlier runs took 213 to 248 s in all. We cannot say whether the machine was slower, or whether the mend sends many bundles again when rounds are lost.

@@ -34,7 +34,7 @@ We had suspected the follower's loop, which rebuilt its findings for all shards 
 | A round's certificates in one equation | The follower's signatures, from 13 to 8.5 ms a second with 48 relays. These two runs were not side by side | Yes |
 | Announcements to followers as notes, and findings updated by shard | Within the noise | Yes. It spares about 100 acknowledgements a second |
 | The lossy network on a 2 ms tick | 23% of its threads | Yes |
-| Link-time optimization with one codegen unit | 12% of a relay and 11% of the agents. A build takes about 25 minutes of processor time | LTOKEPT |
+| Link-time optimization with one codegen unit | 12% of a relay and 11% of the agents. A build takes about 25 minutes of processor time | In the `dist` profile, which the relay's package uses |
 | Thin link-time optimization | Not timed, since its build took as long | No |
 | mimalloc's huge pages | 3% of a relay and 9% of the agents, for 33 MiB more in each relay and 80% more in the agents | No |
 | mimalloc without them | We could not tell it from glibc's, and a relay took about 25 MiB more | No |
@@ -81,9 +81,16 @@ We expected most from the second row, since the traces show the rate doubling in
 while committees were merely slow sank to the floor and stayed there, as it would on any slow network.
 
 We took the last row, but only until T + 2½R. Replicas already take a round until then, and any later would lengthen the time for which a leader can hold back a revoked laptop's alert.
-In the simulation, relays with 73% and 36% of the time that they need now publish 69% and 28% of their rounds, against 47% and 22%. STARVED
+In the simulation, relays with 73% and 36% of the time that they need now publish 69% and 28% of their rounds, against 47% and 22%.
+With every change here and in the links, nine relays on two cores published 95% and 99% of their rounds, beside a run of the first build that published 45%. The host was quieter then than for the tables above.
 
 The price: a helper that dawdles can cost its shard the round after next too, once, before it is passed over.
+
+## Rounds that finished and were lost
+
+The whole city still lost 0.3 to 0.6% of its rounds, and so did the quarter on six cores: 3 of 372. We had expected deadlines, or lost notes. All three committees had finished, 3.0 to 3.6 s after the offer time and just after their
+shard's next one, and a log takes rounds only in order. Pages now wait for an earlier committee of their shard that has spoken within half a round. One with a dead seat is silent by then, so it holds up nothing.
+A seeded test loses the page without this. The real loss is too rare for one run to show the gain. The quarter on only four cores, 95% busy, then lost none of 408 rounds, but its pages were late: a p99 of 60 s, and 12.7 s for the slowest of 25 lone alerts.
 
 ## The four seconds on separate machines
 
