@@ -22,6 +22,8 @@ By the formula that `fed show` uses. Bytes a second, both ways, as TCP payload.
 | **All, and MB a day** | **544; 47.0** | **163; 14.1** |
 | The target | 463; 40 | 139; 12 |
 
+Replays measured 46.9 MB by the row `light`, with a p99 of 24.5 s, and 14.1 by `doze`. The minute or so of a surge with two relays silent comes to 51 to 53 MB a day, for its handshakes and repeated ticks.
+
 Certificates are already rare, each replica already expands a seed, and only one answer already comes down. All framing together is 3.2 MB.
 
 **The digests cannot shrink without a new record format.** Salts and tags are random, and a phone must test every slot under every key. So dozing at this pace has 1 byte a second left for its fetches, and the aims of 20 and 5 MB are below the digests alone.
