@@ -6,6 +6,7 @@ $lists << END
 47 47 "Light"
 78 123 "400 Mbit/s"
 17.6 52 "ε = 1"
+14 191 "400 Mbit/s, dozing"
 END
 $groups << END
 201 23 "Default"

@@ -108,6 +108,8 @@ By the row `doze`, one run each, with every answer right. Four of the 1,000 phon
 The first try was worse than nothing for a member with 50 cohorts' keys. Those match two tags by chance in each wake-up, which used up the allowance, and wasted fetches that her newly delivered keys needed.
 Eleven in twelve of such matches are past the first slot, and most cohorts' records are in it. The second run's keys also took 19 minutes to go out, for 14, which eased her queue. We did not separate the two.
 
+Lists, by the row `doze-lists` with 250 phones, took 191 s, and 163 s for members with one alert.
+
 ## The relay's cores
 
 **The benchmark was a large part of the miss.** It gave each phone a thread, so the relay paid to wake 3,500 of them, and it reached three quarters of the rate. Phones are on other machines.
