@@ -17,7 +17,7 @@ use crate::recovery::{Incarnations, Report};
 
 const VERSION: u8 = 3;
 /// Takes the place of the version in a message to a witness.
-const PETITION: u8 = 0x80 | VERSION;
+const WITNESS_REQUEST: u8 = 0x80 | VERSION;
 /// The largest round, with room for its receipt and certificates.
 pub const MAX_MESSAGE_BYTES: usize = lantern_protocol::Settings::MAX_ROUND_BYTES * 5 / 4;
 /// A catch-up message holds one round, or several up to this size. Live rounds share its link.
@@ -113,12 +113,12 @@ pub(crate) struct WitnessRequest {
 
 impl WitnessRequest {
     pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_extend(self, vec![PETITION]);
+        let bytes = postcard::to_extend(self, vec![WITNESS_REQUEST]);
         bytes.expect("a request serializes").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let request: Self = postcard::from_bytes(bytes.strip_prefix(&[PETITION])?).ok()?;
+        let request: Self = postcard::from_bytes(bytes.strip_prefix(&[WITNESS_REQUEST])?).ok()?;
         (request.number < MAX_COUNTER).then_some(request)
     }
 }
