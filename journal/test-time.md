@@ -17,7 +17,14 @@ Cargo runs programs one after another, so on many cores the second row is the fl
 | `opt-level = 3` for the protocol in test builds | A test of light reads under faults took 11 s of processor time for 52. Half of it had been the XOR of columns, which is not vectorized at level 1 |
 | The twins' search for a planted flaw tries its seeds on all cores | It was one thread for 54 s |
 
-No seed, load or limit was changed.
+No seed, load or limit was changed. Afterwards, with 1,000 tests, one run each:
+
+| Machine | Time after the build | Result |
+| --- | --- | --- |
+| 32 cores, with other work at a load of 40 to 70 | 325 s, of which 145 for real processes | All pass |
+| Two of those cores under `taskset`, in parts that were added up | 1,090 s, of which 632 for real processes | All 984 of slightly earlier commits pass |
+
+A quiet machine was not timed. The suite still takes 1,490 s of processor time, so two cores cannot finish in under 12 minutes.
 
 ## What failed
 
