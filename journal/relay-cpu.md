@@ -84,7 +84,7 @@ We took the last row, but only until T + 2½R. Replicas already take a round unt
 In the simulation, relays with 73% and 36% of the time that they need now publish 69% and 28% of their rounds, against 47% and 22%.
 With every change here and in the links, nine relays on two cores published 95% and 99% of their rounds, beside a run of the first build that published 45%. The host was quieter then than for the tables above.
 
-The price: a helper that dawdles can cost its shard the round after next too, once, before it is passed over.
+The price is that a helper that dawdles costs more. In a review's simulation of 30 rounds, the worst shard of 6 relays lost 8 to 12, and once 17, where it had lost 6. With 12 relays it lost 3, against 2.
 
 ## Rounds that finished and were lost
 
