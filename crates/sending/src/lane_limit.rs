@@ -4,6 +4,7 @@
 //! the alerts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use lantern_protocol::{RelayId, Round, Shard};
 
@@ -24,6 +25,8 @@ const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
 /// After so many windows without trouble, a link that was once too thin is like any other.
 const FORGETTING_WINDOWS: u32 = 32;
+/// After an outage, her links make their handshakes for about this long, and TCP carries her offers.
+const RETURN_ROUNDS: u64 = 6;
 
 #[derive(Default)]
 pub struct LaneLimit {
@@ -31,6 +34,10 @@ pub struct LaneLimit {
     limit: Option<u16>,
     /// What trouble last brought it down to. She comes back from an outage with no more.
     fallback: Option<u16>,
+    /// In these rounds she uses half her lanes at most, since all of them may only just have fitted.
+    returning: Range<u64>,
+    /// She has had no link at some time since this window began. A stall of the relays needs no handshakes.
+    was_cut_off: bool,
     window: u64,
     /// For each recent offer, its window, how many more relays must call it late, and those that may.
     offers: BTreeMap<(Shard, Round), (u64, usize, BTreeSet<RelayId>)>,
@@ -60,16 +67,24 @@ impl LaneLimit {
         // clock has been set back.
         let window = round.0 / WINDOW_ROUNDS;
         if window > self.window || window + 1 < self.window {
-            let was_away = window > std::mem::replace(&mut self.window, window) + 1;
+            let last = std::mem::replace(&mut self.window, window);
+            let was_away = last > 0 && window > last + 1;
+            if std::mem::take(&mut self.was_cut_off) && was_away {
+                self.returning = round.0 - 1..round.0 + RETURN_ROUNDS;
+            }
             self.judge(listed);
-            // Handshakes need room now, and a try may have passed only because no complaint could come.
+            // A try may have passed only because no complaint could come.
             if was_away && self.fallback.is_some() {
                 (self.limit, self.calm_windows, self.is_trying) = (self.fallback, 0, false);
             }
         } else if self.is_trying && (self.is_troubled() || self.queued > self.queue_bound) {
             self.end_try(listed);
         }
-        self.limit.unwrap_or(listed).min(listed)
+        let most = match self.returning.contains(&round.0) {
+            true => listed.div_ceil(2),
+            false => listed,
+        };
+        self.limit.unwrap_or(listed).min(most)
     }
 
     /// `Some` while the link is too thin for all her lanes.
@@ -115,6 +130,11 @@ impl LaneLimit {
     pub fn handle_queues(&mut self, queues: impl Iterator<Item = usize>, offer_bytes: usize) {
         let (all, most) = queues.fold((0, 0), |(all, most), it| (all + it, it.max(most)));
         self.queued = self.queued.max((all - most) / offer_bytes.max(1));
+    }
+
+    /// She has no link to any relay.
+    pub fn handle_cut_off(&mut self) {
+        self.was_cut_off = true;
     }
 
     /// Many replicas' receipts are late together. That alone takes no lanes, but none come back meanwhile.
@@ -264,14 +284,23 @@ mod tests {
     }
 
     #[test]
-    fn after_an_outage_she_uses_the_lanes_that_trouble_last_left_her_unless_that_is_long_ago() {
+    fn after_an_outage_she_uses_half_her_lanes_and_then_what_recent_trouble_left_her() {
         for (back, lanes) in [(100, 4), (1000, 8)] {
             let limit = &mut LaneLimit::default();
             run(limit, 0..5, |_| 4);
             assert_eq!(run(limit, 5..back - 15, |_| 0).last(), Some(&8));
-            assert_eq!(run(limit, back..back + 8, |_| 0), [lanes; 8]);
+            limit.handle_cut_off();
+            assert_eq!(run(limit, back..back + 6, |_| 0), [4; 6]);
+            assert_eq!(run(limit, back + 6..back + 8, |_| 0), [lanes; 2]);
             assert_eq!(run(limit, back + 8..back + 60, |_| 0).last(), Some(&8));
         }
+    }
+
+    #[test]
+    fn a_stall_of_the_relays_takes_no_lanes_from_a_sound_link() {
+        let limit = &mut LaneLimit::default();
+        run(limit, 0..20, |_| 0);
+        assert_eq!(run(limit, 60..70, |_| 0), [8; 10]);
     }
 
     #[test]

@@ -386,6 +386,9 @@ impl Links {
         if self.followers.is_crowded() {
             self.lanes.handle_crowded();
         }
+        if transport.counts().0 == 0 {
+            self.lanes.handle_cut_off();
+        }
         (self.claimant).add(self.shared.claims.swap(0, Ordering::Relaxed));
         let shares = (self.claimant).poll_shares(&self.directories, now.unix_ms, rng);
         let shares = shares.into_iter().flatten();
