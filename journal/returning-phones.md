@@ -92,7 +92,10 @@ On real processes, a client with 130 connections to each relay, half of them pul
 TCP was sending 5.7% of its segments again, on a network that loses 1%. The dispatcher does not count those, so we infer that once the link's queue is full it stays full, for as long as someone takes all the room. The link now idles for half of what such
 a network takes. The same run then lost none of 431 rounds and had no alert late. Dozing phones waited at most 59 s, and one light reader 32 s.
 
-Counting what each socket sends again would be the whole cure, and would cover honest backlog too. We did not build it, and ran only this one mix of feeds and pulls.
+Counting what each socket sends again would be the whole cure, and would cover honest backlog too. We did not build it.
+
+**Not solved: light readers beside a larger client.** With 300 connections to each relay, 14 of 488 rounds left no page and whole readers were in time, but light readers were shown 3 of their 434 alerts. With only light readers, 550 of 600 were late,
+against 1 before the day's changes and none without the client. Both this change and light reads' own are in that build, and we did not find which is at fault. In a replay the client may share its address with the relays' connections to each other.
 
 ## When all relays restart
 
