@@ -149,6 +149,32 @@ async fn a_paused_dialler_answers_on_neither_path() {
 }
 
 #[tokio::test]
+async fn a_paused_dialler_holds_back_what_it_is_given_to_send() {
+    let ((relay, _unread), dialler) = (Relay::start(true), dialler());
+    let (near, mut far) = tokio::join!(dialler.connect(&relay.address, relay.key), relay.accept());
+    let mut near = near.unwrap();
+    settle(&mut near, &mut far).await;
+    let until = Instant::now() + Duration::from_millis(200);
+    dialler.pause_until(until);
+    near.sender.send(&1u8).await.unwrap();
+    assert!(far.receiver.receive::<u8>().await.unwrap() == 1 && Instant::now() >= until);
+}
+
+/// The pause begins while the link's reader is waiting, as an agent's does.
+#[tokio::test]
+async fn a_paused_dialler_does_not_notice_that_tcp_has_closed() {
+    let ((relay, _unread), dialler) = (Relay::start(false), dialler());
+    let (near, far) = tokio::join!(dialler.connect(&relay.address, relay.key), relay.accept());
+    let (mut near, until) = (near.unwrap(), Instant::now() + Duration::from_millis(200));
+    let close = async {
+        dialler.pause_until(until);
+        drop(far);
+    };
+    let (ended, ()) = tokio::join!(biased; near.receiver.receive::<u8>(), close);
+    assert!(ended.is_err() && Instant::now() >= until);
+}
+
+#[tokio::test]
 async fn stray_datagrams_get_no_answer_and_do_no_harm() {
     let (relay, _) = Relay::start(true);
     let (mut near, mut far) = relay.link().await;

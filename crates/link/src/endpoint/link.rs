@@ -245,10 +245,11 @@ impl Receiver {
             if let Some(message) = polled.map_err(io::Error::other)? {
                 return Ok(message);
             }
+            let next = self.link.endpoint.links.between_pauses(self.frames.next());
             let frame = tokio::select! {
                 biased;
                 () = self.link.key.readable.notified() => continue,
-                frame = self.frames.next() => frame.ok_or(io::ErrorKind::UnexpectedEof)??,
+                frame = next => frame.ok_or(io::ErrorKind::UnexpectedEof)??,
             };
             if frame.len() > KEPT_BUFFER_BYTES {
                 let buffer = self.frames.read_buffer_mut();

@@ -1,9 +1,11 @@
 //! The sessions of one endpoint, and the task that feeds them datagrams and the time.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -216,10 +218,12 @@ impl Links {
 
     fn flush(&self, entry: &mut Entry, shared: &mut Shared, now: Instant) {
         let Entry { session, key, .. } = entry;
-        self.sending(&mut shared.held, &mut entry.sent_bytes, |outlet| {
-            session.poll(now, shared.port.as_mut(), outlet);
+        let wake = self.pause_after(now).or_else(|| {
+            self.sending(&mut shared.held, &mut entry.sent_bytes, |outlet| {
+                session.poll(now, shared.port.as_mut(), outlet);
+            });
+            session.next_wake(now)
         });
-        let wake = session.next_wake(now);
         let will_do = |old| old > now + FAR_WAKE && Some(old) < wake;
         if wake != entry.wake && !entry.wake.is_some_and(will_do) {
             (entry.wake).map(|old| shared.wakes.remove(&(old, key.id)));
@@ -247,10 +251,29 @@ impl Links {
 
     /// A pause that begins meanwhile is waited out too.
     pub async fn wait_out_pause(&self) {
-        let pause = || self.paused_until.lock().filter(|it| *it > Instant::now());
-        while let Some(until) = pause() {
+        while let Some(until) = self.pause_after(Instant::now()) {
             sleep_until(until.into()).await;
         }
+    }
+
+    /// Runs `work`, but never during a pause.
+    pub async fn between_pauses<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            let unless_paused = poll_fn(|context| match self.pause_after(Instant::now()) {
+                Some(_) => Poll::Ready(None),
+                None => work.as_mut().poll(context).map(Some),
+            });
+            match unless_paused.await {
+                Some(outcome) => return outcome,
+                None => self.wait_out_pause().await,
+            }
+        }
+    }
+
+    /// When the pause ends, if there is one.
+    fn pause_after(&self, now: Instant) -> Option<Instant> {
+        self.paused_until.lock().filter(|until| *until > now)
     }
 
     pub async fn run(self: Arc<Self>) {

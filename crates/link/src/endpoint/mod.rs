@@ -81,7 +81,7 @@ impl Dialler {
         Self { stagger, ..self }
     }
 
-    /// Reads no datagram, runs no timer and writes nothing to TCP until then. So a peer that keeps
+    /// Reads nothing, runs no timer and sends nothing until then, on either path. So a peer that keeps
     /// asking for answers cannot tell when in that time the links' thread was busy.
     pub fn pause_until(&self, until: Instant) {
         self.endpoint.links.pause_until(until);
