@@ -236,8 +236,8 @@ impl Rounds {
             (schedule.earliest_ms()..schedule.offer_ms).contains(&now_ms)
         });
         self.sittings.retain(|(shard, round), sitting| {
-            let Some(ending) =
-                sitting.advance(now_ms, (&mut self.outputs, &mut self.proposals), rng)
+            let now = (directories.at(*round).version, now_ms);
+            let Some(ending) = sitting.advance(now, (&mut self.outputs, &mut self.proposals), rng)
             else {
                 wakes.extend(sitting.next_wake_ms(now_ms));
                 return true;

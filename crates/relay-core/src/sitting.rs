@@ -141,10 +141,10 @@ impl Sitting {
         }
     }
 
-    /// Does what is due.
+    /// Does what is due. `version` is of the directory that governs the round, as far as is known now.
     pub fn advance(
         &mut self,
-        now_ms: u64,
+        (version, now_ms): (u32, u64),
         (outputs, proposals): (&mut VecDeque<Output>, &mut Proposals),
         rng: &mut impl CryptoRng,
     ) -> Option<Ending> {
@@ -159,6 +159,9 @@ impl Sitting {
         let ending = match &mut self.work {
             // The clock can also jump back.
             _ if !is_open => Err("it ran out of time".to_owned()),
+            // The log would publish the old version's lanes and size under the new one's name.
+            // A committee's attestation names its version, so there the log itself refuses.
+            Work::Rota(_) if version != self.version => Err("the directory changed".to_owned()),
             Work::Rota(rota) if closes => {
                 outputs.push_back(Output::Propose {
                     shard,

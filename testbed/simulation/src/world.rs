@@ -175,7 +175,12 @@ impl World {
         }
         let mut next = latest.successor(self.next_round(shard).next());
         next.repairs = vec![repair];
-        let signed = next.sign(&self.keys.federation).expect("a sound repair");
+        self.amend(next);
+    }
+
+    /// Everyone hears of the directory's next version at once.
+    pub fn amend(&mut self, next: Directory) {
+        let signed = next.sign(&self.keys.federation).expect("a sound version");
         let frame = ToAgent::Directory(signed.bytes().clone());
         (Arc::make_mut(&mut self.directories).add(signed)).expect("the next version");
         for relay in &mut self.relays {

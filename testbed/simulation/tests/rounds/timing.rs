@@ -89,3 +89,28 @@ fn a_rota_gives_every_lane_the_page_in_order() {
     );
     assert!((0..9).all(|agent| lone_wait_ms(&mut world, agent) <= 7 * ROUND_MS / 2));
 }
+
+#[test]
+fn a_rota_publishes_no_page_of_the_old_size_under_a_directory_that_came_late() {
+    let plan = Plan {
+        selection: Selection::Rota,
+        ..Plan::default()
+    };
+    let mut world = running(&plan, 6);
+    world.run(ROUND_MS);
+    let round = world.next_round(Shard(0)).next();
+    let offer_ms = world.keys.directory.offer_time_ms(Shard(0), round);
+    world.run(offer_ms - 50 - world.now_ms);
+    let mut next = world.keys.directory.successor(round);
+    next.settings.pace = 2 * plan.pace;
+    world.amend(next);
+    world.run(4 * ROUND_MS);
+    let sizes = world.logs.values().flatten().map(|page| {
+        let columns = page.body.len() / usize::from(page.column_bytes);
+        (page.header.directory, columns)
+    });
+    assert_eq!(
+        std::collections::BTreeSet::from_iter(sizes),
+        [(1, 6), (2, 12)].into()
+    );
+}
