@@ -65,12 +65,14 @@ sends nothing and always lies holds no receipt for a round. While the link is cr
 
 ## Coming back from a long outage
 
-With 3% loss, alerts that were sent just after an outage of 270 s had taken up to 7.3 s, against a target of 6. We guessed at a growing pause between dials, and there is none. A trace of each link, offer and receipt showed two other causes.
+With 3% loss, alerts that were sent just after an outage of 270 s had taken up to 7.3 s, against a target of 6. We guessed at a growing pause between dials, and there is none. A trace of each link, offer and receipt showed three other causes.
 
 1. **Half of her links came up 3 to 5 s late.** About 22 of 48 were up within a second, while her link dropped some 55 packets: the handshakes together are more than its queue holds. TCP mends that in 0.2 s,
    but these waited seconds. We infer that their SYNs had waited for ARP, which gives a socket a first round trip that long; it fits, since an outage of 30 s leaves the ARP entry in place. Handshakes are now 20 ms apart,
    and a connection that took over 0.3 s is replaced. The two were not measured apart. At least 46 links are then up within 3 s.
 2. **She came back on two lanes, where one fits.** A try of the second lane passes if the outage keeps the complaints away. She now comes back on what trouble last left her.
+3. **Two lanes can just fit**, so that no trouble ever takes one. They do not fit on TCP beside the handshakes, and she took 13 to 20 s to give one up. An agent that lost every link now uses half her lanes for six rounds.
+   We first did so after any gap in her offers. The control of a privacy test then missed its planted flaw, since a leader can make such a gap, and a stall needs no handshakes anyway. The runs below had that first rule, which is the same in an outage.
 
 `LOSS_PERCENT=3 PAUSE_S=N benches/thin-link.sh` with cases `1000:N:41`, one run for each row on 8 cores that the 48 relays nearly fill. No round was lost. Alerts start half a second after she is back.
 
@@ -79,13 +81,16 @@ With 3% loss, alerts that were sent just after an outage of 270 s had taken up t
 | Before | 90 s | 5.9, 7.2, 7.6, 8.1 | 5 of 136 |
 | Before, traced, and cut short after 12 alerts | 60 s | 5.3, 5.3, 7.6, 7.9, 8.8, 8.9 | 5 of 73 |
 | Handshakes mended | 60 s | 3.5, 4.8, 5.0, 5.1, 5.4, 11.8 | 2 of 204, and one of 6.0 |
-| **Both** | 60 s | 3.5, 3.7, 4.2, 5.1, 5.1, 6.9 | 1 of 204 |
-| **Both** | 30 s | 3.3, 3.5, 3.8, 4.0, 4.3, 4.7 | 0 of 204 |
+| The first two | 60 s | 3.5, 3.7, 4.2, 5.1, 5.1, 6.9 | 1 of 204 |
+| The first two | 30 s | 3.3, 3.5, 3.8, 4.0, 4.3, 4.7 | 0 of 204 |
+| The first two | 270 s | 3.7, 4.2, 5.0, 5.3, 7.5, 7.6 | 4 of 204 |
+| **All three** | 60 s | 3.6, 3.8, 4.2, 4.6, 5.5, 6.2 | 1 of 204 |
+| **All three** | 270 s | 3.1, 3.3, 3.6, 3.9, 4.1, 4.6 | 0 of 204 |
 
-After **an hour's outage**, on another machine and before either change, three organizers saved all 123 alerts, and the slowest that each sent once she was back took 3.1, 3.2 and 4.7 s. So the length of the outage is not the cause.
+After **an hour's outage**, on another machine and before these changes, three organizers saved all 123 alerts, and the slowest that each sent once she was back took 3.1, 3.2 and 4.7 s. So the length of the outage is not the cause.
 The two alerts that had waited the whole hour went 5 and 9 s after her return.
 
-The 6.9 s is an agent whose two lanes had only just fitted, so that no trouble had ever taken one. She took 20 s to give it up after the outage. Judging her first windows as strictly as a try's would be quicker, but could take lanes from every agent after a stall, and was not built.
+The 6.2 s came 36 s after her return, so it is probably a link on which two lanes nearly fit. It was not traced.
 
 ## What is left
 
