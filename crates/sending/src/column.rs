@@ -42,7 +42,7 @@ pub(crate) struct Salted {
 pub(crate) enum State {
     Ready,
     Withdrawn,
-    /// As withdrawn, but it may have been offered from a snapshot of this process.
+    /// As withdrawn, but a relay may have it: it was offered by a wrong clock, or from a snapshot of this process.
     Spoilt,
     Offered(Offer),
 }

@@ -285,6 +285,9 @@ impl Sender {
         let is_read = named
             .is_some_and(|it| self.writes_for(it) && it.organizer_with_key(&self.key).is_some());
         let start_ms = self.directory.settings.round_start_ms(receipt.round);
+        // Neither an old receipt nor a slow clock can by itself make an offer seem to be from the future.
+        let last =
+            (self.directory.settings).round_at(start_ms.max(now_ms) + 2 * CLOCK_TOLERANCE_MS);
         let has_left_her_out = leaves_out(receipt, directories, &self.key);
         let (mut saved, unread) = (Vec::new(), Default::default());
         let buckets = self.directory.settings.buckets_of(receipt.shard);
@@ -300,6 +303,7 @@ impl Sender {
                 has_left_her_out,
             };
             table.handle_receipt(&page, &mut saved);
+            table.discard_offers_after(last.next());
             let cohorts = saved[first..].iter().filter(|it| it.cohort_of().is_some());
             self.unsure.extend(cohorts.map(|it| (bucket, *it)));
         }

@@ -165,6 +165,16 @@ impl Table {
         (self.columns.iter_mut()).for_each(|it| _ = it.set_aside(State::Spoilt));
     }
 
+    /// Gives up the offers that a wrong clock made in rounds after `last`, which no receipt will reach
+    /// for as long as it was wrong by.
+    pub fn discard_offers_after(&mut self, last: Round) {
+        for copy in self.columns.iter_mut().flat_map(|it| &mut it.copies) {
+            if copy.offer().is_some_and(|it| it.round > last) {
+                copy.state = State::Spoilt;
+            }
+        }
+    }
+
     pub fn cancel(&mut self, alert: AlertId) {
         self.queue.cancel(alert);
     }

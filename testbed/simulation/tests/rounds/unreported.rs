@@ -137,10 +137,44 @@ fn break_15_a_leader_that_runs_one_round_in_four_is_reported() {
     }
 }
 
+const DAY_MS: u64 = 86_400_000;
+
+/// Agent 0 is invited to rounds of tomorrow.
+fn postdate(to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
+    if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
+        (to, &mut frame)
+    {
+        let (Task::Committee(Duty { round, .. }) | Task::Rota { round, .. }) = task;
+        round.0 += DAY_MS / ROUND_MS;
+    }
+    vec![(to, frame)]
+}
+
+/// On a rota the leader alone invites, so its clock and hers are enough.
+#[test]
+fn what_was_offered_in_a_round_of_tomorrow_goes_again_once_her_clock_is_set() {
+    let plan = Plan {
+        shards: 1,
+        selection: Selection::Rota,
+        ..Plan::default()
+    };
+    let mut world = running(&plan, 6);
+    let leader = first_leader(&world);
+    world.alter(leader, Sending(postdate));
+    world.set_clock(Party::Agent(0), DAY_MS as i64);
+    world.agents[0].send("Meeting", Priority::Bulk, 0..24, world.now_ms);
+    world.run(8 * ROUND_MS);
+    let tomorrow = world.next_round(Shard(0)).0 + DAY_MS / ROUND_MS / 2;
+    assert!(world.agents[0].real.keys().any(|it| it.1.0 > tomorrow));
+    world.alter(leader, Sending(|to, frame| vec![(to, frame)]));
+    world.set_clock(Party::Agent(0), 0);
+    assert!(world.drains_within(10 * ROUND_MS));
+    assert_saved_is_shown(&world);
+}
+
 /// While her clock is a day ahead, one relay invites her to a round of that day.
 #[test]
 fn break_16_a_round_that_was_taken_by_a_wrong_clock_does_not_silence_her() {
-    const DAY_MS: u64 = 86_400_000;
     for (selection, restarts) in [
         (Selection::Committee, true),
         (Selection::Rota, true),
@@ -153,21 +187,12 @@ fn break_16_a_round_that_was_taken_by_a_wrong_clock_does_not_silence_her() {
         };
         let mut world = running(&plan, 6);
 
-        let postdating = Sending(move |to, mut frame| {
-            if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
-                (to, &mut frame)
-            {
-                let (Task::Committee(Duty { round, .. }) | Task::Rota { round, .. }) = task;
-                round.0 += DAY_MS / ROUND_MS;
-            }
-            vec![(to, frame)]
-        });
         let liar = if selection == Selection::Rota {
             first_leader(&world)
         } else {
             follower(&world)
         };
-        world.alter(liar, postdating);
+        world.alter(liar, Sending(postdate));
         world.set_clock(Party::Agent(0), DAY_MS as i64);
         world.run(8 * ROUND_MS);
         world.alter(liar, Sending(|to, frame| vec![(to, frame)]));
