@@ -30,14 +30,14 @@ pub struct MeshCount(Instant, f64);
 impl MeshCount {
     /// `None` if the admin listener at this address does not answer at once.
     pub fn read(admin: SocketAddr) -> Option<Self> {
-        let request = crate::http::client(None)
-            .ok()?
-            .get(format!("http://{admin}/metrics"));
+        let request = crate::http::plain_client().get(format!("http://{admin}/metrics"));
+        let request = (request.config()).timeout_global(Some(Duration::from_millis(500)));
         let metrics = request
-            .timeout(Duration::from_millis(500))
-            .send()
+            .build()
+            .call()
             .ok()?
-            .text()
+            .into_body()
+            .read_to_string()
             .ok()?;
         let mut lines = metrics.lines();
         let bytes = lines.find_map(|line| line.strip_prefix("lantern_mesh_sent_bytes_total "))?;

@@ -83,7 +83,7 @@ pub struct Testbed {
     /// The data files of the relay that was copied last.
     snapshot: BTreeMap<PathBuf, Vec<u8>>,
     fault_log: File,
-    http: reqwest::blocking::Client,
+    http: ureq::Agent,
 }
 
 impl Testbed {
@@ -125,7 +125,7 @@ impl Testbed {
             members: Members::enrol(&cluster, folder, options.seed, shape)?,
             screens: Screens::default(),
             fault_log: File::create(folder.join("faults.jsonl"))?,
-            http: crate::http::client(None)?,
+            http: crate::http::plain_client(),
             folder: folder.into(),
             options: options.clone(),
             clients: BTreeMap::new(),
@@ -351,8 +351,9 @@ impl Testbed {
         Ok(self
             .http
             .get(format!("http://{address}{path}"))
-            .send()?
-            .text()?)
+            .call()?
+            .into_body()
+            .read_to_string()?)
     }
 
     /// Adds a line to the evidence of what was done when.

@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lantern_protocol::PublicKey;
-use reqwest::blocking::Client;
 use serde::Deserialize;
 
 use super::History;
-use crate::http::client;
+use crate::http::relay_client;
 use lantern_judge::page::Page;
 use lantern_judge::record::{self, Head, Record, Sha256};
 
@@ -28,7 +27,7 @@ pub struct Replica {
     followed: Vec<usize>,
     url: String,
     key: PublicKey,
-    client: Client,
+    client: ureq::Agent,
     history: History,
 }
 
@@ -61,7 +60,7 @@ impl Replica {
             followed,
             url: format!("https://{}/v1/buckets", entry.public_address),
             key: entry.card.signing,
-            client: client(Some(entry.card.signing))?,
+            client: relay_client(entry.card.signing),
             history: history.clone(),
         })
     }
@@ -74,11 +73,14 @@ impl Replica {
     }
 
     fn extent(&self, bucket: usize) -> Result<Extent> {
-        let response = self
-            .client
-            .get(format!("{}/{bucket}/head", self.url))
-            .send()?;
-        Ok(response.error_for_status()?.json()?)
+        Ok(serde_json::from_slice(
+            &self.get(&format!("{bucket}/head"))?,
+        )?)
+    }
+
+    fn get(&self, path: &str) -> Result<Vec<u8>> {
+        let response = self.client.get(format!("{}/{path}", self.url)).call()?;
+        Ok(response.into_body().into_with_config().read_to_vec()?)
     }
 
     /// Reads a follower's pages on from `position`, or from the oldest that it still has.
@@ -121,8 +123,7 @@ impl Replica {
     ) -> Result<()> {
         while position.next < end {
             let (from, count) = (position.next, end - position.next);
-            let url = format!("{}/{bucket}/pages?from={from}&count={count}", self.url);
-            let body = self.client.get(url).send()?.error_for_status()?.bytes()?;
+            let body = self.get(&format!("{bucket}/pages?from={from}&count={count}"))?;
             let mut rest = &body[..];
             loop {
                 let page = Page::take(&mut rest)?;

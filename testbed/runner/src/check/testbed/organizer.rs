@@ -11,9 +11,8 @@ use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use reqwest::blocking::Client;
-use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
+use ureq::http::{Method, Request, StatusCode, header};
 
 use super::Revoked;
 use super::Testbed;
@@ -34,7 +33,7 @@ pub const POLL: Duration = Duration::from_millis(200);
 /// One agent's interface. Its address changes whenever it restarts.
 pub struct AgentClient {
     endpoint: PathBuf,
-    http: Client,
+    http: ureq::Agent,
     organizer: usize,
     revoked: Revoked,
 }
@@ -71,13 +70,14 @@ impl AgentClient {
         let endpoint: Value = serde_json::from_slice(&std::fs::read(&self.endpoint)?)?;
         let field = |name| endpoint[name].as_str().context("a bad endpoint file");
         let url = format!("{}/v1/{path}", field("url")?.trim_end_matches('/'));
-        let response = self
-            .http
-            .request(method, url)
-            .bearer_auth(field("token")?)
-            .json(body)
-            .send()?;
-        Ok((response.status(), response.json()?))
+        let request = Request::builder()
+            .method(method)
+            .uri(url)
+            .header(header::AUTHORIZATION, format!("Bearer {}", field("token")?))
+            .header(header::CONTENT_TYPE, "application/json");
+        let (head, answer) = self.http.run(request.body(body.to_string())?)?.into_parts();
+        let answer = answer.into_with_config().read_to_vec()?;
+        Ok((head.status, serde_json::from_slice(&answer)?))
     }
 
     pub fn status(&self) -> Result<Value> {
