@@ -31,7 +31,7 @@ static RUNTIME: LazyLock<Runtime> =
 static PEER: LazyLock<Mutex<Peer>> = LazyLock::new(|| RUNTIME.block_on(Peer::start()).into());
 
 struct Peer {
-    federation: lantern_protocol::founding::Local,
+    federation: lantern_local_federation::founding::Local,
     listener: TcpListener,
     /// By kind of frame: calls, replies and requests. The relay may close any of them.
     links: [Option<Link>; 3],

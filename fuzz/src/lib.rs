@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use lantern_protocol::founding::{self, Local};
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{Budget, Directories, Settings, Shard};
 use lantern_replica::{Config, Error, Replica};
 use rand::SeedableRng;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lantern_committee::{Class, Message, Output, Seat, split};
+use lantern_local_federation::founding;
 use lantern_protocol::committee::{Duty, Seats};
-use lantern_protocol::{RecordFormat, Round, Settings, Shard, founding};
+use lantern_protocol::{RecordFormat, Round, Settings, Shard};
 use rand::RngExt;
 
 const RELAYS: u16 = 48;

@@ -262,8 +262,9 @@ fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use lantern_local_federation::founding;
     use lantern_protocol::clock::now_ms;
-    use lantern_protocol::{Directories, Round, Settings, founding};
+    use lantern_protocol::{Directories, Round, Settings};
     use serde_json::json;
 
     use super::*;

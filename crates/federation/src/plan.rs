@@ -179,7 +179,7 @@ fn redo_list<Entry: Redo + Clone, Id: Ord + Copy, Key: PartialEq>(
 
 #[cfg(test)]
 mod tests {
-    use lantern_protocol::founding::{self, Local};
+    use lantern_local_federation::founding::{self, Local};
     use lantern_protocol::{Identity, OrganizerId, Settings};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};

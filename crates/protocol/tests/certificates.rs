@@ -2,7 +2,7 @@
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use lantern_protocol::founding::{self, Local};
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directory, Hash, Header, Page, PageNumber, RecordFormat,
     RelayId, Round, Settings, Shard, Signature,

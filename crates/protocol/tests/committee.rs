@@ -1,8 +1,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::committee::{Absent, Attestation, Duty, DutyError, Seats, apply};
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{Directory, Hash, RelayId, Round, Settings, Shard};
 use rand::SeedableRng;
 use rand::rngs::StdRng;

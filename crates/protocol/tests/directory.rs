@@ -1,6 +1,7 @@
 //! The directory: placement, signatures, changes and history.
 
-use lantern_protocol::founding::{self, Local, Request, RequestError, Role};
+use lantern_local_federation::founding::{self, Local};
+use lantern_protocol::founding::{Request, RequestError, Role};
 use lantern_protocol::{
     Bucket, Changes, Directories, DirectoryError, DirectoryStore, Identity, OrganizerId,
     RecordFormat, Round, Selection, Settings, SignedDirectory,

@@ -1,6 +1,6 @@
 //! What one version of the directory may do to those before it.
 
-use lantern_protocol::founding::{self, Local};
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     Changes, Directories, Directory, DirectoryError, Identity, Keys, NamingError, RelayId, Round,
     Settings, SignedDirectory,

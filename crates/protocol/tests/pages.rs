@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::founding::{self, Local};
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::light::{
     Ask, Digest, Digests, Fetch, Follow, Frame, Key, Prepared, Query, Read, Reply, Run, Share,
 };

@@ -1,6 +1,7 @@
 //! Shards follow the relays, a step at a time.
 
-use lantern_protocol::founding::{self, placement};
+use lantern_local_federation::founding;
+use lantern_protocol::founding::placement;
 use lantern_protocol::{
     Directories, Directory, Identity, RelayEntry, RelayId, Round, Settings, sizing,
 };

@@ -46,6 +46,16 @@ fn the_relays_program_links_nothing_that_can_tell_real_from_cover() {
 }
 
 #[test]
+fn neither_the_relay_nor_the_phone_library_links_the_test_federation() {
+    let test_federation = "lantern-local-federation";
+    assert!(linked_by("lantern").contains(test_federation));
+    for program in [PROGRAM, "lantern-ffi"] {
+        let linked = linked_by(program);
+        assert!(linked.contains("lantern-protocol") && !linked.contains(test_federation));
+    }
+}
+
+#[test]
 fn the_program_has_the_relays_commands_and_no_others() {
     let runs = |words: &[&str]| {
         let mut program = Command::new(env!("CARGO_BIN_EXE_lantern-relay"));

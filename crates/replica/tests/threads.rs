@@ -5,8 +5,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Hash, PageNumber, RelayId, Round, Selection, Settings,
     Shard,

@@ -1,6 +1,7 @@
 //! How much of a page the organizers compete for, and the rivals that take some of it away.
 
-use lantern_protocol::{Settings, SignedDirectory, founding};
+use lantern_local_federation::founding;
+use lantern_protocol::{Settings, SignedDirectory};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

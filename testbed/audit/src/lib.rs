@@ -10,7 +10,8 @@ mod bound;
 pub mod network;
 mod trial;
 
-use lantern_protocol::{Budget, Directories, Settings, founding};
+use lantern_local_federation::founding;
+use lantern_protocol::{Budget, Directories, Settings};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;

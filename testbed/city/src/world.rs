@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::founding::{self, Local};
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     Bucket, Budget, Directories, Directory, RelayId, Round, Settings, Shard, sizing,
 };

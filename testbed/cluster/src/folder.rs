@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use lantern_local_federation::founding::Local;
 use lantern_protocol::DirectoryStore;
-use lantern_protocol::founding::Local;
 
 use crate::error::{ClusterError, file_error};
 

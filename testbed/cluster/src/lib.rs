@@ -18,8 +18,8 @@ use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use lantern_local_federation::founding::{self, Local};
 use lantern_phone::Client;
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{Directory, DirectoryError, Settings, sizing};
 use rustix::process::{Pid, Signal, kill_process};
 

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use clap::Parser;
 use ed25519_dalek::SigningKey;
+use lantern_local_federation::founding;
 use lantern_notification::{Alert, AlertId, COHORT_MEMBERS, Content, Kind, Layout, Packer};
 use lantern_protocol::committee::{MIN_COLUMNS, most_lanes};
 use lantern_protocol::planted::{self, Flaw};
-use lantern_protocol::{Bucket, Directory, Round, Settings, founding, sizing};
+use lantern_protocol::{Bucket, Directory, Round, Settings, sizing};
 use lantern_sending::{Bookings, Need, Opening, Rank, TimetableKey, Tries};
 use lantern_workload::Recipe;
 use rand::rngs::StdRng;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use ed25519_dalek::SigningKey;
+use lantern_local_federation::founding::Local;
 use lantern_notification::{Alert, AlertId, Content, Kind, Layout, Pair, Priority};
-use lantern_protocol::founding::Local;
 use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_committee::Class;
+use lantern_local_federation::founding;
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::committee::{Duty, Seats};
 use lantern_protocol::{
     Directories, PageHashes, PageNumber, Receipt, RelayId, Round, Selection, Settings, Shard,
-    SignedDirectory, founding,
+    SignedDirectory,
 };
 use lantern_round::Task;
 use lantern_sending::{Handoff, Notice};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_budget::Sums;
-use lantern_protocol::founding::Local;
+use lantern_local_federation::founding::Local;
 use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard};
 use lantern_relay_core::{Body, Core, Due, Feed, Input, Output, ToPeer, Wanted};
 use lantern_replica::{Certified, Event, MemoryReplica, Status, Witness, last_repair};

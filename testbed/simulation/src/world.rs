@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_fake_network::{Conditions, Network};
+use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{Columns, Layout};
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Directory, Page, PageNumber, RelayId, Repair, Round,
     Selection, Settings, Shard,

@@ -124,7 +124,8 @@ pub fn print_waves(directory: &Directory) {
 
 #[cfg(test)]
 mod tests {
-    use lantern_protocol::{Selection, founding, fresh};
+    use lantern_local_federation::founding;
+    use lantern_protocol::{Selection, fresh};
 
     use super::*;
 

@@ -8,8 +8,8 @@ mod secrecy;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::committee::{Duty, Seats};
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{OrganizerId, Round, Settings, Shard};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

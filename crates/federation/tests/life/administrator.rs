@@ -7,7 +7,7 @@ use std::sync::MutexGuard;
 use lantern_federation::health::Health;
 use lantern_federation::rebalance::{self, Next};
 use lantern_federation::{Amendment, Change, Doubt, Error, Folder, Session, Survey, repair, sync};
-use lantern_protocol::founding::{self, Local};
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     Directory, DirectoryStore, Identity, Keys, RecordFormat, Settings, Shard, sizing,
 };

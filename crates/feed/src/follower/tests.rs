@@ -1,4 +1,4 @@
-use lantern_protocol::founding::{self, Local};
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Hash, Header, Page, PageNumber, Repair, Settings,
 };

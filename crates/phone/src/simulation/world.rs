@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
+use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
     self as notification, AlertId, Content, Kind, Layout, MemberKey, Packer, Pair, Priority,
 };
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::light::Prepared;
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directories, Directory, Hash, Header, Identity,

@@ -4,9 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use lantern_protocol::{
-    Bucket, Directories, PageNumber, RelayId, Round, Settings, Shard, founding,
-};
+use lantern_local_federation::founding;
+use lantern_protocol::{Bucket, Directories, PageNumber, RelayId, Round, Settings, Shard};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;

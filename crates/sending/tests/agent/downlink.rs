@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use lantern_protocol::founding::{self};
+use lantern_local_federation::founding;
 use lantern_protocol::{Directories, PageNumber, RelayId, Round, Settings, Shard};
 use lantern_round::ToRelay;
 use lantern_sending::Followers;

@@ -1,7 +1,7 @@
 //! The half that faces relays, against relays that lie.
 
+use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::committee::{Duty, DutyError, Seats};
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
     CertifiedReceipt, ColumnHash, Directories, PageNumber, RelayId, Round, Settings, Shard,
 };

@@ -1,6 +1,6 @@
 //! Receipts of empty pages.
 
-use lantern_protocol::founding::Local;
+use lantern_local_federation::founding::Local;
 use lantern_protocol::{Certificate, CertifiedReceipt, PageNumber, Receipt, RelayId, Round, Shard};
 
 pub fn receipt(keys: &Local, shard: Shard, number: u64, signers: usize) -> CertifiedReceipt {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use lantern_protocol::{Bucket, Round, Settings, SignedDirectory, founding};
+use lantern_local_federation::founding;
+use lantern_protocol::{Bucket, Round, Settings, SignedDirectory};
 use lantern_sending::{Bookings, Need, Opening, Rank, TimetableKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;

@@ -11,12 +11,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use lantern_link::Credentials;
+use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
     Alert, AlertId, Content, Kind, Layout, MemberKey, Packer, Pair, Priority,
 };
 use lantern_phone::Member;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directories, Hash, Header, OrganizerId, Page, PageNumber,
     RecordFormat, RelayId, Round, Settings, Shard,

@@ -9,11 +9,12 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use lantern_link::Credentials;
+use lantern_local_federation::founding;
 use lantern_phone::Client;
 use lantern_protocol::light::{Ask, Fetch, Introduction, Key, Reply, Share};
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directories, Hash, Header, Page, PageNumber, RelayId,
-    Round, Settings, Signature, founding,
+    Round, Settings, Signature,
 };
 use lantern_serve::{Limits, Server, Source, Unavailable};
 use rand::Rng;

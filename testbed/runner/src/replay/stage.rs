@@ -6,7 +6,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use lantern_protocol::founding::Local;
+use lantern_local_federation::founding::Local;
 use lantern_protocol::{Directories, Directory, DirectoryStore, Identity, files};
 use serde::{Deserialize, Serialize};
 

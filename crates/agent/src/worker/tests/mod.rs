@@ -18,10 +18,10 @@ mod upkeep;
 
 use std::collections::{BTreeMap, HashSet};
 
+use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
     Columns, Contact, Content, Invitation, LOOKBACK_PAGES, Layout, MemberKey, Pair, find_codes,
 };
-use lantern_protocol::founding::{self, Local};
 use lantern_protocol::{ColumnHash, PageNumber, Receipt, Round};
 use lantern_sending::RealColumn;
 use rand::SeedableRng;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use lantern_link::Credentials;
-use lantern_protocol::founding::Local;
+use lantern_local_federation::founding::Local;
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directories, Header, Page, PageNumber, RelayId,
 };

@@ -6,8 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use lantern_committee::Class;
 use lantern_judge::record::{Node, Record, Tampering};
+use lantern_local_federation::founding::Local;
 use lantern_protocol::committee::{Duty, MIN_COLUMNS, Seats};
-use lantern_protocol::founding::Local;
 use lantern_protocol::{
     Certificate, CertifiedReceipt, ColumnHash, PageNumber, Receipt, RelayId, Round, Shard,
 };

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lantern_link::{Acceptor, Credentials, Link, Sender, connect};
+use lantern_local_federation::founding::Local;
 use lantern_protocol::committee::Seats;
-use lantern_protocol::founding::Local;
 use lantern_protocol::{CertifiedReceipt, RelayEntry, RelayId, Round, Shard};
 use lantern_round::{Offer, ToAgent, ToRelay};
 use parking_lot::Mutex;

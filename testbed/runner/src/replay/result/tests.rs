@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use lantern_protocol::{Bucket, Directories, OrganizerId, RelayId, Settings, founding};
+use lantern_local_federation::founding;
+use lantern_protocol::{Bucket, Directories, OrganizerId, RelayId, Settings};
 use lantern_workload::Kind;
 use sha2::{Digest, Sha256};
 
