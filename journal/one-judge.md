@@ -38,3 +38,19 @@ rely on 0, as the docs promised. Late and pending notifications are printed as `
 
 The workload's reader is shared between the player and the judge. A second reader would be more independent of the player,
 but the thing under test is the product, and the two readers had already drifted apart.
+
+## The phone's simulation keeps its own network
+
+The simulations of replicas, rounds, the budget and the city share `testbed/fake-network`. It moves whole messages between many
+parties, and fixes each one's arrival when it is sent. `crates/phone/src/simulation/network.rs` has another job: one phone's
+downlink, under the reader's `Connection` trait.
+
+| The phone's tests need | The shared network |
+| --- | --- |
+| Answers in segments of 1,448 bytes, since the reader tells a slow relay from a dead one by the bytes that still come | Delivers a message whole |
+| One rate for all connections, and the unsent time given back when the reader hangs up, so that a needless dial has its true cost | Has no rate, and takes nothing back |
+| The time of the next news on just the connections that the reader waits on | Has one queue for everyone |
+
+Only `Flights`, the sorted queue, could serve, in place of one `VecDeque` for each connection. That queue is already in order, and its
+front is sent a segment at a time, which `Flights` would have to learn. No line would be saved, so the move was not built. The real reader does meet the
+shared network's delays and losses in `testbed/city`.
