@@ -7,6 +7,8 @@ use std::time::Duration;
 use lantern_phone::{Connection, Control, EventLoop, Network, Piece, Request, Sockets};
 use lantern_protocol::{Directory, RelayEntry};
 
+use crate::network::GREEDY;
+
 const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
 
 /// Half of the connections hold a feed, and half pull pages without a pause. One that fails is not
@@ -23,8 +25,8 @@ pub fn run(directory: &Directory, each: usize, stop: &AtomicBool) -> io::Result<
     let mut connections: Vec<(Box<dyn Connection>, String)> = Vec::new();
     for relay in &directory.relays {
         for path in paths(relay) {
-            let mut sockets = Sockets::new(&events, connections.len(), &control);
-            let mut connection = sockets.dial(Some(relay));
+            let sockets = Sockets::new(&events, connections.len(), &control);
+            let mut connection = sockets.with_loopback_source(GREEDY).dial(Some(relay));
             connection.send(Request::Get(&path));
             connections.push((connection, path));
         }
