@@ -94,8 +94,8 @@ a network takes. The same run then lost none of 431 rounds and had no alert late
 
 Counting what each socket sends again would be the whole cure, and would cover honest backlog too. We did not build it.
 
-**Not solved: light readers beside a larger client.** With 300 connections to each relay, 14 of 488 rounds left no page and whole readers were in time, but light readers were shown 3 of their 434 alerts. With only light readers, 550 of 600 were late,
-against 1 before the day's changes and none without the client. Both this change and light reads' own are in that build, and we did not find which is at fault. In a replay the client may share its address with the relays' connections to each other.
+**Light readers seemed to starve beside a larger client.** With 300 connections to each relay, they were shown 3 of their 434 alerts. With only light readers, 550 of 600 were late, against 1 before the day's changes.
+The replay's client shared its address with the relays' links to each other. [The review](returning-phones-review.md) has the proof.
 
 ## When all relays restart
 

@@ -55,3 +55,16 @@ A model that wrote none of them compared each with what it replaced.
 | Light reads under faults (6bf342a, 7b208ec) | It moved to `light_faults.rs`, with four times the schedules and two harder cases. The simulated source's wait for its partner fell from 1.6 to 1.2 s, with the real one's | Stricter: the same 10 s and the same first seeds |
 | The city, when all relays restart or are starved | The first allowed late pages for a hundredth of the phones, and the second a page in a thousand | Both were loose, and a8a7ef6 and 6f53f2a had already put them back to none. They run 12 relays. At 48, [a few pages are late](city-simulation.md#not-solved), and no test sees that |
 
+## Changes made for returning phones and starved relays
+
+Another model that wrote none of them compared these.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| The dispatcher's `phones_that_return_*` (719b08b) | Every new page had 2.4 s. For their first ten pages, phones that returned now have 5 s | Looser for those, and rightly: it is the price of lead-ins. Those who stayed keep 2.4 s, and the lead-in must now come in time |
+| The dispatcher's `large_networks_*` (719b08b) | 3 s became 4 s for the first ten pages | Looser, and these phones never left. It is the same price, and 4 s is where a phone changes relay, so it can go no further |
+| The city's `STARTS_WITHIN_MS` (719b08b) | Phones start within 5 s, not 10 | **It hides a cost.** With 10 s, 16 of the 17 tests pass, but on uneven uplinks a page takes 3.3 s against a limit of 2. So 10 s after all phones have started, some still lag. None is late or over 4 s. Not restored, since the lag is by design. The same commit made every case stricter: a page counts only with the three before it |
+| A light reader's alert in a bundle, under faults (f6e5fe3) | She was last of 151, and is now in the middle of 81 | Rightly replaced. The old alert takes two fetches (4.9 s), so it never tested a bundle. It still passes under every fault |
+| Starved relays (cc827c8) | The least share of rounds rose from 40 and 12% to 60 and 22% | Stricter |
+| Their control, `Unthrottled` (cc827c8) | It now also turns off the extra half round and the leader's wait | It still shows that the test sees a collapse, but no longer that the throttle by itself is needed. No control has just one of the three off |
+| A passed-over replica's return (7e28dbc) | It may cost 4 rounds of 60. The test's first draft, which never landed, allowed 2 | New, so nothing was weakened. It costs 3 rounds of 500 ms, for an election that the cure needs |
