@@ -11,6 +11,11 @@ One run each on a quiet 8-core machine, often two at a time, with `--buckets 8 -
 | --- | --- | --- | --- | --- |
 | A third return 31 s into the surge after 70 s, and one relay is silent | 9; 5,400; 300; 5 | 63.9 s, and 68.3 for live phones | 0 of 4,011; 4.1 s | 7 of 471 |
 | A third return 16 s into it after 345 s, which is more than followers keep | 7; 2,100; 60; 4 | 30.1 s | 0 of 1,744; 4.6 s | 0 of 1,385 |
+| A third return 8 s into it after 45 s, one relay is silent, and rosters are equal | 10; 5,000; 300; 6 | 60.4 s | 0 of 4,885; 5.4 s | 6 of 488 |
+| All relays share one core, which they nearly fill, and one is silent | 10; 3,000; 300; 6 | 49.9 s | 0 of 3,064; 2.8 s | 6 of 304 |
+
+With 150 agents, the phones and the network on that one core too, the agents were not ready when the clock started. Rounds went on, but only 8 notifications were saved before the replay gave up after 110 s. An agent's real work runs
+below its other threads, which may be why.
 
 Two more ran on 6 cores of a machine whose load was 70 to 130 on 32. They lost 43% and 56% of their rounds, took four minutes, and saved everything. Phones were late in both, but the network itself was starved too.
 
@@ -28,7 +33,8 @@ A relay's link is still one network to its partner. We did not try whether a cli
 ## Not solved: dozing phones beside a greedy client
 
 With mixed readers, 3,000 phones, 8 relays, `--greedy 300` and `--mesh-mbit 3`, 17 of the dozing phones' 291 alerts took over their sleep and 10 s, and the slowest 107 s. No round was lost. Streams and polls took at most 1.2 s, and the
-only late light reader had ten alerts.
+only late light reader had ten alerts. Without the client, no dozing phone waited over 60.4 s. With two minutes before the sends, in which relays could measure the steady backlog, 12 were still late and the slowest took 103 s.
+So the room that is kept for them holds in the simulation, and not on real processes. We did not find why.
 
 ## Not solved: a client that redials
 
