@@ -6,8 +6,9 @@ use std::ops::Range;
 
 use socket2::{Domain, SockRef, Socket, Type};
 
-/// Below the ports that the kernel gives to whoever asks for any, so no UDP socket lands on ours.
-const PORTS: Range<u16> = 10_000..32_000;
+/// Below the ports that the kernel gives to whoever asks for any, so no UDP socket lands on ours. Those
+/// start at 32,768 by default, and at 16,384 on some virtual machines.
+const PORTS: Range<u16> = 10_000..16_384;
 const ATTEMPTS: usize = 1000;
 
 /// A port for both TCP and UDP. A TCP socket that is bound and never listens keeps other
