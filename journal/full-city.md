@@ -39,6 +39,8 @@ The smaller runs have 1,500.
 | With bundles mended | 48; 590,984; 9,000 | Healthy; five silent; a third return | 48.8 s; 52.6 s; 52.1 s | 1.0 s; 4.4 s; 4.8 s | The lender took back one of the 60 machines of phones, so we merged the other 59 with a scratch build that allows a missing part. 4,947 of the returners' 94,123 later alerts were late |
 | Before and after that mend | Starved agents, on purpose | Lists | | | 24 of 200,099 lost before, and none after. Two more runs after it reached their time limit and gave no verdict |
 | With bundles mended | 12; 48,000; 1,500 | Whole, light and dozing readers mixed | No verdict | | 100 phones on one machine were still behind when the relays stopped |
+| Copies that cost nothing, notes and lead-ins | 48; 601,000; 9,000 | Healthy | Stopped after 45 s | | We gave relays and phones 2 cores each, which was too few: they were 95% busy, with over a fifth of the time taken back by the host. Relays voted for half the pace and went on publishing. One that we followed lost 12 rounds while the phones connected, and 12 more in the next two minutes |
+| The same | 48; 240,000; 9,000 | Healthy; five silent; a third return | 45.7 s; 47.1 s; 46.9 s | 1.0 s; 4.0 s; 4.7 s | The same machines, 59% busy. All 1,800,900 were saved and shown once, and 46 of 7,320 rounds left no page. No relay voted for a lower pace while the five were silent. 170 of the returners' 36,125 later alerts were late |
 
 ## On one machine we got slower with loss
 
@@ -56,6 +58,18 @@ Nor did we find how much of the rest is the links and how much the larger commit
 
 With bundles mended we played that load twice more, on another 32-core machine, and **neither run gave a verdict**. The first shared the machine with the tests, and we stopped it at 400 s. The second took 370 s to play,
 logged about 3,000 lost rounds, and reached our limit of 480 s while it read the replicas' logs. The earlier runs took 213 to 248 s in all. We cannot say whether the machine was slower, or whether the mend sends many bundles again when rounds are lost.
+
+### What mended it
+
+There were three causes, and only one was the processor time that we had blamed. [lost-rounds.md](lost-rounds.md) has the first: a late receipt made agents send columns again. [relay-cpu.md](relay-cpu.md) has the second: the simulated network's own threads starved first.
+[link-cpu.md](link-cpu.md) has the cost of each packet. The same load, alternating with 0.3.0, and every answer right in every run that ended:
+
+| | p99, s | A lone alert's p99, s | Rounds with no page | Seconds that the host took back |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | Stopped at 420 s; 66.1; 52.1 | ; 4.8; 2.9 | ; 40 of 1,823; 0 | 4,903; 208; 17 |
+| Ours, with the first and third mended | 71.8; 45.8; 45.6 | 13.0; 4.1; 3.0 | 511 of 2,256; 9 of 1,536; 5 of 1,535 | 631; 7; 10 |
+| 0.3.0, on another seed | 55.2; 52.6; 51.6 | 3.0; 3.4; 2.7 | 1,492 of 3,168; 0; 0 | 1,255; 97; 14 |
+| Ours, with all three, and pages that wait for an earlier committee | 45.3; 46.5; 45.0 | 2.7; 4.2; 3.0 | 0; 0; 0 | 243; 563; 142 |
 
 ## A loss that only overload showed
 

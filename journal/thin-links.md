@@ -88,7 +88,7 @@ With 3% loss, alerts that were sent just after an outage of 270 s had taken up t
 | **All three** | 270 s | 3.1, 3.3, 3.6, 3.9, 4.1, 4.6 | 0 of 204 |
 
 After **an hour's outage**, on another machine and before these changes, three organizers saved all 123 alerts, and the slowest that each sent once she was back took 3.1, 3.2 and 4.7 s. So the length of the outage is not the cause.
-The two alerts that had waited the whole hour went 5 and 9 s after her return.
+The two alerts that had waited the whole hour went 5 and 9 s after her return. A second hour, with the first two changes, again saved all 123, and the slowest took 2.4, 4.2 and 4.4 s.
 
 The 6.2 s came 36 s after her return, so it is probably a link on which two lanes nearly fit. It was not traced.
 
