@@ -2,7 +2,7 @@
 
 An argument on paper, written by one model and reviewed by another in journal/bundles-review.md. No cryptographer has read it, and it is not machine-checked. Format 3 is format 2 with two additions, leading segments and
 bundles, so this builds on journal/short-records-security.md and keeps its notation and its models of SHA-2 and AES. The bytes are in docs/notifications.md, and the
-reasons in journal/bundles.md. The new text coding is inside the message, where nothing depends on it but the length.
+reasons in journal/bundles.md. A bundle's tags have since become a polynomial, for which journal/bundle-tags.md has the argument. The new text coding is inside the message, where nothing depends on it but the length.
 
 ## The construction
 

@@ -1,7 +1,7 @@
 # What light reads cost, and the least that they can
 
 [light-tick.md](light-tick.md) ends with four targets missed: 46.6 MB a day for 40, 2.0 relay cores for 1.5, dozing at 14.1 MB and 191 s for 12 and 190, and one list alert in a thousand late.
-This entry is about all four. **The two targets in bytes are still missed**, and the first section shows why.
+This entry is about all four. It missed the two targets in bytes, and the first section shows why. [bundle-tags.md](bundle-tags.md) then met them with shorter digests.
 
 ## Every byte
 

@@ -16,14 +16,15 @@ BUCKETS = 32
 def alert(text: int, members: int, width: int, is_bundled: bool) -> Counter[str]:
     lead = 8 * is_bundled
     used = Counter({"Texts": text, "Ids, times and flags": 15, "Headers and trailers": 1})
-    follower, bundled = (width + lead - 59) // 18, (width + 1) // 17
+    follower, bundled = (width + lead - 59) // 18, 2 * (width + 1) // 33
     room, link, vouchers = max((width + lead - 59 - text) // 18, 1), 0, 0
     while members + vouchers:
         used.update({"Columns": 1, "Salts": 8})
         if is_bundled and vouchers < room and members + vouchers > room + follower:
             count = min(members, bundled)
             members, vouchers = members - count, vouchers + 1
-            used.update({"Tags": 2 * count, "Records": 15 * (count - 1), "Headers and trailers": 6})
+            tags = (3 * count + 1) // 2
+            used.update({"Tags": tags, "Records": 15 * (count - 1), "Headers and trailers": 6})
             continue
         shared = min(vouchers, room)
         count = min(members, room - shared)

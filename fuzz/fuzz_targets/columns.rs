@@ -8,8 +8,8 @@ use lantern_fuzz::FEDERATION;
 use lantern_notification::*;
 use rand::SeedableRng;
 
-libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
-    let (words, noise) = input;
+libfuzzer_sys::fuzz_target!(|input: (u8, u8, &[u8])| {
+    let (words, copies, noise) = input;
     let layout = Layout::of(&FEDERATION.directory.settings);
     let (member, device) = (
         MemberKey::from_seed([1; 32]),
@@ -36,7 +36,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     packer.push(
         &Alert::new(content.clone()).unwrap(),
         Priority::Bulk,
-        [(0, &pair)],
+        // Over a dozen go in bundles.
+        (0..=u64::from(copies % 32)).map(|token| (token, &pair)),
     );
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let packed_columns = std::iter::from_fn(|| packer.pack(0, &mut rng));

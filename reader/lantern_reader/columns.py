@@ -49,8 +49,11 @@ class Column:
     def salt(self) -> bytes:
         return self.data[:SALT]
 
+    def digest(self) -> bytes:
+        return self.data[: 6 + 3 * min(16, (len(self.data) + 16) // 33)]
+
     def slot_count(self) -> int:
-        return min(31, (len(self.data) + 1) // 17)
+        return (len(self.digest()) - SALT) // 2
 
     def record_offset(self, j: int) -> int:
         return len(self.data) - 16 * j

@@ -1,7 +1,7 @@
 //! A *bundle* is a column of members' records with no proof of its own.
 //!
 //! ```text
-//! salt | tags | fields | random filler | records from slot 1 on, last first | count | field bytes | check (4)
+//! nonce | polynomial | fields | random filler | records from slot 1 on, last first | the salt's end | count | field bytes | check
 //! ```
 //!
 //! Each record gives its member the bundle's secret. That and the whole column hash to a key that
@@ -13,8 +13,13 @@ use std::ops::Range;
 
 use subtle::ConstantTimeEq;
 
-use crate::layout::{BUNDLED_RECORD_BYTES, CHECK_BYTES, TRAILER_BYTES, slot_offset};
+use crate::galois::PAIR_BYTES;
+use crate::layout::{
+    BUNDLED_RECORD_BYTES, CHECK_BYTES, Layout, NONCE_BYTES, SALT_BYTES, SHAPE_BYTES, TRAILER_BYTES,
+    fields_offset,
+};
 use crate::pair::DayKey;
+use crate::polynomial;
 use crate::symmetric::{Salt, Secret, hash, xor};
 
 /// It is the pad of slot 0, which therefore needs no record.
@@ -23,31 +28,54 @@ pub(crate) type BundleSecret = Secret<BUNDLED_RECORD_BYTES>;
 /// What a member finds in a bundle. Nothing vouches for it yet.
 pub(crate) struct Claimed {
     pub key: DayKey,
+    pub salt: Salt,
+    pub slot: usize,
     pub fields: Option<Vec<u8>>,
 }
 
-/// Finishes a column that has its salt, its tags and its filler. Returns the key for its voucher.
-pub(crate) fn seal(column: &mut [u8], salt: &Salt, keys: &[&DayKey], fields: &[u8]) -> DayKey {
+/// The records in a full bundle.
+pub(crate) fn capacity(layout: Layout, field_bytes: usize) -> usize {
+    let bytes = layout.column_bytes + BUNDLED_RECORD_BYTES - NONCE_BYTES - TRAILER_BYTES;
+    let pair_bytes = PAIR_BYTES + 2 * (BUNDLED_RECORD_BYTES + field_bytes);
+    layout.coefficients().min(2 * bytes / pair_bytes)
+}
+
+/// The nonce, and two bytes of the trailer that no digest has to carry.
+pub(crate) fn salt(column: &[u8]) -> Salt {
+    let mut salt = polynomial::padded_nonce(column);
+    let trailer = &column[column.len() - TRAILER_BYTES..];
+    salt[NONCE_BYTES..].copy_from_slice(&trailer[..SALT_BYTES - NONCE_BYTES]);
+    salt
+}
+
+/// Turns random bytes into a bundle, and returns the key for its voucher. `None` if it needs other bytes.
+pub(crate) fn seal(
+    layout: Layout,
+    column: &mut [u8],
+    keys: &[&DayKey],
+    fields: &[u8],
+) -> Option<DayKey> {
+    let salt = &salt(column);
     let secret = pad(keys[0], salt, 0);
     for (slot, key) in keys.iter().enumerate().skip(1) {
         let range = record_range(column.len(), slot).expect("planned to fit");
         column[range.clone()].copy_from_slice(&pad(key, salt, slot).0);
         xor(&mut column[range], &secret.0);
     }
-    column[slot_offset(keys.len())..][..fields.len()].copy_from_slice(fields);
+    column[fields_offset(keys.len())..][..fields.len()].copy_from_slice(fields);
     let shape = [keys.len(), fields.len() / keys.len()].map(|it| it as u8);
-    finish(column, salt, &secret, shape)
+    // Last, since the fields and records of a bundle that is not full may lie in the digest.
+    let tag_keys = keys.iter().map(|key| key.tag_key());
+    polynomial::fit(layout, column, tag_keys).then(|| finish(column, &secret, shape))
 }
 
 /// Writes the trailer, and returns the key.
-pub(crate) fn finish(
-    column: &mut [u8],
-    salt: &Salt,
-    secret: &BundleSecret,
-    shape: [u8; 2],
-) -> DayKey {
-    let (shape_at, check_at) = (column.len() - TRAILER_BYTES, column.len() - CHECK_BYTES);
-    column[shape_at..check_at].copy_from_slice(&mask_shape(secret, salt, shape));
+pub(crate) fn finish(column: &mut [u8], secret: &BundleSecret, shape: [u8; SHAPE_BYTES]) -> DayKey {
+    let (shape, check_at) = (
+        mask_shape(secret, &salt(column), shape),
+        column.len() - CHECK_BYTES,
+    );
+    column[check_at - SHAPE_BYTES..check_at].copy_from_slice(&shape);
     let check = check(secret, &column[..check_at]);
     column[check_at..].copy_from_slice(&check);
     key(secret, column)
@@ -55,25 +83,27 @@ pub(crate) fn finish(
 
 /// `None` unless the column is a bundle with a record for `own` in `slot`.
 pub(crate) fn open(own: &DayKey, column: &[u8], slot: usize) -> Option<Claimed> {
-    let (salt, secret) = (column.first_chunk()?, secret(own, column, slot)?);
+    let (salt, secret) = (&salt(column), secret(own, column, slot)?);
     let (checked, found) = column.split_last_chunk::<CHECK_BYTES>()?;
     bool::from(check(&secret, checked).ct_eq(found)).then_some(())?;
     let [count, each] = mask_shape(&secret, salt, *checked.last_chunk()?).map(usize::from);
     (slot < count).then_some(())?;
     let end = record_range(column.len(), count - 1)?.start;
     let all = column[..end]
-        .get(slot_offset(count)..)?
+        .get(fields_offset(count)..)?
         .get(..count * each)?;
     let mut fields = all[slot * each..][..each].to_vec();
     own.mask_fields(salt, slot, &mut fields);
     Some(Claimed {
         key: key(&secret, column),
+        salt: *salt,
+        slot,
         fields: (each > 0).then_some(fields),
     })
 }
 
 pub(crate) fn secret(own: &DayKey, column: &[u8], slot: usize) -> Option<BundleSecret> {
-    let mut secret = pad(own, column.first_chunk()?, slot);
+    let mut secret = pad(own, &salt(column), slot);
     xor(&mut secret.0, &column[record_range(column.len(), slot)?]);
     Some(secret)
 }
@@ -88,8 +118,15 @@ pub(crate) fn record_range(column_bytes: usize, slot: usize) -> Option<Range<usi
     Some(start..start + slot.min(1) * BUNDLED_RECORD_BYTES)
 }
 
-fn mask_shape(secret: &BundleSecret, salt: &Salt, mut shape: [u8; 2]) -> [u8; 2] {
-    xor(&mut shape, &hash::<2>("bundle shape", &[&secret.0, salt]));
+fn mask_shape(
+    secret: &BundleSecret,
+    salt: &Salt,
+    mut shape: [u8; SHAPE_BYTES],
+) -> [u8; SHAPE_BYTES] {
+    xor(
+        &mut shape,
+        &hash::<SHAPE_BYTES>("bundle shape", &[&secret.0, salt]),
+    );
     shape
 }
 

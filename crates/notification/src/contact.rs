@@ -11,6 +11,7 @@ use crate::open::{self, Holder};
 use crate::opened::Opened;
 use crate::pair::Day;
 use crate::pending::{LOOKBACK_PAGES, MAX_PENDING, Pending};
+use crate::tags::Tags;
 use crate::unvouched::Bundle;
 use crate::want::Want;
 use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle};
@@ -37,6 +38,35 @@ struct Keys {
     day: Day,
     /// Her own, and then her cohorts'.
     holders: Box<[Holder]>,
+}
+
+impl Keys {
+    /// The columns that may be bundles with a record of hers, and repeat none that was vouched for.
+    fn tagged<'a>(
+        &self,
+        tags: &Tags,
+        start: impl Fn(usize) -> &'a [u8],
+        page: u64,
+        opened: &Opened,
+    ) -> Vec<usize> {
+        let mut tagged = tags.polynomials.matches(&self.holders[0].tag_key);
+        tagged.retain(|&index| !opened.has_bundle(start(index), page));
+        tagged
+    }
+
+    /// A polynomial does not say which slot is hers, so she tries each.
+    fn bundles(&self, page: &Columns, opened: &Opened) -> Vec<Bundle> {
+        let (own, number) = (&self.holders[0].key, page.number());
+        let tagged = self.tagged(&page.tags, |index| page.column(index), number, opened);
+        let open = |index| {
+            let slots = 0..page.layout.coefficients();
+            slots.filter_map(move |slot| bundle::open(own, page.column(index), slot))
+        };
+        let claimed = tagged.into_iter().flat_map(open);
+        claimed
+            .map(|it| Bundle::new(it, self.day, number))
+            .collect()
+    }
 }
 
 impl Contact {
@@ -126,21 +156,16 @@ impl Contact {
                 .long
                 .scan(&keys.holders[0], device, day, window, note);
         }
-        let (mut found, mut bundles) = (Vec::new(), Vec::new());
+        let mut found = Vec::new();
         for (holder, column, slot) in matches {
             if !self.opened.is_replay(page.layout, column, slot, number)
                 && let Some(vouched) = open::record(holder, device, page.layout, column, slot)
             {
                 self.opened.note(page.layout, column, slot, day, number);
                 found.push((vouched, holder.position.is_some()));
-            } else if page.layout.has_bundles()
-                && holder.position.is_none()
-                && !self.opened.may_be_replay(column, slot, number)
-            {
-                let claimed = bundle::open(&holder.key, column, slot).zip(column.first_chunk());
-                bundles.extend(claimed.map(|(it, salt)| Bundle::new(it, *salt, slot, day, number)));
             }
         }
+        let bundles = keys.bundles(page, &self.opened);
         for pending in &mut self.stored.pending {
             if pending.advance(device, page) {
                 pending.search(device, window.clone());
@@ -212,7 +237,7 @@ impl Contact {
     }
 
     /// Why each of a page's columns, by its index, may hold something for this member. A column that
-    /// is left out holds nothing, or repeats the salt and slot of a record that was opened.
+    /// is left out holds nothing, or repeats the tag of a record that was opened.
     pub fn wants(
         &mut self,
         member: &MemberKey,
@@ -234,7 +259,7 @@ impl Contact {
         let mut wants = Vec::new();
         for holder in keys.iter().flat_map(|keys| &keys.holders) {
             let want = |(index, slot)| match holder.position {
-                None => Some((index, Want::Record { slot })),
+                None => Some((index, Want::Record { likely: slot == 0 })),
                 Some(_) => is_short.then_some((index, Want::Cohort { likely: slot == 0 })),
             };
             wants.extend(
@@ -249,6 +274,16 @@ impl Contact {
             wants.extend(self.stored.long.wants(page));
             return wants;
         }
+        let tagged = |keys: &Keys| {
+            keys.tagged(
+                &page.tags,
+                |index| page.start(index),
+                page.number,
+                &self.opened,
+            )
+        };
+        let bundles = keys.into_iter().flat_map(tagged);
+        wants.extend(bundles.map(|index| (index, Want::Record { likely: false })));
         wants.extend(self.stored.unvouched.wants(page));
         let waiting = self
             .stored

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::Starts;
 use crate::layout::{Layout, record_range};
 use crate::pair::Day;
+use crate::polynomial::padded_nonce;
 use crate::symmetric::Salt;
 use crate::unvouched::Bundle;
 
@@ -19,6 +19,9 @@ pub(crate) struct Opened(BTreeMap<Record, (Day, u64)>);
 
 type Record = (Salt, usize, [u8; 16]);
 
+/// A bundle counts under its nonce and this in place of a slot, since its digest shows no more.
+const IN_BUNDLE: usize = usize::MAX;
+
 impl Opened {
     pub fn note(&mut self, layout: Layout, column: &[u8], slot: usize, day: Day, page: u64) {
         if let Some(record) = record(layout, column, slot) {
@@ -28,7 +31,7 @@ impl Opened {
 
     /// Only once its voucher is verified: a false bundle may have the salt and slot of a true one.
     pub fn note_bundle(&mut self, bundle: &Bundle) {
-        let record = (bundle.salt, bundle.slot.into(), [0; 16]);
+        let record = (padded_nonce(&bundle.salt), IN_BUNDLE, [0; 16]);
         self.insert(record, bundle.day, bundle.first_page);
     }
 
@@ -37,9 +40,14 @@ impl Opened {
         opened.is_some_and(|(_, first)| *first < page)
     }
 
-    /// For a digest, which has no records, or a bundle, whose records prove nothing.
+    /// A bundle's records prove nothing, so this serves for a whole column too.
+    pub fn has_bundle(&self, digest: &[u8], page: u64) -> bool {
+        self.may_be_replay(&padded_nonce(digest), IN_BUNDLE, page)
+    }
+
+    /// For a digest, which has no records.
     pub fn may_be_replay(&self, digest: &[u8], slot: usize, page: u64) -> bool {
-        Starts::salt(digest).is_some_and(|&salt| {
+        digest.first_chunk().is_some_and(|&salt| {
             let mut alike = self
                 .0
                 .range((salt, slot, [0; 16])..=(salt, slot, [0xff; 16]));
@@ -61,7 +69,7 @@ impl Opened {
 fn record(layout: Layout, column: &[u8], slot: usize) -> Option<Record> {
     let bytes = &column[record_range(layout, slot)?];
     Some((
-        *Starts::salt(column)?,
+        *column.first_chunk()?,
         slot,
         bytes.first_chunk().copied().unwrap_or_default(),
     ))

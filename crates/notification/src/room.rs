@@ -1,8 +1,7 @@
 //! How much fits in a column, and how many columns an alert takes.
 
-use crate::layout::{
-    BUNDLED_RECORD_BYTES, Layout, RECORD_BYTES, SALT_BYTES, SLOT_BYTES, TRAILER_BYTES,
-};
+use crate::bundle;
+use crate::layout::{Layout, RECORD_BYTES, SALT_BYTES, SLOT_BYTES};
 use crate::segment::{Commitment, MAX_DATA_BYTES, Shape};
 
 /// The slots that a segment's marker and header take.
@@ -133,9 +132,7 @@ impl Packing {
 
     /// The records in a full bundle.
     pub fn bundled(self) -> usize {
-        let bytes = self.layout.column_bytes + BUNDLED_RECORD_BYTES - SALT_BYTES - TRAILER_BYTES;
-        let each = SLOT_BYTES + BUNDLED_RECORD_BYTES + self.field_bytes;
-        self.layout.slots().min(bytes / each)
+        bundle::capacity(self.layout, self.field_bytes)
     }
 
     /// The records in a full follower.

@@ -90,11 +90,13 @@ pub(crate) fn column(
             Plan::Tail { key, tail } => ((*key).clone(), tail.body()),
             Plan::Bundle { records, .. } => {
                 let keys = Vec::from_iter(records.iter().map(|(key, _)| key));
-                for (slot, key) in keys.iter().enumerate() {
-                    tag(&mut column, &salt, key, slot);
+                loop {
+                    let salt = bundle::salt(&column);
+                    match bundle::seal(layout, &mut column, &keys, &fields(records, &salt, 0)) {
+                        Some(key) => return (column, Named::Bundle(key)),
+                        None => mask(&hedge, &salt, &mut column),
+                    }
                 }
-                let key = bundle::seal(&mut column, &salt, &keys, &fields(records, &salt, 0));
-                return (column, Named::Bundle(key));
             }
             Plan::Signed {
                 records,

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use aes::Aes128Enc;
-use aes::cipher::{KeyIvInit, StreamCipher};
+use aes::cipher::{KeyInit, KeyIvInit, StreamCipher};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -54,6 +54,10 @@ pub(crate) fn hash<const N: usize>(label: &str, fields: &[&[u8]]) -> [u8; N] {
     }
     let digest = hasher.finalize();
     std::array::from_fn(|index| digest[index])
+}
+
+pub(crate) fn block_cipher(key: &Secret<16>) -> Aes128Enc {
+    Aes128Enc::new((&key.0).into())
 }
 
 /// The counter block `salt || index` of AES-CTR.

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use aes::{Aes128Enc, Block};
+use aes::Block;
+use aes::cipher::BlockCipherEncrypt;
 use bytes::Bytes;
 use lantern_protocol::RecordFormat;
 
-use crate::layout::{Layout, SALT_BYTES, SLOT_BYTES, WIDTHS, slot_offset};
-use crate::symmetric::{Secret, counter_block};
+use crate::layout::{Layout, NONCE_BYTES, SALT_BYTES, SLOT_BYTES, WIDTHS, slot_offset};
+use crate::polynomial::Polynomials;
+use crate::symmetric::{Secret, block_cipher, counter_block};
 
 const BLOCK_SLOTS: usize = size_of::<Block>() / SLOT_BYTES;
 /// Blocks encrypted at a time, on the stack.
@@ -84,8 +85,8 @@ impl Starts {
         }
     }
 
-    /// A tag holds only under its column's salt, so a copy of a column's tags has to repeat it.
-    pub fn salt(start: &[u8]) -> Option<&[u8; SALT_BYTES]> {
+    /// What every tag in a column depends on, so that a copy of them has to repeat it.
+    pub fn nonce(start: &[u8]) -> Option<&[u8; NONCE_BYTES]> {
         start.first_chunk()
     }
 
@@ -117,12 +118,13 @@ pub(crate) struct Tags {
     slots: usize,
     counters: Vec<Block>,
     found: Vec<u128>,
+    /// The same digests, read as bundles'.
+    pub polynomials: Polynomials,
 }
 
 impl Tags {
-    /// Digests that are too short for the layout are skipped.
-    pub fn new<'a>(layout: Layout, digests: impl Iterator<Item = &'a [u8]>) -> Self {
-        let slots = layout.slots();
+    pub fn new<'a>(layout: Layout, digests: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let (slots, polynomials) = (layout.slots(), Polynomials::new(layout, digests.clone()));
         let (mut counters, mut found) = (Vec::new(), Vec::new());
         for digest in digests {
             let tags = digest.get(SALT_BYTES..slot_offset(slots));
@@ -140,12 +142,13 @@ impl Tags {
             slots,
             counters,
             found,
+            polynomials,
         }
     }
 
     /// The column and slot of each tag that matches. One slot in 65,536 does so by chance.
     pub fn matches(&self, tag_key: &Secret<16>) -> Vec<(usize, usize)> {
-        let cipher = Aes128Enc::new((&tag_key.0).into());
+        let cipher = block_cipher(tag_key);
         let column_blocks = self.slots.div_ceil(BLOCK_SLOTS);
         let mut matches = Vec::new();
         let mut buffer = [Block::default(); BATCH_BLOCKS];

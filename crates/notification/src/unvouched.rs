@@ -34,11 +34,11 @@ pub(crate) struct Bundle {
 pub(crate) struct Unvouched(Vec<Bundle>);
 
 impl Bundle {
-    pub fn new(claimed: Claimed, salt: Salt, slot: usize, day: Day, page: u64) -> Self {
+    pub fn new(claimed: Claimed, day: Day, page: u64) -> Self {
         Self {
             key: claimed.key,
-            salt,
-            slot: slot as u8,
+            salt: claimed.salt,
+            slot: claimed.slot as u8,
             fields: claimed.fields,
             day,
             first_page: page,

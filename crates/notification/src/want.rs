@@ -3,8 +3,9 @@
 /// What a column's digest suggests that it holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
-    /// The member's tag is in this slot. A lone alert is in slot 0, and a match by chance in any.
-    Record { slot: usize },
+    /// The member's own tag. It is `likely` in slot 0, where a lone alert is. Most matches by chance are
+    /// in other slots, or in a bundle's polynomial.
+    Record { likely: bool },
     /// The voucher or the text that her bundle or record on `from_page` lacks. Such marks also match by
     /// chance, anywhere in the look-back, while the true one is usually near.
     Linked { from_page: u64 },

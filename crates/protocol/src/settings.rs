@@ -246,11 +246,12 @@ pub const fn digest_bytes(column_bytes: usize) -> usize {
     8 + 2 * (column_bytes.saturating_sub(46) / 34 + 2)
 }
 
-/// The start of a column that holds its salt and all its two-byte tags.
+/// The start of a column that holds all its tags, and as much of its salt as they depend on.
 pub fn digest_bytes_of(format: RecordFormat, column_bytes: u16) -> u16 {
     match format {
         RecordFormat::Long => digest_bytes(column_bytes.into()) as u16,
         RecordFormat::Short => 8 + 2 * (column_bytes.saturating_sub(59) / 18).min(31),
-        RecordFormat::Bundled => 8 + 2 * (column_bytes.saturating_add(1) / 17).min(31),
+        // A bundle's nonce, and three bytes for every two of its records.
+        RecordFormat::Bundled => 6 + 3 * (column_bytes.saturating_add(16) / 33).min(16),
     }
 }

@@ -55,7 +55,7 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     Ok(())
 }
 
-/// Whole reads cost the same afterwards, but digests grow.
+/// Whole reads cost the same afterwards, but digests change.
 fn offer_upgrade(settings: &Settings) {
     let mut next = settings.clone();
     next.shorten_records();

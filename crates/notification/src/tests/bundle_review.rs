@@ -142,16 +142,13 @@ fn a_bundle_takes_no_other_alerts_voucher_and_no_record_from_another_bundle() {
     world.push(&texts[1], Priority::Bulk, [0].into_iter().chain(13..25));
     let [second, second_head] = world.pack_all().try_into().unwrap();
     let mut spliced = second.column.clone();
-    spliced[..32].copy_from_slice(&first.column[..32]);
+    for part in [0..24, 196..198] {
+        spliced[part.clone()].copy_from_slice(&first.column[part]);
+    }
     let secret = bundle::secret(&day_key(&world, 0), &first.column, 0).unwrap();
     let record = bundle::record_range(spliced.len(), 1).unwrap();
     spliced[record.clone()].copy_from_slice(&first.column[record]);
-    bundle::finish(
-        &mut spliced,
-        first.column.first_chunk().unwrap(),
-        &secret,
-        [12, 0],
-    );
+    bundle::finish(&mut spliced, &secret, [12, 0]);
     let page = [first.column, spliced, second.column, second_head.column].concat();
     assert_eq!(world.shown_by(1, &page), []);
     assert_eq!(world.shown_by(13, &page), texts[1..]);

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use super::attacks::day_key;
 use super::*;
 use crate::bundle::{self, BundleSecret};
-use crate::layout::{TRAILER_BYTES, slot_offset};
+use crate::layout::{CHECK_BYTES, SHAPE_BYTES, fields_offset};
 use crate::pair::Day;
 use crate::pending::MAX_PENDING;
 use crate::seal::Plan;
@@ -31,9 +31,9 @@ pub(super) fn packed_pair(seed: u64) -> (World, Content, PackedColumn, PackedCol
 /// What member 0 can make of her bundle: any change, under a trailer that holds.
 fn altered(world: &World, column: &[u8], change: impl FnOnce(&mut [u8], &BundleSecret)) -> Vec<u8> {
     let secret = bundle::secret(&day_key(world, 0), column, 0).unwrap();
-    let (mut column, salt) = (column.to_vec(), *column.first_chunk().unwrap());
+    let mut column = column.to_vec();
     change(&mut column, &secret);
-    bundle::finish(&mut column, &salt, &secret, [BUNDLED as u8, 0]);
+    bundle::finish(&mut column, &secret, [BUNDLED as u8, 0]);
     column
 }
 
@@ -93,7 +93,7 @@ fn no_changed_bit_of_a_bundle_passes_even_with_its_secret() {
         let mut flipped = bundle.column.clone();
         flip(&mut flipped);
         world.publish(flipped);
-        if bit / 8 < WIDTH - TRAILER_BYTES {
+        if bit / 8 < WIDTH - SHAPE_BYTES - CHECK_BYTES {
             assert_eq!(
                 shown(&world, &altered(&world, &bundle.column, |it, _| flip(it))),
                 []
@@ -114,8 +114,12 @@ fn a_recipient_with_the_victims_pair_secret_cannot_put_her_in_a_bundle() {
     let victim = day_key(&world, RECIPIENTS);
     for slot in 1..BUNDLED {
         let forged = altered(&world, &bundle.column, |column, secret| {
-            let salt = *column.first_chunk().unwrap();
-            seal::tag(column, &salt, &victim, slot);
+            let salt = bundle::salt(column);
+            assert!(polynomial::fit(
+                world.layout,
+                column,
+                [victim.tag_key()].into_iter()
+            ));
             let record = &mut column[bundle::record_range(WIDTH, slot).unwrap()];
             record.copy_from_slice(&bundle::pad(&victim, &salt, slot).0);
             xor(record, &secret.0);
@@ -197,8 +201,8 @@ fn a_fellow_recipient_can_neither_read_nor_change_fields() {
     let alert = alert.unwrap().unwrap();
     world.packer.push_merged(&alert, Priority::Bulk, recipients);
     let [bundle, head] = world.pack_all().try_into().unwrap();
-    let (own, salt) = (day_key(&world, 0), *bundle.column.first_chunk().unwrap());
-    let at = slot_offset(3) + alert.field_bytes;
+    let (own, salt) = (day_key(&world, 0), bundle::salt(&bundle.column));
+    let at = fields_offset(3) + alert.field_bytes;
     let mut read = bundle.column[at..][..alert.field_bytes].to_vec();
     own.mask_fields(&salt, 1, &mut read);
     assert!(!read.ends_with(values[1].as_bytes()));
@@ -206,7 +210,7 @@ fn a_fellow_recipient_can_neither_read_nor_change_fields() {
         let mut column = bundle.column.clone();
         column[at + alert.field_bytes - 1] ^= flip;
         let secret = bundle::secret(&own, &column, 0).unwrap();
-        bundle::finish(&mut column, &salt, &secret, [3, alert.field_bytes as u8]);
+        bundle::finish(&mut column, &secret, [3, alert.field_bytes as u8]);
         assert_eq!(
             world.shown_by(1, &[&column[..], &head.column].concat()),
             expected
@@ -218,17 +222,14 @@ fn a_fellow_recipient_can_neither_read_nor_change_fields() {
 fn no_count_or_length_in_a_trailer_makes_a_reader_panic() {
     let (world, _, bundle, _) = packed_pair(7);
     let (own, mut column) = (day_key(&world, 0), bundle.column);
-    let (salt, secret) = (
-        *column.first_chunk().unwrap(),
-        bundle::secret(&own, &column, 0).unwrap(),
-    );
+    let secret = bundle::secret(&own, &column, 0).unwrap();
     let opens = |shape: &u16| {
-        bundle::finish(&mut column, &salt, &secret, shape.to_be_bytes());
+        bundle::finish(&mut column, &secret, shape.to_be_bytes());
         bundle::open(&own, &column, 0).is_some()
     };
     let fits = |shape: &u16| {
         let [count, each] = shape.to_be_bytes().map(usize::from);
-        count > 0 && count * (17 + each) <= WIDTH + 1
+        count > 0 && count * (33 + 2 * each) <= 2 * (WIDTH + 1)
     };
     assert!((0..=u16::MAX).filter(opens).eq((0..=u16::MAX).filter(fits)));
 }

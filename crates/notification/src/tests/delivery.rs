@@ -220,13 +220,15 @@ fn later_recipients_share_the_text_and_the_estimate_is_exact() {
     }
 }
 
-/// Fetches the likeliest column each time, and returns how many that took each member at most.
-fn fetches_of_light_readers(layout: Layout, members: usize, text_bytes: usize) -> usize {
+/// Fetches the likeliest column each time. Returns how many that took each member at most, and apart
+/// from those, how many times in all someone's own tag matched by chance.
+fn fetches_of_light_readers(layout: Layout, members: usize, text_bytes: usize) -> (usize, usize) {
     let mut world = World::of(6, members, layout);
     let sent = content(1, &world.noise(text_bytes));
     world.push(&sent, Priority::Bulk, 0..members);
     let packed_columns = world.pack_all();
     let device = world.device.verifying_key();
+    let mut by_chance = 0;
     let read = |Member { key, contact, .. }: &mut Member| {
         let mut unread: Vec<_> = packed_columns
             .iter()
@@ -244,23 +246,26 @@ fn fetches_of_light_readers(layout: Layout, members: usize, text_bytes: usize) -
             let column = unread.remove(wants.into_iter().min_by_key(odds).unwrap().0);
             let column = Columns::new(0, NOW_MS, layout, column.to_vec().into());
             found = contact.scan(key, &device, &column, &fetched);
-            fetched.push(column);
+            match found.is_empty() && contact.pending() == 0 {
+                true => by_chance += 1,
+                false => fetched.push(column),
+            }
         }
         assert_eq!(Vec::from_iter(found.iter().map(Verified::content)), [&sent]);
         fetched.len()
     };
-    world.members.iter_mut().map(read).max().unwrap()
+    (world.members.iter_mut().map(read).max().unwrap(), by_chance)
 }
 
 #[test]
 fn digests_lead_a_light_reader_past_other_members_records_to_the_text() {
     let [short, bundled] = layouts();
-    assert_eq!(fetches_of_light_readers(bundled, 14, 90), 2);
-    assert_eq!(fetches_of_light_readers(bundled, 75, 100), 3);
-    assert_eq!(fetches_of_light_readers(short, 1, 100), 1);
-    assert_eq!(fetches_of_light_readers(short, 75, 100), 2);
-    assert_eq!(fetches_of_light_readers(short, 30, 1), 2);
-    assert_eq!(fetches_of_light_readers(short, 35, 600), 5);
+    assert_eq!(fetches_of_light_readers(bundled, 14, 90), (2, 0));
+    assert_eq!(fetches_of_light_readers(bundled, 75, 100), (3, 1));
+    assert_eq!(fetches_of_light_readers(short, 1, 100), (1, 0));
+    assert_eq!(fetches_of_light_readers(short, 75, 100), (2, 0));
+    assert_eq!(fetches_of_light_readers(short, 30, 1), (2, 0));
+    assert_eq!(fetches_of_light_readers(short, 35, 600), (5, 0));
 }
 
 #[test]

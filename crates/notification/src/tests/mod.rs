@@ -10,6 +10,7 @@ mod enrolment;
 mod fates;
 mod leading;
 mod merged;
+mod polynomials;
 mod randomness;
 mod repeats;
 mod review;

@@ -32,13 +32,13 @@ impl Rank {
         let after = |pages| (page.saturating_add(pages), 0);
         let order = match want {
             Want::Cohort { likely } => return self.cohort[usize::from(likely)] = Some(after(0)),
-            Want::Record { slot: 0 } => after(0),
+            Want::Record { likely: true } => after(0),
             Want::Part(PartOdds::Sure) => after(TEXT_PAGES),
             Want::Linked { from_page } => (
                 from_page.saturating_add(TEXT_PAGES),
                 from_page.abs_diff(page),
             ),
-            Want::Record { .. } => after(TEXT_PAGES + 8),
+            Want::Record { likely: false } => after(TEXT_PAGES + 8),
             Want::Part(PartOdds::Unknown) => after(TEXT_PAGES + LOOKBACK_PAGES),
             Want::Part(PartOdds::Remote) => after(TEXT_PAGES + 4 * LOOKBACK_PAGES),
         };

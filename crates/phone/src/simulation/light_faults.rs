@@ -65,7 +65,7 @@ fn so_is_one_to_a_list_long_enough_for_bundles() {
     assert_in_time_under_every_fault(&world, 9000);
 }
 
-/// After a whole look-back of pages, so that a bundle's key matches some tag there for two in five.
+/// After a whole look-back of pages, so that a bundle's key matches some tag there for three in ten.
 fn bundles(matches_by_chance: bool) -> World {
     let mut world = bundled_world();
     world.publish(130);

@@ -9,7 +9,7 @@ fn figure(text: &str, words: &str) -> f64 {
 }
 
 #[test]
-fn record_format_2_keeps_light_reads_under_40_mb_and_its_upgrade_is_priced() {
+fn light_reads_are_under_40_mb_in_record_format_2_and_after_its_upgrade() {
     let mut world = World::new();
     (0..5).for_each(|relay| world.init_relay(relay));
     world.ok("org --dir ana init --name Ana --roster 500");
@@ -21,5 +21,5 @@ fn record_format_2_keeps_light_reads_under_40_mb_and_its_upgrade_is_priced() {
     let shown = world.ok("fed show --offline");
     assert!(shown.contains("20 columns of 224 bytes"), "{shown}");
     assert!((38.0..40.0).contains(&figure(&shown, "A phone with light reads")));
-    assert!((45.0..48.0).contains(&figure(&shown, "Light reads would then take")));
+    assert!((38.0..40.0).contains(&figure(&shown, "Light reads would then take")));
 }

@@ -6,7 +6,7 @@
 //! - a query goes a fixed time after its digests, whether or not the keeper has answered;
 //! - a fetch that nothing wants takes a random column, and is verified just the same;
 //! - a wrong answer fails verification whichever column was chosen, and the tick is then made afresh;
-//! - a column that repeats another's salt is read in the open by every phone, so that copies cannot
+//! - a column that repeats another's nonce is read in the open by every phone, so that copies cannot
 //!   use up the fetches of the one member whose tag they carry.
 //!
 //! Nothing moves on until a whole tick has succeeded, so failures cost no column.

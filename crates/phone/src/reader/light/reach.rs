@@ -98,11 +98,11 @@ impl<'a> Span<'a> {
         &self.pages[self.pages.len() - 1]
     }
 
-    /// The columns, from page `from` on, whose salt an earlier one has. No honest column does.
+    /// The columns, from page `from` on, whose nonce an earlier one has. No honest column does.
     pub fn repeats(&self, from: PageNumber) -> Vec<usize> {
-        let mut salts = HashSet::with_capacity(self.columns.len());
+        let mut nonces = HashSet::with_capacity(self.columns.len());
         let repeats = self.columns.iter().enumerate().filter(|(_, id)| {
-            !salts.insert(Starts::salt(self.page(id).digest().start(id.index))) && id.page >= from
+            !nonces.insert(Starts::nonce(self.page(id).digest().start(id.index))) && id.page >= from
         });
         repeats.map(|(place, _)| place).collect()
     }
