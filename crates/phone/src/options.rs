@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lantern_notification::LOOKBACK_PAGES;
-use lantern_protocol::Settings;
 use lantern_protocol::light::{self, MAX_QUERY_COLUMNS, MAX_RUN_PAGES, Run};
+use lantern_protocol::{RecordFormat, Settings};
 
 /// A query reaches far enough back for a text as old as any can be, and this many fetches more.
 const SPARE_FETCHES: u64 = 16;
@@ -16,14 +16,27 @@ const _: () = assert!(BARE_PAGES + MAX_RUN_PAGES < LOOKBACK_PAGES);
 
 /// The most columns in a tick, but for a backlog's.
 const MAX_COLUMNS: u64 = 16;
-/// A backlog gets a fetch for every so many pages. Tags that match by chance take a fiftieth of
-/// those for each enrolment.
+/// A backlog gets a fetch for every so many pages. In record format 2, tags that match by chance take
+/// a fiftieth of those for each enrolment.
 const BACKLOG_PAGES_PER_FETCH: u64 = 8;
+/// In format 3 any tick gets a fetch for every so many new columns, of which they take a thirtieth.
+const COLUMNS_PER_FETCH: usize = 88;
+/// The most columns in a backlog's tick, which are two queries.
+pub(crate) const MAX_TICK_COLUMNS: usize = 2 * MAX_QUERY_COLUMNS;
 /// What TLS and the frames' fields add to a fetch and its sums, and to digests.
 const FETCH_FRAMING_BYTES: usize = 2 * 22 + 15;
 const DIGESTS_FRAMING_BYTES: usize = 22 + 8;
 /// Asking for digests. The source pushes them, but around a certificate and to a dozing phone.
 const FOLLOW_BYTES: usize = 22 + 6;
+
+/// What a tick with so many new columns needs, so that matches by chance do not swamp a member with
+/// many enrolments.
+pub(crate) fn least_fetches(settings: &Settings, columns: usize) -> u8 {
+    match settings.record_format {
+        RecordFormat::Bundled => columns.div_ceil(COLUMNS_PER_FETCH).min(MAX_TICK_COLUMNS) as u8,
+        RecordFormat::Long | RecordFormat::Short => 0,
+    }
+}
 
 /// How a phone reads.
 #[derive(Clone, Debug, Default)]
@@ -63,7 +76,7 @@ impl Reads {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Light {
     pub tick: Duration,
-    /// Fetched in every tick, from 1 to 16.
+    /// Fetched in every tick, from 1 to 16. A tick that brings many digests has more.
     pub columns: u8,
     /// The phone sleeps until a push, as with [`Reads::Doze`], but keeps its connection. Each tick is
     /// followed by two more columns, one after the other, so that a bundle, its voucher and the text
@@ -73,7 +86,7 @@ pub struct Light {
 
 impl Default for Light {
     /// A bundle, its voucher and the text fit in the promised 10 s, with either a failed replica or a
-    /// tag that matched by chance. journal/light-cost.md has what that costs.
+    /// tag that matched by chance. journal/light-cost.md has the other rates.
     fn default() -> Self {
         Self {
             tick: Duration::from_millis(2400),
@@ -104,7 +117,8 @@ impl Light {
         let reach = self.back_pages(settings.round_ms.into()) + pages.ceil() as usize;
         let fetch = light::corrections_bytes(reach * usize::from(pace))
             + light::block_bytes(settings, pace);
-        let columns = self.fetches(pages as u64, settings.round_ms.into()) + further;
+        let least = least_fetches(settings, (pages * f64::from(pace)) as usize);
+        let columns = least.max(self.fetches(pages as u64, settings.round_ms.into())) + further;
         let tick = usize::from(columns) * fetch
             + usize::from(1 + further) * FETCH_FRAMING_BYTES
             + DIGESTS_FRAMING_BYTES

@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use lantern_notification::{Columns, LOOKBACK_PAGES, Layout, Want};
 use lantern_protocol::PageNumber;
-use lantern_protocol::light::MAX_QUERY_COLUMNS;
 
 use super::member::{Found, Member};
 use super::rank::{Rank, Wasted};
 use super::window::Devices;
 use crate::chain::{ChainedDigest, ColumnId};
+use crate::options::MAX_TICK_COLUMNS;
 
 /// The digests that the reader can still fetch from, and [`LOOKBACK_PAGES`] before them, so that a
 /// text which is out of reach is noticed.
@@ -138,7 +138,7 @@ impl Digests {
         let private = |(id, _): &(&ColumnId, _)| !self.repeats.contains(id);
         let mut wanted: Vec<_> = self.wanted.iter().filter(private).collect();
         wanted.sort_by_key(|(_, rank)| rank.order(cohorts_first));
-        let first = wanted.into_iter().take(2 * MAX_QUERY_COLUMNS);
+        let first = wanted.into_iter().take(2 * MAX_TICK_COLUMNS);
         first.map(|(column, _)| *column).collect()
     }
 

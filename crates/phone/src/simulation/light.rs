@@ -353,7 +353,7 @@ pub(super) fn bundled_world() -> World {
     })
 }
 
-fn dozing_trial(world: &World) -> Trial {
+pub(super) fn dozing_trial(world: &World) -> Trial {
     let mut trial = Trial::new(world, 0);
     trial.reads = Reads::Light(Light::dozing(Duration::from_secs(60)));
     trial.run(world, BEGINS_MS + 3000..world.now_ms(), 0);

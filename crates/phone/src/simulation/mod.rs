@@ -8,6 +8,7 @@ mod corrections;
 mod enrolments;
 mod faults;
 mod light;
+mod light_chance;
 mod light_faults;
 mod network;
 mod pool;

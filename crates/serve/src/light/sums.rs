@@ -23,7 +23,7 @@ pub(super) const WAIT_LIMIT: Duration = Duration::from_secs(1);
 const BACKLOG_THREADS: usize = 2;
 /// Enough for a phone that has just come back to fetch from the newest pages.
 const MAX_BATCHED_FETCHES: usize = 24;
-/// The most of a phone that keeps up, dozing or not.
+/// The most of a phone that keeps up and does not doze.
 const TICK_FETCHES: usize = 2;
 
 pub(super) struct Sums {

@@ -9,7 +9,7 @@ use super::pairing::{Blame, Pairing};
 use super::reach::{Reach, STEPS, Span};
 use crate::chain::{ChainedDigest, ColumnId, Cursor};
 use crate::error::Trouble;
-use crate::options::Light;
+use crate::options::{Light, least_fetches};
 use crate::reader::visit::Reading;
 use crate::report::{Report, Track};
 use crate::transport::{Request, Source};
@@ -131,6 +131,7 @@ impl Reading {
         new: Vec<ChainedDigest>,
     ) -> Result<(), Blame> {
         let (track, read_ms, new_pages) = (plan.track, self.now_ms(), new.len());
+        let new_columns = new.iter().map(|page| page.digest().columns()).sum();
         let pages = [&reach.digests[..], &new].concat();
         let span = Span::new(&pages).ok_or_else(|| Blame::one(self.source, Trouble::Stale))?;
         let repeats = span.repeats(plan.from.next);
@@ -140,9 +141,17 @@ impl Reading {
             repeats: repeats.iter().map(|place| span.columns[*place]).collect(),
         });
         self.clock.sleep_until(read_ms + THINK_MS).await;
-        let round_ms = self.directories.latest().settings.round_ms.into();
+        let settings = &self.directories.latest().settings;
+        let (round_ms, least) = (
+            settings.round_ms.into(),
+            least_fetches(settings, new_columns),
+        );
         let fetches = |pages| plan.light.fetches(pages, round_ms);
-        let chosen = self.choose(track, &span, fetches(reach.most_pages(new_pages)));
+        let chosen = self.choose(
+            track,
+            &span,
+            least.max(fetches(reach.most_pages(new_pages))),
+        );
         let owed_ticks = match fetches(new_pages as u64) > plan.light.columns {
             true => STEPS - 1,
             false => reach.owed_ticks.saturating_sub(1),
@@ -150,10 +159,16 @@ impl Reading {
         // The source can push the next digests if the phone will have nothing else to ask before them.
         let is_plain =
             owed_ticks == 0 && repeats.is_empty() && !reach.needs_check(new_pages.max(1));
-        let push_ms = plan.next_ms.filter(|_| is_plain);
-        let mut columns = self
-            .fetch_privately(&span, &chosen, push_ms, pairing)
-            .await?;
+        let push_ms = plan
+            .next_ms
+            .filter(|_| is_plain && chosen.len() <= MAX_QUERY_COLUMNS);
+        let mut columns = Vec::new();
+        for chosen in chosen.chunks(MAX_QUERY_COLUMNS) {
+            columns.extend(
+                self.fetch_privately(&span, chosen, push_ms, pairing)
+                    .await?,
+            );
+        }
         for chosen in repeats.chunks(MAX_QUERY_COLUMNS) {
             let fetched = self.fetch_openly(&span, chosen).await;
             columns.extend(fetched.map_err(|why| Blame::one(self.source, why))?);
