@@ -17,7 +17,7 @@ The digest is still the start of a column, so pages, relays, the committee, agen
 
 ## Why it is secure
 
-An argument on paper, by one model. Nobody has reviewed it. It builds on [bundles-security.md](bundles-security.md).
+An argument on paper, by one model. No cryptographer has read it. It builds on [bundles-security.md](bundles-security.md).
 
 **Authenticity is untouched.** Tags only say where to look. A bundle is still shown only after a voucher for the hash of its whole column.
 
@@ -79,6 +79,7 @@ A column that shows a segment's header in its digest has 6 records at most, wher
 
 **We first overlooked what the first row does to a member on 25 rosters.** Matches by chance would have taken 160% of a backlog's fetches, and 150% of a dozing phone's at the default pace, so she would have had to read whole pages.
 A tick now has a fetch for every 88 new columns, which puts both back at 80% or less. A phone that keeps up still has one.
+A review found that this took the newest 160 pages from 20 fetches to 40, past the 24 that a relay answers ahead of backlogs. They now go as two queries.
 
 | | Before | Now |
 | --- | --- | --- |

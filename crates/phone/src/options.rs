@@ -21,7 +21,7 @@ const MAX_COLUMNS: u64 = 16;
 const BACKLOG_PAGES_PER_FETCH: u64 = 8;
 /// In format 3 any tick gets a fetch for every so many new columns, of which they take a thirtieth.
 const COLUMNS_PER_FETCH: usize = 88;
-/// The most columns in a backlog's tick, which are two queries.
+/// The most columns in a backlog's tick.
 pub(crate) const MAX_TICK_COLUMNS: usize = 2 * MAX_QUERY_COLUMNS;
 /// What TLS and the frames' fields add to a fetch and its sums, and to digests.
 const FETCH_FRAMING_BYTES: usize = 2 * 22 + 15;

@@ -22,5 +22,5 @@ pub use frames::{
 };
 pub use point::corrections_bytes;
 pub use prepared::Prepared;
-pub use query::{MAX_QUERY_BYTES, MAX_QUERY_COLUMNS, MAX_QUERY_PAGES, Query};
+pub use query::{MAX_BATCHED_FETCHES, MAX_QUERY_BYTES, MAX_QUERY_COLUMNS, MAX_QUERY_PAGES, Query};
 pub use run::{BareRun, MAX_RUN_PAGES, Run};

@@ -13,6 +13,8 @@ use crate::Hash;
 
 pub const MAX_QUERY_PAGES: u64 = 2048;
 pub const MAX_QUERY_COLUMNS: usize = 64;
+/// A replica answers a query of recent pages with no more than this ahead of backlogs.
+pub const MAX_BATCHED_FETCHES: usize = 24;
 /// As it is sent.
 pub const MAX_QUERY_BYTES: usize = 256 << 10;
 /// Once it is expanded to a bit for each column.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lantern_feed::{Refusal, within};
 use lantern_protocol::Bucket;
-use lantern_protocol::light::Query;
+use lantern_protocol::light::{MAX_BATCHED_FETCHES, Query};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
@@ -21,8 +21,6 @@ use crate::shared::Shared;
 pub(super) const WAIT_LIMIT: Duration = Duration::from_secs(1);
 /// Leaves blocking threads for whole pages and for recent ones.
 const BACKLOG_THREADS: usize = 2;
-/// Enough for a phone that has just come back to fetch from the newest pages.
-const MAX_BATCHED_FETCHES: usize = 24;
 /// The most of a phone that keeps up and does not doze.
 const TICK_FETCHES: usize = 2;
 

@@ -98,7 +98,7 @@ impl<'a> Span<'a> {
         &self.pages[self.pages.len() - 1]
     }
 
-    /// The columns, from page `from` on, whose nonce an earlier one has. No honest column does.
+    /// The columns, from page `from` on, whose nonce an earlier one has. An honest column does only by chance.
     pub fn repeats(&self, from: PageNumber) -> Vec<usize> {
         let mut nonces = HashSet::with_capacity(self.columns.len());
         let repeats = self.columns.iter().enumerate().filter(|(_, id)| {

@@ -1,7 +1,8 @@
 //! One tick: new digests from the source, and then a fetch that it passes on to the partner.
 
 use lantern_protocol::light::{
-    Ask, Digests, Fetch, Follow, MAX_QUERY_COLUMNS, MAX_RUN_PAGES, Read, Reply, Run,
+    Ask, Digests, Fetch, Follow, MAX_BATCHED_FETCHES, MAX_QUERY_COLUMNS, MAX_RUN_PAGES, Read,
+    Reply, Run,
 };
 use rand::RngExt;
 
@@ -159,11 +160,14 @@ impl Reading {
         // The source can push the next digests if the phone will have nothing else to ask before them.
         let is_plain =
             owed_ticks == 0 && repeats.is_empty() && !reach.needs_check(new_pages.max(1));
-        let push_ms = plan
-            .next_ms
-            .filter(|_| is_plain && chosen.len() <= MAX_QUERY_COLUMNS);
+        // The newest pages' fetches must not queue behind backlogs, so they may take several queries.
+        let each = match usize::from(fetches(reach.most_pages(new_pages))) <= MAX_BATCHED_FETCHES {
+            true => MAX_BATCHED_FETCHES,
+            false => MAX_QUERY_COLUMNS,
+        };
+        let push_ms = plan.next_ms.filter(|_| is_plain && chosen.len() <= each);
         let mut columns = Vec::new();
-        for chosen in chosen.chunks(MAX_QUERY_COLUMNS) {
+        for chosen in chosen.chunks(each) {
             columns.extend(
                 self.fetch_privately(&span, chosen, push_ms, pairing)
                     .await?,
