@@ -202,13 +202,14 @@ fn a_correction_for_a_few_neither_stops_an_open_alert_nor_reaches_the_rest() {
 fn an_original_can_be_corrected_again_once_what_replaced_it_is_cancelled() {
     let mut bench = Bench::new(1200);
     let wrong = bench.sent(to_all("wrong"));
-    (0..3).for_each(|_| bench.round(|_| true));
+    // Until its first bundles have a voucher, so that it has reached more than one round of a correction can.
+    (0..4).for_each(|_| bench.round(|_| true));
     let worse = bench.sent(correction(wrong, "worse"));
     bench.round(|_| true);
     bench.worker().cancel(worse).unwrap();
     bench.sent(correction(wrong, "right"));
     bench.drain();
-    assert!(bench.phones_with("worse") < bench.phones_with("wrong"));
+    assert!((1..bench.phones_with("wrong")).contains(&bench.phones_with("worse")));
     for id in bench.phones.keys() {
         assert!(matches!(bench.texts(id)[..], [] | [_, .., "right"]), "{id}");
     }
