@@ -75,7 +75,8 @@ which is the same as sorting each column. Fetching by a tag's rank would avoid i
 | Her own key | 5,461 | 2,731: 8 slots and the polynomial |
 | A cohort's key, a voucher's or a text's | 5,461 | 8,192 |
 
-A column that shows a segment's header in its digest has 6 records at most, where it could have 8 beside a very short text.
+A column that shows a segment's header in its digest has 6 records at most, where it could have 8 beside a text of up to about 60 bytes.
+Over lists of 1 to 200, such texts take 1 to 2% more columns. The estimate behind timetables had left that limit out, in format 2 as well, and now counts it.
 
 **We first overlooked what the first row does to a member on 25 rosters.** Matches by chance would have taken 160% of a backlog's fetches, and 150% of a dozing phone's at the default pace, so she would have had to read whole pages.
 A tick now has a fetch for every 88 new columns, which puts both back at 80% or less. A phone that keeps up still has one.

@@ -185,6 +185,8 @@ impl Packing {
         };
         let empty = Room::new(self.layout);
         let last_tail = cuts.last().map(|&bytes| Shape::tail(bytes));
+        // A head that others link to gives up two slots for its marker and header.
+        let linked = empty.findable().map_or(0, |room| room.records(head));
         match (head.data_bytes, last_tail, empty.findable()) {
             (0, Some(tail), Some(room)) => {
                 let beside = room.after(tail, 0).records(head).min(shared + own);
@@ -192,23 +194,36 @@ impl Packing {
                 cuts.len() + self.further_columns(self.followers(), shared, own)
             }
             _ if !self.bundles_all() && self.opens_with_head(shared, own) => {
-                let own = own.saturating_sub(empty.records(head));
+                let own = own.saturating_sub(linked);
                 cuts.len() + 1 + self.further_columns(self.followers(), 0, own)
             }
-            _ => cuts.len() + self.further_columns(empty.records(head), shared, own),
+            _ => cuts.len() + self.columns_from(empty.records(head), linked, shared, own),
         }
     }
 
     /// The columns that records take, if the first signed segment has room for `next`.
-    pub fn further_columns(self, mut next: usize, mut shared: usize, mut own: usize) -> usize {
+    pub fn further_columns(self, next: usize, shared: usize, own: usize) -> usize {
+        self.columns_from(next, next, shared, own)
+    }
+
+    /// The same, if it has room for only `linked` unless it takes all that are left.
+    fn columns_from(
+        self,
+        mut next: usize,
+        mut linked: usize,
+        mut shared: usize,
+        mut own: usize,
+    ) -> usize {
         let mut columns = 0;
         while shared + own > 0 {
             columns += 1;
             if self.wants_bundle(next, shared, own) {
                 (shared, own) = (shared + 1, own.saturating_sub(self.bundled().max(1)));
             } else {
-                (shared, own) = self.without(next, shared, own);
+                let records = if shared + own > next { linked } else { next };
+                (shared, own) = self.without(records, shared, own);
                 next = self.followers().max(1);
+                linked = next;
             }
         }
         columns
