@@ -291,7 +291,11 @@ impl Contact {
             .iter()
             .filter(|held| page.number >= held.first_page);
         for (key, held) in waiting.filter_map(|held| Some((held.key()?, held))) {
-            let from_page = held.first_page.saturating_add(LOOKBACK_PAGES);
+            let from_page = match held.first_page {
+                // The look-back was cut short by the log's start, so the record's page is not known.
+                0 => page.number.min(LOOKBACK_PAGES),
+                first_page => first_page.saturating_add(LOOKBACK_PAGES),
+            };
             let want = match held.of_cohort {
                 true => Want::Cohort { likely: true },
                 false => Want::Linked { from_page },

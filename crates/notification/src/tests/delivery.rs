@@ -202,8 +202,11 @@ fn later_recipients_share_the_text_and_the_estimate_is_exact() {
         (700, 9),
         (MAX_TEXT_BYTES, 3),
     ];
+    // Beside a very short text it is slots that limit a head, and not bytes.
+    let short_texts = (1..70).map(|recipients| (3, recipients));
     for ((bytes, recipients), layout) in cases
         .into_iter()
+        .chain(short_texts)
         .flat_map(|case| layouts().map(|it| (case, it)))
     {
         let mut world = World::of(5, recipients, layout);
@@ -422,4 +425,20 @@ fn records_that_were_published_before_their_head_was_salted_afresh_may_have_been
     tokens.dedup();
     assert!(world.members.iter().all(|it| !it.inbox.is_empty()));
     assert_eq!(tokens, Vec::from_iter(0..12));
+}
+
+#[test]
+fn a_text_in_a_logs_first_pages_does_not_count_as_wanted_from_a_later_one() {
+    let mut world = World::of(7, 14, layouts()[0]);
+    let sent = content(1, &world.noise(100));
+    world.push(&sent, Priority::Bulk, 0..14);
+    let packed_columns = world.pack_all();
+    (0..20).for_each(|_| _ = world.publish(Vec::new()));
+    let mut head = starts(world.layout, [&packed_columns[0].column[..]]);
+    head.number = world.publish(joined(&packed_columns[1..]));
+    let Member { key, contact, .. } = &mut world.members[13];
+    assert_eq!(
+        contact.wants(key, &world.device.verifying_key(), &head),
+        [(0, Want::Linked { from_page: 20 })]
+    );
 }
