@@ -1,6 +1,7 @@
 # Checking release 0.4.0 against its promises
 
 A model that wrote none of the product listed the promises afresh, read this release's changes to the checker, and ran it on new seeds.
+The release is not final, so [some checks are still to be run](#not-run).
 
 ## What is promised, and what checks it
 
@@ -8,7 +9,7 @@ Capitalised names are the judge's rules (`testbed/judge/src/rule.rs`). The rest 
 
 | Promise or invariant | Checked by | Not checked |
 | --- | --- | --- |
-| 1. Saved is never lost, and arrives in 10 s | Shown, Once, Timely, Kept; `testbed/city` for full uplinks | A phone's backlog after an absence is outside the 10 s, and no rule bounds it |
+| 1. Saved is never lost, and arrives in 10 s | Shown, Once, Timely, Kept, under faults and `skipped-receipts`; `testbed/city` for full uplinks | A phone's backlog after an absence is outside the 10 s, and no rule bounds it |
 | 2. One order, on every relay; cursors go forward | Agreed, Authentic, Unbroken, Whole, Followed, Forward, Detected, Calm | A replay reads no follower |
 | A node with an old or empty disk catches up first | CaughtUp; the replica's simulation, with the gate taken out as its control | A follower's `current`, on real processes |
 | 3. Nothing is accepted without the organizer's proof | Genuine, Asked, on forged pages; `notification`'s attacks | |
@@ -32,6 +33,22 @@ Capitalised names are the judge's rules (`testbed/judge/src/rule.rs`). The rest 
 | links.md: once and in order, bounded queues, pinned keys, no answer to strangers, threefold amplification at most | `link`'s session tests and `tests/`; `udp-blocked`, `udp-lossy`, `--lossy` | Fairness to TCP is a benchmark |
 | phone-library.md: exactly once across crashes, failing over, backlog order, clocks, two copies, shared pools | `phone`'s tests; `phones-in-mid-page`, `phones-away`, `backlog` | Kotlin and Swift |
 
+## Where the docs promise less than the design
+
+| The design | The docs | Our view |
+| --- | --- | --- |
+| A subscriber who pulls has a saved notification within 10 s | Not for a backlog | The design allows this, if the promise says so |
+| The same | Nor, after her return, for an alert that began over three pages earlier, when over a third of the phones return, or beside a greedy client | **Narrower** |
+| The same | Nor when a phone's link cannot carry the pace, and not surely when all relays restart at once | **Narrower** |
+| The same | Nor for light readers in a burst, or with a text of over three columns | **Narrower.** The member chooses light reads, and the judge still holds them to 10 s |
+| The same | A relay that lags on purpose can add 30 s just after the network was full (phone-library.md) | **Narrower** |
+| What is saved is never lost; each bucket has one order; cursors only go forward | One liar with the network on its side can fork a shard, and a repair takes cursors back | **Narrower**, though the design's promises name no liar. Agents send what a repair voids again |
+| Every relay serves the order | A follower serves the last 160 pages | As designed |
+| A phone does nothing visible for its own alert | Unless its scanning falls half a second behind at a stop, or 4,096 pages behind | **Narrower**, in conditions that no test on real processes reaches |
+| No relay operator learns who notified whom | Two seats of a committee do, and full pages show | The design lists both |
+| The same | The two replicas that a light reader asks do, together | The design does not list it. It needs two relays |
+| Pages are full above 14 honest columns, and an alert has a try in each of its first 8 rounds | 16 and 16 | Mechanism: pages have 22 columns, and windows of an eighth first exceed one round at 16 |
+
 ## Was the checker weakened?
 
 Since release 0.3.0, no rule or limit of the judge was loosened.
@@ -45,18 +62,116 @@ Since release 0.3.0, no rule or limit of the judge was loosened.
 | `fed status --relays` after a new directory | The same check. The plain command now also judges organizers |
 | A replay's `silence` counts as a crash | Right, as the relay is killed. It excuses lateness only without a majority |
 | Links on QUIC | Twins see every datagram. Relays listen only behind the proxy, and a trial with no UDP from an agent or between relays fails the run |
+| Followers are asked for their newest page when the load ends | As strong: see below. A second model read it and agreed |
+| Trials fill `--minutes` | The default run is the same. An hour of twins has 225 trials of each pairing, where `--minutes 60` ran 300 in 80 minutes |
 
-It had fallen behind the product in four places, which are mended.
+It had fallen behind the product in seven places, which are mended.
 
 - **Followers were never read**, although most phones now read one. Their pages now count for Agreed, Authentic and Kept, and Followed requires each to end level.
 - **Page sizes were excused on short uplinks**, which no longer shrink pages. The excuse is gone.
 - **The check blinded itself.** All scenarios at once drove eight idle cores to a load of 185, and `control-leaky` was missed: its best timing leaned the right way in 29 trials of 40.
   Beside `privacy` alone it was 38 of 40. Those two now run after the rest, which nearly doubles the check's time.
 - **A scenario could fail to start**, with "address already in use". A program that another thread was starting held a port's UDP probe until its exec. A test reproduced that at once.
+- **No list under the faults was long enough for a bundle.** Forty members in eight buckets never needed one. A third of the lists now take in a whole bucket.
+- **`altered` ran six relays**, whatever `--relays` said.
+- **No fuzz target reached a bundle, a voucher or 0.3.0's log.** `lists` is new, and `replica_files` has the third header.
+
+### Followers that seemed to lag
+
+With `--uplink-mbit 2`, Followed failed in the one cluster whose last fault restarted every relay. One thread reads each relay, and it was rereading five logs from page 0, as backlog.
+Either the followers were behind, or only that thread was. The observer now also asks each follower for its newest page, once, on a new connection, at the moment when the load ends.
+So a follower gets no more time than before, and the rule and its 15 pages are the same. One record then holds both views:
+
+| Run | Followers over 15 pages behind, by the thread; the worst | Asked directly; the worst |
+| --- | --- | --- |
+| `--uplink-mbit 2 faults`, the same seed and cluster | 7 of 24; 24 pages | None; 3 |
+| `--uplink-mbit 1 kill-leader` | 3 of 24; 34 pages | None; 2 |
+
+The checker was wrong. It was also the checker that stalled at 1 Mbit/s. The mesh takes 0.85, shards ran at the full pace, relays were 5 to 32% full, and no phone was late.
+But reading every log as backlog took five minutes after one fault. At 0.5 Mbit/s the mesh alone overfills the link. `fed status` said "1500% full", while `relay status` said that all was well. It now names the cause.
+
+### The bundle that was saved and never shown
+
+A replay at full size lost 12 notifications through [a fault in bundles](bundles.md#a-bundle-that-was-saved-and-never-shown), which the check had not found.
+It needs a bundle whose receipt comes, a head that is never published, and a voucher that is published while the agent believes it lost. Each try below ran on a build with the mend taken out.
+
+| What was done to the agents | Lost | Why |
+| --- | --- | --- |
+| Paused, cut off, or deaf for a round or two | 0 | No list made a bundle, and every receipt came in the end |
+| Long lists. One offer in 19 reaches no seat, and that round's receipt is withheld, so she skips to the newest | 0 of 25,674, and 0 of 9,067 on a starved machine | Receipts come in order, so she never hears of a bundle that went after the head |
+| That receipt and the next come three rounds late, and the third is withheld | 0 of 22,414 | The late receipt says that the head was passed over, so she offers the same bytes again, and they are published |
+| **Her next four offers are lost too**, and a third of the lists are merged | **120 of 15,082** | This is `skipped-receipts` |
+
+With the mend, the same checker and seed lost none of 12,295. Relays, pages and readers are real; only the agents' links are meddled with.
 
 ## Verdicts
 
-Each is one run on an otherwise idle machine of eight virtual cores, with 8 relays. "Timed" counts the notifications of live phones. The release's code is a79a246.
+Every run is listed, and failures are in bold. Each had 8 relays and a machine of eight virtual cores, unless said. "Timed" counts the notifications of live phones.
+
+### On a28d04d
+
+A release build, with each run alone on its machine.
+
+| `lantern check` | Seed | Shown; timed | Verdict |
+| --- | --- | --- | --- |
+| Whole | 930201 | 69,563; 9,064 | All six held, and all five controls were caught. **One cluster of the four with faults did not start**, for a port. The twins' classifier guessed 10 to 14 of 24, and the altered relay 36 and 39 of 74 |
+| `--lossy faults` | 930202 | 73,596; 13,338 | Held |
+| `--epsilon 32 faults overload privacy` | 930204 | 29,392; 5,112 | Held |
+| `--selection rota faults`, and six chosen faults of clocks and the pace | 930205 | 75,223; 13,108 | Held |
+| `--reads light faults overload` | 930203 | 48,527; 321 | **Broke promise 1**: 10 were late, by up to 33 s. All else held |
+| `--minutes 15 --relays 48 --trial-round-ms 2000 altered` | 930206 | | Held: 26 and 30 of 55 guessed |
+
+- **The port** was taken by another process's UDP socket, on a machine whose ephemeral ports start at 16,384. The testbed now reserves ports below that.
+- **Of the late light alerts**, five had 1,500 bytes, and three came with others. The last two were short, and were shown together 20 s after they were saved, with no alert before them.
+  The cluster had just delivered its audience keys, so we guess that the phone was still fetching those. We did not prove it.
+- **The upgrade.** `crates/cli/tests/stores/upgrade` took a running 0.3.0 federation through the changelog's four steps. Alerts were queued across the first and the last, and one phone was away throughout. All 610 notifications were shown, once each.
+- **Old stores.** The archives of 0.1.0, 0.2.0 and 0.3.0 opened and carried on, from a crash and from a backup.
+- **Fuzzing.** Each of the 19 targets ran for ten minutes on a shared machine, with no finding. Ten saw over a million inputs. `replica_shard` saw only 2,395, and `committee` 30,938.
+  An earlier run of `committee` stopped at the target's own guard, which allowed 128 messages in a round. No target alters a link's note under its key, an agent's stores, or a relay's list of contacts.
+
+**A replay across machines** had 48 relays, 240,000 live phones and three surges: healthy, with five relays silent, and with a third of the phones returning after 60 s while one was silent.
+None of 1,800,900 notifications was lost, doubled, altered or left pending, each bucket had one order, and pages had one size. A replay cannot judge promise 6.
+
+| Phones | Notifications | Over 10 s | The slowest |
+| --- | --- | --- | --- |
+| Online throughout | 647,602 | 0 | 4.7 s |
+| Returned; saved while they were away | 44,754 | **29,553**, which the design allows | 66 s from the return |
+| Returned; saved after that | 36,125 | **170** | 23 s |
+
+All 170 were saved within 6 s of the return. For 59 of them, the alert's first record in that bucket was saved over 4 s before it, which may be the documented case of a long alert.
+The record does not explain the other 111, since it cannot say in which page a text was. **So promise 1 still does not hold in full for a crowd that returns.**
+
+### On the way there
+
+| `lantern check` | Commit | Seed | Verdict |
+| --- | --- | --- | --- |
+| `--lossy faults`, on 32 shared cores at loads of 110 to 310 | 626b497 | 920101 | **Broke 2 and 5**: two replicas stayed out of their shards. One alert was shown to all 49 and never saved |
+| `--uplink-mbit 1 kill-leader`, with the old observer; with the new | 626b497; 71ac86d | 920108 | **Broke Followed**; held |
+| `--uplink-mbit 0.5 kill-leader` | 626b497 | 920109 | **Stopped by us** after nine minutes of reading logs |
+| `--uplink-mbit 2`, nine chosen faults; `faults` | 626b497 with the new observer; 71ac86d | 920102; 710438 | Held; held |
+| `--lossy faults`, at a load of up to 155 | 71ac86d | 920111 | **Broke 1**: one alert was 97 ms late |
+| `skipped-receipts`, in its last two forms | Mended builds | 920107, twice; 920110 | Held |
+| `--relays 48`: `altered` and `privacy` at 500 ms, `privacy` at 2,000 ms | Before 71ac86d | 920104 | **Did not start**, for lack of cores. `altered` at 2,000 ms ran, and was stopped once we had its cost |
+| `faults impostors` | About 71ac86d | 639975285 | **Broke 4**: four pages had the size of the version before |
+| Whole | 528e721 | 920112 | **Broke 5**: 281 notifications stayed pending. All controls were caught |
+| `clocks-a-day-ahead`, repeated, on a rota; with a committee | 528e721 and 626b497 | 920121, 920122 | **Broke 5** in four runs of four; held in four |
+| `--selection rota faults` | 528e721 | 920130 | Held. Its clocks went ahead only after a change to a committee |
+| `--epsilon 32 --reads light faults` | 528e721 | 920131 | **Broke 1**: 13 of 273 were late. The seven that we looked at were long texts or came with others |
+
+They found four faults in the product, which are mended. The first took a starved machine, and the last two a rota, which no earlier check had run as a whole.
+
+| Fault | How it showed |
+| --- | --- |
+| A replica that was passed over could stay out of its shard for ten minutes | It stopped at one page while its peers went on, and said that there was no majority. Its peers ignored its higher term |
+| Under a budget, a phone on a follower that was cut off waited 12 s before it asked the replicas | The gap was exactly three resting rounds, a round's lag and 4 s, though pages came in every round |
+| On a rota, an agent and a leader whose clocks were both a day ahead left her columns waiting for tomorrow's receipt | An urgent alert was never saved or shown |
+| A rota's round that a new directory overtook was published under the new version, with the old size | One page in each of four buckets. Only a public event decided it, so nothing leaked |
+
+The alert that was shown and never saved was 460 s old, so its tries were a minute apart, and the checker gives up after 45 s without progress. We did not prove that it would have been saved, and left the limit as it is.
+
+### Before the processor's time was cut
+
+These ran on idle machines, up to a79a246.
 
 | Run | Commit | Seed | Shown; timed | Verdict |
 | --- | --- | --- | --- | --- |
@@ -77,16 +192,13 @@ Each is one run on an otherwise idle machine of eight virtual cores, with 8 rela
 Commits f9c4cb3 and a24001a had the changes to the checker that existed by then.
 
 **The pending alerts** were both sent while their agent's clock was a day behind. Their timetables then seemed a day old, with a try in four minutes, and another urgent alert waited 252 s.
-Commit cbf0368 had already corrected the send time by receipts. By our reading of the code, an agent that has had no receipt since it started still has the fault. docs/promises.md says so.
+Commit cbf0368 had already corrected the send time by receipts. By our reading of the code, an agent that has had no receipt since it started still has the fault. That has since been mended.
 
 **The late light alerts** were not from load. Both texts had 1,500 bytes, and a light reader fetches one column in 2.5 s. The manual had excused only bursts, and now names long texts too. The rule is unchanged, so that check can fail.
 
-**At 1 Mbit/s** each relay's mesh alone sent 0.82 to 0.85, which now counts against its uplink, and left next to nothing for readers. The page's advice was out of date.
+The runs at 1 and 2 Mbit/s are [explained above](#followers-that-seemed-to-lag).
 
-**At 2 Mbit/s** the new rule seems to have blamed followers for the checker's own lag. All relays had just restarted, and the thread that reads each was reading its logs again from page 0, as backlog.
-Its reads of replicas were as stale: page 116 to 118 of logs that ended at 132 to 137. No phone was late. The code was frozen by then. Followers should be read once more in the final pull, and judged on that.
-
-### Replays across machines
+#### Replays across machines
 
 `lantern check --replay`, on runs of builds before a79a246, but for the last, which followed it. A replay cannot judge promise 6. In all of them no notification was doubled, altered or unasked, and each bucket had one order.
 
@@ -103,9 +215,16 @@ Its reads of replicas were as stale: page 116 to 118 of logs that ended at 132 t
 Of the 96,330, 92,904 were saved while the phone was away, and came up to 83 s after its return. The other 3,426 were saved after it. For 3,283 of those the alert had begun to appear in the bucket during the absence.
 For the last 143 it began within 5 s of the return. Their texts may have been in earlier pages, or their phones may have queued for a handshake; the record cannot say. In the last run 4,947 that were saved after the return were late, and 241 of those began after it. So promise 1, as first written, does not hold for a crowd that returns.
 
-**The 12 lost were a real fault**, in [bundles](bundles.md), and a79a246 mends it. `lantern check` had not found it, and had no fault at all on an agent's network. It now has `pause-agents`, `cut-agents` and `late-receipts`.
-They did not reproduce the loss on the unmended build either, so what guards against it is `notification`'s `fates` test, and a replay at full size.
+The 12 lost were [the fault in bundles](#the-bundle-that-was-saved-and-never-shown), which a79a246 mends.
 
 ## Not run
 
-`--selection rota` as a whole check, `--upgrade-from`, the long form, and the twins with a stated uplink, a budget or light reads. The whole check was not run on a79a246 as one command, only as its two phases.
+The twins on 48 relays, or with a stated uplink or light reads; an hour of anything; `--upgrade-from`; and a replay with a budget or light reads on this code.
+The release's stores are not archived. On its final commit, with a release build:
+
+| Command | Needs |
+| --- | --- |
+| `lantern check --minutes 60 --relays 48 --trial-round-ms 2000 altered` | Eight cores, 2 GB and 61 minutes |
+| The same with `privacy` | By estimate, 13 cores with nothing else on them. It does not start on eight |
+| `crates/cli/tests/stores/upgrade OLD NEW` | Three minutes |
+| `crates/cli/tests/stores/make LANTERN` | Half a minute. Add the release to `stored.rs`, which must then skip `fed upgrade` for it. A trial archive passed, with a scheduled alert that had `--except` and `--text-for`, and a relay's own uplink |
