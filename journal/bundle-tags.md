@@ -93,7 +93,7 @@ A review found that this took the newest 160 pages from 20 fetches to 40, past t
 | By `fed show`, MB a day | Before | Now | Must | Aim |
 | --- | --- | --- | --- | --- |
 | Light reads | 47.0 | **39.7** | 40 | 20 |
-| Dozing at `--fit-mbit 400`, with its fifth fetch | 14.1 | **11.8** | 12 | 5 |
+| Dozing at `--fit-mbit 400`, with its fifth fetch | 14.1 | **11.9** | 12 | 5 |
 
 Whole reads are as they were. experiments/surge-model gives the same columns and the same p99 before and after: 45.0 s for lists, 23.3 for groups, 76.5 for one sender and 91.4 for merged texts.
 By its example `phone_costs`, best of three on a crowded machine, a page with nothing for her takes 0.7 µs for 0.4, and drafting 3.7 µs a member for 3.2.
