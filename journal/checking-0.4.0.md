@@ -63,6 +63,7 @@ Since release 0.3.0, no rule or limit of the judge was loosened.
 | A replay's `silence` counts as a crash | Right, as the relay is killed. It excuses lateness only without a majority |
 | Links on QUIC | Twins see every datagram. Relays listen only behind the proxy, and a trial with no UDP from an agent or between relays fails the run |
 | Followers are asked for their newest page when the load ends | As strong: see below. A second model read it and agreed |
+| The checker's HTTP client allows 5 s for each step of a request, and not for the whole | Slightly more patient in reading logs. No limit of the judge rests on it |
 | Trials fill `--minutes` | The default run is the same. An hour of twins has 225 trials of each pairing, where `--minutes 60` ran 300 in 80 minutes |
 
 It had fallen behind the product in seven places, which are mended.
@@ -108,9 +109,23 @@ With the mend, the same checker and seed lost none of 12,295. Relays, pages and 
 
 Every run is listed, and failures are in bold. Each had 8 relays and a machine of eight virtual cores, unless said. "Timed" counts the notifications of live phones.
 
+### On c1687a4
+
+The newest code that was checked: a release build, with each run alone on its machine.
+
+| `lantern check` | Seed | Shown; timed | Verdict |
+| --- | --- | --- | --- |
+| Whole | 940301 | 64,557; 8,489 | All six held, and all five controls were caught. The twins' classifier guessed 8 to 15 of 24, and the altered relay 37 of 74 and 34 of 73. The audit showed ε ≥ 0.13, of 1 |
+| `--lossy faults` | 940302 | 62,433; 11,703 | Held |
+| `--reads light faults overload privacy` | 940303 | 56,110; 324 | **Broke promise 1**: 4 were late, by up to 9.5 s. Two had 1,500 bytes, and two were sent to long lists and came with other alerts. All else held |
+
+With light reads the classifier told merged texts from silence in 20 trials of 24. Luck gives that once in 1,300 comparisons, and the rule's limit is once in 2,000.
+
+The upgrade from 0.3.0 and the old stores passed again, as below. The fuzz targets for lists, columns, pages, light reads and directories ran ten minutes more, with no finding.
+
 ### On a28d04d
 
-A release build, with each run alone on its machine.
+This differs by a bundle's tags and the order of light fetches. It was run in the same way.
 
 | `lantern check` | Seed | Shown; timed | Verdict |
 | --- | --- | --- | --- |
@@ -219,7 +234,7 @@ The 12 lost were [the fault in bundles](#the-bundle-that-was-saved-and-never-sho
 
 ## Not run
 
-The twins on 48 relays, or with a stated uplink or light reads; an hour of anything; `--upgrade-from`; and a replay with a budget or light reads on this code.
+The twins on 48 relays, or with a stated uplink; an hour of anything; `--upgrade-from`; a replay with a budget or light reads; and, on c1687a4, a rota, 48 relays or any replay.
 The release's stores are not archived. On its final commit, with a release build:
 
 | Command | Needs |
