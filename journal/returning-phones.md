@@ -127,6 +127,64 @@ It was the script. On all 11 machines the count of phones that were behind fell 
 
 The five were one alert to about 60 people, whose bundles and vouchers were over three pages apart. With 100 organizers, a dozen long lists begin in the first page, and four pages cannot hold them all.
 
+## On 48 machines, 170 were still late
+
+Commit a28d04d ran with 240,000 live phones, 150 Mbit/s a relay and the lossy network. A third returned 20 s into the surge, as one relay fell silent. Of their 36,125 alerts that were saved after that,
+170 took over 10 s, and the slowest 23 s. All 170 were saved within 6 s of the return, each for a different phone. Seven relays reported half the pace 9 to 10 s after it. **The cures below are on the branch `leadin`, not in this release.**
+
+The city's simulation had none late, because it differed from the run in two ways. Adding either one makes pages late.
+
+- **Phones shared 60 addresses.** The queue counts a network as one phone, so a lead-in's 4 s of priority passed only about four of its network's pages. The largest networks also bore all of a link's lag.
+- **Phones dialled late.** The phones' machines made 35,414 dials in the first second and 26,508 in the next, for 80,000 that returned. A relay takes a return to be 0.5 s before the dial, so a later phone's lead-in can be a page
+  short, and that page comes as backlog. Of the 170, 44 were in a page that others had read just before the return, and whose receipt came after it.
+
+Most recipients of the same columns were in time, so we suspect the phones' side more than long spans. The run kept no record of each phone's dials, so we cannot split the 170 among the causes, or rule out a few spans over 3.
+
+We tried five changes, each on top of those before:
+
+1. For new pages, a network counts once for each feed, up to a thirty-second of the link.
+2. A handshake's time counts until its end, and not only its wait for the uplink.
+3. The lag that a relay reports leaves out the time that a page yields, and is a mean for a shared address.
+4. Phones of a crowd count as back since its first ones dialled, up to 3 s earlier.
+5. A new page yields for 1.5 s from its publication, and an older one passes others. A traced phone that was behind had yielded anew for each page, and never caught up.
+
+Late pages of those who returned, in `third-returns` with 16 relays, 16,000 phones and one seed:
+
+| Relays' rules | 60 networks | That, and dials over 2.5 s | Rounds skipped, of 736 |
+| --- | --- | --- | --- |
+| As released | 89 | 2,090 | 0; 0 |
+| Changes 1 and 2, and the first half of 3 | 0 | 1,734 | 4; 0 |
+| That, and every return taken to be 2.5 s before the dial | Not run | 0 | 21 |
+| The same with 2.7 s, and due times that count from the first new page | 44 | 0 | 27; 20 |
+| Changes 1 to 4 | 0 | 0 | 0; 0 |
+
+At the run's size: 48 relays, 48 buckets, 240,000 phones, 60 networks and dials over 2.5 s, until 26 s after the return. Every page counts as having a span of 3, so far more are late than alerts were.
+No round was skipped, and the surge's p99 so far was 45.2 s in each.
+
+| Relays' rules | Those who returned: late, of 1.19 million; the longest | The longest for those who stayed |
+| --- | --- | --- |
+| As released | 32,310; 26 s, when the run ended | 3.9 s |
+| Changes 1 to 4 | 0; 8.4 s | 2.8 s |
+
+One silent relay of 12 is harder. Totals for six seeds, as late pages of those who returned; of those who stayed; skipped rounds:
+
+| Relays' rules | 2,400 phones, each its own network | 4,800 in 30 networks | That, and dials over 2.5 s |
+| --- | --- | --- | --- |
+| As released | 52; 0; 16 | 336; 7; 0 | 4,057; 26; 0 |
+| Changes 1 to 4 | 215; 0; 18 | 2; 0; 30 | 1; 0; 24 |
+| Changes 1 to 5 | 0; 0; 15 | 0; 0; 18 | 0; 0; 39 |
+| Those, but no older page passes others | 0; 0; 15 | 0; 0; 45 | 1; 0; 27 |
+| Changes 1 to 5, yielding for 2.5 s | 7; 0; 16 | 0; 0; 51 | 1; 0; 45 |
+
+So the released rules are late there too, on seeds that the tests do not use. A healthy surge with 30 networks has a p99 of 46.2 s with or without the changes.
+
+What remains:
+
+- With all five, two of the city's tests miss their limits. Those who stayed wait up to 2.12 s beside a night's backlog, against 2 s, and phones up to 3.06 s beside greedy feeds, against 3 s. Both pass without change 5, but then two other tests have 1 and 2 late pages.
+- With shared addresses and one of 12 silent, the pace now falls for some rounds. Excusing 2.5 s of lag in place of 1.5 changed nothing.
+- Change 1 lets one client keep up to about a sixteenth of the link level with others' new pages. No test has a client of just that size.
+- None of it has run on real processes.
+
 ## What cannot be had
 
 - **Any span at all.** The longest text is over 20 columns, which takes two lanes 11 pages. For a third of the phones, 11 pages are 6.3 s of the link, and for all of them 19 s.
