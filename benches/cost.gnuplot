@@ -3,16 +3,16 @@
 #     gnuplot benches/cost.gnuplot > docs/images/cost.png
 $lists << END
 201 45 "Default"
-47 47 "Light"
+39.7 47 "Light"
 78 123 "400 Mbit/s"
 17.6 52 "ε = 1"
-14 191 "400 Mbit/s, dozing"
+11.9 185 "400 Mbit/s, dozing"
 END
 $groups << END
 201 23 "Default"
-47 24 "Light"
-78 72 "400 Mbit/s"
-14 169 "400 Mbit/s, dozing"
+39.7 25 "Light"
+78 65 "400 Mbit/s"
+11.9 207 "400 Mbit/s, dozing"
 END
 $last_lists << END
 201 51
@@ -37,7 +37,7 @@ set grid
 set logscale x
 set xtics (10, 20, 50, 100, 200)
 set xrange [8:400]
-set yrange [0:210]
+set yrange [0:230]
 set xlabel "A phone's data on a quiet day, MB"
 set ylabel "Citywide p99, seconds"
 plot $lists using 1:2:3 with labels left offset 1,0 point pt 7 lc "#1d4e73" title "Lists", \

@@ -106,7 +106,22 @@ Three replays of an eighth of the city ran on a machine that was short of proces
 | `light-silent`, two relays | Not yet | 45 of 336 | 65.4, with its redials | 11 of 886 |
 | `doze-lists` | Yes | 16 of 656 | 9.9, in a run of a few wake-ups | Not counted |
 
+On virtual machines of 8 cores, with release builds and every answer right. The dozing rows and `fit-400` are from before the order of fetches in a log's first 128 pages was mended.
+
+| Row | MB a day | p99, s | Members with one alert |
+| --- | --- | --- | --- |
+| `light` | 39.7 | 25.2 | None of 1,969 late |
+| `light-silent-groups` | 45.9 | 27.7 | None of 1,969 late |
+| `light-silent`, three seeds on a quiet machine | 43.6 to 43.9 | 49.7, 49.1, 48.8 | None of 5,657 late |
+| The same, beside another replay | 43.6 | 49.5 | 6 of 1,883 late |
+| `doze` | 11.7 | **206.7** | p99 109 s |
+| `doze-lists` | 10.7 | 185.2 | p99 174 s |
+| `fit-400` | 78.0 | 64.7 | |
+| `lists`; `groups`; `one-cold`, read whole | | 44.8; 23.3; 76.1 | |
+
 ## What is still missed
+
+**Dozing's p99 for groups is 207 s, where the target is 190 and the longer digest had 169.** Members with six or more alerts have 29 of the 1,050 notifications, so they set it. The doubled matches by chance are the likely cause, but we did not show that.
 
 **Both aims, and that no list alert is late.** An alert is late when it needs a fourth fetch and a replica fails too. Her own key now matches by chance twice as often, and a voucher's or a text's a third less often, so we expect about
 the same rate or up to twice it. A tick of 1.9 s would hold it for 4 MB more, and 0.3 are left. The next step is the last row of the options.
