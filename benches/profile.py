@@ -30,7 +30,9 @@ LIBRARIES = {
 
 def family(pid: int) -> list[int]:
     lists = Path(f"/proc/{pid}").glob("task/*/children")
-    return [pid] + [each for it in lists for child in it.read_text().split() for each in family(int(child))]
+    return [pid] + [
+        each for it in lists for child in it.read_text().split() for each in family(int(child))
+    ]
 
 
 def kind(thread: str) -> str:
@@ -50,20 +52,40 @@ def sleeps(pids: list[int]) -> Counter[str]:
 
 def sample(pids: list[int], data: str) -> Counter[str]:
     before = sleeps(pids)
-    record = ["perf", "record", "-q", "-e", "cpu-clock", "-F", "199", "-o", data, "-p", ",".join(map(str, pids))]
+    record = [
+        "perf",
+        "record",
+        "-q",
+        "-e",
+        "cpu-clock",
+        "-F",
+        "199",
+        "-o",
+        data,
+        "-p",
+        ",".join(map(str, pids)),
+    ]
     subprocess.run([*record, "--", "sleep", str(SAMPLED_S)], check=True)
     return sleeps(pids) - before
 
 
 def report(data: str, slept: Counter[str]) -> None:
-    script = subprocess.check_output(["perf", "script", "-i", data, "-F", "comm,period,ip,sym,dso"], text=True)
+    script = subprocess.check_output(
+        ["perf", "script", "-i", data, "-F", "comm,period,ip,sym,dso"], text=True
+    )
     cores: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    for thread, period_ns, symbol, file in re.findall(r"^ *(\S+) +(\d+) +\w+ (.*) \((.*)\)$", script, re.M):
+    for thread, period_ns, symbol, file in re.findall(
+        r"^ *(\S+) +(\d+) +\w+ (.*) \((.*)\)$", script, re.MULTILINE
+    ):
         library = next((name for name, it in LIBRARIES.items() if re.search(it, symbol)), "other")
-        cores[kind(thread)]["kernel" if "kernel" in file else library] += int(period_ns) / 1e9 / SAMPLED_S
+        cores[kind(thread)]["kernel" if "kernel" in file else library] += (
+            int(period_ns) / 1e9 / SAMPLED_S
+        )
     print(f"{sum(it.total() for it in cores.values()):.2f} cores")
     for thread, parts in sorted(cores.items(), key=lambda it: -it[1].total())[:8]:
-        shares = " ".join(f"{name} {100 * it / parts.total():.0f}%" for name, it in parts.most_common(6))
+        shares = " ".join(
+            f"{name} {100 * it / parts.total():.0f}%" for name, it in parts.most_common(6)
+        )
         print(f"{thread} {parts.total():.3f}, {slept[thread] // SAMPLED_S}/s: {shares}")
 
 
