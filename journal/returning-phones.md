@@ -185,6 +185,8 @@ What remains:
 - Change 1 lets one client keep up to about a sixteenth of the link level with others' new pages. No test has a client of just that size.
 - None of it has run on real processes.
 
+The five changes are in [shared-addresses.patch](../experiments/shared-addresses.patch). With all five, the simulation at the run's size had no late page, and a longest wait of 8.4 s. They are not in the product, since two of the city's tests fail with them and they have not run on real processes. The patch leaves docs/relay.md to be rewritten.
+
 ## What cannot be had
 
 - **Any span at all.** The longest text is over 20 columns, which takes two lanes 11 pages. For a third of the phones, 11 pages are 6.3 s of the link, and for all of them 19 s.
@@ -192,5 +194,3 @@ What remains:
 - **Following records.** A member's own record comes half a minute after the cohort's has shown the alert, and 76% have a span over 6. Bringing each with its text is a column more for each of about 250 organizers, or 23 s more of full pages.
   By then the backlog has brought most of those alerts anyway.
 - **Surges that last.** After 43 s, full columns have the class that a begun alert may reach. With pages of half the size, 8% of spans were over 3, against 17% before.
-
-The five changes are in [shared-addresses.patch](../experiments/shared-addresses.patch). With all five, the simulation at the run's size had no late page, and a longest wait of 8.4 s. They are not in the product, since two of the city's tests fail with them and they have not run on real processes.
