@@ -11,9 +11,9 @@ mod check;
 mod command;
 mod http;
 mod members;
-mod network;
+pub mod network;
 mod replay;
-mod shim;
+pub mod shim;
 mod time;
 
 pub use command::main;

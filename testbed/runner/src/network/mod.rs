@@ -25,6 +25,7 @@ use std::net::Ipv4Addr;
 
 pub use proxy::Proxy;
 pub use uplinks::Host;
+pub use wire::{Crossing, Rules};
 
 /// Where a relay listens if nothing may pass the proxy by.
 pub const BEHIND_PROXY: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 3);

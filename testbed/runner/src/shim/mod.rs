@@ -33,6 +33,7 @@ pub struct Shim {
 
 impl Shim {
     /// Prepares a shim in `folder` for the process that the proxy on `proxy_port` knows as `node`.
+    /// With port 0 there is no proxy, and the process dials as it would.
     pub fn new(folder: &Path, node: u8, proxy_port: u16) -> Result<Self> {
         let library = folder.join("shim.so");
         if !library.exists() {

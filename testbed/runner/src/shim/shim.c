@@ -53,7 +53,7 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
  * A link sends its datagrams to its connection's peer, so they follow. */
 int connect(int fd, const struct sockaddr *address, socklen_t length) {
     struct sockaddr_in to = *(const struct sockaddr_in *)address;
-    if (to.sin_family != AF_INET || to.sin_addr.s_addr != htonl(INADDR_LOOPBACK))
+    if (!control[PROXY_PORT] || to.sin_family != AF_INET || to.sin_addr.s_addr != htonl(INADDR_LOOPBACK))
         return NEXT(connect)(fd, address, length);
     to.sin_addr.s_addr = htonl(127u << 24 | control[NODE] << 16 | ntohs(to.sin_port));
     to.sin_port = htons(control[PROXY_PORT]);

@@ -1,0 +1,1 @@
+//! The agent's store, its backups and its secrets.

@@ -1,0 +1,1 @@
+//! An alert's audience, time and corrections.

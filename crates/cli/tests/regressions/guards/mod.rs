@@ -1,0 +1,1 @@
+//! What a stranger can take from a process.

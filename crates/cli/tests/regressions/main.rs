@@ -1,0 +1,27 @@
+//! Each bug that was found on real processes, played again on real processes.
+//!
+//! They are too slow for `cargo test --workspace` on two cores, so `.ci/run` gives them a step of their own:
+//! `cargo test -p lantern --features regressions --test regressions`.
+//!
+//! A bug that is still open has its test too, marked `#[should_panic(expected = "open bug: NAME")]`. Only the
+//! assertion about the bug itself says those words, so the test fails if its set-up does, and once the bug is gone.
+
+mod administrator;
+mod agent_store;
+mod alerts;
+mod guards;
+mod import;
+mod people;
+mod phone;
+mod replication;
+mod rota;
+
+#[allow(dead_code, reason = "the other program uses the rest")]
+#[path = "../processes/federation/world.rs"]
+mod federation_world;
+#[allow(dead_code, reason = "the other program uses the rest")]
+#[path = "../processes/org/world.rs"]
+mod org_world;
+#[allow(dead_code, reason = "the other program uses the rest")]
+#[path = "../processes/support/mod.rs"]
+mod support;

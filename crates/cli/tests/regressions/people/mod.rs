@@ -1,0 +1,1 @@
+//! Enrolling, editing and cutting off.
