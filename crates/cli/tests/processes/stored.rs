@@ -19,13 +19,14 @@ use tempfile::TempDir;
 use crate::support::{assert_fails, command, kill, printed, within};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
-const REPLICAS: usize = 3;
 const SCHEDULED: &str = "Scheduled before the upgrade";
 
 /// A release's files, and today's processes on them.
 struct Stores {
     /// The release is older than 0.3.0, so its agents hold their alerts until `fed upgrade`.
     has_long_records: bool,
+    /// The release is 0.4.0 or later, so there is nothing for `fed upgrade` to do.
+    has_newest_records: bool,
     family: Family,
     ports: Vec<ReservedPort>,
     root: TempDir,
@@ -39,11 +40,13 @@ impl Stores {
         tar.arg("-xzf")
             .arg(archive.join(format!("{release}.tar.gz")));
         printed(tar.current_dir(&root).output().unwrap());
-        for relay in 0..REPLICAS {
+        let store = DirectoryStore::new(root.path().join("federation/directories"));
+        for relay in &store.load().unwrap().latest().shards[0] {
             anchor_in_place(&root.path().join(format!("r{relay}/data/shard-0")));
         }
         Self {
             has_long_records: ["0.1.0", "0.2.0"].contains(&release),
+            has_newest_records: release >= "0.4.0",
             family: Family::new().unwrap(),
             ports: Vec::new(),
             root,
@@ -115,6 +118,12 @@ impl Stores {
         let agent = self.start(&format!("org --dir {name} run --listen 127.0.0.1:0"));
         self.wait_for(&format!("org --dir {name} groups"));
         agent
+    }
+
+    /// The command prints it even if it fails, as with no relay up.
+    fn status(&self, agent: &str) -> Value {
+        let status = command(&self.root, &format!("org --dir {agent} --json status")).output();
+        serde_json::from_slice(&status.unwrap().stdout).unwrap()
     }
 
     /// The HTTP status with which the agent's console answers a login.
@@ -217,9 +226,7 @@ fn what_0_3_0_added_is_kept(stores: &Stores, agent: &str) {
     assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
     // A restore makes new audience keys.
     if agent != "spare" {
-        // With no relay up, the command fails but still prints.
-        let status = command(&stores.root, &format!("org --dir {agent} --json status")).output();
-        let status: Value = serde_json::from_slice(&status.unwrap().stdout).unwrap();
+        let status = stores.status(agent);
         let then = fs::read_to_string(stores.path("printed/cohorts")).unwrap();
         assert_eq!(status["audience_keys"]["cohorts"].to_string(), then.trim());
     }
@@ -230,8 +237,11 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     for phone in ["current", "light"] {
         stores.still_prints(phone, &format!("member --dir {phone} --json inbox"));
     }
-    fs::remove_dir_all(stores.path("r3")).unwrap();
-    stores.run("relay --dir r3 restore r3.backup");
+    let mut folders = (0..).map(|id| format!("r{id}"));
+    let spare = folders.find(|it| stores.path(&format!("{it}.backup")).exists());
+    let spare = spare.unwrap();
+    fs::remove_dir_all(stores.path(&spare)).unwrap();
+    stores.run(&format!("relay --dir {spare} restore {spare}.backup"));
     let directories = stores.move_to_free_ports();
     everything_reads_as_it_did(&stores, agent);
 
@@ -239,7 +249,8 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let start = |id| stores.start(&format!("relay --dir r{id} run"));
     let mut processes: Vec<_> = relays.iter().map(|relay| start(relay.id)).collect();
     stores.wait_for("fed status --relays");
-    for relay in &relays[..REPLICAS] {
+    let replicas = &directories.latest().shards[0];
+    for relay in relays.iter().filter(|it| replicas.contains(&it.id)) {
         let mut client = Client::new(relay, TIMEOUT);
         for file in fs::read_dir(stores.path("pages")).unwrap() {
             let file = file.unwrap();
@@ -251,6 +262,10 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     }
 
     processes.extend([agent, "ben"].map(|name| stores.start_agent(name)));
+    if let Ok(spent) = fs::read_to_string(stores.path("printed/spent")) {
+        let lifetime = &stores.status("ben")["budget"]["lifetime"];
+        assert_eq!(lifetime.to_string(), spent.trim());
+    }
     let org = |line: &str| stores.run(&format!("org --dir {agent} {line}"));
     if agent == "spare" {
         org("review --confirm --alerts send --invitations keep");
@@ -266,16 +281,21 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let again = command(&stores.root, &again).arg("Vote on Friday").output();
     assert!(printed(again.unwrap()).contains(r#""repeat":true"#));
     let shown = stores.run("fed show");
-    assert!(shown.contains("lantern fed upgrade"));
+    assert_ne!(
+        shown.contains("lantern fed upgrade"),
+        stores.has_newest_records
+    );
     assert_eq!(shown.contains("agents hold"), stores.has_long_records);
     if !stores.has_long_records {
         stores.run("fed recover recovery.key --in 2");
     }
-    let changes = stores.run("fed upgrade --in 2");
-    assert!(
-        changes.contains("record_format") && !changes.contains("is now"),
-        "{changes}"
-    );
+    if !stores.has_newest_records {
+        let changes = stores.run("fed upgrade --in 2");
+        assert!(
+            changes.contains("record_format") && !changes.contains("is now"),
+            "{changes}"
+        );
+    }
     stores.run("fed publish");
     stores.run("org --dir ben send --wait --all Blocked");
     within(TIMEOUT, saved).expect(SCHEDULED);
@@ -342,6 +362,18 @@ fn a_federation_that_crashed_on_0_3_0_carries_on() {
 #[test]
 fn an_organizer_carries_on_from_a_backup_by_0_3_0() {
     let stores = Stores::of("0.3.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_4_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.4.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_4_0() {
+    let stores = Stores::of("0.4.0");
     stores.run("org --dir spare restore ana.backup");
     the_federation_carries_on(stores, "spare");
 }
