@@ -34,14 +34,24 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 
 /// An identity, ready for handshakes.
 #[derive(Clone, Debug)]
-pub struct Credentials(Arc<SingleCertAndKey>);
+pub struct Credentials {
+    identity: Arc<Identity>,
+    certified: Arc<SingleCertAndKey>,
+}
 
 impl Credentials {
     pub fn new(identity: &Identity) -> Self {
         let (certificate, key) = self_signed(identity);
         let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
         let certified = CertifiedKey::from_der(vec![certificate.der().clone()], key, &PROVIDER);
-        Self(Arc::new(certified.expect("a matching key").into()))
+        Self {
+            identity: Arc::new(identity.clone()),
+            certified: Arc::new(certified.expect("a matching key").into()),
+        }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
     }
 
     /// For the listener that phones use. Clients stay anonymous.
@@ -62,7 +72,7 @@ impl Credentials {
 
     pub fn client(&self, server: PublicKey) -> Arc<ClientConfig> {
         let mut config = Arc::unwrap_or_clone(anonymous_client(server));
-        config.client_auth_cert_resolver = self.0.clone();
+        config.client_auth_cert_resolver = self.certified.clone();
         Arc::new(config)
     }
 
@@ -71,7 +81,7 @@ impl Credentials {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_client_cert_verifier(clients)
-            .with_cert_resolver(self.0.clone());
+            .with_cert_resolver(self.certified.clone());
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
         Arc::new(config)

@@ -156,11 +156,17 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
             let chained_from = if chained { end } else { u64::MAX };
             (bucket, Subscription::Stream { next, chained_from })
         }
-        Some(Answer::Light(bucket)) => {
+        Some(Answer::Light(bucket, window)) => {
             let light = listener.routes.light();
             let converse = |mut stream: Stream| async move {
                 let _place = place;
-                _ = light::converse(&mut stream, &light, bucket, allowance.into_inner()).await;
+                _ = light::converse(
+                    &mut stream,
+                    &light,
+                    (bucket, window),
+                    allowance.into_inner(),
+                )
+                .await;
                 stream.shutdown().await
             };
             return listener.light_threads.hand_over(bucket, stream, converse);

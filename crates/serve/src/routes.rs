@@ -33,8 +33,8 @@ pub(crate) enum Answer {
         from: u64,
         chained: bool,
     },
-    /// The connection goes on with a light reader's frames.
-    Light(Bucket),
+    /// The connection goes on with a light reader's frames, or those of a source.
+    Light(Bucket, Option<light::Window>),
 }
 
 impl Routes {
@@ -84,7 +84,10 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
         (&Method::GET, ["v1", "buckets", bucket, "light"]) => {
             let bucket = number(bucket)?;
             source.pages(bucket)?;
-            return Ok(Answer::Light(bucket));
+            let header = head.headers.get(light::SOURCE_HEADER);
+            let window = (header.and_then(|it| it.to_str().ok()))
+                .and_then(|header| shared.sources.window(header, &source.directories()));
+            return Ok(Answer::Light(bucket, window));
         }
         (&Method::GET, ["v1", "buckets", bucket, "digests"]) => {
             light::digests(

@@ -27,6 +27,8 @@ pub struct Limits {
     pub threads: usize,
     /// What the relay's link carries, packet headers included. `None` takes the directory's figure.
     pub uplink_bits_per_s: Option<u64>,
+    /// All the long bodies that slow phones may keep in memory.
+    pub room_kib: usize,
 }
 
 /// None depends on what is real.
@@ -55,6 +57,7 @@ impl Default for Limits {
             connections: files.saturating_sub(2500).clamp(64, 100_000) as usize,
             threads: 2,
             uplink_bits_per_s: None,
+            room_kib: 128 << 10,
         }
     }
 }
@@ -75,7 +78,9 @@ impl Server {
             .build()?;
         let shared = Arc::new(Shared::new(
             source,
+            credentials.identity().clone(),
             limits.uplink_bits_per_s.map(|it| it / 1000),
+            limits.room_kib,
         ));
         let admission = Arc::new(Admission::new(limits.connections));
         let (fanout, _fanout_thread) = Fanout::start(shared.clone())?;

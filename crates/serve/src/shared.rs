@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_feed::{Conditions, Load, Refusal, load};
+use lantern_protocol::Identity;
 use lantern_protocol::clock::now_ms;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cache::PageCache;
+use crate::light::Sources;
 use crate::source::Source;
 use crate::uplink::Uplink;
 
@@ -18,12 +20,11 @@ use crate::uplink::Uplink;
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// A body up to this size is its connection's own, like its TLS buffers, and needs no room.
 pub(crate) const OWN_BYTES: usize = 16 << 10;
-/// All the longer bodies that slow phones may keep in memory.
-const ROOM_KIB: usize = 128 << 10;
 
 pub(crate) struct Shared {
     pub cache: Arc<PageCache>,
     pub uplink: Uplink,
+    pub sources: Sources,
     /// The volunteer's figure, which overrides the directory's.
     own_uplink_kbit: Option<u64>,
     pub load: Mutex<Load>,
@@ -38,7 +39,12 @@ pub(crate) struct Shared {
 pub(crate) struct Room(Option<OwnedSemaphorePermit>);
 
 impl Shared {
-    pub fn new(source: Arc<dyn Source>, own_uplink_kbit: Option<u64>) -> Self {
+    pub fn new(
+        source: Arc<dyn Source>,
+        identity: Identity,
+        own_uplink_kbit: Option<u64>,
+        room_kib: usize,
+    ) -> Self {
         let directories = source.directories();
         let conditions = Conditions {
             settings: &directories.at_time(now_ms()).settings,
@@ -47,12 +53,13 @@ impl Shared {
         };
         Self {
             uplink: Uplink::new(&conditions),
+            sources: Sources::new(identity),
             own_uplink_kbit,
             cache: Arc::new(PageCache::new(source)),
             load: Mutex::default(),
             carried_percent: 100.into(),
             shed: 0.into(),
-            room_kib: Arc::new(Semaphore::new(ROOM_KIB)),
+            room_kib: Arc::new(Semaphore::new(room_kib)),
         }
     }
 

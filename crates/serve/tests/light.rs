@@ -4,12 +4,12 @@ mod archive;
 
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use archive::Archive;
 use lantern_phone::Trouble;
 use lantern_protocol::light::{
-    Ask, Digests, Fetch, Follow, Frame, Introduction, Read, Reply, Ticket,
+    Ask, Digests, Fetch, Follow, Frame, Introduction, Pass, Read, Reply, Ticket,
 };
 use lantern_protocol::{Bucket, RelayId};
 use lantern_serve::{Limits, Server};
@@ -193,4 +193,64 @@ fn a_light_readers_tick_is_in_the_newest_class_and_a_flood_of_them_is_backlog() 
     (0..2000).for_each(|_| _ = client.ask(BUCKET, &ask).unwrap());
     let counts = servers[0].stats().counts;
     assert!(2 * counts.backlog_bytes > counts.served_bytes, "{counts:?}");
+}
+
+#[test]
+fn only_a_relay_may_pass_fetches_on() {
+    let (archive, _servers) = serve();
+    let mut reader = archive.reader(0, 1, BUCKET).unwrap();
+    let (Ask::Fetch(Some(introduction), fetch), _) = archive.next_fetch(10, &mut reader, &[0])
+    else {
+        panic!("expected a first fetch");
+    };
+    let pass = Ask::Pass(Pass {
+        id: 0,
+        bucket: BUCKET,
+        ticket: introduction.ticket,
+        counter: 0,
+        fetch,
+    });
+    let answer = archive.client(1).ask(BUCKET, &pass);
+    assert!(matches!(answer, Err(Trouble::Status(400))), "{answer:?}");
+}
+
+#[test]
+fn a_fetch_that_only_just_fits_its_frame_leaves_the_shared_link_open() {
+    let (archive, [_source, partner]) = serve();
+    for spare_bytes in 0..32 {
+        let mut reader = archive.reader(0, 1, BUCKET).unwrap();
+        assert!(archive.fetch(&mut reader, &[0]).unwrap().is_none());
+        let fetch = Fetch {
+            first: 0,
+            pages: 1,
+            fetches: 1,
+            corrections: vec![0; (16 << 10) - 7 - spare_bytes].into(),
+        };
+        let answer = reader.client.ask(BUCKET, &Ask::Fetch(None, fetch));
+        assert!(matches!(answer, Err(Trouble::Status(400))), "{answer:?}");
+        thread::sleep(Duration::from_millis(50));
+        assert!(partner.stats().connections >= 1, "the link has ended");
+    }
+}
+
+#[test]
+fn with_no_room_a_reader_gets_one_run_at_a_time_and_its_widest_fetch() {
+    let limits = Limits {
+        room_kib: 0,
+        ..Limits::default()
+    };
+    let (archive, _servers) = Archive::serve(1, 100, 40, limits).unwrap();
+    let mut reader = archive.reader(0, 1, BUCKET).unwrap();
+    let follow = Follow {
+        from: 0,
+        pages: 100,
+        check: true,
+    };
+    let reply = reader.client.ask(BUCKET, &Ask::Follow(follow)).unwrap();
+    assert!(reply.encoded_bytes() > 16 << 10);
+    assert!(
+        matches!(reply, Reply::Digests { digests: Digests::Certified(runs), more: true, .. } if runs.len() == 1)
+    );
+    let chosen = Vec::from_iter((0..64).map(|it| it * 60));
+    assert!(archive.fetch(&mut reader, &chosen).unwrap().is_none());
 }

@@ -117,13 +117,16 @@ pub trait Frame: Serialize + DeserializeOwned {
         frame
     }
 
+    /// The length that goes in front.
+    fn encoded_bytes(&self) -> usize {
+        postcard::experimental::serialized_size(self).expect("every field can be encoded")
+    }
+
     fn append_to(&self, frames: &mut Vec<u8>) {
-        let mut encode = || {
-            let length = postcard::experimental::serialized_size(self)?;
-            frames.reserve(MAX_LENGTH_BYTES + length);
-            postcard::to_extend(&(length, self), std::mem::take(frames))
-        };
-        *frames = encode().expect("every field can be encoded");
+        let length = self.encoded_bytes();
+        frames.reserve(MAX_LENGTH_BYTES + length);
+        *frames = postcard::to_extend(&(length, self), std::mem::take(frames))
+            .expect("every field can be encoded");
     }
 
     /// The length that a frame's first bytes give: `Ok(None)` while there is more of it to come.

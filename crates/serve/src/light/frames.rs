@@ -15,7 +15,7 @@ pub(super) const BODY_LIMIT: Duration = Duration::from_secs(2);
 /// Outlasts the sleep of a dozing phone.
 pub(super) const IDLE_LIMIT: Duration = Duration::from_secs(300);
 /// No frame that the phone library sends is longer, so none needs room from the relay's pool.
-const MAX_ASK_BYTES: usize = OWN_BYTES;
+pub(super) const MAX_ASK_BYTES: usize = OWN_BYTES;
 
 /// Reads a connection's asks under one timer, which costs less to put off than a new one to set.
 pub(super) struct Asks(Pin<Box<Sleep>>);

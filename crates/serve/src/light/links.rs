@@ -17,21 +17,20 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::frames::{IDLE_LIMIT, receive, send};
+use super::frames::{IDLE_LIMIT, MAX_ASK_BYTES, receive, send};
+use super::sources::{SOURCE_FETCHES, SOURCE_HEADER};
 use super::sums::WAIT_LIMIT;
 use crate::shared::Shared;
 
 /// Lets the partner wait for a page, and still leaves the phone time to hear whose fault it was.
-const ANSWER_LIMIT: Duration = WAIT_LIMIT.saturating_add(Duration::from_millis(200));
+pub(super) const ANSWER_LIMIT: Duration = WAIT_LIMIT.saturating_add(Duration::from_millis(200));
 /// A link that owes answers and is silent for this long is made anew.
-const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 /// Fetches gather for this long, so that they share a packet and a system call.
 const LINGER: Duration = Duration::from_millis(10);
-/// Fetches that a partner works on at a time, for each link.
-pub(super) const LINK_FETCHES: usize = 4096;
 /// From the oldest fetch that has had no answer to the newest. One that waits its limit for a page
 /// must not hold up those behind it.
-const MAX_OWED: usize = 4 * LINK_FETCHES;
+const MAX_OWED: usize = 2 * SOURCE_FETCHES;
 /// Room for that many ticks.
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 const NO_ANSWER: Refused = Refused {
@@ -68,6 +67,15 @@ impl Links {
     pub fn new(shared: Arc<Shared>) -> Self {
         let open = Mutex::default();
         Self { shared, open }
+    }
+
+    /// Whether a partner would read this pass under any id. It ends a link at a frame that is too long.
+    pub fn can_carry(pass: &Pass) -> bool {
+        let longest = Ask::Pass(Pass {
+            id: u64::MAX,
+            ..pass.clone()
+        });
+        longest.encoded_bytes() <= MAX_ASK_BYTES
     }
 
     /// The link gives the pass its id. It is on its way before the answer is awaited.
@@ -133,7 +141,8 @@ impl Link {
         let socket = dial::tcp(&partner.public_address, None, SILENCE_LIMIT).await?;
         let connector = TlsConnector::from(tls::anonymous_client(partner.card.signing));
         let mut stream = BufReader::new(connector.connect(tls::server_name(), socket).await?);
-        upgrade(&mut stream, bucket).await?;
+        let source = shared.sources.header_for(&partner.card.signing);
+        upgrade(&mut stream, bucket, &source).await?;
         let (reading, writing) = tokio::io::split(stream);
         tokio::select! {
             ended = self.ask(shared, writing) => ended,
@@ -195,10 +204,11 @@ impl Queue {
 async fn upgrade(
     stream: &mut (impl AsyncBufRead + AsyncWrite + Unpin),
     bucket: Bucket,
+    source: &str,
 ) -> io::Result<()> {
     let request = format!(
         "GET /v1/buckets/{bucket}/light HTTP/1.1\r\nHost: lantern\r\n\
-         Connection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n"
+         Connection: upgrade\r\nUpgrade: {UPGRADE}\r\n{SOURCE_HEADER}: {source}\r\n\r\n"
     );
     send(stream, request.as_bytes()).await?;
     let (mut head, mut stream) = (Vec::new(), stream.take(1024));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lantern_feed::{Allowance, Refusal};
 use lantern_protocol::Bucket;
 use lantern_protocol::light::{
-    Ask, Fetch, Follow, Frame, Introduction, Pass, Query, Reply, Share, UPGRADE,
+    Ask, Fetch, Follow, Frame, Introduction, MAX_RUN_PAGES, Pass, Query, Reply, Share, UPGRADE,
 };
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
@@ -15,14 +15,19 @@ use tokio_rustls::server::TlsStream;
 
 use super::frames::malformed;
 use super::frames::{Asks, refused, send};
+use super::links::Links;
 use super::partner;
 use super::service::Light;
+use super::sources::Window;
+use crate::shared::Room;
 
-/// Answers until the phone hangs up, falls silent, is refused or has its ticket.
+/// Answers until the phone hangs up, falls silent, is refused or has its ticket. Only a source has a `window`.
+///
+/// The least that a reader can go on with, a query's sums or one run of digests, needs no room.
 pub(crate) async fn converse(
     stream: &mut TlsStream<TcpStream>,
     light: &Light,
-    bucket: Bucket,
+    (bucket, window): (Bucket, Option<Window>),
     mut allowance: Allowance,
 ) -> io::Result<()> {
     let head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade";
@@ -40,8 +45,9 @@ pub(crate) async fn converse(
             }
             None => asks.next(stream).await,
         };
+        let mut room = Room::default();
         let reply = match ask {
-            Ok(Ask::Follow(follow)) => digests(light, bucket, follow).await,
+            Ok(Ask::Follow(follow)) => digests(light, bucket, follow, &mut room).await,
             Ok(Ask::Fetch(new, fetch)) => {
                 introduction = new.or(introduction);
                 both_sums(light, bucket, introduction.as_mut(), fetch).await
@@ -58,15 +64,18 @@ pub(crate) async fn converse(
                 let (ticket, key) = light.tickets.issue();
                 return send(stream, &Reply::Met(ticket, key).frame()).await;
             }
-            Ok(Ask::Pass(pass)) => {
-                return Box::pin(partner::serve(stream, light, allowance.network, pass)).await;
-            }
+            Ok(Ask::Pass(pass)) => match &window {
+                Some(window) => {
+                    let source = (allowance.network, window);
+                    return Box::pin(partner::serve(stream, light, source, pass)).await;
+                }
+                None => Err(Refusal::BadRequest("only a relay passes fetches on".into())),
+            },
             Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(malformed()),
             Err(error) => return Err(error),
         };
-        let frame = reply.map(|reply| reply.frame());
-        match frame.and_then(|frame| Ok((light.shared.reserve(frame.len())?, frame))) {
-            Ok((_room, frame)) => {
+        match reply.map(|reply| reply.frame()) {
+            Ok(frame) => {
                 light.admit(&mut allowance, frame.len()).await;
                 send(stream, &frame).await?;
             }
@@ -76,17 +85,35 @@ pub(crate) async fn converse(
     send(stream, &Reply::Refused(refused(&refusal)).frame()).await
 }
 
-async fn digests(light: &Light, bucket: Bucket, follow: Follow) -> Result<Reply, Refusal> {
+async fn digests(
+    light: &Light,
+    bucket: Bucket,
+    follow: Follow,
+    room: &mut Room,
+) -> Result<Reply, Refusal> {
     let before = follow.span(follow.from).ok_or_else(malformed)?;
     let next = light.sums.held_up_to(bucket, &before).await?;
     let span = follow.span(next).ok_or_else(malformed)?;
     let pages = light.sums.pages(bucket, span, next).await?;
-    let (digests, sent) = follow.answer(&pages, light.longest_run());
-    Ok(Reply::Digests {
-        digests,
-        more: follow.from + (sent as u64) < next,
-        current: light.shared.cache.source.is_current(bucket),
-    })
+    let reply = |pages| {
+        let (digests, sent) = follow.answer(pages, light.longest_run());
+        Reply::Digests {
+            digests,
+            more: follow.from + (sent as u64) < next,
+            current: light.shared.cache.source.is_current(bucket),
+        }
+    };
+    let (all, least) = (
+        reply(&pages),
+        (follow.from - before.start + MAX_RUN_PAGES) as usize,
+    );
+    if pages.len() > least {
+        match light.shared.try_reserve(all.encoded_bytes()) {
+            Some(reserved) => *room = reserved,
+            None => return Ok(reply(&pages[..least])),
+        }
+    }
+    Ok(all)
 }
 
 async fn both_sums(
@@ -116,6 +143,9 @@ async fn both_sums(
         counter,
         fetch,
     };
+    if !Links::can_carry(&pass) {
+        return Err(malformed());
+    }
     let other = light.links.pass(partner, pass);
     let own = light.sums.answer(bucket, Some(query)).await?;
     let add = |other: Bytes| Reply::Sums(own.iter().zip(&other[..]).map(|(a, b)| a ^ b).collect());
