@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use lantern_protocol::{RelayId, Round, Shard};
 
-/// Lateness is judged over this many rounds.
+/// Lateness is judged over this many rounds. Those between two of her turns do not count.
 const WINDOW_ROUNDS: u64 = 4;
 /// The link is too thin if more than one offer in this many is late.
 const LATE_DIVISOR: usize = 4;
@@ -38,6 +38,10 @@ pub struct LaneLimit {
     returning: Range<u64>,
     /// She has had no link at some time since this window began. A stall of the relays needs no handshakes.
     was_cut_off: bool,
+    /// The longest gap between offers that is no absence, the newest round with one, and the rounds in such gaps.
+    usual_gap: u64,
+    newest: u64,
+    between_turns: u64,
     window: u64,
     /// For each recent offer, its window, how many more relays must call it late, and those that may.
     offers: BTreeMap<(Shard, Round), (u64, usize, BTreeSet<RelayId>)>,
@@ -61,11 +65,23 @@ pub struct LaneLimit {
 }
 
 impl LaneLimit {
+    /// Offers may be so many rounds apart while all is well, as on a rota.
+    pub fn expect_gaps_of(&mut self, rounds: u64) {
+        self.usual_gap = rounds;
+    }
+
     /// The most lanes to offer in `round`, of the `listed`.
     pub fn lanes(&mut self, round: Round, listed: u16) -> u16 {
+        match round.0.abs_diff(self.newest) {
+            gap if gap > self.usual_gap => self.newest = round.0,
+            gap if round.0 > self.newest => {
+                (self.newest, self.between_turns) = (round.0, self.between_turns + gap - 1);
+            }
+            _ => {}
+        }
         // Shards' rounds overlap, so the last window's offers are no news. Earlier ones mean that a
         // clock has been set back.
-        let window = round.0 / WINDOW_ROUNDS;
+        let window = round.0.saturating_sub(self.between_turns) / WINDOW_ROUNDS;
         if window > self.window || window + 1 < self.window {
             let last = std::mem::replace(&mut self.window, window);
             let was_away = last > 0 && window > last + 1;
@@ -293,6 +309,20 @@ mod tests {
             assert_eq!(run(limit, back..back + 6, |_| 0), [4; 6]);
             assert_eq!(run(limit, back + 6..back + 8, |_| 0), [lanes; 2]);
             assert_eq!(run(limit, back + 8..back + 60, |_| 0).last(), Some(&8));
+        }
+    }
+
+    #[test]
+    fn on_a_rota_one_late_turn_costs_nothing_and_lanes_come_back_after_several() {
+        for (late_turns, fewest) in [(1, 8), (4, 4)] {
+            let limit = &mut LaneLimit::default();
+            limit.expect_gaps_of(10);
+            let lanes = Vec::from_iter((100..200).flat_map(|turn| {
+                let is_late = (120..120 + late_turns).contains(&turn);
+                run(limit, 8 * turn..8 * turn + 1, |_| 4 * usize::from(is_late))
+            }));
+            assert!(lanes.iter().min() <= Some(&fewest) && lanes.last() == Some(&8));
+            assert_eq!(lanes.iter().all(|it| *it == 8), fewest == 8);
         }
     }
 

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
 use rand::CryptoRng;
 
+use crate::lease::Lease;
 use crate::traffic::{Outage, Traffic, count, leaves_out, outage_ms};
 use crate::{Assignment, Follower, Followers, Handoff, Invites, LaneLimit, Rejection};
 
@@ -29,10 +30,6 @@ use crate::{Assignment, Follower, Followers, Handoff, Invites, LaneLimit, Reject
 const QUEUED_OFFERS: usize = 4;
 /// Receipts' sources and the budget's shares are looked at this many times in a round.
 const TICKS: u32 = 8;
-/// How far ahead a lease reaches, and so the longest that a crashed agent waits to offer again.
-const LEASE_MS: u64 = 10_000;
-/// Renewal starts when this much is left, so a disk may stall this long without costing a round.
-const RENEW_WITHIN_MS: u64 = 6_000;
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug)]
@@ -98,9 +95,9 @@ pub struct Links {
     lanes: LaneLimit,
     followers: Followers,
     claimant: Claimant,
-    /// The rounds that the lease ran through at the start, and runs through now.
+    /// The round that the lease ran through at the start.
     first_lease: Round,
-    lease: Round,
+    lease: Lease,
     /// Offers that wait for their time, oldest first.
     made: VecDeque<Made>,
     /// When the offers that fell due together began to be made.
@@ -128,6 +125,7 @@ impl Links {
         let directory = directories.at_time(now.unix_ms);
         let settings = &directory.settings;
         let mut traffic = Traffic::new(settings.shards, outage_ms(directory), now.unix_ms);
+        traffic.follow(directory);
         traffic.last_offer_ms = offered_ms;
         Self {
             key,
@@ -142,7 +140,7 @@ impl Links {
             followers: Followers::new(settings),
             claimant: Claimant::new(key),
             first_lease: lease,
-            lease,
+            lease: Lease::new(lease),
             made: VecDeque::new(),
             making_since_ms: None,
             tick_due_ms: now.steady_ms,
@@ -166,7 +164,7 @@ impl Links {
     }
 
     pub fn handle_lease(&mut self, through: Round) {
-        self.lease = through;
+        self.lease.through = through;
     }
 
     pub fn handle_linked(&mut self, relay: RelayId) {
@@ -271,11 +269,9 @@ impl Links {
             traffic.clock_is_off |= rejection == Rejection::Untimely;
             return count(&mut traffic.invites_rejected, rejection.to_string());
         }
-        let (round, round_ms) = (invite.task.round(), u64::from(self.settings().round_ms));
-        let after = |ms: u64| Round(round.0.saturating_add(ms / round_ms));
-        if self.lease < after(RENEW_WITHIN_MS) {
-            self.outputs.push_back(Output::Lease(after(LEASE_MS)));
-        }
+        // A shard's first round has had no receipt before it.
+        let renewal = self.lease.renewal_in(self.settings(), invite.task.round());
+        self.outputs.extend(renewal.map(Output::Lease));
     }
 
     fn handle_refusal(&mut self, from: RelayId, (shard, round): (Shard, Round), refusal: Refusal) {
@@ -302,6 +298,7 @@ impl Links {
         if is_next {
             let receipt = &certified.receipt;
             self.invites.handle_receipt(receipt);
+            self.lease.handle_receipt(receipt.round, now);
             let bytes = serialized_size(&certified).expect("receipts have sized parts");
             let is_left_out = receipt.round > self.first_lease
                 && leaves_out(receipt, &self.directories, &self.key);
@@ -329,12 +326,15 @@ impl Links {
     fn make(&mut self, assignment: Assignment, now: Now, rng: &mut impl CryptoRng) {
         let task = *assignment.task();
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
-        if task.round() > self.lease {
-            return;
+        if task.round() > self.lease.through {
+            let rejected = &mut self.shared.traffic.lock().invites_rejected;
+            return count(rejected, "this machine's disk was too slow".into());
         }
         let directory = self.directories.at(task.round());
         let listed = directory.organizer_with_key(&self.key);
         let listed = listed.map_or(1, |it| directory.counted_lanes(it.lanes));
+        let round_ms = u64::from(directory.settings.round_ms);
+        (self.lanes).expect_gaps_of(outage_ms(directory) / round_ms);
         let lanes = self.lanes.lanes(task.round(), listed);
         let frames = assignment.offers(lanes, &self.shared.handoff, rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
@@ -381,6 +381,8 @@ impl Links {
 
     fn tick(&mut self, transport: &impl Transport, now: Now, rng: &mut impl CryptoRng) {
         let directory = self.directories.at_time(now.unix_ms);
+        let renewal = self.lease.renewal(&directory.settings, now);
+        self.outputs.extend(renewal.map(Output::Lease));
         let is_linked = |relay| transport.is_linked(relay);
         let requests = (self.followers).poll(directory, is_linked, now.steady_ms, rng);
         if self.followers.is_crowded() {
@@ -397,7 +399,7 @@ impl Links {
         (self.outputs).extend(frames.map(|(relay, frame)| Output::Frame(relay, frame)));
         let mut traffic = self.shared.traffic.lock();
         traffic.note_links(transport.counts(), now.unix_ms);
-        traffic.longest_gap_ms = outage_ms(directory);
+        traffic.follow(directory);
     }
 
     fn restore_credit(&mut self, shard: Shard) {

@@ -95,6 +95,8 @@ struct Job {
 #[derive(Clone, Copy)]
 pub(crate) struct Coming {
     pub lanes: usize,
+    /// From one offer to the next.
+    pub turn_rounds: u64,
     /// Whose tries it has. `None` where every alert may always use all lanes.
     pub round: Option<Round>,
     /// By this machine's clock alone.
@@ -384,7 +386,8 @@ impl Queue {
         let unfed = job.tries.columns() as usize * job.backlog.len() / job.size.max(1);
         let columns = (unfed + self.packer.queued_columns(id) + signed).max(1);
         let (next, tries) = (coming.next, &job.tries);
-        let by_lanes = Round(next.0 + ((columns - 1) / coming.lanes.max(1)) as u64);
+        let turns = columns.div_ceil(coming.lanes.max(1)) as u64;
+        let by_lanes = Round(next.0 + turns * coming.turn_rounds - 1);
         let timed = (coming.round).map(|_| {
             (
                 tries.last_due(),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lantern_protocol::{
-    Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Shard,
+    Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Settings, Shard,
 };
 use serde::{Deserialize, Serialize};
 
@@ -64,8 +64,10 @@ pub struct Traffic {
     /// Set while the link is too thin for all her lanes.
     pub lanes_in_use: Option<u16>,
     pub started_ms: u64,
-    /// A longer gap in a shard's offers or receipts is an outage.
+    /// A longer gap in a shard's offers is an outage.
     pub longest_gap_ms: u64,
+    /// So is a longer one in its receipts, which come whoever's turn it is.
+    pub longest_page_gap_ms: u64,
     /// When the agent last looked at its links, and last found that it could not have offered.
     #[serde(skip)]
     looked_ms: u64,
@@ -140,14 +142,20 @@ impl Traffic {
             shards: vec![ShardTraffic::default(); shards.into()],
             started_ms: now_ms,
             longest_gap_ms,
+            longest_page_gap_ms: longest_gap_ms,
             ..Self::default()
         }
+    }
+
+    pub(crate) fn follow(&mut self, directory: &Directory) {
+        self.longest_gap_ms = outage_ms(directory);
+        self.longest_page_gap_ms = gap_ms(&directory.settings, 1);
     }
 
     /// Call it several times a round.
     pub(crate) fn note_links(&mut self, (linked, all): (usize, usize), now_ms: u64) {
         (self.relays_linked, self.relays) = (linked, all);
-        let has_slept = now_ms.abs_diff(self.looked_ms) > self.longest_gap_ms / 2;
+        let has_slept = now_ms.abs_diff(self.looked_ms) > self.longest_page_gap_ms / 2;
         if has_slept || linked == 0 || self.clock_is_off {
             self.absent_ms = now_ms;
         }
@@ -170,12 +178,12 @@ impl Traffic {
     /// `left_out_ms` is the start of its round, if the receipt's pages were chosen without her.
     pub(crate) fn note_receipt(&mut self, shard: Shard, left_out_ms: Option<u64>, now_ms: u64) {
         // Invites go out before a round starts.
-        let had_links = |start_ms| self.absent_ms + self.longest_gap_ms / 4 < start_ms;
+        let had_links = |start_ms| self.absent_ms + self.longest_page_gap_ms / 4 < start_ms;
         let is_left_out = left_out_ms.is_some_and(had_links);
         self.pages_left_out += u64::from(is_left_out);
         let shard = &mut self.shards[usize::from(shard.0)];
         let last_ms = shard.receipt_ms.replace(now_ms);
-        let is_belated = last_ms.is_some_and(|it| now_ms > it + self.longest_gap_ms / 2);
+        let is_belated = last_ms.is_some_and(|it| now_ms > it + self.longest_page_gap_ms / 2);
         for (last, is_so) in [
             (&mut shard.left_out, is_left_out),
             (&mut shard.belated, is_belated),
@@ -188,30 +196,42 @@ impl Traffic {
     /// The shards that keep leaving out several rounds running, and yet have not stalled. A leader can
     /// do that and keep its post.
     pub fn slow_shards(&self, now_ms: u64) -> Option<Vec<Shard>> {
-        self.shards_where(|it| is_run(&it.belated) && self.is_recent(it.receipt_ms, now_ms))
+        self.shards_where(|it| is_run(&it.belated) && self.has_pages(it, now_ms))
     }
 
-    fn is_recent(&self, time_ms: Option<u64>, now_ms: u64) -> bool {
-        time_ms.is_some_and(|time_ms| now_ms.abs_diff(time_ms) <= self.longest_gap_ms)
+    fn has_offers(&self, shard: &ShardTraffic, now_ms: u64) -> bool {
+        (shard.offer_ms).is_some_and(|it| now_ms.abs_diff(it) <= self.longest_gap_ms)
+    }
+
+    fn has_pages(&self, shard: &ShardTraffic, now_ms: u64) -> bool {
+        (shard.receipt_ms).is_some_and(|it| now_ms.abs_diff(it) <= self.longest_page_gap_ms)
+    }
+
+    /// She waits for a first receipt or a first turn, and no shard has been without pages for too long.
+    fn is_starting(&self, now_ms: u64) -> bool {
+        let age_ms = now_ms.abs_diff(self.started_ms);
+        let is_new = |it: &ShardTraffic| it.offer_ms.and(it.receipt_ms).is_none();
+        let limit_ms = match self.shards.iter().all(|it| self.has_pages(it, now_ms)) {
+            true => self.longest_gap_ms,
+            false => self.longest_page_gap_ms,
+        };
+        age_ms < START_MS + limit_ms && self.shards.iter().any(is_new)
     }
 
     pub fn is_offering(&self, now_ms: u64) -> bool {
-        (self.shards.iter()).any(|shard| self.is_recent(shard.offer_ms, now_ms))
+        (self.shards.iter()).any(|shard| self.has_offers(shard, now_ms))
     }
 
     /// One cause is not also reported as its effects.
     pub fn troubles(&self, now_ms: u64) -> Vec<Trouble> {
         // One relay's word proves nothing.
         let displacers = (self.displaced.values()).filter(|at| now_ms < *at + DISPLACED_MS);
-        let is_new = |it: &ShardTraffic| it.offer_ms.and(it.receipt_ms).is_none();
         let age_ms = now_ms.abs_diff(self.started_ms);
         let whole = match () {
             () if displacers.count() >= self.relays.clamp(1, 2) => Trouble::SecondCopy,
             () if self.clock_is_off => Trouble::Clock,
             () if self.relays_linked == 0 && age_ms > START_MS / 3 => Trouble::NoRelays,
-            () if age_ms < START_MS + self.longest_gap_ms && self.shards.iter().any(is_new) => {
-                Trouble::Starting
-            }
+            () if self.is_starting(now_ms) => Trouble::Starting,
             () => return self.troubles_of_shards(now_ms),
         };
         vec![whole]
@@ -219,10 +239,12 @@ impl Traffic {
 
     fn troubles_of_shards(&self, now_ms: u64) -> Vec<Trouble> {
         let is_left_out = |it: &ShardTraffic| {
-            it.is_left_out() && it.refusal().is_none() && self.is_recent(it.receipt_ms, now_ms)
+            it.is_left_out() && it.refusal().is_none() && self.has_pages(it, now_ms)
         };
         let is_live = |it: &ShardTraffic| {
-            self.is_recent(it.offer_ms, now_ms) && self.is_recent(it.receipt_ms, now_ms)
+            let awaits_first_turn = it.offer_ms.is_none()
+                && now_ms.abs_diff(self.started_ms) < START_MS + self.longest_gap_ms;
+            (awaits_first_turn || self.has_offers(it, now_ms)) && self.has_pages(it, now_ms)
         };
         let reasons = BTreeSet::from_iter(self.shards.iter().filter_map(ShardTraffic::refusal));
         let reasons = Vec::from_iter(reasons.into_iter().map(String::from));
@@ -241,19 +263,33 @@ impl Traffic {
     }
 }
 
-/// The longest gap in a healthy shard's offers or receipts.
+/// The longest gap in a healthy shard's offers.
 pub fn outage_ms(directory: &Directory) -> u64 {
     let settings = &directory.settings;
     let fewest_columns = settings
         .budget
         .map_or(settings.pace, |budget| budget.floor_columns(settings));
-    let pages_between_offers = match directory.selection() {
+    gap_ms(settings, turn_pages(directory, fewest_columns))
+}
+
+/// The rounds from one of her turns to the next, at the full pace and with every organizer linked.
+pub fn turn_rounds(directory: &Directory) -> u64 {
+    turn_pages(directory, directory.settings.pace)
+}
+
+fn turn_pages(directory: &Directory, columns: u16) -> u64 {
+    match directory.selection() {
         Selection::Committee => 1,
         Selection::Rota => directory
             .total_lanes()
-            .div_ceil(fewest_columns.max(1).into()),
-    };
-    OUTAGE_MS.max((pages_between_offers as u64 + 2) * settings.page_gap_ms())
+            .div_ceil(columns.max(1).into())
+            .max(1) as u64,
+    }
+}
+
+/// The longest that so many pages may take without an outage.
+fn gap_ms(settings: &Settings, pages: u64) -> u64 {
+    OUTAGE_MS.max((pages + 2) * settings.page_gap_ms())
 }
 
 /// Whether the receipt says that the offer of the device with this key did not count.
@@ -296,6 +332,25 @@ mod tests {
         assert_eq!(traffic.troubles(NOW_MS), [Trouble::NoRelays]);
         traffic.clock_is_off = true;
         assert_eq!(traffic.troubles(NOW_MS), [Trouble::Clock]);
+    }
+
+    #[test]
+    fn a_dead_shard_is_named_at_once_however_far_apart_her_turns_are() {
+        let mut traffic = Traffic::new(2, 10_000, 0);
+        (
+            traffic.relays,
+            traffic.relays_linked,
+            traffic.longest_gap_ms,
+        ) = (6, 6, 900_000);
+        (0..2).for_each(|shard| traffic.note_receipt(Shard(shard), None, NOW_MS));
+        assert_eq!(traffic.troubles(NOW_MS), [Trouble::Starting]);
+        for _ in ["before her first turn", "after it"] {
+            traffic.note_receipt(Shard(0), None, NOW_MS + 10_001);
+            let stalled = Trouble::Stalled(vec![Shard(1)]);
+            assert_eq!(traffic.troubles(NOW_MS + 10_001), [stalled]);
+            (traffic.shards.iter_mut()).for_each(|it| it.note_offer(Round(1), 1, NOW_MS));
+        }
+        assert_eq!(traffic.troubles(NOW_MS + 10_000), []);
     }
 
     #[test]

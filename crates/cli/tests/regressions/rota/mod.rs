@@ -1,1 +1,4 @@
 //! Rounds on a rota.
+
+mod turns;
+mod world;

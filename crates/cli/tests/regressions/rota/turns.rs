@@ -1,0 +1,49 @@
+//! What an agent does and says when her turns are far apart.
+
+use std::time::Duration;
+
+use lantern_agent::{Concern, Status};
+use lantern_protocol::clock::now_ms;
+use lantern_testbed::shim::Control;
+
+use super::world::{ROUND_MS, Rota};
+use crate::support::within;
+
+fn offers(status: &Status) -> u64 {
+    status.traffic.offer_sizes.values().sum()
+}
+
+#[test]
+fn a_slow_disk_costs_no_turn() {
+    let rota = Rota::new(23, true);
+    rota.shim.set(Control::SyncDelayMs, 1500).unwrap();
+    let before = offers(&rota.status());
+    rota.wait("three more turns", |it| offers(it) >= before + 3);
+}
+
+#[test]
+fn a_dead_shard_is_reported_long_before_her_next_turn_is_overdue() {
+    let mut rota = Rota::new(299, false);
+    (0..4).for_each(|relay| rota.cluster.kill(relay).unwrap());
+    let is_stalled = || {
+        let mut problems = rota.status().problems.into_iter();
+        problems.find(|it| it.kind == Concern::StalledShards)
+    };
+    // A whole cycle is 150 s.
+    assert!(within(Duration::from_secs(60), is_stalled).is_some());
+}
+
+#[test]
+fn estimates_count_the_turns() {
+    let mut rota = Rota::new(59, false);
+    let cycle_ms = 60 * ROUND_MS;
+    let preview = rota.json("send --to m --preview Soon");
+    assert!(preview["estimated_ms"].as_u64().unwrap() >= cycle_ms);
+
+    // With no relay left, it stays queued.
+    (0..6).for_each(|relay| rota.cluster.kill(relay).unwrap());
+    let sent_ms = now_ms();
+    let sent = rota.json("send --to m Soon");
+    let alert = rota.json(&format!("sent {}", sent["alert"].as_str().unwrap()));
+    assert!(alert["expected_ms"].as_u64().unwrap() >= sent_ms + cycle_ms - ROUND_MS);
+}

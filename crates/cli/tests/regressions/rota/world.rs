@@ -1,0 +1,88 @@
+//! A rota on which the first organizer's turns are far apart.
+
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use lantern_agent::Status;
+use lantern_agent::http::Client;
+use lantern_cluster::{Cluster, Plan};
+use lantern_protocol::Selection;
+use lantern_testbed::shim::Shim;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{LANTERN, command, create_agent, printed, within};
+
+pub const ROUND_MS: u64 = 500;
+const LIMIT: Duration = Duration::from_secs(90);
+
+/// One bucket with a page of one column. She has one lane, and the member `m`.
+pub struct Rota {
+    pub cluster: Cluster,
+    pub client: Client,
+    /// Her agent's.
+    pub shim: Shim,
+    _agents: Vec<Child>,
+    root: TempDir,
+}
+
+impl Rota {
+    /// So many `others` have a lane each, and take their turns if they `run`.
+    pub fn new(others: u16, run: bool) -> Self {
+        let root = crate::support::folder();
+        let mut plan = Plan::small(0);
+        let settings = &mut plan.settings;
+        (settings.buckets, settings.shards, settings.pace) = (1, 1, 1);
+        (settings.round_ms, settings.selection) = (ROUND_MS as u32, Some(Selection::Rota));
+        plan.lanes = vec![1; 1 + usize::from(others)];
+        let mut cluster = Cluster::found(LANTERN, root.path(), plan).unwrap();
+        cluster.start_all().unwrap();
+        let shim = Shim::new(&root.path().join("shim"), 1, 0).unwrap();
+        let running = if run { others.into() } else { 0 };
+        let agents = Vec::from_iter((0..=running).map(|n| {
+            create_agent(&cluster, n, &root.path().join(format!("o{n}")));
+            let mut run = command(&root, &format!("org run --listen 127.0.0.1:0 --dir o{n}"));
+            if n == 0 {
+                shim.preload(&mut run);
+            }
+            cluster.spawn(run.stdout(Stdio::null())).unwrap()
+        }));
+        let open = |n| {
+            within(LIMIT, || {
+                Client::open(&root.path().join(format!("o{n}"))).ok()
+            })
+        };
+        let mut clients = Vec::from_iter((0..=running).map(|n| open(n).unwrap()));
+        let rota = Self {
+            cluster,
+            client: clients.swap_remove(0),
+            shim,
+            _agents: agents,
+            root,
+        };
+        let invitation = rota.run("org --dir o0 invite m");
+        let join = format!("member join --dir m --federation directories {invitation}");
+        rota.run(&format!("org --dir o0 accept {}", rota.run(&join)));
+        rota.wait("her first turn", |it| it.problems.is_empty());
+        rota
+    }
+
+    #[track_caller]
+    pub fn run(&self, line: &str) -> String {
+        printed(command(&self.root, line).output().unwrap())
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("org --dir o0 --json {line}"))).unwrap()
+    }
+
+    pub fn status(&self) -> Status {
+        self.client.get("status", &()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait(&self, what: &str, holds: impl Fn(&Status) -> bool) {
+        within(LIMIT, || holds(&self.status()).then_some(())).expect(what);
+    }
+}
