@@ -20,6 +20,15 @@ struct Options {
     /// The sixths of the phones that are away, in a case where some are.
     #[arg(long, default_value_t = 2)]
     away_sixths: u32,
+    /// Those that return count as back at once, and dial within this time.
+    #[arg(long)]
+    dials_within_ms: Option<u64>,
+    /// The phones share so many source networks.
+    #[arg(long)]
+    networks: Option<u32>,
+    /// Ends the run after so many seconds.
+    #[arg(long)]
+    seconds: Option<u64>,
     /// A tenth of the phones poll and a tenth doze, in any case.
     #[arg(long)]
     mixed: bool,
@@ -37,6 +46,9 @@ fn main() {
     (scenario.without, scenario.pace) = (options.without, options.pace);
     scenario.surge.1 = options.columns.unwrap_or(scenario.surge.1);
     scenario.away_sixths = options.away_sixths;
+    scenario.dials_within_ms = options.dials_within_ms;
+    scenario.networks = options.networks;
+    scenario.duration_ms = options.seconds.map_or(scenario.duration_ms, |it| 1000 * it);
     scenario.is_mixed |= options.mixed;
     scenario.greed = (scenario.greed).map(|(greed, each)| (greed, options.greedy.unwrap_or(each)));
     let outcome = run(scenario.clone());

@@ -65,6 +65,8 @@ impl Case {
             outages: Vec::new(),
             absence: None,
             away_sixths: 2,
+            dials_within_ms: None,
+            networks: None,
             is_mixed: self == Self::Mixed,
             greed: None,
             starved: None,

@@ -18,8 +18,7 @@ use crate::scenario::Part;
 use crate::wires::{Access, Shared};
 use crate::world::{BEGINS_MS, PROMISED_MS, SETTLED_MS, Saved, World};
 
-/// Later starters would still be getting their lead-ins when the measuring begins.
-const STARTS_WITHIN_MS: u64 = 5000;
+const STARTS_WITHIN_MS: u64 = 10_000;
 /// Phones that were away come back within this time.
 const RETURNS_WITHIN_MS: u64 = 1000;
 const DOZE: Duration = Duration::from_secs(60);
@@ -72,6 +71,7 @@ impl<'a> Crowd<'a> {
             keys[usize::from(bucket.0)] = Some(key);
         }
         for (network, key) in networks.zip(keys.iter().flatten().cycle()) {
+            let network = scenario.networks.map_or(network, |count| network % count);
             crowd.add(network, Member::new(key.clone()), pool.clone());
         }
         crowd
@@ -87,14 +87,17 @@ impl<'a> Crowd<'a> {
             (_, 1) if scenario.is_mixed => Group::Dozing,
             _ => Group::Streaming,
         };
-        let back_ms = rng.random_range(0..RETURNS_WITHIN_MS);
+        let (back_ms, dial_ms) = match scenario.dials_within_ms {
+            Some(within_ms) => (0, rng.random_range(0..within_ms)),
+            None => (rng.random_range(0..RETURNS_WITHIN_MS), 0),
+        };
         let away = absence.map_or(u64::MAX..u64::MAX, |it| it.start..it.end + back_ms);
         if away.start > 0 {
             (self.switches).push(rng.random_range(0..STARTS_WITHIN_MS), (index, true));
         }
         if !away.is_empty() {
             self.switches.push(away.start, (index, false));
-            self.switches.push(away.end, (index, true));
+            self.switches.push(away.end + dial_ms, (index, true));
         }
         let next = if away.start > 0 {
             scenario.history_pages

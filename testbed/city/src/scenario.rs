@@ -43,6 +43,10 @@ pub struct Scenario {
     /// When so many sixths of the phones are away.
     pub absence: Option<Range<u64>>,
     pub away_sixths: u32,
+    /// They all count as back at once, and dial within this time, as when a tower is slow to admit them.
+    pub dials_within_ms: Option<u64>,
+    /// The phones share so many source networks, as behind carriers. Otherwise each has its own.
+    pub networks: Option<u32>,
     /// A tenth of the phones poll, and a tenth doze.
     pub is_mixed: bool,
     /// One client's connections to each relay, from the surge on.

@@ -50,6 +50,8 @@ pub struct Record {
     pub absences: Absences,
     /// How long dozing phones sleep between wake-ups. Their 10 s start when they next pull.
     pub phone_sleep_ms: u64,
+    /// Whose phones those are, unless they are everyone's.
+    pub dozing: Option<BTreeSet<Id>>,
     /// Forks that phones reported, and errors that stopped them, where nobody lied to them.
     pub alarms: Option<Vec<String>>,
     /// Processes that died unasked or did not come back.
@@ -159,14 +161,15 @@ pub struct Outage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum OutageKind {
-    /// Dead, so that it has to recover from its peers when it starts.
-    Crashed,
-    /// Only the process died, so it owes its work as soon as it runs again.
+    /// Dead, and back with a disk that has lost what it had synced. It has to get that from its peers.
+    Wiped,
+    /// Dead, by a crash or a power cut. It owes its pages as soon as it runs again.
     Killed,
-    /// Alive, and unable to do its work.
+    /// Alive, and out of phones' reach.
     Stalled,
-    /// These relays reach each other and no other relay.
-    CutOff,
+    /// With a slow or full disk or a wrong clock, or cut off from other relays alone. Phones reach it, so
+    /// this excuses no delay.
+    Hindered,
 }
 
 #[derive(Serialize)]

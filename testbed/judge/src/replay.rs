@@ -20,6 +20,8 @@ pub struct Facts {
     pub replicas: Option<Vec<Vec<usize>>>,
     pub live_phones: Option<usize>,
     pub phone_sleep_ms: u64,
+    /// The live members whose phones sleep so long, unless all do.
+    pub dozing_members: Option<BTreeSet<Id>>,
     pub alarms: Vec<String>,
 }
 
@@ -74,6 +76,7 @@ pub fn judge(workload: &Workload, result: &Path, facts: Facts) -> Result<Run> {
         replicas: facts.replicas.unwrap_or_else(|| replicas(&logs)),
         budgeted: versions.filter(|_| facts.epsilon > 0.0).collect(),
         phone_sleep_ms: facts.phone_sleep_ms,
+        dozing: facts.dozing_members,
         alarms: Some(facts.alarms),
         outages: outages(workload),
         absences: Absences::of(workload),
@@ -162,23 +165,22 @@ fn outages(workload: &Workload) -> Vec<Outage> {
         };
         let each = |kind| relays.iter().map(move |&relay| begin(kind, vec![relay]));
         let ends: &[OutageKind] = match fault.fault {
-            FaultKind::Restart => &[OutageKind::Crashed, OutageKind::Stalled],
+            FaultKind::Restart => &[OutageKind::Wiped, OutageKind::Killed, OutageKind::Stalled],
             FaultKind::Resume => &[OutageKind::Stalled],
-            FaultKind::Heal => &[OutageKind::CutOff],
+            FaultKind::Heal => &[OutageKind::Hindered],
             _ => &[],
         };
         for open in outages.iter_mut().filter(|outage| outage.to_ms == u64::MAX) {
-            let named = open.kind == OutageKind::CutOff || relays.contains(&open.nodes[0]);
+            let named = open.kind == OutageKind::Hindered || relays.contains(&open.nodes[0]);
             if named && ends.contains(&open.kind) {
                 open.to_ms = fault.at_ms;
             }
         }
         match fault.fault {
-            FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback | FaultKind::Silence => {
-                outages.extend(each(OutageKind::Crashed));
-            }
+            FaultKind::Kill | FaultKind::Silence => outages.extend(each(OutageKind::Killed)),
+            FaultKind::Wipe | FaultKind::Rollback => outages.extend(each(OutageKind::Wiped)),
             FaultKind::Pause => outages.extend(each(OutageKind::Stalled)),
-            FaultKind::Partition => outages.push(begin(OutageKind::CutOff, relays.clone())),
+            FaultKind::Partition => outages.push(begin(OutageKind::Hindered, relays.clone())),
             FaultKind::Restart | FaultKind::Resume | FaultKind::Heal => {}
         }
     }

@@ -339,6 +339,26 @@ fn a_client_that_pulls_without_a_pause_leaves_the_link_some_idle_time() {
     assert!((90..95).contains(&used_percent), "{used_percent}");
 }
 
+#[test]
+#[should_panic(expected = "open bug: lead-ins-lag")]
+fn phones_that_return_get_each_new_page_within_its_round() {
+    let mut relay = Relay::new(300);
+    (0..200).for_each(|it| _ = relay.feed(it, 200, 1, 0..0));
+    let returned = Vec::from_iter((200..300).map(|it| relay.feed(it, 170, 1, 0..0)));
+    relay.run_rounds(20);
+    let wait_us = relay.longest_wait_us(&returned).unwrap();
+    assert!(wait_us < 2_400_000, "open bug: lead-ins-lag");
+}
+
+#[test]
+#[should_panic(expected = "open bug: lead-ins-lag")]
+fn phones_that_return_hold_up_no_large_network() {
+    for sizes in [&[200][..], &[70, 70, 60]] {
+        let wait_us = beside_large_networks(sizes).0[0].unwrap();
+        assert!(wait_us < 3 * SECOND, "open bug: lead-ins-lag");
+    }
+}
+
 /// A tenth of 300 phones doze, each waking once in 30 rounds.
 #[test]
 fn a_client_that_takes_just_the_spare_room_delays_no_dozing_phone() {

@@ -66,7 +66,7 @@ fn caught_up(record: &Record) -> Finding {
     for crash in record
         .outages
         .iter()
-        .filter(|outage| matches!(outage.kind, OutageKind::Crashed | OutageKind::Killed))
+        .filter(|outage| matches!(outage.kind, OutageKind::Wiped | OutageKind::Killed))
     {
         let mut announced: HashMap<usize, u64> = HashMap::new();
         for head in record

@@ -1,4 +1,4 @@
-//! When a phone could reach a working majority of its bucket, from the faults alone.
+//! When a phone could reach a majority of its bucket, from the faults alone.
 
 use lantern_workload::Id;
 
@@ -7,10 +7,10 @@ use crate::record::{Node, Outage, OutageKind, Record};
 /// A saved notification is shown within this much unbroken reach.
 pub const DELIVERY_MS: u64 = 10_000;
 
-/// The stretches of time, in order, in which a majority of `replicas` works and is connected.
+/// The stretches of time, in order, in which phones can reach a majority of `replicas`.
 ///
-/// A replica that has crashed counts again once it runs beside a majority's worth of its peers,
-/// since until then it cannot know that its disk is current.
+/// One that has lost its disk counts again once it runs beside a majority of the others, since
+/// until then there may be nobody who has a saved page.
 pub fn majority_windows(outages: &[Outage], replicas: &[usize]) -> Vec<(u64, u64)> {
     let majority = replicas.len() / 2 + 1;
     let mut changes: Vec<u64> = outages.iter().flat_map(|o| [o.from_ms, o.to_ms]).collect();
@@ -24,36 +24,17 @@ pub fn majority_windows(outages: &[Outage], replicas: &[usize]) -> Vec<(u64, u64
             .iter()
             .filter(|o| o.from_ms <= from && from < o.to_ms)
             .collect();
-        let under = |index: usize, kind| -> Vec<bool> {
-            let of_kind = active.iter().filter(|outage| outage.kind == kind);
-            of_kind
-                .map(|outage| outage.nodes.contains(&Node::Relay(replicas[index])))
-                .collect()
+        let is_under = |index: usize, kinds: &[OutageKind]| {
+            let node = Node::Relay(replicas[index]);
+            (active.iter()).any(|it| kinds.contains(&it.kind) && it.nodes.contains(&node))
         };
-        let crashed = |index| under(index, OutageKind::Crashed).contains(&true);
-        let works = |index| {
-            let stops = [OutageKind::Crashed, OutageKind::Killed, OutageKind::Stalled];
-            stops
-                .into_iter()
-                .all(|kind| !under(index, kind).contains(&true))
-        };
-        let group = |index| -> Vec<usize> {
-            let same_side =
-                |peer| under(peer, OutageKind::CutOff) == under(index, OutageKind::CutOff);
-            (0..replicas.len())
-                .filter(|&peer| works(index) && works(peer) && same_side(peer))
-                .collect()
-        };
+        let stops = [OutageKind::Wiped, OutageKind::Killed, OutageKind::Stalled];
+        let reached = Vec::from_iter((0..replicas.len()).filter(|it| !is_under(*it, &stops)));
         for (index, recovering) in recovering.iter_mut().enumerate() {
-            *recovering = crashed(index) || (*recovering && group(index).len() <= majority);
+            let has_peers = reached.contains(&index) && reached.len() > majority;
+            *recovering = is_under(index, &[OutageKind::Wiped]) || (*recovering && !has_peers);
         }
-        let voters = |index| {
-            group(index)
-                .into_iter()
-                .filter(|&peer| !recovering[peer])
-                .count()
-        };
-        if (0..replicas.len()).any(|index| voters(index) >= majority) {
+        if reached.iter().filter(|it| !recovering[**it]).count() >= majority {
             match windows.last_mut() {
                 Some(last) if last.1 == from => last.1 = to,
                 _ => windows.push((from, to)),
@@ -89,12 +70,11 @@ impl<'a> Reach<'a> {
             .chain(self.record.absences.of_member(member).iter().cloned());
         let mut starts: Vec<u64> = buckets.iter().flatten().map(|window| window.0).collect();
         starts.extend(phone_away.clone().map(|away| away.end));
+        let dozes = (self.record.dozing.as_ref()).is_none_or(|it| it.contains(&member));
+        let sleep_ms = u64::from(dozes) * self.record.phone_sleep_ms;
         let stretches = starts.into_iter().filter_map(|start| {
             let start = start.max(saved_ms);
-            Some((
-                start,
-                start.checked_add(DELIVERY_MS + self.record.phone_sleep_ms)?,
-            ))
+            Some((start, start.checked_add(DELIVERY_MS + sleep_ms)?))
         });
         let unbroken = |&(start, end): &(u64, u64)| {
             let covers = |window: &(u64, u64)| window.0 <= start && end <= window.1;

@@ -87,17 +87,17 @@ fn a_declared_rule_that_saw_no_case_fails_the_run() {
 }
 
 #[test]
-fn a_phone_goes_without_only_if_it_never_again_has_a_majority_for_10_s() {
-    let lost_from = |from_ms| {
+fn a_phone_goes_without_only_if_it_never_again_reaches_a_majority() {
+    let lost = |kind, from_ms, to_ms| {
         broken(|record| {
             record.shown.clear();
-            (record.outages).push(outage(OutageKind::Crashed, &[0, 1, 2], from_ms, u64::MAX));
-        })
+            (record.outages).push(outage(kind, &[0, 1, 2], from_ms, to_ms));
+        }) == [Promise::Saved]
     };
-    assert_eq!(
-        (lost_from(12_999), lost_from(13_000)),
-        (vec![], vec![Promise::Saved])
-    );
+    assert!(!lost(OutageKind::Killed, 12_999, u64::MAX));
+    assert!(lost(OutageKind::Killed, 13_000, u64::MAX));
+    assert!(lost(OutageKind::Killed, 3_001, 1_000_000));
+    assert!(lost(OutageKind::Hindered, 0, u64::MAX));
 }
 
 #[test]
@@ -151,13 +151,27 @@ fn a_dozing_phone_has_one_sleep_longer() {
 }
 
 #[test]
+fn another_phones_sleep_excuses_nothing() {
+    let late_if_dozing = |member| {
+        broken(|r| {
+            (r.phone_sleep_ms, r.shown[0].at_ms) = (60_000, Some(13_001));
+            r.dozing = Some([member].into());
+        })
+    };
+    assert_eq!(
+        (late_if_dozing(7), late_if_dozing(8)),
+        (vec![], vec![Promise::Saved])
+    );
+}
+
+#[test]
 fn only_the_loss_of_a_majority_excuses_lateness() {
     let late = |relays: &'static [usize], shown_ms| {
         broken(|record| {
             record.shown[0].at_ms = Some(shown_ms);
             record
                 .outages
-                .push(outage(OutageKind::Crashed, relays, 3_500, 20_000));
+                .push(outage(OutageKind::Wiped, relays, 3_500, 20_000));
         })
     };
     assert_eq!(late(&[0, 1], 14_000), [Promise::Saved]);
@@ -166,17 +180,9 @@ fn only_the_loss_of_a_majority_excuses_lateness() {
 }
 
 #[test]
-fn a_restarted_replica_counts_once_three_peers_run() {
-    let crashed = |relays, from, to| outage(OutageKind::Crashed, relays, from, to);
-    let outages = [crashed(&[0, 1], 10, 50), crashed(&[2], 20, 30)];
-    assert_eq!(
-        majority_windows(&outages, &[0, 1, 2, 3, 4]),
-        [(0, 20), (50, u64::MAX)]
-    );
-    let outages = [
-        outage(OutageKind::CutOff, &[0, 1], 10, 50),
-        crashed(&[2], 20, 60),
-    ];
+fn a_replica_that_lost_its_disk_counts_once_three_peers_run() {
+    let wiped = outage(OutageKind::Wiped, &[2], 20, 30);
+    let outages = [outage(OutageKind::Killed, &[0, 1], 10, 50), wiped];
     assert_eq!(
         majority_windows(&outages, &[0, 1, 2, 3, 4]),
         [(0, 20), (50, u64::MAX)]
@@ -184,7 +190,16 @@ fn a_restarted_replica_counts_once_three_peers_run() {
 }
 
 #[test]
-fn a_replica_whose_process_alone_died_counts_as_soon_as_it_runs() {
+fn replicas_that_phones_can_reach_count_whatever_else_ails_them() {
+    let outages = [outage(OutageKind::Hindered, &[0, 1, 2, 3], 10, 50)];
+    assert_eq!(
+        majority_windows(&outages, &[0, 1, 2, 3, 4]),
+        [(0, u64::MAX)]
+    );
+}
+
+#[test]
+fn a_replica_that_kept_its_disk_counts_as_soon_as_it_runs() {
     let killed = |relays, from, to| outage(OutageKind::Killed, relays, from, to);
     let outages = [killed(&[0, 1], 10, 50), killed(&[2], 20, 30)];
     assert_eq!(
@@ -232,7 +247,7 @@ fn a_stale_answer_after_a_restart_breaks_the_second_promise() {
             };
             record
                 .outages
-                .push(outage(OutageKind::Crashed, &[1], 100, 300));
+                .push(outage(OutageKind::Wiped, &[1], 100, 300));
             record.heads = vec![head(0, 200, 9), head(1, 400, next)];
         })
     };

@@ -49,7 +49,7 @@ impl Testbed {
         self.note(action)?;
         match action {
             Action::Kill(nodes) => self.crash(nodes, OutageKind::Killed)?,
-            Action::LosePower(nodes, loss) => self.lose_power(nodes, *loss)?,
+            Action::LosePower(nodes, loss) => self.lose_power(nodes, *loss, OutageKind::Killed)?,
             Action::Start(nodes) => {
                 for &node in nodes {
                     self.start(node)?;
@@ -72,15 +72,18 @@ impl Testbed {
                 for &node in nodes {
                     self.shims[&node].set(*control, right + value)?;
                     // A phone with a wrong clock still owes its member the alerts.
-                    let stalled = *value != 0 && !matches!(node, Node::Phone(_));
-                    self.stall(Cause::Set(node, *control), node, stalled);
+                    let cause = Cause::Set(node, *control);
+                    match *value != 0 && !matches!(node, Node::Phone(_)) {
+                        true => self.open(cause, vec![node], OutageKind::Hindered),
+                        false => self.close(&cause),
+                    }
                 }
             }
             Action::Cut(cut) => {
                 let kind = if cut.clients {
                     OutageKind::Stalled
                 } else {
-                    OutageKind::CutOff
+                    OutageKind::Hindered
                 };
                 self.open(Cause::Cut(cut.clone()), cut.side.clone(), kind);
                 self.rewire();
@@ -97,20 +100,20 @@ impl Testbed {
                 .change(|rules| rules.datagram_loss_percent = *percent),
             Action::Snapshot(relay) => self.snapshot(*relay)?,
             Action::Wipe(relay) => {
-                self.lose_power(&[Node::Relay(*relay)], Loss::Clean)?;
+                self.lose_power(&[Node::Relay(*relay)], Loss::Clean, OutageKind::Wiped)?;
                 self.cluster.wipe(*relay)?;
             }
             Action::Rollback(relay) => {
-                self.crash(&[Node::Relay(*relay)], OutageKind::Crashed)?;
+                self.crash(&[Node::Relay(*relay)], OutageKind::Wiped)?;
                 self.cluster.wipe(*relay)?;
                 self.restore(*relay)?;
             }
             Action::Rewind(relay) => {
-                self.lose_power(&[Node::Relay(*relay)], Loss::Clean)?;
+                self.lose_power(&[Node::Relay(*relay)], Loss::Clean, OutageKind::Wiped)?;
                 self.restore(*relay)?;
             }
             Action::Corrupt(relay, fraction) => {
-                self.crash(&[Node::Relay(*relay)], OutageKind::Crashed)?;
+                self.crash(&[Node::Relay(*relay)], OutageKind::Wiped)?;
                 self.corrupt(*relay, *fraction)?;
             }
             Action::Administer(change) => self.administer(change)?,
@@ -137,7 +140,7 @@ impl Testbed {
             Change::ReplaceOrganizer(id) => self.crash(&[Node::Agent(id)], OutageKind::Killed)?,
             Change::ReplaceRelay(relay) => {
                 let node = Node::Relay(relay);
-                self.lose_power(&[node], Loss::Clean)?;
+                self.lose_power(&[node], Loss::Clean, OutageKind::Wiped)?;
                 self.stall(Cause::Joining(node), node, true);
             }
             _ => {}
@@ -148,7 +151,7 @@ impl Testbed {
     fn crash(&mut self, nodes: &[Node], kind: OutageKind) -> Result<()> {
         nodes.iter().try_for_each(|&node| self.pause(node, true))?;
         for &node in nodes {
-            if kind == OutageKind::Crashed {
+            if kind == OutageKind::Wiped {
                 // That is worse than whatever it died of before.
                 self.close(&Cause::Dead(node));
             }
@@ -159,8 +162,8 @@ impl Testbed {
         Ok(())
     }
 
-    fn lose_power(&mut self, nodes: &[Node], loss: Loss) -> Result<()> {
-        self.crash(nodes, OutageKind::Crashed)?;
+    fn lose_power(&mut self, nodes: &[Node], loss: Loss, kind: OutageKind) -> Result<()> {
+        self.crash(nodes, kind)?;
         let mut undone = 0;
         for node in nodes {
             let (disk, memory) = (self.disk(*node), self.runtime_folder(*node));

@@ -103,7 +103,11 @@ impl<'a> Evidence<'a> {
             (settings.buckets_of(shard)).map(move |_| relays.clone().collect())
         };
         let members = self.received.iter().flat_map(|part| &part.members);
+        let dozes = |id: &Id| matches!(self.stage.shared.reads_of(*id), Reads::Doze { .. });
+        let live = members.clone().filter(|it| it.live).map(|it| it.id);
+        let dozing = BTreeSet::from_iter(live.filter(dozes));
         Facts {
+            dozing_members: Some(dozing).filter(|_| self.stage.shared.reads == super::Reads::Mixed),
             epsilon: (settings.budget).map_or(0.0, |budget| f64::from(budget.epsilon_milli) / 1e3),
             replicas: Some(settings.all_shards().flat_map(replicas).collect()),
             live_phones: Some(members.filter(|member| member.live).count()),
@@ -157,6 +161,7 @@ impl<'a> Evidence<'a> {
             pace: settings.pace,
             epsilon: facts.epsilon,
             phone_sleep_ms: facts.phone_sleep_ms,
+            dozing_members: facts.dozing_members,
             warm_up_ms: (self.sent.iter())
                 .try_fold(0, |most, part| Some(part.warm_up_ms?.max(most))),
             reads: self.stage.shared.reads,

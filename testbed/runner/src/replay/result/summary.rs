@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use lantern_protocol::{RelayId, Settings};
+use lantern_workload::Id;
 use serde::Serialize;
 
 use crate::replay::Reads;
@@ -27,6 +28,8 @@ pub struct Summary {
     pub warm_up_ms: Option<u64>,
     pub reads: Reads,
     pub phone_sleep_ms: u64,
+    /// The live members whose phones sleep so long, unless all do.
+    pub dozing_members: Option<BTreeSet<Id>>,
     pub seed: u64,
     pub start_unix_ms: u64,
     pub duration_ms: u64,
