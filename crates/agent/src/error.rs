@@ -64,6 +64,13 @@ pub enum Error {
     UnknownFormat(u32),
     #[error("the agent's store is damaged, in {0}; restore it from a backup")]
     Damaged(&'static str),
+    /// SQLite reports a read that failed and a broken file alike.
+    #[error(
+        "the agent's store cannot be read: its disk has failed, or the file is damaged; if that goes on, restore it from a backup"
+    )]
+    Unreadable,
+    #[error("the last change may or may not have been made, so look before you repeat it: {0}")]
+    InDoubt(String),
     #[error("the agent cannot use its disk: {0}")]
     Storage(String),
 }
@@ -109,10 +116,6 @@ pub struct Flagged {
     pub reason: String,
 }
 
-impl Error {
-    pub(crate) const BROKEN_FILE: Self = Self::Damaged("the file's own structure");
-}
-
 fn unknown_person(id: &str) -> String {
     match id.starts_with("uid:") {
         true => "the person whom you chose is no longer on the roster".into(),
@@ -151,7 +154,14 @@ impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
             Some(ErrorCode::DiskFull) => Self::Refused(Refusal::DiskFull),
-            Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) => Self::BROKEN_FILE,
+            Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) => Self::Unreadable,
+            // SQLite takes neither a used-up quota nor a sync with no room for a full disk. Its own
+            // `sqlite3_system_errno` reads the same value.
+            Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen)
+                if is_full(&std::io::Error::last_os_error()) =>
+            {
+                Self::Refused(Refusal::DiskFull)
+            }
             _ => Self::Storage(error.to_string()),
         }
     }
@@ -159,6 +169,14 @@ impl From<rusqlite::Error> for Error {
 
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
-        Self::Storage(error.to_string())
+        match is_full(&error) {
+            true => Self::Refused(Refusal::DiskFull),
+            false => Self::Storage(error.to_string()),
+        }
     }
+}
+
+fn is_full(error: &std::io::Error) -> bool {
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded)
 }

@@ -48,8 +48,13 @@ pub struct Agent {
 impl Agent {
     /// A store that is too damaged to use as it is gets rebuilt first, and the status says so.
     pub async fn start(dir: &Path, lock: &Lock, options: Options) -> Result<Self, Error> {
-        match Self::start_once(dir, lock, options.clone()).await {
-            Err(damage @ Error::Damaged(_)) => {
+        let mut started = Self::start_once(dir, lock, options.clone()).await;
+        // One read that failed is no damage.
+        if matches!(started, Err(Error::Unreadable)) {
+            started = Self::start_once(dir, lock, options.clone()).await;
+        }
+        match started {
+            Err(damage @ (Error::Damaged(_) | Error::Unreadable)) => {
                 let (folder, key) = (dir.to_owned(), lock.clone());
                 aside(move || salvage::salvage(&folder, &key))
                     .await
@@ -89,7 +94,7 @@ impl Agent {
             links.shared().handoff.clone(),
             links.shared().claims.clone(),
         );
-        let worker = Box::new(Worker::open(
+        let mut worker = Box::new(Worker::open(
             store,
             &identity,
             directories,
@@ -108,6 +113,11 @@ impl Agent {
             logins: Arc::new(profile.logins.into()),
             login: Login::default(),
         };
+        let (logins, shared) = (agent.logins.clone(), links.shared());
+        worker.after_reload(move |worker| {
+            *logins.lock() = worker.logins();
+            (shared.may_dial).store(worker.knows_route(), Ordering::Relaxed);
+        });
         let (requeue, requeued) = job(Worker::begin);
         let _queued = agent.queues.prompt.try_send(requeue);
         let links = tokio::spawn(links.run(stop));
@@ -141,7 +151,8 @@ impl Agent {
         &self,
         work: impl FnOnce(&mut Worker) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        ask(&self.queues.long, work).await
+        let checked = |worker: &mut Worker| worker.check_sound().and_then(|()| work(worker));
+        ask(&self.queues.long, checked).await
     }
 }
 

@@ -174,6 +174,8 @@ impl Outbox {
     ) -> Result<u64, Error> {
         self.flush(store)?;
         store.transaction(|| {
+            // The stored list may still name one of them, and a start would miss its row.
+            store.put(0, &self.open)?;
             alerts.into_iter().try_fold(0, |erased, (number, alert)| {
                 // The first id of a keyed alert is its key's, which stays used.
                 let mut ids = alert.ids().skip((alert.fingerprint != [0; 16]).into());

@@ -42,6 +42,7 @@ impl Store {
         let dir = self.db.path().and_then(|path| Path::new(path).parent());
         let copy = NamedTempFile::with_prefix_in(file::COPY_PREFIX, dir.ok_or_else(not_utf8)?)?;
         let path = copy.path().to_str().ok_or_else(not_utf8)?;
+        self.fault().map_or(Ok(()), Err)?;
         self.db.execute("VACUUM INTO ?", [path])?;
         let vault = self.vault.clone();
         Ok(Snapshot { copy, vault })
@@ -68,7 +69,7 @@ impl Store {
             store.transaction(|| adjust(&store, trailer.map(|it| it.made_ms)))
         });
         restored.map_err(|error| match error {
-            Error::Damaged(_) => DAMAGED,
+            Error::Damaged(_) | Error::Unreadable => DAMAGED,
             error => error,
         })
     }

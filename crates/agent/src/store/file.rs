@@ -65,7 +65,7 @@ pub fn connect(path: &Path) -> Result<Connection, Error> {
 
 pub fn check_structure(db: &Connection) -> Result<(), Error> {
     let verdict: String = db.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
-    (verdict == "ok").then_some(()).ok_or(Error::BROKEN_FILE)
+    (verdict == "ok").then_some(()).ok_or(Error::Unreadable)
 }
 
 /// The places of the rows that neither open nor can be mended.
@@ -91,7 +91,7 @@ pub(super) fn erase_left_copies(dir: &Path) {
     }
 }
 
-pub(super) fn write_row(db: &Connection, place: i64, sealed: Vec<u8>) -> rusqlite::Result<()> {
+pub(super) fn write_row(db: &Connection, place: i64, sealed: &[u8]) -> rusqlite::Result<()> {
     let sql = "INSERT INTO rows VALUES (?1, ?2) ON CONFLICT DO UPDATE SET sealed = ?2";
     db.prepare_cached(sql)?.execute((place, sealed)).map(drop)
 }

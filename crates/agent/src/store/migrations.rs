@@ -25,7 +25,7 @@ const FORMAT_1: &str = "
 pub fn check_format(db: &Connection) -> Result<(), Error> {
     match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
         1..=LATEST => Ok(()),
-        0 => Err(Error::BROKEN_FILE),
+        0 => Err(Error::Unreadable),
         later => Err(Error::UnknownFormat(later)),
     }
 }

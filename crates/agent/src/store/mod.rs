@@ -4,7 +4,10 @@
 //! else, times included, is inside the seals. A row that does not open is damage: it is mended if
 //! one bit is wrong, and otherwise noted, so that the caller can go on without it.
 
+mod access;
 pub mod backup;
+#[cfg(test)]
+pub mod bad_disk;
 mod file;
 pub mod folder;
 mod mark;
@@ -77,6 +80,7 @@ pub(crate) trait Row: Serialize + DeserializeOwned {
 
 pub(crate) struct Store {
     db: Connection,
+    access: access::Access,
     vault: Arc<Vault>,
     /// The places of rows that were wanted, and were missing or did not open.
     damaged: RefCell<BTreeSet<i64>>,
@@ -124,6 +128,7 @@ impl Store {
         migrations::apply(&mut db, &vault)?;
         Ok(Self {
             db,
+            access: Default::default(),
             vault,
             damaged: RefCell::default(),
             mended: Cell::new(0),
@@ -133,7 +138,7 @@ impl Store {
 
     /// What a [`Lock`] is tried against.
     pub fn wrapped_key(&self) -> Result<Vec<u8>, Error> {
-        wrapped_key(&self.db)
+        self.read(wrapped_key)
     }
 
     pub fn relock(&self, lock: &Lock) -> Result<(), Error> {
@@ -143,51 +148,29 @@ impl Store {
         Ok(())
     }
 
-    /// Runs `work` as one transaction, which is on disk when this returns.
-    pub fn transaction<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        self.begin()?;
-        self.finish(work())
-    }
-
-    /// Starts a transaction for a caller that cannot put its work in a closure.
-    pub fn begin(&self) -> Result<(), Error> {
-        Ok(self.db.execute_batch("BEGIN")?)
-    }
-
-    /// Commits if the work went well, and otherwise undoes it.
-    pub fn finish<T>(&self, work: Result<T, Error>) -> Result<T, Error> {
-        let commit = |value| Ok(self.db.execute_batch("COMMIT").map(|()| value)?);
-        let outcome = work.and_then(commit);
-        if !self.db.is_autocommit() {
-            self.db.execute_batch("ROLLBACK")?;
-        }
-        outcome
-    }
-
     pub fn put<R: Row>(&self, number: u32, row: &R) -> Result<(), Error> {
         let place = R::TABLE.place(number);
         let plain = postcard::to_stdvec(row).expect("rows are plain data");
-        file::write_row(
-            &self.db,
-            place,
-            self.vault.seal(&place.to_be_bytes(), plain),
-        )?;
+        let sealed = self.vault.seal(&place.to_be_bytes(), plain);
+        self.write(&|db| file::write_row(db, place, &sealed))?;
         self.damaged.borrow_mut().remove(&place);
         Ok(())
     }
 
     pub fn delete<R: Row>(&self, numbers: RangeInclusive<u32>) -> Result<(), Error> {
         let sql = "DELETE FROM rows WHERE place BETWEEN ? AND ?";
-        self.db.prepare_cached(sql)?.execute(places::<R>(numbers))?;
-        Ok(())
+        let places = places::<R>(numbers);
+        self.write(&|db| db.prepare_cached(sql)?.execute(places).map(drop))
     }
 
     pub fn find<R: Row>(&self, number: u32) -> Result<Option<R>, Error> {
         let sql = "SELECT place, sealed FROM rows WHERE place = ?";
-        let mut statement = self.db.prepare_cached(sql)?;
-        let mut rows = statement.query([R::TABLE.place(number)])?;
-        let unseal = |row| self.unseal(row)?.ok_or(R::TABLE.damage());
-        rows.next()?.map(unseal).transpose()
+        let found = self.read(|db| {
+            let mut statement = db.prepare_cached(sql)?;
+            let mut rows = statement.query([R::TABLE.place(number)])?;
+            rows.next()?.map(|row| self.unseal(row)).transpose()
+        })?;
+        found.map(|row| row.ok_or(R::TABLE.damage())).transpose()
     }
 
     /// A row that other state refers to, so that its absence means damage.
@@ -203,14 +186,16 @@ impl Store {
         mut visit: impl FnMut(u32, Option<R>) -> ControlFlow<()>,
     ) -> Result<(), Error> {
         let sql = "SELECT place, sealed FROM rows WHERE place BETWEEN ? AND ? ORDER BY place";
-        let mut statement = self.db.prepare_cached(sql)?;
-        let mut rows = statement.query(places::<R>(from..=u32::MAX))?;
-        while let Some(row) = rows.next()? {
-            if visit(row.get::<_, i64>(0)? as u32, self.unseal(row)?).is_break() {
-                break;
+        self.read(|db| {
+            let mut statement = db.prepare_cached(sql)?;
+            let mut rows = statement.query(places::<R>(from..=u32::MAX))?;
+            while let Some(row) = rows.next()? {
+                if visit(row.get::<_, i64>(0)? as u32, self.unseal(row)?).is_break() {
+                    break;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// The rows of a table that open.
@@ -226,8 +211,11 @@ impl Store {
     /// The highest number in the table that is below `end`.
     pub fn number_before<R: Row>(&self, end: u32) -> Result<Option<u32>, Error> {
         let sql = "SELECT max(place) FROM rows WHERE place >= ? AND place < ?";
-        let mut statement = self.db.prepare_cached(sql)?;
-        let last: Option<i64> = statement.query_row(places::<R>(0..=end), |row| row.get(0))?;
+        let last: Option<i64> = self.read(|db| {
+            Ok(db
+                .prepare_cached(sql)?
+                .query_row(places::<R>(0..=end), |row| row.get(0))?)
+        })?;
         Ok(last.map(|place| place as u32))
     }
 
@@ -243,8 +231,10 @@ impl Store {
         let plain = open(sealed).or_else(|| {
             let (sound, plain) = vault::mend(sealed, open)?;
             self.mended.set(self.mended.get() + 1);
-            // If this fails, the next read mends it again.
-            let _unwritten = file::write_row(&self.db, place, sound);
+            // Otherwise, or if this fails, the next read mends it again.
+            if !self.is_in_transaction() {
+                let _unwritten = self.write(&|db| file::write_row(db, place, &sound));
+            }
             Some(plain)
         });
         let row = plain.and_then(|plain| postcard::from_bytes(&plain).ok());
@@ -273,31 +263,37 @@ impl Store {
 
     /// Reads every row, and notes those that do not open.
     pub fn find_damage(&self) -> Result<(), Error> {
-        let places = file::unreadable_places(&self.db, &self.vault)?;
+        let places = self.read(|db| file::unreadable_places(db, &self.vault))?;
         self.damaged.borrow_mut().extend(places);
         Ok(())
     }
 
-    /// Deletes the rows that are known to be damaged, and forgets the damage.
+    /// Deletes the rows that are known to be damaged.
     pub fn erase_damaged(&self) -> Result<(), Error> {
         for place in self.damaged.borrow().iter() {
-            self.db
-                .execute("DELETE FROM rows WHERE place = ?", [place])?;
+            self.write(&|db| {
+                db.execute("DELETE FROM rows WHERE place = ?", [place])
+                    .map(drop)
+            })?;
         }
+        Ok(())
+    }
+
+    pub fn forget_damage(&self) {
         self.damaged.take();
         self.mended.set(0);
-        Ok(())
     }
 
     /// Writes the file afresh. SQLite blanks a row that it deletes, but not the pieces that it
     /// left behind when it moved that row between pages.
     pub fn compact(&self) -> Result<(), Error> {
+        self.fault().map_or(Ok(()), Err)?;
         Ok(self.db.execute_batch("VACUUM")?)
     }
 
     /// Checks SQLite's own trees, in which damage could hide sound rows. It reads the whole file.
     pub fn check_structure(&self) -> Result<(), Error> {
-        file::check_structure(&self.db)
+        self.read(file::check_structure)
     }
 
     /// A keyed hash that stays the same across restarts and restores.
@@ -308,23 +304,31 @@ impl Store {
     /// Indexes an alert by an id, which recipients know and so is not stored as it is.
     pub fn index_alert(&self, id: u64, number: u32) -> Result<(), Error> {
         let sql = "INSERT OR REPLACE INTO alert_tags VALUES (?, ?)";
-        let mut statement = self.db.prepare_cached(sql)?;
-        statement.execute((self.alert_tag(id), number))?;
-        Ok(())
+        self.write(&|db| {
+            db.prepare_cached(sql)?
+                .execute((self.alert_tag(id), number))
+                .map(drop)
+        })
     }
 
     pub fn unindex_alert(&self, id: u64) -> Result<(), Error> {
         let sql = "DELETE FROM alert_tags WHERE tag = ?";
-        self.db.prepare_cached(sql)?.execute([self.alert_tag(id)])?;
-        Ok(())
+        self.write(&|db| {
+            db.prepare_cached(sql)?
+                .execute([self.alert_tag(id)])
+                .map(drop)
+        })
     }
 
     /// The index is not sealed, so the caller checks the answer against the alert's row.
     pub fn alert_number(&self, id: u64) -> Result<Option<u32>, Error> {
         let sql = "SELECT CAST(alert AS INTEGER) FROM alert_tags WHERE tag = ?";
-        let mut statement = self.db.prepare_cached(sql)?;
-        let number = statement.query_row([self.alert_tag(id)], |row| row.get::<_, Option<i64>>(0));
-        Ok(number.optional()?.flatten().map(|number| number as u32))
+        self.read(|db| {
+            let mut statement = db.prepare_cached(sql)?;
+            let number =
+                statement.query_row([self.alert_tag(id)], |row| row.get::<_, Option<i64>>(0));
+            Ok(number.optional()?.flatten().map(|number| number as u32))
+        })
     }
 
     fn alert_tag(&self, id: u64) -> Vec<u8> {
@@ -332,7 +336,8 @@ impl Store {
     }
 }
 
-/// `None` for damage, which the store has noted, so that one bad row stops nothing else.
+/// `None` for a row that was read and did not open, which the store has noted, so that one bad row
+/// stops nothing else. A read that failed stays an error.
 pub(crate) fn unless_damaged<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     match outcome {
         Err(Error::Damaged(_)) => Ok(None),
@@ -357,6 +362,12 @@ impl Store {
             .unwrap();
     }
 
+    /// Makes every read go to the file.
+    pub fn drop_cache(&self) {
+        let sql = "PRAGMA cache_size = 1; PRAGMA shrink_memory";
+        self.db.execute_batch(sql).unwrap();
+    }
+
     pub fn sealed_rows(&self, table: Table) -> Vec<Vec<u8>> {
         let mut statement = self
             .db
@@ -376,6 +387,6 @@ impl Store {
         );
         let mut sealed: Vec<u8> = self.db.query_row(sql, [place], |row| row.get(0)).unwrap();
         sealed[0] ^= mask;
-        file::write_row(&self.db, place, sealed).unwrap();
+        file::write_row(&self.db, place, &sealed).unwrap();
     }
 }

@@ -54,7 +54,7 @@ impl Store {
                 .open_or_mend(&place.to_be_bytes(), sealed)
                 .is_some()
             {
-                file::write_row(&to.db, place, sealed.to_vec())?;
+                file::write_row(&to.db, place, sealed)?;
                 last = Some(place);
             }
         }

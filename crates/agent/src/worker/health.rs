@@ -13,6 +13,8 @@ impl Row for Outage {
     const TABLE: Table = Table::Outages;
 }
 
+type Hook = Box<dyn Fn(&super::Worker) + Send>;
+
 pub struct Health {
     /// The outbox has been read.
     pub begun: bool,
@@ -22,6 +24,9 @@ pub struct Health {
     pub store_error: Option<Error>,
     /// Those that have yet to be written.
     pub outages: Vec<Outage>,
+    /// After a reload that failed, when to try the next.
+    pub reload_at: Option<Instant>,
+    pub after_reload: Option<Hook>,
     flushed: Instant,
 }
 
@@ -32,6 +37,8 @@ impl Health {
             troubled: false,
             store_error: None,
             outages: Vec::new(),
+            reload_at: None,
+            after_reload: None,
             flushed: now,
         }
     }
@@ -54,6 +61,12 @@ impl Health {
             tracing::error!(%error, "alerts wait until the store works again");
             (self.troubled, self.store_error) = (true, Some(error));
         }
+    }
+
+    pub fn handle_reload(&mut self, outcome: Result<(), Error>, now: Instant) {
+        self.reload_at = outcome.is_err().then(|| now + FLUSH_INTERVAL);
+        self.store_error = None;
+        self.handle_step(outcome);
     }
 
     pub fn handle_chore(&mut self, outcome: Result<(), Error>) {

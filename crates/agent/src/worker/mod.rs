@@ -16,6 +16,7 @@ mod people;
 mod permission;
 mod preview;
 mod progress;
+mod reload;
 mod repair;
 mod schedule;
 mod standing;
@@ -154,6 +155,9 @@ impl Worker {
     /// Whether a step is due with no job to prompt it.
     pub fn has_work(&self) -> bool {
         let now = self.clock.instant();
+        if self.check_sound().is_err() {
+            return self.clock.has_reached(self.health.reload_at);
+        }
         let flush_due = self.health.flush_is_due(now);
         if self.health.troubled || !self.health.begun {
             return flush_due;
@@ -241,6 +245,9 @@ impl Worker {
     }
 
     fn flush(&mut self) {
+        if self.check_sound().is_err() {
+            return;
+        }
         (self.outbox.booked).forget_past(self.dispatch.sender.directory(), self.clock.wall_ms());
         let flushed = (self.outbox.flush(&self.store)).and_then(|()| self.keys.flush(&self.store));
         self.health.handle_flush(flushed, self.clock.instant());

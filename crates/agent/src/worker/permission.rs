@@ -42,7 +42,7 @@ impl Worker {
             || refusal.is_some_and(|it| !matches!(it, Error::Refused(Refusal::NotInDirectory)))
     }
 
-    pub(super) fn knows_route(&self) -> bool {
+    pub fn knows_route(&self) -> bool {
         self.profile.knows_route(self.options.route.as_ref())
     }
 

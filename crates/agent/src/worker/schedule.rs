@@ -112,19 +112,23 @@ impl Worker {
                 Job::Call(call) => calls.push(call),
             }
         }
+        self.recover();
         let mut outcomes = self.accept(drafts).into_iter();
         for (count, sender) in senders {
             let _gone = sender.send(outcomes.by_ref().take(count).collect());
         }
+        self.recover();
         self.attempt(Self::work);
         self.dispatch.pay_claims(&self.store, self.clock.wall_ms());
         for call in calls {
             self.clock.read();
+            self.recover();
             call(self);
         }
         if self.health.flush_is_due(self.clock.instant()) {
             self.flush();
         }
+        self.recover();
     }
 
     fn pass(&mut self, prompt: Vec<Job>, long: Option<Job>, permit: Option<SigningPermit>) {

@@ -10,7 +10,6 @@ use crate::outbox::Stored;
 use crate::roster::rows::Entry;
 use crate::sending::budget;
 use crate::status::{BackupStatus, Concern, Finding, link_problems, slow_shards, stopped_shards};
-use crate::store::unless_damaged;
 use crate::{Audience, Error, Organizer, Refusal, Sending, Status, Traffic};
 
 /// How many damaged entries a status describes.
@@ -56,18 +55,15 @@ impl Worker {
             scheduled: counts.scheduled,
             audience_keys: self.keys.status(self.options.key_delay.is_some()),
             outbox_bound: self.options.outbox_bound,
-            budget: unless_damaged(budget::spending(
-                &self.store,
-                directory,
-                self.clock.wall_ms(),
-            ))?
-            .flatten(),
+            // The status is how she learns that the store is failing.
+            budget: budget::spending(&self.store, directory, self.clock.wall_ms())
+                .unwrap_or_default(),
             backup: BackupStatus {
                 folder: self.profile.preferences.backup_folder.clone(),
                 last_ms: self.profile.last_backup.map(|mark| mark.at_ms),
                 error: self.upkeep.backups.error.clone(),
             },
-            outages: self.store.all()?,
+            outages: self.store.all().unwrap_or_default(),
         })
     }
 
@@ -161,7 +157,8 @@ impl Worker {
         });
         let recent =
             (self.outbox.unaddressed).filter(|it| self.clock.wall_ms() < it.1 + UNADDRESSED_MS);
-        let past = recent.and_then(|it| read(it.0)).map(|alert| {
+        let kept = recent.filter(|it| self.outbox.has(&self.store, it.0).is_ok_and(|has| has));
+        let past = kept.and_then(|it| read(it.0)).map(|alert| {
             let text = "An alert was not sent, since nobody was left to send it to. It was due on";
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });

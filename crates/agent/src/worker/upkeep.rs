@@ -124,9 +124,10 @@ impl Worker {
         self.edit(|edit| edit.erase_damaged())?;
         self.store.transaction(|| {
             self.store.put(0, &self.outbox.open)?;
-            self.store.erase_damaged()?;
-            self.profile.change(&self.store, |it| it.salvaged = false)
+            self.store.erase_damaged()
         })?;
+        self.store.forget_damage();
+        (self.profile).change(&self.store, |it| it.salvaged = false)?;
         self.upkeep.backups.try_again();
         self.requeue()
     }

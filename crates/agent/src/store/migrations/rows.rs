@@ -29,12 +29,12 @@ pub(super) fn rewrite(
         && place >> 32 <= table
     {
         if place <= last {
-            return Err(HookError::Hook(Error::BROKEN_FILE.to_string()));
+            return Err(HookError::Hook(Error::Unreadable.to_string()));
         }
         last = place;
         let plain = vault.open_or_mend(&place.to_be_bytes(), &sealed);
         if let Some(plain) = plain.and_then(|it| change(place as u32, &it)) {
-            file::write_row(db, place, vault.seal(&place.to_be_bytes(), plain))?;
+            file::write_row(db, place, &vault.seal(&place.to_be_bytes(), plain))?;
         }
     }
     Ok(())

@@ -4,6 +4,7 @@ mod audience;
 mod corrections;
 mod damage;
 mod express;
+mod faults;
 mod keys;
 mod life;
 mod mixes;

@@ -42,6 +42,37 @@ fn an_erased_alert_leaves_the_file_and_an_open_one_stays() {
 }
 
 #[test]
+fn erasing_an_alert_that_went_to_nobody_is_no_damage() {
+    let mut bench = Bench::new(1);
+    bench.put("0", "Ana", &["north"]);
+    let alert = bench.sent(later(to_group("north", "lift"), SOON_MS));
+    bench.put("0", "Ana", &[]);
+    bench.drain_after(alert);
+    assert!(bench.warning(Concern::NoRecipients).is_some());
+    bench.worker().erase(&[alert]).unwrap();
+    assert_eq!(bench.warning(Concern::NoRecipients), None);
+    assert_eq!(bench.warning(Concern::Damage), None);
+    bench.backup().unwrap();
+}
+
+#[test]
+fn erasing_an_alert_that_was_replaced_just_before_a_crash_is_no_damage() {
+    let mut bench = Bench::new(1);
+    let old = bench.sent(later(to_all("old"), RATCHET_MS));
+    let other = bench.sent(later(to_all("other"), RATCHET_MS));
+    bench.worker().cancel(other).unwrap();
+    let new = Draft {
+        corrects: Some(old),
+        ..later(to_all("new"), RATCHET_MS)
+    };
+    bench.sent(new);
+    bench.restart();
+    bench.worker().erase(&[old]).unwrap();
+    bench.restart();
+    assert_eq!(bench.warning(Concern::Damage), None);
+}
+
+#[test]
 fn alerts_are_erased_once_they_are_older_than_she_keeps() {
     let mut bench = Bench::new(1);
     let settings = bench.local.directory.settings.clone();

@@ -1,0 +1,143 @@
+//! Every read and write of the file, and what a failure means for the caller's memory.
+//!
+//! A write that returns an error has not happened, unless the store then has a *fault*. A failed
+//! read gives it one too. With a fault it refuses everything, so that nothing is built on a wrong
+//! picture, until its owner has forgotten what it knew: see journal/bug-failed-sync.md.
+
+use std::cell::{Cell, RefCell};
+
+use rusqlite::Connection;
+
+use super::Store;
+use crate::error::Error;
+
+/// A number in the file's header. Each commit flips its last bit, which tells whether it happened.
+const WITNESS: &str = "application_id";
+
+#[derive(Default)]
+pub(super) struct Access {
+    fault: RefCell<Option<Error>>,
+    /// While a transaction is open: SQLite's count of changes before it, or what has spoilt it.
+    open: RefCell<Option<Result<u64, Error>>>,
+    /// What can be read may not outlast a power cut.
+    is_unsynced: Cell<bool>,
+}
+
+impl Store {
+    /// Why what was read from the store may no longer be what it holds.
+    pub fn fault(&self) -> Option<Error> {
+        self.access.fault.borrow().clone()
+    }
+
+    /// Lifts the fault for an owner who reads everything again.
+    pub fn clear_fault(&self) {
+        self.access.fault.take();
+    }
+
+    pub fn set_fault(&self, error: Error) -> Error {
+        self.access.fault.borrow_mut().get_or_insert(error).clone()
+    }
+
+    /// Runs `work` as one transaction, which is on disk when this returns.
+    pub fn transaction<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        self.begin()?;
+        self.finish(work())
+    }
+
+    /// Starts a transaction for a caller that cannot put its work in a closure.
+    pub fn begin(&self) -> Result<(), Error> {
+        self.read(|db| Ok(db.execute_batch("BEGIN")?))?;
+        self.access.open.replace(Some(Ok(self.db.total_changes())));
+        Ok(())
+    }
+
+    /// Commits if the work went well, and otherwise undoes it.
+    pub fn finish<T>(&self, work: Result<T, Error>) -> Result<T, Error> {
+        let open = self.access.open.take();
+        let outcome = work.and_then(|value| {
+            self.fault().map_or(Ok(()), Err)?;
+            let is_changed = open.transpose()? != Some(self.db.total_changes());
+            // An answer that rests on unsynced rows, such as a repeat's, waits for a sync too.
+            if is_changed || self.access.is_unsynced.get() {
+                self.commit()?;
+            }
+            Ok(value)
+        });
+        self.roll_back();
+        outcome
+    }
+
+    /// SQLite can report a failure after the transaction has taken effect, from the last sync.
+    fn commit(&self) -> Result<(), Error> {
+        let before = self.witness()?;
+        let Err(error) = self.commit_as(before ^ 1) else {
+            return Ok(());
+        };
+        self.roll_back();
+        let was_unsynced = self.access.is_unsynced.replace(true);
+        if self.witness().is_ok_and(|it| it == before) {
+            self.access.is_unsynced.set(was_unsynced);
+            return Err(error);
+        }
+        // Another commit makes this one last.
+        let synced = self.read(|db| {
+            db.execute_batch("BEGIN")?;
+            self.commit_as(before)
+        });
+        synced.map_err(|error| {
+            self.clear_fault();
+            self.set_fault(Error::InDoubt(error.to_string()))
+        })
+    }
+
+    fn commit_as(&self, witness: i32) -> Result<(), Error> {
+        self.db.pragma_update(None, WITNESS, witness)?;
+        self.db.execute_batch("COMMIT")?;
+        self.access.is_unsynced.set(false);
+        Ok(())
+    }
+
+    fn witness(&self) -> Result<i32, Error> {
+        self.read(|db| Ok(db.pragma_query_value(None, WITNESS, |row| row.get(0))?))
+    }
+
+    fn roll_back(&self) {
+        if !self.db.is_autocommit()
+            && let Err(error) = self.db.execute_batch("ROLLBACK")
+        {
+            self.set_fault(error.into());
+        }
+    }
+
+    pub(super) fn read<T>(
+        &self,
+        work: impl FnOnce(&Connection) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.fault().map_or(Ok(()), Err)?;
+        work(&self.db).map_err(|error| self.set_fault(error))
+    }
+
+    /// Joins the open transaction, or is one by itself.
+    pub(super) fn write(
+        &self,
+        work: &dyn Fn(&Connection) -> rusqlite::Result<()>,
+    ) -> Result<(), Error> {
+        let Some(open) = self.access.open.borrow().clone() else {
+            return self.transaction(|| self.write(work));
+        };
+        self.fault().map_or(open, Err)?;
+        // SQLite may have ended the transaction, and would commit each later write by itself.
+        work(&self.db).map_err(|error| {
+            let error = Error::from(error);
+            self.access.open.replace(Some(Err(error.clone())));
+            match error {
+                Error::Unreadable => self.set_fault(error),
+                error => error,
+            }
+        })
+    }
+
+    pub(super) fn is_in_transaction(&self) -> bool {
+        self.access.open.borrow().is_some()
+    }
+}

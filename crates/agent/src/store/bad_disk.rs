@@ -1,0 +1,79 @@
+//! A disk that fails when a test says so.
+//!
+//! SQLite is linked into the test program, so its calls come here and not to the C library.
+#![allow(unsafe_code, reason = "it stands in for the C library")]
+
+use std::ffi::{c_int, c_long, c_void};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+static PLANS: Mutex<Vec<Plan>> = Mutex::new(Vec::new());
+
+struct Plan {
+    dir: PathBuf,
+    failing: Range<u32>,
+    error: Errno,
+    calls: u32,
+}
+
+/// While it lives, the reads, writes, truncations and syncs in a folder are numbered, and some fail.
+pub struct BadDisk(PathBuf);
+
+impl BadDisk {
+    pub fn new(dir: &Path, failing: Range<u32>, error: Errno) -> Self {
+        let dir = dir.canonicalize().unwrap();
+        PLANS.lock().push(Plan {
+            dir: dir.clone(),
+            failing,
+            error,
+            calls: 0,
+        });
+        Self(dir)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        let has_failed = |it: &Plan| it.dir == self.0 && it.calls > it.failing.start;
+        PLANS.lock().iter().any(has_failed)
+    }
+}
+
+impl Drop for BadDisk {
+    fn drop(&mut self) {
+        PLANS.lock().retain(|it| it.dir != self.0);
+    }
+}
+
+fn failure(fd: c_int) -> Option<Errno> {
+    let mut plans = Some(PLANS.lock()).filter(|it| !it.is_empty())?;
+    let path = std::fs::read_link(format!("/proc/self/fd/{fd}")).ok()?;
+    let plan = plans.iter_mut().find(|it| path.starts_with(&it.dir))?;
+    plan.calls += 1;
+    (plan.failing.contains(&(plan.calls - 1))).then_some(plan.error)
+}
+
+macro_rules! stand_in {
+    ($($name:ident($($arg:ident: $kind:ty),*) -> $result:ty = $call:ident;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(fd: c_int, $($arg: $kind),*) -> $result {
+            // SAFETY: the arguments are the caller's own, and `errno` is this thread's.
+            unsafe {
+                let Some(error) = failure(fd) else {
+                    return libc::syscall(libc::$call, c_long::from(fd), $($arg),*) as $result;
+                };
+                *libc::__errno_location() = error.raw_os_error();
+                -1
+            }
+        }
+    )*};
+}
+
+stand_in! {
+    pread64(bytes: *mut c_void, length: usize, offset: i64) -> isize = SYS_pread64;
+    pwrite64(bytes: *const c_void, length: usize, offset: i64) -> isize = SYS_pwrite64;
+    ftruncate64(length: i64) -> c_int = SYS_ftruncate;
+    fsync() -> c_int = SYS_fsync;
+    fdatasync() -> c_int = SYS_fdatasync;
+}

@@ -1,0 +1,149 @@
+//! Each read, write and sync of a piece of work fails in turn. The agent must then do what one
+//! that was restarted does.
+
+use std::ops::Range;
+
+use rustix::io::Errno;
+
+use super::*;
+use crate::store::bad_disk::BadDisk;
+use crate::{AlertsQuery, Concern, Person, Refusal};
+
+/// What the organizer can see of the roster and the outbox, from memory where it is kept there.
+fn view(bench: &mut Bench) -> String {
+    let query = AlertsQuery {
+        before: None,
+        limit: 100,
+        open: false,
+    };
+    let (status, worker) = (bench.status(), bench.worker());
+    let alerts = worker.alerts(&query).unwrap().alerts;
+    let alerts = Vec::from_iter(alerts.iter().map(|it| (it.alert, it.state)));
+    let people = worker.people(&PeopleQuery::default()).unwrap().people;
+    let counts = (status.people, status.enrolled, status.queued);
+    serde_json::json!([alerts, people, worker.groups(), counts]).to_string()
+}
+
+fn member(id: &str, groups: &[&str]) -> Person {
+    Person {
+        name: format!("Member {id}"),
+        groups: groups.iter().map(|it| it.to_string()).collect(),
+        ..Person::with_id(id.into())
+    }
+}
+
+/// Does `work` while the calls in `failing` fail, and `None` if it makes fewer.
+fn under_fault<T>(
+    failing: Range<u32>,
+    error: Errno,
+    work: impl Fn(&mut Bench) -> Result<T, Error>,
+) -> Option<(Bench, Result<T, Error>)> {
+    let mut bench = Bench::new(3);
+    let people = ["0", "1", "2"].map(|id| steps::same(member(id, &["strike"])));
+    bench.worker().upsert(people.into()).unwrap();
+    bench.drain();
+    bench.worker().flush();
+    bench.worker().store.drop_cache();
+    let disk = BadDisk::new(bench.dir.path(), failing, error);
+    let outcome = work(&mut bench);
+    bench.worker().step(Vec::new());
+    disk.has_failed().then_some(())?;
+    drop(disk);
+    bench.worker().health.reload_at = None;
+    bench.worker().step(Vec::new());
+    bench.worker().flush();
+    Some((bench, outcome))
+}
+
+/// One call fails, or it and all after it. A caller who got an error tries again, and `check` then
+/// sees what phones got.
+fn at_every_call<T>(work: impl Fn(&mut Bench) -> Result<T, Error>, check: impl Fn(&mut Bench)) {
+    for length in [1, 1000] {
+        let mut errors = 0;
+        for first in 0.. {
+            let Some((mut bench, outcome)) = under_fault(first..first + length, Errno::IO, &work)
+            else {
+                break;
+            };
+            println!("{length} from call {first}: {:?}", outcome.as_ref().err());
+            if outcome.is_err() {
+                errors += 1;
+                work(&mut bench).unwrap();
+            }
+            bench.drain();
+            check(&mut bench);
+            bench.worker().flush();
+            let before = view(&mut bench);
+            assert_eq!(bench.warning(Concern::Damage), None);
+            bench.restart();
+            assert_eq!(before, view(&mut bench));
+        }
+        assert!(errors > 5, "the disk hardly failed");
+    }
+}
+
+fn readers_of_the_group(bench: &mut Bench) -> Vec<String> {
+    let draft = Draft {
+        to: Audience::Group("strike".into()),
+        ..to_all("secret")
+    };
+    bench.send(draft).unwrap();
+    bench.drain();
+    let has_it = |id: &&String| bench.texts(id).contains(&"secret");
+    bench.phones.keys().filter(has_it).cloned().collect()
+}
+
+#[test]
+fn an_alert_that_was_accepted_goes_whichever_call_failed() {
+    let send = |bench: &mut Bench| {
+        bench.send(Draft {
+            key: Some("once".into()),
+            ..to_all("fire")
+        })
+    };
+    at_every_call(send, |bench| {
+        assert_eq!(bench.phones_with("fire"), 3);
+        assert_eq!(readers_of_the_group(bench), ["0", "1", "2"]);
+    });
+}
+
+#[test]
+fn someone_who_left_a_group_gets_none_of_its_alerts_whichever_call_failed() {
+    at_every_call(
+        |bench| bench.worker().upsert(vec![member("1", &[])]),
+        |bench| assert_eq!(readers_of_the_group(bench), ["0", "2"]),
+    );
+}
+
+#[test]
+fn a_phone_that_was_cut_off_is_told_and_gets_no_more_whichever_call_failed() {
+    at_every_call(
+        |bench| bench.worker().cut_off(vec!["1".into()], None),
+        |bench| {
+            assert_eq!(readers_of_the_group(bench), ["0", "2"]);
+            assert!(bench.phones["1"].notices.len() > bench.phones["0"].notices.len());
+        },
+    );
+}
+
+#[test]
+fn an_invitation_leaves_her_details_and_her_phone_whichever_call_failed() {
+    at_every_call(
+        |bench| bench.worker().invite(vec!["1".into()], false),
+        |bench| {
+            let listed = bench.worker().person("1").unwrap();
+            assert_eq!(listed.person, member("1", &["strike"]));
+            assert_eq!(readers_of_the_group(bench), ["0", "1", "2"]);
+        },
+    );
+}
+
+#[test]
+fn a_used_up_quota_is_a_full_disk() {
+    let mut bench = Bench::new(1);
+    bench.drain();
+    bench.worker().people(&PeopleQuery::default()).unwrap();
+    let _disk = BadDisk::new(bench.dir.path(), 0..1, Errno::DQUOT);
+    let refusal = bench.send(to_all("hall"));
+    assert!(matches!(refusal, Err(Error::Refused(Refusal::DiskFull))));
+}
