@@ -5,6 +5,7 @@ mod breaks;
 mod exclusion;
 mod fates;
 mod faults;
+mod insiders;
 mod review;
 mod slow;
 mod strain;

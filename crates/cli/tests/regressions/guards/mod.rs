@@ -1,1 +1,3 @@
-//! What a stranger can take from a process.
+//! What a stranger can take from a process, and what a fault can take from the privacy budget.
+
+mod ledger;

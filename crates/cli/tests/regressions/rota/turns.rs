@@ -47,3 +47,19 @@ fn estimates_count_the_turns() {
     let alert = rota.json(&format!("sent {}", sent["alert"].as_str().unwrap()));
     assert!(alert["expected_ms"].as_u64().unwrap() >= sent_ms + cycle_ms - ROUND_MS);
 }
+
+#[test]
+#[should_panic(expected = "open bug: stalled-disk-stops-offers")]
+fn a_disk_that_stalls_costs_no_offer() {
+    let rota = Rota::new(0, false);
+    let missed = || {
+        let rejected = rota.status().traffic.invites_rejected.into_iter();
+        let by_the_disk = rejected.filter(|it| it.0.contains("disk"));
+        by_the_disk.map(|it| it.1).sum::<u64>()
+    };
+    let before = missed();
+    rota.shim.set(Control::SyncDelayMs, 15_000).unwrap();
+    std::thread::sleep(Duration::from_secs(25));
+    rota.shim.set(Control::SyncDelayMs, 0).unwrap();
+    assert_eq!(missed(), before, "open bug: stalled-disk-stops-offers");
+}

@@ -78,7 +78,7 @@ impl Rota {
     }
 
     pub fn status(&self) -> Status {
-        self.client.get("status", &()).unwrap()
+        within(LIMIT, || self.client.get("status", &()).ok()).expect("a status")
     }
 
     #[track_caller]

@@ -76,3 +76,37 @@ impl Known {
         classes.into_iter().zip(columns).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lantern_cluster::Plan;
+    use lantern_committee::{Class, split};
+    use lantern_protocol::committee::{Duty, Seats};
+    use lantern_protocol::{RelayId, Round, Selection, Shard};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "open bug: two-seats-see-senders")]
+    fn by_default_two_relays_cannot_tell_an_alert_from_cover() {
+        let addresses = Vec::from_iter((0..6).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
+        let directory = Plan::small(1).found(&addresses, |_| ()).unwrap().directory;
+        assert_eq!(directory.selection(), Selection::Committee);
+        let duty = Duty {
+            shard: Shard(0),
+            round: Round(1),
+            directory: 1,
+            seats: Seats([0, 1, 2, 3].map(RelayId)),
+            columns: directory.settings.pace,
+        };
+        let column = vec![7; directory.settings.column_bytes.into()];
+        let unmasked = |lane| {
+            let offers = split(&directory, &duty, 1, |_, _| lane, &mut rand::rng());
+            let known = Known::of(offers.iter().map(Share::of).enumerate(), |seat| seat < 2);
+            let buckets = directory.settings.buckets_of(duty.shard).len();
+            known.lanes(buckets, column.len()).remove(0).1
+        };
+        let is_seen = unmasked(Some((Class::FIRST, &column[..]))) == column;
+        assert!(!is_seen, "open bug: two-seats-see-senders");
+    }
+}
