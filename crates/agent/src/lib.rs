@@ -42,11 +42,13 @@ pub use outbox::texts::{Texts, Variant};
 pub use profile::Login;
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
-pub use roster::names::{group_key, search_key, value_key};
+pub use roster::headings;
+pub use roster::names::{group_key, id_key, is_within, search_key, value_key};
 pub use roster::person::{
     Answered, Arrival, Change, Enrolment, Group, Invited, Listed, MAX_PEOPLE, Named, Others,
     PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,
 };
+pub use roster::roles::{Heading, Meaning, Roles};
 pub use roster::upsert::{NO_VERSION, Renamed, Upsert};
 pub use roster::values::Tally;
 pub use sending::budget::Spending;

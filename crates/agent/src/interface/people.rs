@@ -4,10 +4,11 @@ use lantern_notification::find_codes;
 
 use super::{Agent, aside, slices};
 use crate::roster::person::{check_id, check_limit};
+use crate::roster::upsert::check_distinct;
 use crate::worker::Worker;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, ReplyOutcome, Tally, Upsert, Upserted,
+    PeoplePage, PeopleQuery, Person, ReplyOutcome, Roles, Tally, Upsert, Upserted,
 };
 
 /// Each is about twenty milliseconds' work, which a starved machine makes thirty times as long.
@@ -21,6 +22,7 @@ impl Agent {
         let people = Vec::<Upsert>::from_iter(people.into_iter().map(Into::into));
         people.iter().try_for_each(|it| it.person.check())?;
         let mut import = self.begin_import().await?;
+        self.check_distinct(&people).await?;
         if people.len() <= ROW_SLICE {
             return self.call(|worker| worker.upsert(people)).await;
         }
@@ -35,6 +37,11 @@ impl Agent {
             0 => import.commit().await,
             _ => Err(Error::Renamed(undecided)),
         }
+    }
+
+    async fn check_distinct(&self, people: &[Upsert]) -> Result<(), Error> {
+        let uids = people.iter().filter_map(|it| it.uid.clone()).collect();
+        check_distinct(people, self.details(uids).await?)
     }
 
     /// Erases people, all or none, and drops what is unsent to them. Their phones are told.
@@ -75,6 +82,11 @@ impl Agent {
     /// How many more people the roster can take.
     pub async fn room(&self) -> Result<u64, Error> {
         self.call(|worker| Ok(worker.room())).await
+    }
+
+    /// What the headings of earlier imports stand for.
+    pub async fn roles(&self) -> Result<Roles, Error> {
+        self.call(|worker| Ok(worker.roles())).await
     }
 
     /// The name of every field that someone has.

@@ -135,7 +135,7 @@ impl Checker<'_> {
         let mut merges = submission.merges;
         if alert.merge {
             merges.try_on(
-                self.store,
+                (self.store, &self.roster.roles),
                 alert.all_texts(),
                 &alert.readers,
                 &alert.recipients,
@@ -170,7 +170,12 @@ impl Checker<'_> {
         let (recipients, draft) = (&slice & self.roster.enrolled(), &submission.draft);
         let tried = (self.readers(draft.texts.as_ref(), &recipients)).and_then(|readers| {
             let texts = texts::all(draft.texts.as_ref(), &draft.text);
-            (submission.merges).try_on(self.store, texts, &readers, &recipients)
+            (submission.merges).try_on(
+                (self.store, &self.roster.roles),
+                texts,
+                &readers,
+                &recipients,
+            )
         });
         submission.ahead = Some(tried.map(|()| ahead - slice).unwrap_or_default());
     }

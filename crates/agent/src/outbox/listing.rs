@@ -34,9 +34,10 @@ impl Checker<'_> {
                 None => held.add(id, "", "their entry is damaged".into()),
                 Some(record) => {
                     let text = alert.text(alert.readers.text_of(person));
-                    let unfilled = Template::parse(text)?.fill(&record.person).err();
+                    let person = self.roster.roles.expand(record.person);
+                    let unfilled = Template::parse(text)?.fill(&person).err();
                     let reason = unfilled.map_or("about to go".into(), |it| it.to_string());
-                    held.add(id, &record.person.name, reason);
+                    held.add(id, &person.name, reason);
                 }
             }
         }

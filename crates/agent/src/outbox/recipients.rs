@@ -128,8 +128,13 @@ impl Checker<'_> {
         let Some(Texts { field, variants }) = texts else {
             return Ok(Readers::default());
         };
-        let holders =
-            |it: &Variant| Ok(self.roster.holders(self.store, field, &it.values)? & people);
+        // Someone who is in two groups gets the first of their texts.
+        let mut rest = people.clone();
+        let holders = |it: &Variant| {
+            let readers = self.roster.holders(self.store, field, &it.values)? & &rest;
+            rest -= &readers;
+            Ok(readers)
+        };
         variants
             .iter()
             .map(holders)

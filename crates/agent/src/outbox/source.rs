@@ -184,6 +184,7 @@ impl<'a> Source<'a> {
         };
         let (mut shared, mut batches) = (shared.map(|alert| batch(alert, Vec::new())), Vec::new());
         for (to, (person, pair)) in self.read(run, enrolled)? {
+            let person = self.roster.roles.expand(person);
             if let Some(shared) = &mut shared
                 && let Some(fields) = template.coded_values(&person)
                 && shared.alert.takes(&fields, self.layout)
@@ -219,7 +220,8 @@ impl<'a> Source<'a> {
         let mut sample: Vec<Fields> = Vec::new();
         for person in sampled.filter(|it| self.roster.bucket(*it).is_some()) {
             let record = unless_damaged(rows::record(store, person))?;
-            sample.extend(record.and_then(|it| template.coded_values(&it.person)));
+            let person = record.map(|it| self.roster.roles.expand(it.person));
+            sample.extend(person.and_then(|it| template.coded_values(&it)));
         }
         let merged = Alert::merged(content, &template.pieces(), &sample, self.layout);
         merged.map_err(|error| Error::Invalid(error.to_string()))

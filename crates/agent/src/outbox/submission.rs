@@ -14,6 +14,7 @@ use super::express;
 use super::merge::Template;
 use super::texts::{Readers, Texts};
 use crate::error::{Affected, Error};
+use crate::roster::roles::Roles;
 use crate::roster::rows;
 use crate::store::{Store, unless_damaged};
 
@@ -120,7 +121,7 @@ impl Merges {
     /// Tries those of `recipients` who have not been tried. A damaged entry refuses nobody's alert.
     pub fn try_on<'a>(
         &mut self,
-        store: &Store,
+        (store, roles): (&Store, &Roles),
         texts: impl Iterator<Item = &'a str>,
         readers: &Readers,
         recipients: &RoaringBitmap,
@@ -129,7 +130,7 @@ impl Merges {
         for number in recipients - &self.tried {
             let record = unless_damaged(rows::record(store, number))?;
             self.tried.insert(number);
-            let Some(person) = record.map(|record| record.person) else {
+            let Some(person) = record.map(|it| roles.expand(it.person)) else {
                 continue;
             };
             let hers = readers.text_of(number);

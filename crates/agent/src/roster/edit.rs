@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use lantern_notification::{Notice, Pair};
 use roaring::RoaringBitmap;
 
+use super::field_index::Values;
 use super::index::Roster;
-use super::names::group_key;
+use super::names::{group_key, id_key};
 use super::opt_outs;
 use super::person::{Change, MAX_PEOPLE, Named, Others, Person, Upserted};
-use super::rows::{Entry, FIRST_FORMER, FormerPhone, LostPhones, Record, Summary};
+use super::roles::Roles;
+use super::rows::{Entry, FIRST_FORMER, FormerIds, FormerPhone, LostPhones, Record, Summary};
 use super::upsert::Renamed;
 use crate::error::{Affected, Error};
 use crate::store::{Store, unless_damaged};
@@ -24,6 +26,8 @@ pub struct Edit<'a> {
     /// The entry before, unless it could not be read, and after.
     entries: BTreeMap<u32, (Option<Entry>, Entry)>,
     former_phones: Vec<FormerPhone>,
+    former_ids: BTreeMap<u32, FormerIds>,
+    roles: Option<Roles>,
     /// Of groups that are new to the roster.
     spellings: HashMap<String, String>,
     pub(super) changes: Changes,
@@ -51,6 +55,8 @@ impl<'a> Edit<'a> {
             added: 0,
             entries: BTreeMap::new(),
             former_phones: Vec::new(),
+            former_ids: BTreeMap::new(),
+            roles: None,
             spellings: HashMap::new(),
             changes: Changes::default(),
         }
@@ -89,7 +95,8 @@ impl<'a> Edit<'a> {
         let is_the_one = record.opted_out && namesakes.len() == 1;
         for her in namesakes.iter().filter(|it| it.has_the_name || is_the_one) {
             record.opted_out = true;
-            if !matches!(self.entry(her.number)?, Entry::Present(_)) {
+            let has_other_ids = !self.roster.opt_outs.former_ids(her.number).0.is_empty();
+            if !has_other_ids && !matches!(self.entry(her.number)?, Entry::Present(_)) {
                 *self.entry(her.number)? = Entry::Removed;
             }
         }
@@ -108,6 +115,7 @@ impl<'a> Edit<'a> {
             | Change::Move { from: id, .. }
             | Change::OptOut(id)
             | Change::Remove(id) => self.number(id).ok(),
+            Change::Roles(_) => None,
         };
         match (change, number) {
             (Change::Put(person), _) => {
@@ -125,10 +133,16 @@ impl<'a> Edit<'a> {
                 });
             }
             (Change::Move { from, person }, Some(number)) if self.is_free(&person.id) => {
+                if id_key(&from) != id_key(&person.id) {
+                    let known = || self.roster.opt_outs.former_ids(number);
+                    let ids = self.former_ids.entry(number).or_insert_with(known);
+                    opt_outs::note_former_id(self.store, ids, &from);
+                }
                 self.ids
                     .extend([(from, None), (person.id.clone(), Some(number))]);
                 return self.describe(number, person, false);
             }
+            (Change::Roles(roles), _) => self.roles = Some(roles),
             (Change::OptOut(_), Some(number)) => self.opt_out(number, true)?,
             (Change::Remove(_), Some(number)) => self.remove(number)?,
             _ => {}
@@ -180,10 +194,16 @@ impl<'a> Edit<'a> {
         self.retire_phone(number, Notice::Removed)?;
         let (store, record) = (self.store, self.record(number)?);
         let id = record.person.id.clone();
-        *self.entry(number)? = match record.opted_out {
+        let is_out = record.opted_out;
+        *self.entry(number)? = match is_out {
             true => opt_outs::remains(store, &record.person),
             false => Entry::Removed,
         };
+        let has_former_ids = self.former_ids.contains_key(&number)
+            || !self.roster.opt_outs.former_ids(number).0.is_empty();
+        if has_former_ids && !is_out {
+            self.former_ids.insert(number, FormerIds::default());
+        }
         self.ids.insert(id, None);
         self.changes.is_removal = true;
         Ok(())
@@ -335,6 +355,13 @@ impl<'a> Edit<'a> {
             let mut phones = former_phones.iter();
             phones.try_for_each(|(number, phone)| store.put(*number, phone))?;
             store.put(0, summary)?;
+            self.roles.iter().try_for_each(|it| store.put(0, it))?;
+            for (number, ids) in &self.former_ids {
+                match ids.0.is_empty() {
+                    true => store.delete::<FormerIds>(*number..=*number)?,
+                    false => store.put(*number, ids)?,
+                }
+            }
             if !self.changes.lost_phone.is_empty() {
                 let lost = LostPhones(self.changes.lost_phone.clone());
                 store.put(store.next_number::<LostPhones>()?, &lost)?;
@@ -342,6 +369,12 @@ impl<'a> Edit<'a> {
             also()
         })?;
         self.roster.summary = self.summary;
+        if let Some(roles) = self.roles {
+            (self.roster.roles, self.roster.values) = (roles, Values::default());
+        }
+        for (number, ids) in &self.former_ids {
+            self.roster.opt_outs.set_former_ids(*number, ids);
+        }
         for (number, (before, after)) in &self.entries {
             self.roster.unindex(*number, before.as_ref());
             self.roster.index(*number, after);

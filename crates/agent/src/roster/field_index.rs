@@ -8,6 +8,7 @@ use roaring::RoaringBitmap;
 
 use super::names::{group_key, value_key};
 use super::person::Person;
+use super::roles::Roles;
 
 /// By the [`group_key`] of each field's name.
 #[derive(Default)]
@@ -22,8 +23,8 @@ pub(super) struct Field {
 }
 
 impl Field {
-    pub(super) fn add(&mut self, field: &str, number: u32, person: &Person) {
-        if let Some((key, value)) = value(person, field) {
+    pub(super) fn add(&mut self, roles: &Roles, field: &str, number: u32, person: &Person) {
+        for (key, value) in values(roles, person, field) {
             let entry = self.holders.entry(key);
             let (_, people) = entry.or_insert_with(|| (value.into(), RoaringBitmap::new()));
             people.insert(number);
@@ -32,34 +33,42 @@ impl Field {
 }
 
 impl Values {
-    pub fn index(&mut self, number: u32, person: &Person) {
+    pub fn index(&mut self, roles: &Roles, number: u32, person: &Person) {
         for (name, field) in self.0.get_mut() {
             if number < field.unread {
-                field.add(name, number, person);
+                field.add(roles, name, number, person);
             }
         }
     }
 
     /// `person` is `None` if her row could not be read.
-    pub fn unindex(&mut self, number: u32, person: Option<&Person>) {
+    pub fn unindex(&mut self, roles: &Roles, number: u32, person: Option<&Person>) {
         let Some(person) = person else {
             return self.0.get_mut().clear();
         };
         for (name, field) in self.0.get_mut() {
-            if let Some((key, _)) = value(person, name)
-                && let Some((_, people)) = field.holders.get_mut(&key)
-                && people.remove(number)
-                && people.is_empty()
-            {
-                field.holders.remove(&key);
+            for (key, _) in values(roles, person, name) {
+                if let Some((_, people)) = field.holders.get_mut(&key)
+                    && people.remove(number)
+                    && people.is_empty()
+                {
+                    field.holders.remove(&key);
+                }
             }
         }
     }
 }
 
-/// Her value's key and spelling, under any spelling of the field's name.
-pub(super) fn value<'a>(person: &'a Person, field: &str) -> Option<(String, &'a str)> {
-    let spellings = person.fields.iter().filter(|it| group_key(it.0) == field);
-    let mut values = spellings.map(|(_, value)| (value_key(value), value.trim()));
-    values.find(|(key, _)| !key.is_empty())
+/// Her values' keys and spellings, under any spelling of the field's name. Only a heading that
+/// stands for groups has several.
+fn values<'a>(roles: &Roles, person: &'a Person, field: &str) -> Vec<(String, &'a str)> {
+    let keyed =
+        |value: &'a str| Some((value_key(value), value.trim())).filter(|it| !it.0.is_empty());
+    let mut spellings = person.fields.iter().filter(|it| group_key(it.0) == field);
+    match spellings.find_map(|(_, value)| keyed(value)) {
+        Some(own) => vec![own],
+        None => (roles.view(person, field).into_iter().flatten())
+            .filter_map(keyed)
+            .collect(),
+    }
 }

@@ -36,7 +36,7 @@ pub fn stage(roster: &Roster, store: &Store, slice: Vec<Change>, added: u64) -> 
             Change::Put(person) => added += u64::from(roster.number(&person.id).is_err()),
             Change::Replace(_) => added += 1,
             Change::Remove(id) => drop(roster.number(id)?),
-            Change::OptOut(_) | Change::Move { .. } => {}
+            Change::OptOut(_) | Change::Move { .. } | Change::Roles(_) => {}
         }
     }
     if added > roster.room() {

@@ -11,6 +11,7 @@ use super::field_index::Values;
 use super::names::group_key;
 use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
+use super::roles::Roles;
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
 use super::uid::Uid;
 use crate::error::Error;
@@ -35,6 +36,7 @@ pub struct Roster {
     /// How many people have each field.
     fields: BTreeMap<String, u32>,
     pub(super) values: Values,
+    pub roles: Roles,
     invitations: HashMap<u64, u32>,
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
@@ -56,6 +58,7 @@ impl Roster {
             groups: BTreeMap::new(),
             fields: BTreeMap::new(),
             values: Values::default(),
+            roles: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             invitations: HashMap::new(),
             phones: BTreeSet::new(),
             former_phones: BTreeMap::new(),
@@ -83,6 +86,10 @@ impl Roster {
         skip_to(&mut roster, end);
         store.scan(0, |number, phone| {
             phone.inspect(|phone| roster.add_former_phone(number, phone));
+            ControlFlow::Continue(())
+        })?;
+        store.scan(0, |number, ids| {
+            ids.inspect(|ids| roster.opt_outs.set_former_ids(number, ids));
             ControlFlow::Continue(())
         })?;
         roster.summary = summary.unwrap_or_else(|| roster.assumed_summary());
@@ -291,7 +298,7 @@ impl Roster {
         for field in record.person.fields.keys() {
             *self.fields.entry(field.clone()).or_default() += 1;
         }
-        self.values.index(number, &record.person);
+        self.values.index(&self.roles, number, &record.person);
         self.invitations
             .extend(record.invitation.iter().map(|secret| (secret.id(), number)));
     }
@@ -305,7 +312,7 @@ impl Roster {
             Some(Entry::Present(record)) => self.unindex_record(number, record),
             Some(_) => {}
             None => {
-                self.values.unindex(number, None);
+                self.values.unindex(&self.roles, number, None);
                 (self.groups).retain(|_, (_, people)| !people.remove(number) || !people.is_empty());
                 self.invitations.retain(|_, invitee| *invitee != number);
                 self.phones.retain(|(_, owner)| *owner != number);
@@ -314,7 +321,7 @@ impl Roster {
     }
 
     fn unindex_record(&mut self, number: u32, record: &Record) {
-        self.values.unindex(number, Some(&record.person));
+        (self.values).unindex(&self.roles, number, Some(&record.person));
         for key in record.person.groups.iter().map(|name| group_key(name)) {
             let group = self.groups.get_mut(&key);
             if group.is_some_and(|(_, people)| people.remove(number) && people.is_empty()) {

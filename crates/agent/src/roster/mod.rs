@@ -6,6 +6,7 @@
 mod edit;
 mod enrolment;
 mod field_index;
+pub mod headings;
 pub mod import;
 mod index;
 mod listing;
@@ -13,7 +14,9 @@ pub mod names;
 mod opt_outs;
 pub mod person;
 mod ratchet;
+pub mod roles;
 pub mod rows;
+mod spellings;
 mod uid;
 pub mod upsert;
 pub mod values;

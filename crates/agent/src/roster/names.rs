@@ -10,9 +10,10 @@ pub fn group_key(name: &str) -> String {
     words(folded(name).trim_end_matches(['.', ' ']).nfc().collect())
 }
 
-/// Equal for ids that differ as names of groups may, or in the zeros that a spreadsheet drops.
-pub(super) fn id_key(id: &str) -> String {
-    let key = group_key(id);
+/// Equal for ids that differ as names of groups may, in any space, or in the zeros that a
+/// spreadsheet drops.
+pub fn id_key(id: &str) -> String {
+    let key = group_key(id).replace(' ', "");
     match key.bytes().all(|it| it.is_ascii_digit()) {
         true => key.trim_start_matches('0').into(),
         false => key,
@@ -32,6 +33,17 @@ pub fn value_key(value: &str) -> String {
 pub(super) fn look_different(old: &str, new: &str) -> bool {
     let seen = |name: &str| words(name.nfc().collect());
     old != new && seen(old) != seen(new)
+}
+
+/// Whether each word of `part` is a word of `name`, whatever their case and accents. A blank is not.
+pub fn is_within(part: &str, name: &str) -> bool {
+    let words = |text: &str| {
+        let text = search_key(text).replace('\'', "");
+        let words = text.split(|it: char| !it.is_alphanumeric());
+        Vec::from_iter(words.filter(|it| !it.is_empty()).map(str::to_owned))
+    };
+    let (part, name) = (words(part), words(name));
+    !part.is_empty() && part.iter().all(|it| name.contains(it))
 }
 
 /// A text without its accents either, for finding one within another.

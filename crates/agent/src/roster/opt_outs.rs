@@ -1,19 +1,22 @@
 //! Recognizing someone who opted out when she is added again, and nobody else for her.
 //!
-//! An opt-out belongs to an id in any spelling together with a name. Under another name the
-//! organizer is asked.
+//! An opt-out belongs to any id that she has had, in any spelling, together with a name. Under
+//! another name the organizer is asked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use roaring::RoaringBitmap;
 
 use super::names::{group_key, id_key};
 use super::person::{Arrival, Person};
-use super::rows::{self, Entry};
+use super::rows::{self, Entry, FormerIds};
+use super::spellings;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
 
 type Tag = [u8; 32];
+
+const MOST_FORMER_IDS: usize = 16;
 
 #[derive(Default)]
 pub struct OptOuts {
@@ -22,6 +25,12 @@ pub struct OptOuts {
     ids: BTreeSet<(String, u32)>,
     /// Those who were removed, by their ids' tags, with their names' if those were kept.
     removed: BTreeMap<(Tag, u32), Option<Tag>>,
+    /// The same people's names, by number, and how many have each. `None` is a name that was not kept.
+    names: HashMap<u32, Option<Tag>>,
+    name_counts: HashMap<Option<Tag>, u32>,
+    /// Of everyone whose id has changed, since she may opt out later.
+    former_ids: HashMap<u32, FormerIds>,
+    former_holders: BTreeSet<(Tag, u32)>,
 }
 
 /// Someone who opted out under the id that is being added.
@@ -38,10 +47,28 @@ impl OptOuts {
                 self.present.insert(number);
                 self.ids.insert((id_key(&record.person.id), number));
             }
-            Entry::OptedOutId(id) => drop(self.removed.insert((*id, number), None)),
-            Entry::OptedOut { id, name } => drop(self.removed.insert((*id, number), Some(*name))),
+            Entry::OptedOutId(id) => self.add_remains(*id, number, None),
+            Entry::OptedOut { id, name } => self.add_remains(*id, number, Some(*name)),
             Entry::Present(_) | Entry::Removed => {}
         }
+    }
+
+    fn add_remains(&mut self, id: Tag, number: u32, name: Option<Tag>) {
+        self.removed.insert((id, number), name);
+        self.names.insert(number, name);
+        *self.name_counts.entry(name).or_default() += 1;
+    }
+
+    pub fn former_ids(&self, number: u32) -> FormerIds {
+        self.former_ids.get(&number).cloned().unwrap_or_default()
+    }
+
+    pub fn set_former_ids(&mut self, number: u32, ids: &FormerIds) {
+        for id in self.former_ids.remove(&number).unwrap_or_default().0 {
+            self.former_holders.remove(&(id, number));
+        }
+        (self.former_holders).extend(ids.0.iter().map(|id| (*id, number)));
+        (self.former_ids).extend((!ids.0.is_empty()).then(|| (number, ids.clone())));
     }
 
     /// `entry` is `None` if it could not be read.
@@ -53,6 +80,9 @@ impl OptOuts {
             }
             Some(Entry::OptedOutId(id) | Entry::OptedOut { id, .. }) => {
                 self.removed.remove(&(*id, number));
+                if let Some(name) = self.names.remove(&number) {
+                    self.name_counts.entry(name).and_modify(|it| *it -= 1);
+                }
             }
             Some(_) => {}
             None => self.ids.retain(|(_, owner)| *owner != number),
@@ -60,31 +90,41 @@ impl OptOuts {
     }
 
     pub fn namesakes(&self, store: &Store, person: &Person) -> Result<Vec<Namesake>, Error> {
-        let mut found = Vec::new();
         if self.ids.is_empty() && self.removed.is_empty() {
-            return Ok(found);
+            return Ok(Vec::new());
         }
-        let mut note = |number, name: Option<Tag>| {
-            let has_the_name =
-                !person.name.is_empty() && name == Some(name_tag(store, &person.name));
+        let (key, hers) = (id_key(&person.id), Some(name_tag(store, &person.name)));
+        let (id, present) = (
+            id_tag(store, &key),
+            (key.clone(), 0)..=(key.clone(), u32::MAX),
+        );
+        let mut numbers = BTreeSet::from_iter(self.ids.range(present).map(|it| it.1));
+        numbers.extend((self.former_holders.range((id, 0)..=(id, u32::MAX))).map(|it| it.1));
+        let has_remains = |name| self.name_counts.get(name).is_some_and(|it| *it > 0);
+        let mut tried = BTreeSet::from([key, group_key(&person.id)]);
+        if has_remains(&None) {
+            tried.extend(spellings::cased(&person.id));
+        }
+        if has_remains(&hers) && !person.name.is_empty() {
+            tried.extend(spellings::spaced(&person.id));
+        }
+        for id in tried.iter().map(|it| id_tag(store, it)) {
+            numbers.extend((self.removed.range((id, 0)..=(id, u32::MAX))).map(|it| it.0.1));
+        }
+        let mut found = Vec::new();
+        for number in numbers {
+            let name = match self.names.get(&number) {
+                Some(name) => *name,
+                None if self.present.contains(number) => {
+                    let record = unless_damaged(rows::record(store, number))?;
+                    record.map(|it| name_tag(store, &it.person.name))
+                }
+                None => continue,
+            };
             found.push(Namesake {
                 number,
-                has_the_name,
+                has_the_name: !person.name.is_empty() && name == hers,
             });
-        };
-        let key = id_key(&person.id);
-        for (_, number) in self.ids.range((key.clone(), 0)..=(key.clone(), u32::MAX)) {
-            let record = unless_damaged(rows::record(store, *number))?;
-            let name = record.map(|it| name_tag(store, &it.person.name));
-            note(*number, name);
-        }
-        if !self.removed.is_empty() {
-            for spelling in spellings(&person.id, key) {
-                let id = id_tag(store, &spelling);
-                for ((_, number), name) in self.removed.range((id, 0)..=(id, u32::MAX)) {
-                    note(*number, *name);
-                }
-            }
         }
         Ok(found)
     }
@@ -110,12 +150,11 @@ pub fn remains(store: &Store, person: &Person) -> Entry {
     }
 }
 
-/// An [`Entry::OptedOutId`] has the hash of an id as it was spelled, so the usual spellings are tried.
-fn spellings(id: &str, key: String) -> BTreeSet<String> {
-    let mut letters = key.chars();
-    let first = letters.next().into_iter().flat_map(char::to_uppercase);
-    let capitalized = first.chain(letters).collect();
-    [id.into(), capitalized, key.to_uppercase(), key].into()
+pub fn note_former_id(store: &Store, ids: &mut FormerIds, id: &str) {
+    let tag = id_tag(store, &id_key(id));
+    ids.0.retain(|it| *it != tag);
+    ids.0.insert(0, tag);
+    ids.0.truncate(MOST_FORMER_IDS);
 }
 
 fn id_tag(store: &Store, id: &str) -> Tag {

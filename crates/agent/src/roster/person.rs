@@ -6,6 +6,7 @@ use lantern_notification::Pair;
 use serde::{Deserialize, Serialize};
 
 use super::names::{group_key, look_different, search_key};
+use super::roles::Roles;
 use super::uid::Uid;
 use crate::error::Error;
 
@@ -75,6 +76,8 @@ pub enum Change {
         from: String,
         person: Person,
     },
+    /// What headings stand for from now on.
+    Roles(Roles),
 }
 
 /// What a person who is not on the roster would meet there.

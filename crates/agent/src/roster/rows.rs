@@ -65,6 +65,14 @@ pub struct Summary {
 #[derive(Serialize, Deserialize)]
 pub struct LostPhones(pub RoaringBitmap);
 
+/// Keyed hashes of the ids that someone had before, by which her opt-out is found too.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct FormerIds(pub Vec<[u8; 32]>);
+
+impl Row for FormerIds {
+    const TABLE: Table = Table::FormerIds;
+}
+
 impl Row for LostPhones {
     const TABLE: Table = Table::LostPhones;
 }

@@ -1,5 +1,7 @@
 //! From what a caller says of a person to a change, or to the question that must be answered first.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::index::Roster;
@@ -48,6 +50,22 @@ impl From<Person> for Upsert {
     }
 }
 
+/// Each entry is judged by the roster as it was before the list, which holds only if no two entries
+/// bear on one id. `named` are those whom the entries' uids name, in order.
+pub(crate) fn check_distinct(upserts: &[Upsert], named: Vec<Option<Listed>>) -> Result<(), Error> {
+    let (mut seen, mut named) = (HashSet::new(), named.iter());
+    for upsert in upserts {
+        let known = upsert.uid.as_ref().and_then(|_| named.next()?.as_ref());
+        let old = known.map(|it| &it.person.id);
+        let new = &upsert.person.id;
+        let mut ids = old.filter(|it| *it != new).into_iter().chain([new]);
+        if let Some(id) = ids.find(|it| !seen.insert(*it)) {
+            return Err(Error::Conflict(format!("{id:?} is in the list twice")));
+        }
+    }
+    Ok(())
+}
+
 impl Roster {
     /// Changes with her details, and is never another person's.
     pub(super) fn version(&self, store: &Store, number: u32, record: &Record) -> String {
@@ -66,16 +84,21 @@ impl Roster {
         let mut changes = Vec::new();
         for upsert in upserts {
             let (number, known) = self.holder(store, &upsert)?;
-            let person = upsert.person;
-            let question = match (number, known) {
+            let mut person = upsert.person;
+            let nobody = Person::default();
+            let before = known.as_ref().map_or(&nobody, |it| &it.person);
+            self.roles.settle(before, &mut person, false)?;
+            person.check()?;
+            let question = match (number, &known) {
                 (None, _) => (self.opt_outs.arrival(store, &person)? == Arrival::Undecided)
                     .then(|| "someone opted out under this id".into()),
-                (_, known) => (known.filter(|it| it.is_renamed_to(&person.name))).map(|it| {
-                    match &*it.person.name {
+                (_, None) => None,
+                (_, Some(known)) => {
+                    (self.roles.renaming(known, &person)).map(|[old, _]| match &*old {
                         "" => "had no name".into(),
                         name => format!("was \u{201c}{name}\u{201d}"),
-                    }
-                }),
+                    })
+                }
             };
             let from = number.and_then(|it| self.id(it));
             let from = from.filter(|id| *id != person.id).map(str::to_owned);

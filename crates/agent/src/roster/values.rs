@@ -43,8 +43,12 @@ impl Roster {
         field: &str,
         values: &[String],
     ) -> Result<RoaringBitmap, Error> {
+        // The column need not have named the group: she may have made it by hand.
+        let is_groups = self.roles.is_groups(&group_key(field));
+        let groups = values.iter().filter(|_| is_groups);
+        let groups = groups.filter_map(|it| self.group(it).ok());
         self.with_field(store, field, usize::MAX, |field| {
-            let mut found = RoaringBitmap::new();
+            let mut found = groups.fold(RoaringBitmap::new(), |all, it| all | it);
             for key in values.iter().map(|it| value_key(it)) {
                 if key.is_empty() {
                     let all = field.holders.values();
@@ -69,7 +73,8 @@ impl Roster {
             let counts = field.holders.values();
             let mut counts =
                 Vec::from_iter(counts.map(|it| (it.1.intersection_len(people), &*it.0)));
-            counts.push((people.len() - counts.iter().map(|it| it.0).sum::<u64>(), ""));
+            let all = field.holders.values();
+            counts.push((all.fold(people.clone(), |rest, it| rest - &it.1).len(), ""));
             counts.retain(|it| it.0 > 0);
             counts.sort_unstable_by_key(|it| (std::cmp::Reverse(it.0), it.1));
             let tally = |(people, value): (u64, &str)| Tally {
@@ -93,7 +98,7 @@ impl Roster {
         let mut unread = self.present().range(field.unread..);
         for number in unread.by_ref().take(most) {
             if let Some(record) = unless_damaged(rows::record(store, number))? {
-                field.add(&name, number, &record.person);
+                field.add(&self.roles, &name, number, &record.person);
             }
         }
         field.unread = unread.next().unwrap_or(u32::MAX);

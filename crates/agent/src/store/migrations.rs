@@ -3,6 +3,7 @@
 //! A step works on bytes and not on today's types, so that it stays right as they change.
 
 mod people;
+mod roles;
 mod rows;
 
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-const LATEST: u32 = 5;
+const LATEST: u32 = 6;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -41,6 +42,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up_with_hook("", hook(to_format_3)),
         M::up_with_hook("", hook(people::give_uids)),
         M::up_with_hook("", hook(to_format_5)),
+        M::up_with_hook("", hook(roles::drop_copies)),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {

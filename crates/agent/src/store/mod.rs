@@ -50,6 +50,8 @@ pub(crate) enum Table {
     Mark = 20,
     Timetables = 30,
     Bookings = 31,
+    Roles = 40,
+    FormerIds = 41,
 }
 
 impl Table {
@@ -65,6 +67,8 @@ impl Table {
             Self::OpenAlerts | Self::RosterSummary | Self::Mark => "an index",
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Import => "an import",
+            Self::Roles => "the roles of columns",
+            Self::FormerIds => "a person's earlier ids",
             Self::Timetables | Self::Bookings => "a timetable",
         })
     }

@@ -10,7 +10,7 @@ use crate::roster::{self, Changes, Edit, Inviter, import};
 use crate::store::unless_damaged;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, State, Tally, Upsert, Upserted,
+    PeoplePage, PeopleQuery, Person, Roles, State, Tally, Upsert, Upserted,
 };
 
 /// Notices go in batches of this many, two at most at a time, so that an alert waits behind few.
@@ -36,6 +36,10 @@ impl Worker {
 
     pub fn groups(&self) -> Vec<Group> {
         self.roster.groups()
+    }
+
+    pub fn roles(&self) -> Roles {
+        self.roster.roles.clone()
     }
 
     pub fn fields(&self) -> Vec<String> {

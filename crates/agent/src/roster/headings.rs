@@ -1,0 +1,58 @@
+//! Which headings are those of names, in lists made by hand and in other programs' exports.
+
+// Each list is as `simplify` leaves a heading.
+/// May stand before the word for an id or a name, as in "Tenant name".
+const SUBJECTS: &str = "member members membership person tenant resident supporter constituent";
+const NAMES: [(NameHeading, &str); 4] = [
+    (
+        NameHeading::First,
+        "firstname firstnames givenname givennames forename forenames fname first prénom prenom \
+         vorname voornaam",
+    ),
+    (
+        NameHeading::Last,
+        "lastname surname familyname lname last nachname achternaam apellido apellidos sobrenome \
+         cognome nomdefamille",
+    ),
+    (
+        NameHeading::Whole,
+        "name fullname displayname contactname nombre nom nome naam الاسم שם 姓名",
+    ),
+    (
+        NameHeading::Collective,
+        "householdname household organizationname organisationname organization organisation \
+         companyname company sortname fileas",
+    ),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NameHeading {
+    First,
+    Last,
+    /// Beside a column of first or last names, it may hold only the other.
+    Whole,
+    /// What a contact that is not one person is called.
+    Collective,
+}
+
+pub fn name_heading(heading: &str) -> Option<NameHeading> {
+    let heading = simplify(heading);
+    let has = |words| is_among(&heading, words) || after_subject(&heading, words);
+    NAMES.iter().find(|it| has(it.1)).map(|it| it.0)
+}
+
+pub fn after_subject(heading: &str, words: &str) -> bool {
+    let mut rests = SUBJECTS
+        .split(' ')
+        .filter_map(|it| heading.strip_prefix(it));
+    rests.any(|rest| is_among(rest, words))
+}
+
+pub fn is_among(word: &str, words: &str) -> bool {
+    words.split(' ').any(|it| it == word)
+}
+
+pub fn simplify(heading: &str) -> String {
+    let kept = heading.matches(|it: char| it.is_alphanumeric() || it == '#');
+    kept.collect::<String>().to_lowercase()
+}

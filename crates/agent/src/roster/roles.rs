@@ -1,0 +1,292 @@
+//! What the headings of imported lists stand for.
+//!
+//! A person's id, name and groups are each stored once. A heading such as "Member number" or "Block"
+//! is only another way to ask for them. The parts of a name are fields, since no rule takes a name
+//! apart, and [`Roles::settle`] keeps them in step with it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::headings::{NameHeading, name_heading};
+use super::names::{group_key, is_within, look_different};
+use super::person::{Listed, Person, Stage};
+use crate::error::Error;
+use crate::store::{Row, Table};
+
+/// The headings that were used longest ago make room.
+const MOST_HEADINGS: usize = 1_024;
+
+/// The parts of a name come in the order in which they are joined.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roles(Vec<Heading>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heading {
+    /// Its [`group_key`].
+    pub key: String,
+    pub meaning: Meaning,
+    /// The organizer said so, and no later guess overrules her.
+    pub is_chosen: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Meaning {
+    Id,
+    Name,
+    NamePart,
+    /// With the keys of the groups that it has given.
+    Groups(BTreeSet<String>),
+    OptOut,
+    Field,
+    Skip,
+}
+
+impl Row for Roles {
+    const TABLE: Table = Table::Roles;
+}
+
+impl Roles {
+    pub fn all(&self) -> &[Heading] {
+        &self.0
+    }
+
+    pub fn find(&self, heading: &str) -> Option<&Heading> {
+        let key = group_key(heading);
+        self.0.iter().find(|it| it.key == key)
+    }
+
+    /// Forgets what this heading meant, and notes any meaning that it has now.
+    pub fn set(&mut self, heading: &str, meaning: Option<Meaning>, is_chosen: bool) {
+        let key = group_key(heading);
+        self.0.retain(|it| it.key != key);
+        self.0.extend(meaning.map(|meaning| Heading {
+            key,
+            meaning,
+            is_chosen,
+        }));
+        self.0.drain(..self.0.len().saturating_sub(MOST_HEADINGS));
+    }
+
+    /// Whether the heading with this key stands for groups.
+    pub(super) fn is_groups(&self, key: &str) -> bool {
+        (self.0.iter()).any(|it| it.key == key && matches!(it.meaning, Meaning::Groups(_)))
+    }
+
+    /// Her values under the heading with this key, if it stands for the id, the name or groups.
+    pub(super) fn view<'a>(&self, person: &'a Person, key: &str) -> Option<Vec<&'a str>> {
+        let gave = |it: &Heading, group: &str| matches!(&it.meaning, Meaning::Groups(given) if given.contains(group));
+        let heading = self.0.iter().find(|it| it.key == key)?;
+        // A plain "Group" has those that were given by hand, too.
+        let is_under = |group: &&String| {
+            let group = group_key(group);
+            let is_free = || !self.0.iter().any(|it| gave(it, &group));
+            gave(heading, &group) || (matches!(key, "group" | "groups") && is_free())
+        };
+        match heading.meaning {
+            Meaning::Id => Some(vec![&person.id]),
+            Meaning::Name => Some(vec![&person.name]),
+            Meaning::Groups(_) => {
+                let groups = person.groups.iter().filter(is_under);
+                Some(groups.map(String::as_str).collect())
+            }
+            _ => None,
+        }
+    }
+
+    /// As [`Self::view`], in one text. Merging has its own words for these three.
+    fn shown(&self, person: &Person, key: &str) -> Option<String> {
+        let view = self.view(person, key)?;
+        (!matches!(key, "id" | "name" | "groups")).then(|| view.join(", "))
+    }
+
+    /// Her details for merging, with a field for each heading that stands for something else.
+    pub(crate) fn expand(&self, mut person: Person) -> Person {
+        for Heading { key, .. } in &self.0 {
+            if let Some(value) = self.shown(&person, key)
+                && field(&person, key).is_empty()
+            {
+                person.fields.insert(key.clone(), value);
+            }
+        }
+        person
+    }
+
+    fn is_remembered_part(&self, field: &str) -> bool {
+        (self.find(field)).is_some_and(|it| it.meaning == Meaning::NamePart)
+    }
+
+    fn is_part(&self, field: &str) -> bool {
+        self.is_remembered_part(field) || name_heading(field).is_some()
+    }
+
+    /// The parts of her name that had one value and have another.
+    fn changed_parts<'a>(
+        &'a self,
+        before: &'a Person,
+        after: &'a Person,
+    ) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let fields = after.fields.iter();
+        let fields = fields.filter(|(name, new)| before.fields.get(*name) != Some(new));
+        let parts = fields.filter(|(name, _)| self.is_part(name));
+        parts.filter_map(|(name, new)| {
+            let (old, new) = (field(before, &group_key(name)), new.trim());
+            // Her "Organization" may be her employer.
+            let is_hers = name_heading(name).is_none_or(|it| it <= NameHeading::Last)
+                || is_within(old, &before.name);
+            let has_changed = !old.is_empty() && !new.is_empty() && look_different(old, new);
+            (is_hers && has_changed).then_some((old, new))
+        })
+    }
+
+    /// What she was called and is called now, if the organizer must say whether that is one person.
+    pub fn renaming(&self, known: &Listed, after: &Person) -> Option<[String; 2]> {
+        if known.is_renamed_to(&after.name) {
+            return Some([known.person.name.clone(), after.name.clone()]);
+        }
+        let (old, new) = self.changed_parts(&known.person, after).next()?;
+        (known.stage != Stage::NotInvited || known.opted_out).then(|| [old.into(), new.into()])
+    }
+
+    /// Makes `after` agree with itself, or says why it cannot. A changed part changes the name,
+    /// unless `is_name_given`, and a changed name drops the parts that are no longer in it.
+    pub fn settle(
+        &self,
+        before: &Person,
+        after: &mut Person,
+        is_name_given: bool,
+    ) -> Result<(), Error> {
+        if !is_name_given && !look_different(&before.name, &after.name) {
+            after.name = self.name_from_parts(before, after);
+        }
+        let is_related = |part: &str, name: &str| {
+            name.contains(part) || is_within(part, name) || is_within(name, part)
+        };
+        let mut dropped = Vec::new();
+        for (name, value) in after.fields.iter().filter(|it| !it.1.trim().is_empty()) {
+            let key = group_key(name);
+            let is_new = look_different(field(before, &key), value);
+            let (disagrees, is_outdated, what) = match self.shown(after, &key) {
+                Some(shown) if group_key(&shown) == group_key(value) => (false, true, ""),
+                Some(shown) => {
+                    let was = self.shown(before, &key);
+                    let has_moved = before.groups != after.groups || was != Some(shown);
+                    let what = match self.is_groups(&key) {
+                        true => "the groups, so change those",
+                        false => "the id or the name, so change that",
+                    };
+                    (is_new, has_moved, what)
+                }
+                None if (is_new || before.name != after.name)
+                    && self.is_part(name)
+                    && !is_related(value, &after.name) =>
+                {
+                    let is_remembered = self.is_remembered_part(name);
+                    let was_in = is_remembered || is_related(value, &before.name);
+                    let what = "a part of the name, so change that";
+                    (is_new && is_remembered, !is_new && was_in, what)
+                }
+                None => continue,
+            };
+            if disagrees {
+                return Err(Error::Invalid(format!(
+                    "{:?} cannot have {value:?} under {name:?}, which stands for {what}",
+                    after.id
+                )));
+            }
+            dropped.extend(is_outdated.then(|| name.clone()));
+        }
+        after.fields.retain(|name, _| !dropped.contains(name));
+        Ok(())
+    }
+
+    fn name_from_parts(&self, before: &Person, after: &Person) -> String {
+        if after.name.is_empty() && before.fields.is_empty() {
+            let parts = self.0.iter().filter(|it| it.meaning == Meaning::NamePart);
+            let words = parts.flat_map(|it| field(after, &it.key).split_whitespace());
+            return Vec::from_iter(words).join(" ");
+        }
+        let words = Vec::from_iter(after.name.split_whitespace());
+        let mut replacements = vec![None; words.len()];
+        for (old, new) in self.changed_parts(before, after) {
+            let count = old.split_whitespace().count();
+            let is_old = |at: &usize| {
+                replacements[*at..at + count].iter().all(Option::is_none)
+                    && group_key(&words[*at..at + count].join(" ")) == group_key(old)
+            };
+            if let Some(at) = (0..(words.len() + 1).saturating_sub(count)).find(is_old) {
+                replacements[at..at + count].fill(Some(""));
+                replacements[at] = Some(new);
+            }
+        }
+        if replacements.iter().all(Option::is_none) {
+            return after.name.clone();
+        }
+        let pieces = replacements.iter().zip(words);
+        let pieces = pieces.map(|(new, old)| new.unwrap_or(old));
+        Vec::from_iter(pieces.flat_map(str::split_whitespace)).join(" ")
+    }
+}
+
+/// Her value under any spelling of the field with this key, or a blank.
+fn field<'a>(person: &'a Person, key: &str) -> &'a str {
+    let spellings = person.fields.iter().filter(|it| group_key(it.0) == key);
+    let mut values = spellings.map(|(_, value)| value.trim());
+    values.find(|it| !it.is_empty()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn roles() -> Roles {
+        let mut roles = Roles::default();
+        roles.set("Member number", Some(Meaning::Id), false);
+        roles.set("Given", Some(Meaning::NamePart), true);
+        roles.set("Last name", Some(Meaning::NamePart), false);
+        let blocks = Meaning::Groups(["elm".into(), "oak".into()].into());
+        roles.set("Block", Some(blocks), true);
+        roles
+    }
+
+    fn mary() -> Person {
+        let fields = [("Given", "Mary Ann"), ("Last name", "Lee")];
+        Person {
+            id: "7".into(),
+            name: "Mary Ann Lee".into(),
+            fields: fields.map(|(name, it)| (name.into(), it.into())).into(),
+            groups: ["Elm".into(), "Stewards".into()].into(),
+        }
+    }
+
+    fn edited(name: &str, fields: &[(&str, &str)]) -> Result<String, Error> {
+        let mut after = mary();
+        after.name = name.into();
+        (after.fields).extend(fields.iter().map(|it| (it.0.into(), it.1.into())));
+        roles().settle(&mary(), &mut after, false)?;
+        let all = [after.name].into_iter().chain(after.fields.into_values());
+        Ok(Vec::from_iter(all).join("/"))
+    }
+
+    #[test]
+    fn a_name_and_its_parts_change_together() {
+        let same = "Mary Ann Lee";
+        let shorter = edited(same, &[("Given", "Mary")]);
+        assert_eq!(shorter.unwrap(), "Mary Lee/Mary/Lee");
+        let swapped = edited(same, &[("Given", "Lee"), ("Last name", "Mary Ann")]);
+        assert_eq!(swapped.unwrap(), "Lee Mary Ann/Lee/Mary Ann");
+        assert_eq!(edited("Di Lee", &[]).unwrap(), "Di Lee/Lee");
+        assert!(edited("Di Wu", &[("Given", "Nora")]).is_err());
+    }
+
+    #[test]
+    fn a_heading_for_the_id_or_groups_holds_no_value_of_its_own() {
+        let same = "Mary Ann Lee";
+        let copies = edited(same, &[("block", "Elm"), ("Member number", "7")]);
+        assert_eq!(copies.unwrap(), "Mary Ann Lee/Mary Ann/Lee");
+        assert!(edited(same, &[("Block", "Oak")]).is_err());
+        assert!(edited(same, &[("Member number", "8")]).is_err());
+        let fields = roles().expand(mary()).fields;
+        assert_eq!([&fields["block"], &fields["member number"]], ["Elm", "7"]);
+    }
+}
