@@ -30,7 +30,7 @@ step("a form that was left open asks before it replaces a colleague's edit", asy
   await see("Goes to 1 person");
   org("edit", alert, "Meet at seven.");
   await button("Save changes").click();
-  await see(/Since you began, it was changed to .*Meet at seven/);
+  await see(/Since you began, it was changed.*The text is now .*Meet at seven/s);
   await inspect("stale");
   await answer("Go back");
   assert.deepEqual([copies("Meet at seven"), copies("bring chairs")], [1, 0]);
@@ -50,7 +50,7 @@ step("so does a correction, and an urgent alert's stays urgent", async () => {
   await message().fill("Use the east stairs.");
   send("--corrects", alert, "Use the south stairs.");
   await button("Send").click();
-  await see(/it was corrected to .*south stairs/);
+  await see(/it was corrected.*The text is now .*south stairs/s);
   await answer("Yes, use mine");
   await card("south stairs")
     .getByText(/Corrected by .*east stairs/)
@@ -67,6 +67,7 @@ step("an erased alert's text leaves an open correction, the refused alerts and w
   const json = { status: 507, error: "refused: the disk is full", refusal: { reason: "disk_full" } };
   await page.route("**/console/alerts", (route) => route.fulfill({ status: 507, json }), { times: 1 });
   await button("Send").click();
+  await answer("Yes, as it is");
   await see("the disk is full");
   await go("Sent");
   await see("Nothing was sent");

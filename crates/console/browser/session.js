@@ -13,7 +13,8 @@ const TIMEOUT_MS = 60_000;
 const browser = await startBrowser();
 export const demo = await startDemo();
 after(() => Promise.all([browser.close(), demo.stop()]));
-export const page = await browser.newPage({ locale: "en-GB", timezoneId: "Europe/London" });
+const context = await browser.newContext({ locale: "en-GB", timezoneId: "Europe/London" });
+export const page = await context.newPage();
 page.setDefaultTimeout(TIMEOUT_MS);
 /** Script errors, breaches of the content policy, and requests to anywhere else. @type {string[]} */
 export const faults = [];
@@ -39,6 +40,11 @@ export function step(name, work) {
   });
 }
 
+/** A step that is expected to fail. `isRight` says whether the bug is gone, and throws if its set-up fails.
+ * @param {string} bug @param {string} name @param {() => Promise<boolean>} isRight */
+export const openBug = (bug, name, isRight) =>
+  step(`open bug ${bug}: ${name}`, async () => assert.equal(await isRight(), false, `${bug} is gone`));
+
 /** @param {string} name */
 export const button = (name) => page.getByRole("button", { name, exact: true });
 /** @param {string | RegExp} text */
@@ -52,10 +58,13 @@ export const card = (text) =>
 export const copies = (text) =>
   demo.lantern("org", "sent", "--json", "--dir", "organizer").split(text).length - 1;
 
+/** @param {string} phone */
+export const inbox = (phone) => demo.lantern("member", "inbox", "--dir", phone);
+
 /** @param {string} phone @param {string} text */
 export async function reaches(phone, text) {
   const deadline = Date.now() + TIMEOUT_MS;
-  while (!demo.lantern("member", "inbox", "--dir", phone).includes(text)) {
+  while (!inbox(phone).includes(text)) {
     assert.ok(Date.now() < deadline, `${phone} never showed ${text}`);
     await sleep(250);
   }
@@ -131,12 +140,12 @@ export async function paste(text) {
   await button("Accept").click();
 }
 
-export async function logIn(url = demo.url, name = "", passphrase = PASSPHRASE) {
-  await page.goto(url);
-  await page.getByLabel("Your passphrase").fill(passphrase);
-  await page.getByLabel("Your name").fill(name);
-  await button("Log in").click();
-  await button("Log out").waitFor();
+export async function logIn(url = demo.url, name = "", passphrase = PASSPHRASE, tab = page) {
+  await tab.goto(url);
+  await tab.getByLabel("Your passphrase").fill(passphrase);
+  await tab.getByLabel("Your name").fill(name);
+  await tab.getByRole("button", { name: "Log in" }).click();
+  await tab.getByRole("button", { name: "Log out" }).waitFor();
 }
 
 /** `lantern org`, on the demo's agent. @param {string[]} args */

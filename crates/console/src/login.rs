@@ -85,7 +85,11 @@ pub fn guard(agent: Agent, api: Router) -> Router {
         .route("/login", login.with_state(gate))
 }
 
-async fn login(gate: State<Arc<Gate>>, given: Json<Credentials>) -> Result<Response, Problem> {
+async fn login(
+    gate: State<Arc<Gate>>,
+    headers: HeaderMap,
+    given: Json<Credentials>,
+) -> Result<Response, Problem> {
     if let Err(wait) = gate.tries.lock().take(SystemTime::now()) {
         let seconds = (wait.as_secs() + 1).to_string();
         let advice = format!("too many tries; wait {seconds} seconds");
@@ -95,7 +99,11 @@ async fn login(gate: State<Arc<Gate>>, given: Json<Credentials>) -> Result<Respo
     let lock = Lock::passphrase(&given.passphrase);
     let login = gate.agent.log_in(given.name.as_deref(), lock).await?;
     gate.tries.lock().succeed(login.name().is_none());
-    let Session { cookie, token, .. } = gate.sessions.lock().open(login, SystemTime::now());
+    let Session { cookie, token, .. } = gate.sessions.lock().open(
+        login,
+        cookie(&headers, &gate.cookie_name),
+        SystemTime::now(),
+    );
     let name = &gate.cookie_name;
     let cookie = format!("{name}={cookie}; Path=/console; HttpOnly; SameSite=Strict");
     let answer = Json(json!({ "token": token }));
@@ -124,17 +132,23 @@ async fn admit(gate: State<Arc<Gate>>, mut request: Request, next: Next) -> Resp
 
 /// The cookie and the token.
 fn secrets<'a>(headers: &'a HeaderMap, name: &str) -> Option<(&'a [u8], &'a [u8])> {
+    cookie(headers, name).zip(headers.get(TOKEN_HEADER).map(|it| it.as_bytes()))
+}
+
+fn cookie<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a [u8]> {
     let cookies = headers.get(header::COOKIE)?.as_bytes();
     let mut cookies = cookies.split(|byte| *byte == b';').map(<[u8]>::trim_ascii);
-    let cookie = cookies.find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="))?;
-    Some((cookie, headers.get(TOKEN_HEADER)?.as_bytes()))
+    cookies.find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="))
 }
 
 impl Sessions {
-    fn open(&mut self, login: Login, now: SystemTime) -> Session {
+    /// A browser's tabs share one cookie, so one that a session is using stays.
+    fn open(&mut self, login: Login, sent: Option<&[u8]>, now: SystemTime) -> Session {
         let secret = || hex::encode(fresh::rng().random::<[u8; 32]>());
+        let is_sent = |it: &&String| sent.is_some_and(|sent| sent.ct_eq(it.as_bytes()).into());
+        let in_use = self.0.iter().map(|it| &it.cookie).find(is_sent);
         let session = Session {
-            cookie: secret(),
+            cookie: in_use.cloned().unwrap_or_else(secret),
             token: secret(),
             ends: now + SESSION_LIFE,
             login,
@@ -217,8 +231,8 @@ mod tests {
     fn a_session_needs_both_its_secrets_and_ends() {
         let mut sessions = Sessions::default();
         let (first, second) = (
-            sessions.open(Login::default(), at(0)),
-            sessions.open(Login::default(), at(0)),
+            sessions.open(Login::default(), None, at(0)),
+            sessions.open(Login::default(), None, at(0)),
         );
         let (cookie, token) = (first.cookie.as_bytes(), first.token.as_bytes());
         assert!(sessions.find(cookie, token, at(1)).is_some());
@@ -228,7 +242,7 @@ mod tests {
                 .is_none()
         );
         assert!(sessions.find(cookie, token, at(0) + SESSION_LIFE).is_none());
-        (1..MAX_SESSIONS).for_each(|_| drop(sessions.open(Login::default(), at(0))));
+        (1..MAX_SESSIONS).for_each(|_| drop(sessions.open(Login::default(), None, at(0))));
         assert!(sessions.find(cookie, token, at(1)).is_none());
     }
 }

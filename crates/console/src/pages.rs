@@ -38,7 +38,8 @@ pub fn routes() -> Router {
         "image/svg+xml": "icon.svg";
         "text/javascript": "api.js", "dom.js", "drafts.js", "enrol.js", "import.js",
             "import-report.js", "main.js", "mix.js", "people.js", "person.js", "review.js", "send.js",
-            "sent.js", "settings.js", "status.js", "texts.js", "time.js", "values.js";
+            "sent.js", "settings.js", "status.js", "texts.js", "time.js", "values.js",
+            "versions.js";
     };
     let index = ("/", "text/html", include_str!("../web/index.html"));
     let add = |router: Router, (path, kind, text): (&str, &str, &'static str)| {

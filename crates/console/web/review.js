@@ -3,9 +3,10 @@
 /** @import {Alert, Named} from "./api.js" */
 import { get, post } from "./api.js";
 import { $, act, coalesced, make, number, own, radioGroup } from "./dom.js";
-import { addressee, allTexts } from "./sent.js";
+import { allTexts } from "./sent.js";
 import { showStatus } from "./status.js";
 import { time } from "./time.js";
+import { addressee } from "./versions.js";
 
 /**
  * @typedef {{backup_ms: number | null, redo: string[], alerts: Alert[], alerts_total: number,

@@ -6,6 +6,7 @@ import { findAlert, get, Problem, post } from "./api.js";
 import {
   $,
   act,
+  asked,
   coalesced,
   complain,
   confirmed,
@@ -22,6 +23,7 @@ import { choicesOf, mix, offerMix, showMix } from "./mix.js";
 import { labelled, offerTexts, showTexts, texts } from "./texts.js";
 import { duration, moments, time, typed, zone } from "./time.js";
 import { allCounted } from "./values.js";
+import { hasSameAudience, lastWord, news } from "./versions.js";
 
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
@@ -129,23 +131,42 @@ function preview({ purpose, original }, wanted) {
   return post(purpose === "edit" ? `alerts/${original?.alert}/previews` : "previews", wanted);
 }
 
-/** The alert that a draft is now about, and a change or correction of it that she has not seen.
- * @param {Written} written @returns {Promise<{original?: Alert, unseen?: Alert | null}>} */
-async function catchUp({ purpose, original }) {
+/** The alert that a draft is now about, and in words any change or correction of it that she has not seen.
+ * @param {Written} written @returns {Promise<{original?: Alert, last?: Alert, unseen?: string}>} */
+async function catchUp({ purpose, original, seen = original }) {
   const now = original && (await findAlert(original.alert));
-  if (!now) return { original };
-  if (purpose === "correct" && now.corrected_by && now.corrected_by !== original.corrected_by) {
-    const unseen = await findAlert(now.corrected_by);
-    return { original: (now.state === "replaced" && unseen) || now, unseen };
-  }
-  return { original: now, unseen: now.alert === original.alert ? null : now };
+  if (!now || !seen) return { original };
+  const last = await lastWord(now);
+  const isNews = last.alert !== seen.alert;
+  const about = purpose === "correct" && isNews ? last : now;
+  return { original: about, last, unseen: isNews ? await news(seen, last) : undefined };
 }
 
-/** @param {Alert} it */
-function news(it) {
-  const by = it.sent_by ? ` by ${isolated(it.sent_by)}` : "";
-  const now = `${excerpt(it.text)}, for ${people(it.recipients)} on ${time(it.send_ms)}`;
-  return `Since you began, it was ${it.corrects ? "corrected" : "changed"}${by} to ${now}.`;
+/** Puts the audience that she saw into the form, since "as before" would now mean another.
+ * Named people are not put back, because an id may have changed hands. @param {Written} written */
+function pinAudience({ original, values }) {
+  const to = original?.to;
+  if (values.to !== "same" || !to) return;
+  if (to === "everyone") values.to = to;
+  else if ("group" in to) Object.assign(values, { to: "group", group: to.group });
+  else values.to = "mix" in to ? "mix" : "person";
+}
+
+/** If she is changing an alert that is no longer scheduled, keeps her words as a draft of another kind.
+ * Returns whether it did. @param {Written} written @param {Alert | undefined} now */
+async function hasMissedItsTime(written, now) {
+  if (written.purpose !== "edit" || !now || now.state === "scheduled") return false;
+  const last = await lastWord(now);
+  const isLive = ["scheduled", "queued"].includes(last.state) || last.saved > 0 || last.unsure;
+  pinAudience(written);
+  drafts.repurpose(written, isLive ? last : undefined);
+  restore();
+  showSend();
+  const what =
+    { cancelled: "was cancelled", replaced: "was corrected" }[String(now.state)] ?? "is past its time";
+  $("p", "send-notice").textContent =
+    `That alert ${what}, and has not been changed. Your draft is now ${isLive ? "a correction" : "a new alert"}.`;
+  return true;
 }
 
 /** @param {number} bytes */
@@ -170,6 +191,8 @@ const showPreview = coalesced(form, async () => {
   try {
     const begun = drafts.active();
     const { original, unseen } = await catchUp(begun);
+    const isAtRest = begun === drafts.active() && !begun.tried && !form.ariaBusy;
+    if (isAtRest && (await hasMissedItsTime(begun, original))) return;
     const written = { ...begun, original };
     const wanted = draft(written);
     const it = await preview(written, wanted);
@@ -177,7 +200,7 @@ const showPreview = coalesced(form, async () => {
     showBytes(it.text_bytes);
     showFacts(it.texts.length > 0 ? "" : it.sample, [
       forgotten(written, wanted) && make("strong", {}, forgotten(written, wanted)),
-      unseen ? make("strong", {}, news(unseen)) : false,
+      unseen ? make("strong", {}, unseen) : false,
       make("strong", {}, `Goes to ${people(it.recipients)}.`),
       it.in_place > 0 && `For ${people(it.in_place)} still due the original, it goes in its place.`,
       it.left_out > 0 && `Leaves out ${people(it.left_out)}, as you chose.`,
@@ -219,6 +242,11 @@ function forgotten({ original }, wanted) {
   const isSome = before.length > 1 && same.length > 0 && same.length < now.length;
   return isSome ? `You have not changed the text for ${same.map((it) => it.whom).join("; ")}.` : "";
 }
+
+/** A warning if she has changed none of them. @param {Written} written @param {Draft} wanted */
+const isRepeat = ({ original }, wanted) =>
+  JSON.stringify(original && labelled(original)) === JSON.stringify(labelled(wanted)) &&
+  "You have not changed the text.";
 
 /** Leaves a complaint in view, which a new preview would clear. */
 const showEstimate = () => form.querySelector("[role=alert]:empty") && showPreview();
@@ -359,15 +387,19 @@ export async function rewrite(purpose, alert) {
   /** @param {string} name @param {number} ms */
   const at = (name, ms) => ({ [name]: typed(ms), [`${name}_which`]: String(ms - (ms % 60_000)) });
   const mixed = mixOf(alert.to);
-  drafts.turnTo(purpose, alert, {
-    text: alert.text,
-    ...(alert.texts && { texts: JSON.stringify(alert.texts) }),
-    ...(purpose === "edit" && mixed && { mix: await choicesOf(mixed) }),
-    kind: alert.kind,
-    ...(alert.urgent && { urgent: "on" }),
-    ...(Number(alert.expires_ms) > Date.now() && at("expires_at", Number(alert.expires_ms))),
-    ...(purpose === "edit" && { to: "same", when: "later", ...at("send_at", alert.send_ms) }),
-  });
+  drafts.turnTo(
+    purpose,
+    { original: alert, seen: await lastWord(alert) },
+    {
+      text: alert.text,
+      ...(alert.texts && { texts: JSON.stringify(alert.texts) }),
+      ...(purpose === "edit" && mixed && { mix: await choicesOf(mixed) }),
+      kind: alert.kind,
+      ...(alert.urgent && { urgent: "on" }),
+      ...(Number(alert.expires_ms) > Date.now() && at("expires_at", Number(alert.expires_ms))),
+      ...(purpose === "edit" && { to: "same", when: "later", ...at("send_at", alert.send_ms) }),
+    },
+  );
   open();
 }
 
@@ -393,18 +425,35 @@ async function isTaken(written) {
 /** @param {Written} written */
 async function send(written) {
   if (await isTaken(written)) return;
-  const { original, unseen } = await catchUp(written);
-  if (unseen && !(await confirmed("Put yours in its place?", news(unseen), "Yes, use mine"))) return;
-  written.original = original;
+  const { original, last, unseen } = await catchUp(written);
+  if (await hasMissedItsTime(written, original)) return;
+  if (unseen && original && written.original) {
+    const [mine, theirs] = ["Yes, use mine", "Start again from theirs"];
+    const answer = await asked("Put yours in its place?", unseen, [theirs, mine]);
+    if (answer === theirs && written.purpose !== "new") {
+      drafts.discard(written);
+      await rewrite(written.purpose, original);
+      await showSend();
+    }
+    if (answer !== mine) return;
+    if (!hasSameAudience(written.original, original)) pinAudience(written);
+    Object.assign(written, { original, seen: last });
+    restore();
+    showSend();
+  }
   const wanted = draft(written);
   const it = await preview(written, wanted);
-  const unchanged = written.purpose === "correct" && forgotten(written, wanted);
+  const unchanged =
+    written.purpose === "correct" && (isRepeat(written, wanted) || forgotten(written, wanted));
   if (unchanged && !(await confirmed("Send it as it is?", unchanged, "Yes, as it is"))) return;
   if (it.recipients >= LARGE_AUDIENCE || wanted.to === "everyone" || mixOf(wanted.to)?.everyone) {
     const warning = `${timing(it)} What has gone cannot be taken back.`;
     if (!(await confirmed(`Send to ${people(it.recipients)}?`, warning, "Yes, send"))) return;
   }
-  [written.tried, written.triedValues] = [{ ...wanted, key: written.key }, JSON.stringify(written.values)];
+  [written.tried, written.triedValues] = [
+    { ...wanted, key: drafts.keyOf(written) },
+    JSON.stringify(written.values),
+  ];
   await drafts.save();
   const { repeat } = await (written.purpose === "edit"
     ? post(`alerts/${original?.alert}`, written.tried, "PUT")
@@ -416,11 +465,9 @@ act(form, async () => {
   const written = drafts.active();
   await send(written).catch((problem) => {
     if (!(problem instanceof Problem)) throw problem;
-    if (problem.refused)
-      drafts.refusals.unshift({ written, text: text.value, reason: problem.message, ms: Date.now() });
+    if (problem.refused) drafts.noteRefusal(written, text.value, problem.message);
     if (problem.status !== 409 || !problem.message.includes("idempotency key")) throw problem;
-    [written.key, written.tried] = [drafts.newKey(), undefined];
-    drafts.save();
+    drafts.forgetTry(written);
     throw new Error("Your earlier try did go out; see Sent. Press Send again to send this one as well.");
   });
 });

@@ -1,7 +1,7 @@
 // The Sent screen. It says "saved" and no more: a phone never answers.
 
-/** @import {Alert, Audience} from "./api.js" */
-import { findAlert, findPerson, get, post, session } from "./api.js";
+/** @import {Alert} from "./api.js" */
+import { findAlert, get, post, session } from "./api.js";
 import {
   $,
   act,
@@ -16,10 +16,10 @@ import {
   smallButton,
 } from "./dom.js";
 import { forgetRefusals, refusals } from "./drafts.js";
-import { inWords } from "./mix.js";
 import { dropErased, rewrite } from "./send.js";
 import { labelled } from "./texts.js";
 import { time } from "./time.js";
+import { addressee, lastWord, news } from "./versions.js";
 
 const PAGE = 20;
 const PAGE_OF_OPEN = 200;
@@ -55,20 +55,14 @@ function isCorrectable({ state, saved, unsure }, later) {
   return state === "queued" || saved > 0 || unsure;
 }
 
-/** @param {Audience} to @param {number} recipients */
-export async function addressee(to, recipients) {
-  if (to === "everyone") return "everyone";
-  if ("mix" in to) return inWords(to.mix);
-  if ("group" in to) return `the group ${isolated(to.group)}`;
-  if ("recipients_of" in to || to.people.length === 0) return people(recipients);
-  const first = isolated((await findPerson(to.people[0]))?.person.name || to.people[0]);
-  return recipients > 1 ? `${first} and ${number(recipients - 1)} more` : first;
-}
-
-/** @param {Alert} alert */
-async function cancel(alert) {
+/** @param {Alert} seen */
+async function cancel(seen) {
   const text = "What is already saved stays on people's phones. To take that back, send a correction.";
   if (!(await confirmed("Cancel what is unsent?", text, "Yes, cancel it"))) return;
+  const now = (await findAlert(seen.alert)) ?? seen;
+  const alert = now.state === "replaced" ? await lastWord(now) : now;
+  const isAsSeen = alert.alert === seen.alert;
+  if (!isAsSeen && !(await confirmed("Cancel that too?", await news(seen, alert), "Yes, cancel it"))) return;
   /** @type {Alert} */
   const after = await post(`alerts/${alert.alert}/cancel`);
   await showSent();
@@ -235,7 +229,7 @@ export const showSent = coalesced($("div", "sent-lists"), async () => {
   cards = kept;
   // Once a text has been sent in some other way, its one copy is the one that can be erased.
   forgetRefusals(({ text, ms }) => listed.some((it) => it.text === text && it.send_ms > ms));
-  const refused = refusals.map(({ text, reason, ms }) => {
+  const refused = refusals().map(({ text, reason, ms }) => {
     const element = frame(["Refused", "bad"], "Nothing was sent", time(ms), text);
     element.append(make("p", { className: "error" }, reason.replace(/^refused: /, "Why: ")));
     return element;
@@ -255,4 +249,9 @@ act($("button", "coming-more"), () => {
   limits.open += PAGE_OF_OPEN;
   return showSent();
 });
-addEventListener("hashchange", () => location.hash !== "#sent" && notice.replaceChildren());
+// A screen that is hidden is not polled, so it would keep the texts of alerts that are erased meanwhile.
+addEventListener("hashchange", () => {
+  if (location.hash === "#sent") return;
+  for (const list of [notice, coming, past, $("ul", "refusals")]) list.replaceChildren();
+  cards = new Map();
+});

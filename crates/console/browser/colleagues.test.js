@@ -1,0 +1,162 @@
+// Nobody sends, replaces or cancels what she has not seen.
+
+import assert from "node:assert/strict";
+import {
+  answer,
+  button,
+  card,
+  copies,
+  demo,
+  go,
+  inbox,
+  logIn,
+  openBug,
+  org,
+  page,
+  reaches,
+  see,
+  step,
+  write,
+} from "./session.js";
+
+const message = () => page.getByLabel("Message");
+/** @param {string} text @param {string} name */
+const press = (text, name) => card(text).getByRole("button", { name }).click();
+/** @param {string[]} args @returns {string} the alert's id */
+const send = (...args) => JSON.parse(org("send", "--json", ...args)).alert;
+const now = () => page.getByRole("radio", { name: "Now" }).check();
+
+/** Waits until both phones have read past all that was sent. */
+async function settle() {
+  const mark = `Mark ${Date.now()}.`;
+  org("send", "--to", "ada", "--to", "chen", "--wait", mark);
+  for (const phone of ["ada", "chen"]) await reaches(phone, mark);
+}
+
+step("her text goes to her audience, and the question names the colleague's", async () => {
+  await logIn();
+  org("add", "ada", "--group", "north", "--field", "Language=Spanish");
+  org("add", "chen", "--group", "south");
+  const alert = send("--group", "north", "--at", "2h", "A meeting.");
+  await go("Sent");
+  await press("A meeting", "Edit");
+  await message().fill("North: your rent arrears.");
+  await now();
+  org("edit", alert, "--group", "south");
+  await button("Send").click();
+  await see(/It is now for the group .south., and was for the group .north/);
+  await answer("Yes, use mine");
+  await reaches("ada", "your rent arrears");
+  await settle();
+  assert.doesNotMatch(inbox("chen"), /arrears/);
+});
+
+step("the question shows a mended translation, and she can start again from it", async () => {
+  const spanish = (/** @type {string} */ text) => ["--text-for", "Language=Spanish", text];
+  const alert = send("--to", "ada", "--at", "2h", ...spanish("A las siete."), "At six.");
+  await press("At six", "Edit");
+  await now();
+  org("edit", alert, "--one-text", ...spanish("A las seis."));
+  await button("Send").click();
+  await see(/The text for .*Spanish.* is now .*A las seis/);
+  await answer("Start again from theirs");
+  await now();
+  await button("Send").click();
+  await reaches("ada", "A las seis.");
+  assert.doesNotMatch(inbox("ada"), /siete/);
+});
+
+step("a correction's question quotes the last of several", async () => {
+  const alert = send("--to", "ada", "--wait", "Room one.");
+  await press("Room one", "Correct");
+  await message().fill("Room four.");
+  const second = send("--corrects", alert, "--wait", "Room two.");
+  send("--corrects", second, "--wait", "Room three.");
+  await button("Send").click();
+  await page.getByRole("alertdialog").getByText("Room three").waitFor();
+  await answer("Yes, use mine");
+  await reaches("ada", "Room four.");
+});
+
+step("Cancel shows a colleague's change before it cancels that", async () => {
+  const alert = send("--to", "ada", "--at", "2h", "Bring chairs.");
+  await press("Bring chairs", "Cancel");
+  org("edit", alert, "Bailiffs are due.");
+  await answer("Yes, cancel it");
+  await page.getByRole("alertdialog").getByText("Bailiffs are due").waitFor();
+  await answer("Go back");
+  assert.equal(JSON.parse(org("sent", alert, "--json")).state, "scheduled");
+  org("cancel", JSON.parse(org("sent", alert, "--json")).alert);
+});
+
+step("a change to an alert that was cancelled meanwhile becomes a new alert, for her audience", async () => {
+  const alert = send("--group", "north", "--at", "2h", "Bins on Monday.");
+  await press("Bins on Monday", "Edit");
+  await see("Goes to 1 person");
+  org("cancel", alert);
+  await message().fill("Bins on Tuesday.");
+  await see("Your draft is now a new alert");
+  await now();
+  await button("Send").click();
+  await reaches("ada", "Bins on Tuesday.");
+});
+
+step("two tabs stay logged in, and a copy of a tab sends its own alert", async () => {
+  await go("Send");
+  await write("Everyone", "");
+  const [copy] = await Promise.all([page.waitForEvent("popup"), page.evaluate("void open(location.href)")]);
+  const other = await page.context().newPage();
+  await logIn(demo.url, "", undefined, other);
+  for (const [tab, text] of /** @type {const} */ ([
+    [page, "From the first tab."],
+    [copy, "From its copy."],
+  ])) {
+    await tab.getByLabel("Message").fill(text);
+    await tab.getByRole("button", { name: "Send", exact: true }).click();
+    await tab.getByRole("button", { name: "Yes, send" }).click();
+    await reaches("ada", text);
+  }
+  await Promise.all([copy.close(), other.close()]);
+});
+
+step("a refusal outlasts a reload", async () => {
+  await write("Everyone", "No room for this.");
+  const json = { status: 507, error: "refused: the disk is full", refusal: { reason: "disk_full" } };
+  await page.route("**/console/alerts", (route) => route.fulfill({ status: 507, json }), { times: 1 });
+  await button("Send").click();
+  await answer("Yes, send");
+  await see("the disk is full");
+  await go("Sent");
+  await see("Nothing was sent");
+  await page.reload();
+  await see("Nothing was sent");
+});
+
+step("where drafts cannot be kept, an alert that is typed again after a reload goes once", async () => {
+  await page.addInitScript("Object.defineProperty(window, 'isSecureContext', { value: false })");
+  await page.reload();
+  const taken = new Promise((resolve) => {
+    page.route("**/alerts", (route) => route.fetch().then(resolve), { times: 1 });
+  });
+  for (const isFirst of [true, false]) {
+    await write("Everyone", "The lift is out.");
+    await button("Send").click();
+    await answer("Yes, send");
+    if (isFirst) await taken.then(() => page.reload());
+  }
+  await see("had already taken that alert");
+  await settle();
+  assert.deepEqual([copies("The lift is out"), inbox("ada").split("The lift is out").length - 1], [1, 1]);
+});
+
+openBug("sent-hides-alert", "a scheduled alert is on the first page of Sent once it has gone", async () => {
+  const alert = send("--to", "ada", "--at", "2h", "Made long before.");
+  for (let n = 0; n < 30; n++) send("--to", "chen", `Filler ${n}`);
+  org("edit", alert, "--at", "1s");
+  await reaches("ada", "Made long before.");
+  await settle();
+  await page.reload();
+  await go("Sent");
+  await card("Filler 29").getByText("Saved for").waitFor();
+  return (await card("Made long before").count()) > 0;
+});

@@ -1,0 +1,54 @@
+// What has become of an alert since she last saw it.
+
+/** @import {Alert, Audience} from "./api.js" */
+import { findAlert, findPerson } from "./api.js";
+import { isolated, number, people } from "./dom.js";
+import { inWords } from "./mix.js";
+import { labelled } from "./texts.js";
+import { time } from "./time.js";
+
+/** @param {Audience} to @param {number} recipients */
+export async function addressee(to, recipients) {
+  if (to === "everyone") return "everyone";
+  if ("mix" in to) return inWords(to.mix);
+  if ("group" in to) return `the group ${isolated(to.group)}`;
+  if ("recipients_of" in to || to.people.length === 0) return people(recipients);
+  const first = isolated((await findPerson(to.people[0]))?.person.name || to.people[0]);
+  return recipients > 1 ? `${first} and ${number(recipients - 1)} more` : first;
+}
+
+/** @param {Alert} one @param {Alert} other */
+export const hasSameAudience = (one, other) => JSON.stringify(one.to) === JSON.stringify(other.to);
+
+/** The last in the line of corrections that begins at `alert`, or else that itself.
+ * @param {Alert} alert @returns {Promise<Alert>} */
+export async function lastWord(alert) {
+  const next = alert.corrected_by && (await findAlert(alert.corrected_by));
+  return next ? lastWord(next) : alert;
+}
+
+/** Who changed it, and everything in which `now` differs from what she saw, a line each.
+ * @param {Alert} seen @param {Alert} now */
+export async function news(seen, now) {
+  const [before, after] = [labelled(seen), labelled(now)];
+  const whose = (/** @type {string} */ whom) => (before.length + after.length > 2 ? ` for ${whom}` : "");
+  const changed = after.filter((it) => before.find(({ whom }) => whom === it.whom)?.text !== it.text);
+  const removed = before.filter((it) => !after.some(({ whom }) => whom === it.whom));
+  const isCorrected = now.corrects !== null && now.corrects !== seen.corrects;
+  const isForOthers = !hasSameAudience(seen, now) && !(isCorrected && "recipients_of" in Object(now.to));
+  const by = now.sent_by ? ` by ${isolated(now.sent_by)}` : "";
+  const lines = [
+    `Since you began, it was ${isCorrected ? "corrected" : "changed"}${by}.`,
+    isForOthers &&
+      `It is now for ${await addressee(now.to, now.recipients)}, and was for ${await addressee(seen.to, seen.recipients)}.`,
+    ...changed.map((it) => `The text${whose(it.whom)} is now “${isolated(it.text)}”.`),
+    ...removed.map((it) => `The text for ${it.whom} is gone.`),
+    now.send_ms !== seen.send_ms && `Its time is now ${time(now.send_ms)}.`,
+    now.expires_ms !== seen.expires_ms &&
+      (now.expires_ms === null ? "It no longer expires." : `It stops mattering on ${time(now.expires_ms)}.`),
+    now.kind !== seen.kind && `Its kind is now ${now.kind}.`,
+    now.urgent !== seen.urgent && `It is ${now.urgent ? "now" : "no longer"} urgent.`,
+    now.merge !== seen.merge && `Personal details are ${now.merge ? "now" : "no longer"} filled in.`,
+  ];
+  return lines.filter(Boolean).join("\n");
+}
