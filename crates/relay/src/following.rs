@@ -18,6 +18,7 @@ use parking_lot::RwLock;
 use crate::message::Call;
 use crate::peers::Peers;
 use crate::versions::Versions;
+use crate::witness::Witness;
 
 /// Several rounds of every shard. What does not fit is lost, and asked for again.
 const INPUT_QUEUE: usize = 4096;
@@ -53,6 +54,7 @@ pub struct Handles {
     pub identity: Arc<Identity>,
     pub versions: Versions,
     pub peers: Peers,
+    pub witness: Witness,
     /// Weak, so that stopping the relay ends the phones' streams.
     pub server: Weak<Server>,
 }
@@ -185,6 +187,7 @@ impl Handles {
             Output::Read(to, shard, numbers) => _ = reads.try_send((to, shard, numbers)),
             Output::Publish(shard, number, pages) => {
                 let server = self.server.upgrade()?;
+                self.witness.note_pages(shard, &pages);
                 for (bucket, page) in buckets(shard).zip(pages) {
                     server.publish(bucket, PageNumber(number), page);
                 }

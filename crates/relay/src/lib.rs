@@ -28,6 +28,7 @@ mod public;
 mod rounds;
 mod shards;
 mod versions;
+mod witness;
 
 pub use error::Error;
 pub use home::Home;

@@ -22,6 +22,7 @@ use crate::peers::Peers;
 use crate::public::Public;
 use crate::shards::{Keeper, Shards};
 use crate::versions::Versions;
+use crate::witness::Witness;
 use crate::{Error, Home, home, naps, rounds};
 
 /// Links wait for room, so a flood slows its sender and nothing else.
@@ -77,8 +78,9 @@ impl Relay {
         let (identity, versions, peers) =
             (home.identity()?, Versions::load(&home)?, Peers::default());
         let entry = home::listed(&versions.get(), &identity)?.clone();
+        let witness = Witness::load(&home, versions.clone());
         Ok(Self {
-            shards: Shards::new(versions.clone(), peers.clone()),
+            shards: Shards::new(versions.clone(), peers.clone(), witness),
             sums: SavedSums::load(&home),
             contacts: Contacts::load(&home, versions.clone()),
             counters: Arc::default(),
@@ -145,6 +147,7 @@ impl Relay {
             identity: self.identity.clone(),
             versions: self.versions.clone(),
             peers: self.peers.clone(),
+            witness: self.shards.witness.clone(),
             server: Arc::downgrade(server),
         };
         let shards = self.shards.clone();

@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, Identity, PageNumber, RelayId, Shard};
-use lantern_replica::{Config, Event, Replica, Role, Status, Witness, last_repair};
+use lantern_replica::{Config, Event, Replica, Role, Status, last_repair};
 use lantern_round::{Refusal, ToAgent};
 use lantern_serve::Server;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -21,6 +21,7 @@ use crate::following::Following;
 use crate::message::Call;
 use crate::peers::Peers;
 use crate::versions::Versions;
+use crate::witness::Witness;
 use crate::{Error, Home};
 
 #[derive(Clone)]
@@ -28,7 +29,7 @@ pub struct Shards {
     versions: Versions,
     peers: Peers,
     held: Arc<RwLock<BTreeMap<Shard, Arc<Held>>>>,
-    witness: Arc<Mutex<Witness>>,
+    pub witness: Witness,
     changed: Arc<Notify>,
 }
 
@@ -99,12 +100,12 @@ impl Held {
 }
 
 impl Shards {
-    pub fn new(versions: Versions, peers: Peers) -> Self {
+    pub fn new(versions: Versions, peers: Peers, witness: Witness) -> Self {
         Self {
             versions,
             peers,
             held: Arc::default(),
-            witness: Arc::default(),
+            witness,
             changed: Arc::default(),
         }
     }
@@ -137,8 +138,7 @@ impl Shards {
 
     /// Takes another relay's message about a shard, which this relay may hold, or only witness.
     pub fn deliver(&self, from: RelayId, shard: Shard, message: Bytes) {
-        let witnessed = (self.witness.lock()).handle(&self.versions.get(), shard, from, &message);
-        if let Some(answers) = witnessed {
+        if let Some(answers) = self.witness.handle(shard, from, &message) {
             for (to, message) in answers {
                 self.peers.send(to, &Call::Raft { shard, message });
             }

@@ -29,6 +29,7 @@ mod position;
 mod recovery;
 mod repair;
 mod scrub;
+mod seen;
 #[cfg(test)]
 mod simulation;
 mod status;

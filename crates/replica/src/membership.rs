@@ -83,12 +83,12 @@ impl Membership {
             && !self.learners.iter().any(|&learner| self.votes(learner))
     }
 
-    /// The next step towards `voters`, with `wanted` as learners meanwhile. `ready` says whether a
-    /// relay may be given a vote now.
+    /// The next step towards `voters`, with `wanted` as learners meanwhile, of whom the directory has
+    /// `coming` now or later. `ready` says whether a relay may be given a vote now.
     pub fn next_change(
         &self,
         (version, voters): (u32, &[RelayId]),
-        wanted: &[RelayId],
+        (wanted, coming): (&[RelayId], &[RelayId]),
         ready: impl Fn(RelayId) -> bool,
     ) -> Option<Change> {
         if !self.outgoing.is_empty() {
@@ -100,7 +100,10 @@ impl Membership {
         if let Some(&unwanted) = self.learners.iter().find(|id| !wanted.contains(id)) {
             return Some(Change::DropLearner(unwanted));
         }
-        let differs = voters.len() != self.voters.len() || voters.iter().any(|&id| !self.votes(id));
+        // A learner whose step was undone is wanted until the voters are of a later version.
+        let differs = voters.len() != self.voters.len()
+            || voters.iter().any(|&id| !self.votes(id))
+            || self.learners.iter().any(|id| !coming.contains(id));
         let newcomers_ready = voters.iter().all(|&id| self.votes(id) || ready(id));
         let quorum_ready = voters.iter().filter(|&&id| ready(id)).count() >= majority(voters.len());
         (version > self.version && differs && newcomers_ready && quorum_ready).then(|| {

@@ -73,6 +73,9 @@ pub struct Status {
     pub page_directory: Option<u32>,
     /// Older pages that are absent, damaged or not yet looked for. They come from the peers.
     pub missing_pages: u64,
+    /// Pages that a lone replica certified and its disk has forgotten. It waits while there are any.
+    #[serde(default)]
+    pub lost_pages: u64,
     /// Damaged pages that have been replaced since the start.
     pub repaired_pages: u64,
     /// The newest round known to be committed.

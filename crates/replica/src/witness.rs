@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lantern_protocol::{Directories, Directory, Hash, RelayId, Shard};
 
-use crate::message::{Body, Envelope, WitnessRequest};
+use crate::message::{Body, Envelope, RecallRequest, WitnessRequest};
 use crate::repair::last_repair;
+use crate::seen::Seen;
 
 /// When a tenth of the relays are down, a majority of five is up 99 times in 100.
 const WITNESSES: usize = 5;
@@ -43,7 +44,10 @@ pub(crate) fn witnesses(directory: &Directory, shard: Shard) -> Vec<RelayId> {
 
 /// One relay's part as a witness, for all shards.
 #[derive(Default)]
-pub struct Witness(BTreeMap<Shard, Witnessed>);
+pub struct Witness {
+    shards: BTreeMap<Shard, Witnessed>,
+    seen: Seen,
+}
 
 #[derive(Default)]
 struct Witnessed {
@@ -56,6 +60,12 @@ struct Witnessed {
 }
 
 impl Witness {
+    /// Takes a round's pages, or the first of them. Returns whether they are the newest of a shard
+    /// with one replica, which may ask for them after a restart.
+    pub fn note_pages(&mut self, directories: &Directories, shard: Shard, pages: &[Bytes]) -> bool {
+        self.seen.note(directories, shard, pages)
+    }
+
     /// The answers to send, or `None` if the message is for a replica.
     pub fn handle(
         &mut self,
@@ -64,6 +74,10 @@ impl Witness {
         from: RelayId,
         message: &[u8],
     ) -> Option<Vec<(RelayId, Bytes)>> {
+        if let Some(request) = RecallRequest::decode(message) {
+            let answer = self.seen.answer(directories, (shard, from), request);
+            return Some(Vec::from_iter(answer.map(|answer| (from, answer))));
+        }
         let request = WitnessRequest::decode(message)?;
         let repaired_by = last_repair(directories, shard);
         let directory = directories
@@ -72,7 +86,7 @@ impl Witness {
         let Some(directory) = directory else {
             return Some(Vec::new());
         };
-        let witnessed = self.0.entry(shard).or_default();
+        let witnessed = self.shards.entry(shard).or_default();
         if witnessed.repaired_by != repaired_by {
             *witnessed = Witnessed {
                 repaired_by,

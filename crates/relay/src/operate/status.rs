@@ -169,6 +169,13 @@ fn shard_problems(held: &Held, is_listed: bool) -> Vec<String> {
             ));
         }
     }
+    if status.lost_pages > 0 {
+        problems.push(format!(
+            "this disk is old: it lacks {} pages that were published, and no other relay keeps them all; \
+             put the newer disk back, or else tell the administrator to repair the shard",
+            status.lost_pages
+        ));
+    }
     problems.extend(status.dissenters.iter().map(|relay| {
         format!(
             "relay {relay} has committed other pages, so a replica has lied; tell the administrator"

@@ -30,6 +30,8 @@ pub struct Disk {
     /// Time spent in syncs since the world last looked.
     pub busy_ms: u64,
     pub syncs: u64,
+    /// The newest page has not been synced.
+    has_hidden: bool,
 }
 
 #[derive(Clone)]
@@ -57,6 +59,7 @@ impl SharedDisk {
             sync_ms: 2,
             busy_ms: 0,
             syncs: 0,
+            has_hidden: false,
         };
         Self(Rc::new(RefCell::new(disk)))
     }
@@ -94,10 +97,21 @@ impl Store for SharedDisk {
     }
 
     fn put(&mut self, certified: &Certified) -> Result<(), StoreError> {
+        let is_newest = certified.number.0 >= self.pages().end;
+        self.0.borrow_mut().has_hidden |= is_newest;
         self.write(0, |contents| {
             contents.unsynced.push(certified.number.0);
             contents.pages.insert(certified.number.0, certified.clone());
         })
+    }
+
+    fn sync_pages(&mut self) -> Result<(), StoreError> {
+        if !self.0.borrow().has_hidden {
+            return Ok(());
+        }
+        let synced = self.write(1, |contents| contents.unsynced.clear());
+        self.0.borrow_mut().has_hidden = synced.is_err();
+        synced
     }
 
     fn get(&self, number: u64) -> Option<Certified> {

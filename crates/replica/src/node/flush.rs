@@ -1,4 +1,4 @@
-//! Writing before speaking. A healthy round costs each replica one sync.
+//! Writing before speaking. A healthy round costs each replica a sync of its log, and one of its pages.
 //!
 //! On a full disk the replica stalls: it keeps the unwritten state, ignores all input and tries
 //! again. To its peers it looks paused, so they elect another leader, and the archive stays open.

@@ -30,6 +30,14 @@ impl<S: Store> Node<S> {
             let agreement = self.certifier.agreement(number);
             return agreement.map_or((), |agreement| agreement.note_voucher(from, hash));
         }
+        if let Body::Recalled {
+            number,
+            directory,
+            pages,
+        } = body
+        {
+            return self.handle_recalled(from, (number, directory), pages);
+        }
         // Even a relay that has left the group gets our report, which is how it learns so.
         if let Body::Report {
             wants_reply: true, ..
@@ -52,7 +60,7 @@ impl<S: Store> Node<S> {
             Body::Report { report, .. } if report.term > limit => {}
             Body::Raft { term, message } if fresh => self.handle_raft(from, term, message),
             Body::Report { report, .. } => self.handle_report(from, report, fresh),
-            Body::Raft { .. } | Body::Vouch { .. } => {}
+            Body::Raft { .. } | Body::Vouch { .. } | Body::Recalled { .. } => {}
             Body::Confirm { number, hash } => self.handle_confirmation(from, number, hash),
             Body::Signatures { number, signatures } => {
                 self.handle_signatures(from, number, signatures)

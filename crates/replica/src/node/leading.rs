@@ -178,8 +178,10 @@ impl<S: Store> Node<S> {
         let held_ms = self.now.steady_ms - self.leadership.since_ms;
         if self.is_reluctant() || !preferred.contains(&me) || !voters.contains(&me) {
             let mut candidates = preferred.iter().chain(voters).copied();
-            return candidates
-                .find(fit)
+            // Only a new voter can finish a swap, so any of them is better than an outgoing leader.
+            let is_heir = |id: &RelayId| !voters.contains(&me) && self.is_caught_up(*id);
+            return (candidates.find(fit))
+                .or_else(|| voters.iter().copied().find(is_heir))
                 .filter(|_| held_ms >= HANDOVER_RETRY_MS);
         }
         // Just after a commit no round is half done, so the handover costs no round.
@@ -205,11 +207,12 @@ impl<S: Store> Node<S> {
         }
         let active = self.setup.directories.at_time(self.clock.wall_ms(self.now));
         let wanted: Vec<_> = self.wanted_since(membership.version).collect();
+        let coming: Vec<_> = self.wanted_since(active.version).collect();
         let holds_archive =
             |id| membership.votes(id) || self.gate.report_of(id).is_some_and(|r| r.swept);
         let target = (active.version, active.replicas(self.setup.shard));
         let ready = |id| self.is_caught_up(id) && holds_archive(id);
-        if let Some(change) = membership.next_change(target, &wanted, ready) {
+        if let Some(change) = membership.next_change(target, (&wanted, &coming), ready) {
             tracing::info!(shard = %self.setup.shard, ?change, "changing the group");
             self.raft.raft.pending_conf_index = self.append(Command::Membership(change));
         }

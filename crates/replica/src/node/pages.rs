@@ -136,12 +136,17 @@ impl<S: Store> Node<S> {
             self.writes.must_rewrite |= self.lacks_departing_pages();
             self.certifier.forget_before(certified.number.0 + 1);
             if is_news {
-                self.page_directory = certified.directory();
-                emit(Event::Certified(certified));
+                self.writes.unsynced.push(certified);
             }
+        }
+        self.store.sync_pages()?;
+        for certified in std::mem::take(&mut self.writes.unsynced) {
+            self.page_directory = certified.directory();
+            emit(Event::Certified(certified));
         }
         while let Some(certified) = self.writes.backfilled.last() {
             self.store.put(certified)?;
+            self.store.sync_pages()?;
             if certified.number.0 + 1 == self.store.pages().end {
                 self.page_directory = certified.directory();
             }

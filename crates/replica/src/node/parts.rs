@@ -17,6 +17,8 @@ pub(super) struct Writes {
     /// Raft's batch that is waiting for the disk.
     pub ready: Option<Ready>,
     pub backfilled: Vec<Certified>,
+    /// New pages that are written, and are announced once they are durable.
+    pub unsynced: Vec<Certified>,
     pub retry_at_ms: Option<u64>,
 }
 
@@ -28,6 +30,7 @@ impl Writes {
             must_rewrite: true,
             ready: None,
             backfilled: Vec::new(),
+            unsynced: Vec::new(),
             retry_at_ms: None,
         }
     }

@@ -99,6 +99,7 @@ impl<S: Store> Node<S> {
 
             let peers = self.peers().into_iter().map(|peer| (peer, surveying));
             self.report_to.extend(peers);
+            self.ask_outsiders();
         }
     }
 
@@ -110,7 +111,8 @@ impl<S: Store> Node<S> {
         }
         let own = self.report();
         let reports = self.gate.reports().chain([(self.setup.me, &own)]).collect();
-        let found = survey(&reports, self.now.steady_ms - self.gate.since_ms);
+        let found = survey(&reports, self.now.steady_ms - self.gate.since_ms)
+            .filter(|_| !self.is_alone() || self.is_borne_out());
         #[cfg(test)]
         let found = crate::planted::floor(found, &own);
         if let Some(floor) = found {
@@ -171,21 +173,27 @@ impl<S: Store> Node<S> {
         }
     }
 
-    /// Whether the group has gone on without this relay, and can do without its vote and pages.
+    /// Whether the group has gone on without this relay, and can do without its vote and pages: a
+    /// majority of one set of voters says so, and no version since theirs gives the shard back.
     pub fn is_removed(&self) -> bool {
-        let in_force = self.setup.directories.at_time(self.now.wall_ms);
-        self.dismissed_by.len() >= majority(in_force.replicas(self.setup.shard).len())
+        let (directories, me) = (&self.setup.directories, self.setup.me);
+        let in_force = directories.at_time(self.now.wall_ms).version;
+        let has_dismissed = |&version: &u32| {
+            let voters = (directories.version(version)).map(|it| it.replicas(self.setup.shard));
+            let agrees = |voter: &&RelayId| self.dismissed_by.get(voter) == Some(&version);
+            (self.chain.membership.version..=in_force).contains(&version)
+                && voters.is_some_and(|it| it.iter().filter(agrees).count() >= majority(it.len()))
+                && self.wanted_since(version).all(|listed| listed != me)
+        };
+        self.dismissed_by.values().any(has_dismissed)
     }
 
+    /// Only a voter's newest word counts.
     fn note_dismissal(&mut self, from: RelayId, report: &Report) {
-        let (me, membership) = (self.setup.me, &report.membership);
-        let dismissed = !membership.includes(me)
-            && self.setup.directories.version(membership.version).is_some()
-            && !self
-                .wanted_since(membership.version)
-                .any(|listed| listed == me);
-        if dismissed && report.complete && membership.voters.contains(&from) {
-            self.dismissed_by.insert(from);
-        }
+        let membership = &report.membership;
+        match report.complete && !membership.includes(self.setup.me) {
+            true => self.dismissed_by.insert(from, membership.version),
+            false => self.dismissed_by.remove(&from),
+        };
     }
 }

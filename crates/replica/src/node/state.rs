@@ -10,6 +10,7 @@ use raft::{RawNode, StateRole};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use super::alone::Recall;
 use super::parts::{Leadership, Proof, Writes};
 use super::timing::{APPENDS_IN_FLIGHT, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_TICKS};
 use crate::backfill::Backfill;
@@ -65,10 +66,11 @@ pub(crate) struct Node<S> {
     /// When this replica was last following a leader, or leading.
     pub(super) following_ms: Option<u64>,
     pub(super) challenge: u64,
-    /// Voters that have durably left us out of the group.
-    pub(super) dismissed_by: BTreeSet<RelayId>,
+    /// Voters that hold every page and have durably left us out, with the version of their group.
+    pub(super) dismissed_by: BTreeMap<RelayId, u32>,
     /// When each relay that has left the group, and still runs, was last heard.
     pub(super) former: BTreeMap<RelayId, u64>,
+    pub(super) recall: Recall,
     pub(super) writes: Writes,
     /// Sent by the next flush.
     pub(super) outgoing: Vec<(RelayId, Body)>,
@@ -136,7 +138,8 @@ impl<S: Store> Node<S> {
             last_commit_ms: now.steady_ms,
             following_ms: None,
             challenge: rng.random(),
-            dismissed_by: BTreeSet::new(),
+            dismissed_by: BTreeMap::new(),
+            recall: Recall::default(),
             former: BTreeMap::new(),
             outgoing: Vec::new(),
             report_to: BTreeMap::new(),

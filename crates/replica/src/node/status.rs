@@ -38,6 +38,7 @@ impl<S: Store> Node<S> {
             next_page: PageNumber(next_page),
             page_directory: self.page_directory,
             missing_pages: self.missing_pages(),
+            lost_pages: self.lost_pages(),
             repaired_pages: self.backfill.repaired,
             outgoing: membership.outgoing.clone(),
             last_round: self.chain.last_round,

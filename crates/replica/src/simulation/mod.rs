@@ -3,6 +3,7 @@
 //! `LANTERN_SIM_SEEDS=0..10000` widens the random schedules, and `LANTERN_SIM_SEEDS=7..8` with
 //! `LANTERN_SIM_TRACE=1` replays one of them.
 
+mod administered;
 mod checker;
 mod faults;
 mod liar;

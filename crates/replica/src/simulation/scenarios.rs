@@ -250,7 +250,7 @@ fn a_failed_sync_stops_the_replica() -> Outcome {
 }
 
 #[test]
-fn a_healthy_round_costs_one_sync_and_a_part_of_compaction() -> Outcome {
+fn a_healthy_round_costs_two_syncs_and_a_part_of_compaction() -> Outcome {
     let mut world = running(7);
     world.compact_every = 32;
     world.kill(1);
@@ -258,7 +258,7 @@ fn a_healthy_round_costs_one_sync_and_a_part_of_compaction() -> Outcome {
     world.publish(4, 5_000)?;
     let before = world.machines[1].disk.0.borrow().syncs;
     world.publish(96, 97 * ROUND_MS)?;
-    assert!(world.machines[1].disk.0.borrow().syncs - before <= 96 + 1 + 3 * 3);
+    assert!(world.machines[1].disk.0.borrow().syncs - before <= 2 * 96 + 1 + 3 * 3);
     Ok(())
 }
 

@@ -15,7 +15,7 @@ use super::network::{Network, Packet};
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::memory::disk::{Contents, SharedDisk};
-use crate::message::{Body, Envelope, RaftMessage, WitnessRequest};
+use crate::message::{Body, Envelope, RaftMessage, RecallRequest, WitnessRequest};
 use crate::node::{Node, Setup, TICK_MS};
 use crate::store::{Image, Store};
 use crate::{Event, Role, Status, Witness, last_repair};
@@ -406,7 +406,9 @@ impl World {
                 self.trace.update(&message);
                 let body = Envelope::decode(&message).map(|envelope| envelope.body);
                 assert!(
-                    body.is_some() || WitnessRequest::decode(&message).is_some(),
+                    body.is_some()
+                        || WitnessRequest::decode(&message).is_some()
+                        || RecallRequest::decode(&message).is_some(),
                     "replicas send well-formed messages"
                 );
                 if let Some(Body::Raft {
@@ -427,6 +429,9 @@ impl World {
                 Ok(())
             }
             Event::Certified(page) => {
+                let pages = Vec::from_iter(page.pages.iter().map(|(_, page)| page.clone()));
+                let follower = self.machines.last_mut().unwrap();
+                (follower.witness).note_pages(&follower.directories, SHARD, &pages);
                 self.checker
                     .served(&page, &self.directories, self.latest_ms())
             }

@@ -173,6 +173,10 @@ pub(super) struct ArchiveWriter {
     unsynced: BTreeSet<u64>,
     /// Pages from this one on are to go at the next sync.
     discarded_from: Option<u64>,
+    /// One past the highest page written, if readers have yet to see it.
+    hidden_end: Option<u64>,
+    /// The folder has a segment whose name is not yet durable.
+    has_new_name: bool,
 }
 
 impl ArchiveWriter {
@@ -203,6 +207,8 @@ impl ArchiveWriter {
             segments,
             unsynced,
             discarded_from: None,
+            hidden_end: None,
+            has_new_name: false,
         })
     }
 
@@ -223,7 +229,7 @@ impl ArchiveWriter {
             .create(true)
             .truncate(false)
             .open(path)?;
-        self.segments.insert(segment);
+        self.has_new_name |= self.segments.insert(segment);
         self.unsynced.insert(segment);
         let length = file.metadata()?.len();
         if length < TABLE_END {
@@ -241,31 +247,56 @@ impl ArchiveWriter {
             file.set_len(length).map_err(StoreError::Failed)?;
             return Err(error.into());
         }
-        let mut pages = self.archive.0.pages.lock();
-        pages.end = pages.end.max(number + 1);
+        if number >= self.archive.pages().end {
+            self.hidden_end = self.hidden_end.max(Some(number + 1));
+        }
         Ok(())
+    }
+
+    /// A page that has been served must outlast a power cut. Older ones wait for the next sync.
+    pub fn show(&mut self) -> Result<(), StoreError> {
+        self.hidden_end.map_or(Ok(()), |_| self.sync())
     }
 
     pub fn discard_from(&mut self, number: u64) {
         let mut pages = self.archive.0.pages.lock();
         *pages = pages.start.min(number)..pages.end.min(number);
-        self.discarded_from = Some(number);
+        (self.discarded_from, self.hidden_end) = (Some(number), None);
     }
 
+    /// Void pages go to a folder beside the shard's, which only the relay's volunteer empties.
     fn finish_discarding(&mut self, first: u64) -> Result<(), StoreError> {
-        for &segment in self.segments.range(first / SEGMENT_PAGES..) {
-            let start = pointer_offset(first.max(segment * SEGMENT_PAGES));
-            let file = File::options()
-                .write(true)
-                .open(self.archive.segment_path(segment))?;
-            file.write_all_at(&vec![0; (TABLE_END - start) as usize], start)?;
-            self.unsynced.insert(segment);
+        let aside = self.archive.0.dir.with_extension("void");
+        for segment in Vec::from_iter(self.segments.range(first / SEGMENT_PAGES..).copied()) {
+            let (path, start) = (self.archive.segment_path(segment), segment * SEGMENT_PAGES);
+            let mut table = Vec::new();
+            File::open(&path)?.take(TABLE_END).read_to_end(&mut table)?;
+            let void = pointer_offset(first.max(start));
+            if table.iter().skip(void as usize).all(|byte| *byte == 0) {
+                continue;
+            }
+            // A second try after a crash comes to the same name, and another repair to another.
+            let kept = aside.join(format!("{segment}.{:08x}.pages", crc32fast::hash(&table)));
+            fs::create_dir_all(&aside)?;
+            if start >= first {
+                fs::rename(&path, &kept)?;
+                self.segments.remove(&segment);
+            } else {
+                fs::copy(&path, &kept)?;
+            }
+            [&kept, &aside, &aside.join("..")]
+                .into_iter()
+                .try_for_each(|it| sync(it))?;
+            if start < first {
+                let file = File::options().write(true).open(&path)?;
+                file.write_all_at(&vec![0; (TABLE_END - void) as usize], void)?;
+                self.unsynced.insert(segment);
+            }
         }
         self.discarded_from = None;
         Ok(())
     }
 
-    /// New segments' names become durable when the log's rewrite syncs the folder.
     pub fn sync(&mut self) -> Result<(), StoreError> {
         self.discarded_from
             .map_or(Ok(()), |first| self.finish_discarding(first))?;
@@ -273,6 +304,12 @@ impl ArchiveWriter {
             sync(&self.archive.segment_path(segment))?;
         }
         self.unsynced.clear();
+        if self.has_new_name {
+            sync(&self.archive.0.dir)?;
+            self.has_new_name = false;
+        }
+        let mut pages = self.archive.0.pages.lock();
+        pages.end = pages.end.max(self.hidden_end.take().unwrap_or(0));
         Ok(())
     }
 

@@ -67,6 +67,10 @@ impl Store for DiskStore {
         self.pages.put(certified)
     }
 
+    fn sync_pages(&mut self) -> Result<(), StoreError> {
+        self.pages.show()
+    }
+
     fn get(&self, number: u64) -> Option<Certified> {
         self.archive().read(number)
     }

@@ -24,8 +24,12 @@ pub(crate) trait Store {
     /// Makes all pages durable, and then replaces the image atomically.
     fn rewrite(&mut self, image: &Image) -> Result<(), StoreError>;
 
-    /// Readable on return, and durable after the next [`Self::rewrite`].
+    /// Durable after the next [`Self::sync_pages`] or [`Self::rewrite`]. Until then, one past the end
+    /// of [`Self::pages`] is hidden from readers.
     fn put(&mut self, certified: &Certified) -> Result<(), StoreError>;
+
+    /// Makes the pages that are hidden durable, and then shows them.
+    fn sync_pages(&mut self) -> Result<(), StoreError>;
 
     /// `None` if absent or damaged.
     fn get(&self, number: u64) -> Option<Certified>;
@@ -39,7 +43,7 @@ pub(crate) trait Store {
     /// From the first page not pruned to one past the highest stored. There may be holes.
     fn pages(&self) -> Range<u64>;
 
-    /// Hidden on return, and gone after the next [`Self::rewrite`]. Nothing is put until then.
+    /// Hidden on return, and set aside by the next [`Self::rewrite`]. Nothing is put until then.
     fn discard_from(&mut self, number: u64);
 
     fn prune_before(&mut self, number: u64) -> Result<(), StoreError>;

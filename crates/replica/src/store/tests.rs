@@ -261,3 +261,37 @@ fn the_log_of_another_federation_is_refused() {
     let opened = DiskStore::open(dir.path(), None, &federation(2), Shard(0));
     assert!(matches!(opened, Err(Error::OtherFederation(_))));
 }
+
+#[test]
+fn a_new_page_is_hidden_until_it_is_synced() {
+    let dir = TempDir::new().unwrap();
+    let (mut store, _) = open(dir.path(), None).unwrap();
+    store.put(&certified(0)).unwrap();
+    let read = |store: &DiskStore| store.archive().certified(PageNumber(0));
+    assert_eq!(read(&store), Err(ReadError::NotYet));
+    store.sync_pages().unwrap();
+    assert_eq!(read(&store), Ok(certified(0)));
+}
+
+#[test]
+fn void_pages_are_set_aside_and_not_erased() {
+    let root = TempDir::new().unwrap();
+    let (dir, aside) = (root.path().join("shard"), root.path().join("shard.void"));
+    let (mut store, _) = open(&dir, None).unwrap();
+    store.rewrite(&founding()).unwrap();
+    let numbers = [0, 1, 2, SEGMENT_PAGES];
+    (numbers.iter()).for_each(|number| store.put(&certified(*number)).unwrap());
+    for _ in 0..2 {
+        store.discard_from(1);
+        store.rewrite(&founding()).unwrap();
+    }
+    assert_eq!(open(&dir, None).unwrap().0.pages(), 0..1);
+    for file in Vec::from_iter(fs::read_dir(&aside).unwrap()) {
+        let path = file.unwrap().path();
+        fs::rename(&path, path.with_extension("").with_extension("pages")).unwrap();
+    }
+    let store = super::archive::ArchiveWriter::open(&aside, 0).unwrap();
+    for number in numbers {
+        assert_eq!(store.reader().read(number), Some(certified(number)));
+    }
+}
