@@ -9,19 +9,21 @@ use serde::{Deserialize, Serialize};
 use crate::cohort::{HeldKey, HeldKeys};
 use crate::open::{self, Holder};
 use crate::opened::Opened;
-use crate::pair::Day;
+use crate::pair::{Day, RATCHET_MS};
 use crate::pending::{LOOKBACK_PAGES, MAX_PENDING, Pending};
 use crate::tags::Tags;
 use crate::unvouched::Bundle;
 use crate::want::Want;
 use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle};
 
+mod ahead;
 mod stored;
 
+use ahead::Ahead;
 use stored::Stored;
 
 /// Holds the pair, cohorts' keys and the records that wait for their text. Store it together with
-/// the cursor.
+/// the cursor, and [`Contact::opened`] beside it.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Contact {
@@ -30,6 +32,8 @@ pub struct Contact {
     keys: Option<Keys>,
     #[serde(skip)]
     opened: Opened,
+    #[serde(skip)]
+    ahead: Option<Box<Ahead>>,
 }
 
 /// Derived once for a day and a device.
@@ -75,6 +79,7 @@ impl Contact {
             stored: Stored::new(pair),
             keys: None,
             opened: Opened::default(),
+            ahead: None,
         }
     }
 
@@ -94,6 +99,24 @@ impl Contact {
                 .count()
     }
 
+    /// The start of the earliest day with a record of her own that waits for its text.
+    pub fn waits_since_ms(&self) -> Option<u64> {
+        let own = self.stored.pending.iter().filter(|it| !it.of_cohort);
+        let long = self.stored.long.0.iter().map(|it| it.day);
+        let day = own.map(|it| it.day).chain(long).min()?;
+        Some(u64::from(day.0) * RATCHET_MS)
+    }
+
+    /// It changes with every notification, where the contact's own stored form seldom does.
+    pub fn opened(&self) -> &Opened {
+        &self.opened
+    }
+
+    /// Takes back what [`Contact::opened`] gave before a restart.
+    pub fn restore_opened(&mut self, opened: Opened) {
+        self.opened = opened;
+    }
+
     /// How many cohorts' keys she holds.
     pub fn audience_keys(&self) -> usize {
         self.stored.cohorts.iter().len()
@@ -105,6 +128,14 @@ impl Contact {
         let today = Day::at(time_ms);
         self.stored.pair.forget_before(time_ms);
         self.stored.cohorts.forget_before(time_ms);
+        self.keys.take_if(|keys| keys.day < today);
+        self.forget_records_before(today);
+        if self.ahead.is_some() {
+            self.ahead(|contact| contact.forget_records_before(today));
+        }
+    }
+
+    fn forget_records_before(&mut self, today: Day) {
         self.stored
             .pending
             .retain(|it| it.day.last_of_wait() >= today);
@@ -113,16 +144,15 @@ impl Contact {
             .0
             .retain(|it| it.day.last_of_wait() >= today);
         self.stored.unvouched.forget_before(today);
-        self.keys.take_if(|keys| keys.day < today);
         self.opened.forget_before(self.stored.pair.ratchet.day);
     }
 
     /// Returns the notifications that `page` completes.
     ///
     /// `device` is the organizer's key in the directory that the page names. `earlier` holds the
-    /// [`LOOKBACK_PAGES`] before it, and is read only when a record lacks its text. Scanning in any
-    /// order is safe, but only a pass in page order is sure to find everything. A notification is
-    /// returned each time that it is found: by a cohort's record, by her own, or in a second scan.
+    /// [`LOOKBACK_PAGES`] before it, and is read only when a record lacks its text. Only a pass in
+    /// page order is sure to find everything, so scan other pages through [`Contact::ahead`]. A notification
+    /// is returned each time that it is found: by a cohort's record, by her own, or in a second scan.
     pub fn scan(
         &mut self,
         member: &MemberKey,
@@ -130,9 +160,7 @@ impl Contact {
         page: &Columns,
         earlier: &[Columns],
     ) -> Vec<Verified> {
-        let reach = page.number().saturating_sub(LOOKBACK_PAGES);
-        let earlier = earlier.iter().rev().filter(|page| page.number() >= reach);
-        let window = std::iter::once(page).chain(earlier);
+        let window = window(page, earlier);
         let Some(keys) = Self::keys(
             &mut self.keys,
             &mut self.stored.pair,
@@ -166,11 +194,7 @@ impl Contact {
             }
         }
         let bundles = keys.bundles(page, &self.opened);
-        for pending in &mut self.stored.pending {
-            if pending.advance(device, page) {
-                pending.search(device, window.clone());
-            }
-        }
+        self.advance(device, page, window.clone());
         for (vouched, of_cohort) in found {
             if let Some(key) = HeldKey::read(&vouched, day, number).filter(|_| !of_cohort) {
                 self.stored.cohorts.add(key);
@@ -183,6 +207,35 @@ impl Contact {
         }
         self.scan_bundles(bundles, device, page, window);
         self.finish(page.time_ms())
+    }
+
+    /// As [`Contact::scan`], for a page whose own records have been dealt with. It may still hold text
+    /// for one that waits.
+    pub fn look_back(
+        &mut self,
+        device: &VerifyingKey,
+        page: &Columns,
+        earlier: &[Columns],
+    ) -> Vec<Verified> {
+        let window = window(page, earlier);
+        if !page.is_short() {
+            return self.stored.long.look_back(page, window);
+        }
+        self.advance(device, page, window);
+        self.finish(page.time_ms())
+    }
+
+    fn advance<'a>(
+        &mut self,
+        device: &VerifyingKey,
+        page: &Columns,
+        window: impl Iterator<Item = &'a Columns> + Clone,
+    ) {
+        for pending in &mut self.stored.pending {
+            if pending.advance(device, page) {
+                pending.search(device, window.clone());
+            }
+        }
     }
 
     /// Joins vouchers in `page` to bundles that wait, and its `new` bundles to vouchers in `window`.
@@ -210,15 +263,20 @@ impl Contact {
         }
     }
 
-    fn hold(&mut self, pending: Pending) {
+    /// Of two readings of one record, the one that has got further stays.
+    fn hold(&mut self, mut pending: Pending) {
         match self
             .stored
             .pending
             .iter_mut()
             .find(|held| held.pseudonym == pending.pseudonym)
         {
-            Some(held) if pending.key().is_none() => *held = pending,
-            Some(held) => held.first_page = held.first_page.min(pending.first_page),
+            Some(held) => {
+                if pending.is_further_than(held) {
+                    std::mem::swap(held, &mut pending);
+                }
+                held.first_page = held.first_page.min(pending.first_page);
+            }
             None => self.stored.pending.push(pending),
         }
     }
@@ -335,6 +393,16 @@ impl Contact {
             Keys { day, holders }
         }))
     }
+}
+
+/// `page`, and then those of `earlier` in which a segment may lie whose link it gives.
+fn window<'a>(
+    page: &'a Columns,
+    earlier: &'a [Columns],
+) -> impl Iterator<Item = &'a Columns> + Clone {
+    let reach = page.number().saturating_sub(LOOKBACK_PAGES);
+    let earlier = earlier.iter().rev().filter(move |it| it.number() >= reach);
+    std::iter::once(page).chain(earlier)
 }
 
 impl fmt::Debug for Contact {

@@ -56,6 +56,7 @@ pub use layout::Layout;
 pub use leave::Leave;
 pub use member::MemberKey;
 pub use merge::Piece;
+pub use opened::Opened;
 pub use packed::{PackedColumn, PackedId, Priority, Role};
 pub use packer::Packer;
 pub use pair::{Pair, RATCHET_MS};

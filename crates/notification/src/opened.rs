@@ -6,47 +6,51 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::layout::{Layout, record_range};
 use crate::pair::Day;
 use crate::polynomial::padded_nonce;
 use crate::symmetric::Salt;
 use crate::unvouched::Bundle;
 
+/// The records that a contact has opened with the keys that it still holds.
+///
 /// By salt, slot and the record's bytes, which are bound to all that its proof covers. Each has the
 /// day and the first page in which it opened.
-#[derive(Clone, Default)]
-pub(crate) struct Opened(BTreeMap<Record, (Day, u64)>);
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Opened(BTreeMap<Record, (Day, u64)>);
 
 type Record = (Salt, usize, [u8; 16]);
 
 /// A bundle counts under its nonce and this in place of a slot, since its digest shows no more.
-const IN_BUNDLE: usize = usize::MAX;
+const IN_BUNDLE: usize = u32::MAX as usize;
 
 impl Opened {
-    pub fn note(&mut self, layout: Layout, column: &[u8], slot: usize, day: Day, page: u64) {
+    pub(crate) fn note(&mut self, layout: Layout, column: &[u8], slot: usize, day: Day, page: u64) {
         if let Some(record) = record(layout, column, slot) {
             self.insert(record, day, page);
         }
     }
 
     /// Only once its voucher is verified: a false bundle may have the salt and slot of a true one.
-    pub fn note_bundle(&mut self, bundle: &Bundle) {
+    pub(crate) fn note_bundle(&mut self, bundle: &Bundle) {
         let record = (padded_nonce(&bundle.salt), IN_BUNDLE, [0; 16]);
         self.insert(record, bundle.day, bundle.first_page);
     }
 
-    pub fn is_replay(&self, layout: Layout, column: &[u8], slot: usize, page: u64) -> bool {
+    pub(crate) fn is_replay(&self, layout: Layout, column: &[u8], slot: usize, page: u64) -> bool {
         let opened = record(layout, column, slot).and_then(|record| self.0.get(&record));
         opened.is_some_and(|(_, first)| *first < page)
     }
 
     /// A bundle's records prove nothing, so this serves for a whole column too.
-    pub fn has_bundle(&self, digest: &[u8], page: u64) -> bool {
+    pub(crate) fn has_bundle(&self, digest: &[u8], page: u64) -> bool {
         self.may_be_replay(&padded_nonce(digest), IN_BUNDLE, page)
     }
 
     /// For a digest, which has no records.
-    pub fn may_be_replay(&self, digest: &[u8], slot: usize, page: u64) -> bool {
+    pub(crate) fn may_be_replay(&self, digest: &[u8], slot: usize, page: u64) -> bool {
         digest.first_chunk().is_some_and(|&salt| {
             let mut alike = self
                 .0
@@ -55,7 +59,7 @@ impl Opened {
         })
     }
 
-    pub fn forget_before(&mut self, first: Day) {
+    pub(crate) fn forget_before(&mut self, first: Day) {
         self.0.retain(|_, (day, _)| *day >= first);
     }
 

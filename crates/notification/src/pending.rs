@@ -14,8 +14,8 @@ use crate::{Columns, Content, Verified};
 pub const LOOKBACK_PAGES: u64 = 128;
 
 /// An honest packer finishes alerts in order and leaves few records waiting. Only the organizer
-/// can fill this, and that costs none but its own oldest notification. So could replays of as many
-/// records from earlier that day, if the phone has restarted since it opened them.
+/// can fill this, and that costs none but its own oldest notification. Replays cannot: see
+/// [`crate::Opened`].
 pub(crate) const MAX_PENDING: usize = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +59,11 @@ impl Pending {
     /// The key that marks the columns with the rest of the message, if some is missing.
     pub fn key(&self) -> Option<&Name> {
         self.wanted.as_ref().map(|wanted| &wanted.key)
+    }
+
+    pub fn is_further_than(&self, other: &Self) -> bool {
+        self.wanted.is_none()
+            || (other.wanted.is_some() && self.message.len() > other.message.len())
     }
 
     /// Takes the next segment if `page` has it, and returns whether it had.

@@ -33,31 +33,50 @@ impl Waiting {
         let Some(page) = window.clone().next() else {
             return Vec::new();
         };
-        let window = window
-            .filter(|page| !page.is_short())
-            .flat_map(Columns::iter);
-        for pending in &mut self.0 {
-            if pending.gather(page.iter()) {
-                pending.search(window.clone());
-            }
-        }
+        self.advance(page, window.clone());
         for (index, slot) in page.tags.matches(&own.tag_key) {
             let Some(vouched) = open::record(&own.key, device, page.column(index), slot) else {
                 continue;
             };
             note(page.column(index), slot);
             let mut pending = Pending::new(vouched, day, page.number());
-            pending.search(window.clone());
+            pending.search(columns(window.clone()));
             match self
                 .0
                 .iter_mut()
                 .find(|held| held.pseudonym == pending.pseudonym)
             {
-                Some(held) if pending.is_finished() => *held = pending,
-                Some(held) => held.first_page = held.first_page.min(pending.first_page),
+                Some(held) => {
+                    if pending.is_further_than(held) {
+                        std::mem::swap(held, &mut pending);
+                    }
+                    held.first_page = held.first_page.min(pending.first_page);
+                }
                 None => self.0.push(pending),
             }
         }
+        self.finish(page)
+    }
+
+    /// Returns what `page` completes for the records that wait already.
+    pub fn look_back<'a>(
+        &mut self,
+        page: &Columns,
+        window: impl Iterator<Item = &'a Columns> + Clone,
+    ) -> Vec<Verified> {
+        self.advance(page, window);
+        self.finish(page)
+    }
+
+    fn advance<'a>(&mut self, page: &Columns, window: impl Iterator<Item = &'a Columns> + Clone) {
+        for pending in &mut self.0 {
+            if pending.gather(page.iter()) {
+                pending.search(columns(window.clone()));
+            }
+        }
+    }
+
+    fn finish(&mut self, page: &Columns) -> Vec<Verified> {
         let finished = self.0.extract_if(.., |pending| pending.is_finished());
         let verified = finished
             .filter_map(|it| it.finish(page.time_ms()))
@@ -76,4 +95,12 @@ impl Waiting {
             })
         })
     }
+}
+
+fn columns<'a>(
+    pages: impl Iterator<Item = &'a Columns> + Clone,
+) -> impl Iterator<Item = &'a [u8]> + Clone {
+    pages
+        .filter(|page| !page.is_short())
+        .flat_map(Columns::iter)
 }

@@ -48,6 +48,10 @@ impl Pending {
         self.wanted.is_none()
     }
 
+    pub fn is_further_than(&self, other: &Self) -> bool {
+        self.is_finished() || (!other.is_finished() && self.message.len() > other.message.len())
+    }
+
     /// Takes the group's parts from `columns`, and returns whether the chain moved on.
     pub fn gather<'a>(&mut self, columns: impl Iterator<Item = &'a [u8]>) -> bool {
         let before = self.wanted;

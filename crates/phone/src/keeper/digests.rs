@@ -6,7 +6,7 @@ use std::ops::Range;
 use lantern_notification::{Columns, LOOKBACK_PAGES, Layout, Want};
 use lantern_protocol::PageNumber;
 
-use super::member::{Found, Member};
+use super::member::{Found, Member, Pass};
 use super::rank::{Rank, Wasted};
 use super::window::Devices;
 use crate::chain::{ChainedDigest, ColumnId};
@@ -20,7 +20,7 @@ pub(super) struct Digests {
     pages: VecDeque<ChainedDigest>,
     wanted: BTreeMap<ColumnId, Rank>,
     wasted: Wasted,
-    /// Fetched, or given up.
+    /// Fetched, or reported as missed.
     done: BTreeSet<ColumnId>,
     /// The reader is about to read these in the open.
     repeats: BTreeSet<ColumnId>,
@@ -63,7 +63,7 @@ impl Digests {
     /// Adds the next digests, in place of any that they contradict.
     pub fn add(
         &mut self,
-        member: &mut Member,
+        (member, pass): (&mut Member, Pass),
         digests: Vec<ChainedDigest>,
         repeats: Vec<ColumnId>,
     ) {
@@ -81,7 +81,7 @@ impl Digests {
                 self.keep(number..number);
             }
             self.pages.push_back(page);
-            self.want(member, self.pages.len() - 1);
+            self.want(member, pass, self.pages.len() - 1);
         }
         self.repeats = repeats.into_iter().collect();
     }
@@ -89,7 +89,7 @@ impl Digests {
     /// Scans the columns of a fetch over pages from `oldest` on. Nothing earlier can be fetched now.
     pub fn scan(
         &mut self,
-        member: &mut Member,
+        (member, pass): (&mut Member, Pass),
         columns: Vec<(ColumnId, Vec<u8>)>,
         oldest: PageNumber,
     ) -> Vec<Found> {
@@ -105,7 +105,7 @@ impl Digests {
                 self.devices.set(page.directory());
                 let layout = Layout::of(&page.directory().settings);
                 let column = Columns::new(id.page.0, page.time_ms(), layout, column.into());
-                let found = member.scan_columns(&self.devices, &column, &self.fetched);
+                let found = member.scan_columns(&self.devices, &column, &self.fetched, pass);
                 if let Some(rank) = rank.filter(|_| found.is_empty()) {
                     self.wasted.note(id.page, rank);
                 }
@@ -121,7 +121,7 @@ impl Digests {
         // An opened record points to more columns, and a finished one no longer does.
         if any_wanted {
             self.wanted.clear();
-            (0..self.pages.len()).for_each(|index| self.want(member, index));
+            (0..self.pages.len()).for_each(|index| self.want(member, pass, index));
         }
         self.give_up_before(oldest);
         self.keep(PageNumber(oldest.0.saturating_sub(LOOKBACK_PAGES))..PageNumber(u64::MAX));
@@ -156,10 +156,10 @@ impl Digests {
         self.pages.get(usize::try_from(index).ok()?)
     }
 
-    fn want(&mut self, member: &mut Member, index: usize) {
+    fn want(&mut self, member: &mut Member, pass: Pass, index: usize) {
         let page = &self.pages[index];
         self.devices.set(page.directory());
-        for (id, want) in member.wanted(&self.devices, page) {
+        for (id, want) in member.wanted(&self.devices, page, pass) {
             let is_old = id.page < self.records_from && matches!(want, Want::Record { .. });
             if !is_old && !self.done.contains(&id) {
                 self.wanted.entry(id).or_default().add(id.page, want);
@@ -167,11 +167,14 @@ impl Digests {
         }
     }
 
+    /// One that was not needed is not done with: a record of her own may yet turn out to link to it.
     fn give_up_before(&mut self, oldest: PageNumber) {
         let late = |id: &ColumnId, _: &mut Rank| id.page < oldest;
         for (id, rank) in self.wanted.extract_if(.., late) {
-            self.done.insert(id);
-            self.missed = self.missed.or(rank.is_needed().then_some(id.page));
+            if rank.is_needed() {
+                self.done.insert(id);
+                self.missed = Some(self.missed.unwrap_or(id.page).min(id.page));
+            }
         }
     }
 

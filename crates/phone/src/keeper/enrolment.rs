@@ -59,11 +59,14 @@ impl Enrolment {
         self.shown_from.is_none()
     }
 
-    pub fn reads(&self, page: PageNumber) -> bool {
+    /// Whether alerts in this page are shown. Notices count in any.
+    pub fn shows(&self, page: PageNumber) -> bool {
         self.shown_from.is_some_and(|first| first <= page)
     }
 
-    /// Returns whether a notice changed the status. An alert shows that the reply was accepted.
+    /// Returns whether a notice has news for the member. An alert shows that the reply was accepted.
+    ///
+    /// An organizer forgets a pair once she has ended it, so that notice holds whatever her clock said.
     pub fn heard(&mut self, content: &Content) -> bool {
         let Some(notice) = content.notice else {
             if self.state == EnrolmentState::Waiting {
@@ -75,15 +78,19 @@ impl Enrolment {
         if !content.text.is_empty() && (is_latest || self.person.is_none()) {
             self.person = Some(content.text.clone());
         }
-        if is_latest {
-            self.notice_ms = Some(content.sent_ms);
+        self.notice_ms = self.notice_ms.max(Some(content.sent_ms));
+        if matches!(
+            self.state,
+            EnrolmentState::Waiting | EnrolmentState::Enrolled
+        ) {
             self.state = match notice {
                 Notice::Enrolled => EnrolmentState::Enrolled,
                 Notice::Removed => EnrolmentState::Removed,
                 Notice::Replaced => EnrolmentState::Replaced,
             };
         }
-        self.status() != before
+        // A name is free text, by which a blocked organizer could go on talking.
+        self.state != before.state || (self.person != before.person && !self.is_blocked())
     }
 
     pub fn status(&self) -> EnrolmentStatus {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Invitation, Layout, Leave, MemberKey, Pair, Reply, Starts, Want,
+    AlertId, Columns, Contact, Invitation, Layout, Leave, MemberKey, Pair, Reply, Starts, Want,
 };
 use lantern_protocol::{Bucket, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -55,6 +55,16 @@ pub(crate) enum Found {
         organizer_name: String,
         enrolment: EnrolmentStatus,
     },
+}
+
+/// How a page comes to be read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pass {
+    InOrder,
+    /// Before the cursor has got there. It will come again in order.
+    Ahead,
+    /// After the cursor has passed it, for the text of records that wait.
+    Back,
 }
 
 impl Member {
@@ -156,12 +166,13 @@ impl Member {
             Found::Alert(alert) => Some(alert),
             Found::Notice { .. } => None,
         };
-        self.search(window).into_iter().filter_map(alert).collect()
+        let found = self.search(window, Pass::InOrder);
+        found.into_iter().filter_map(alert).collect()
     }
 
-    pub(super) fn search(&mut self, window: &Window) -> Vec<Found> {
+    pub(super) fn search(&mut self, window: &Window, pass: Pass) -> Vec<Found> {
         match window.columns.split_last() {
-            Some((page, earlier)) => self.scan_columns(&window.devices, page, earlier),
+            Some((page, earlier)) => self.scan_columns(&window.devices, page, earlier, pass),
             None => Vec::new(),
         }
     }
@@ -171,14 +182,21 @@ impl Member {
         devices: &Devices,
         page: &Columns,
         earlier: &[Columns],
+        pass: Pass,
     ) -> Vec<Found> {
         let (mut found, number) = (Vec::new(), PageNumber(page.number()));
-        for enrolment in self.enrolments.iter_mut().filter(|it| it.reads(number)) {
+        for enrolment in &mut self.enrolments {
             let organizer = enrolment.organizer;
             let Some((name, device)) = devices.get(organizer) else {
                 continue;
             };
-            for verified in enrolment.contact.scan(&self.key, device, page, earlier) {
+            let scan = |contact: &mut Contact| contact.scan(&self.key, device, page, earlier);
+            let completed = match pass {
+                Pass::InOrder => scan(&mut enrolment.contact),
+                Pass::Ahead => enrolment.contact.ahead(scan),
+                Pass::Back => enrolment.contact.look_back(device, page, earlier),
+            };
+            for verified in completed {
                 let content = verified.content();
                 if enrolment.heard(content) {
                     found.push(Found::Notice {
@@ -187,6 +205,7 @@ impl Member {
                         enrolment: enrolment.status(),
                     });
                 } else if content.notice.is_none()
+                    && enrolment.shows(number)
                     && !self.shown.contains(&(organizer, NO_ENROLMENT, content.id))
                     && self.shown.insert((organizer, enrolment.number, content.id))
                 {
@@ -202,18 +221,34 @@ impl Member {
         &mut self,
         devices: &Devices,
         digest: &ChainedDigest,
+        pass: Pass,
     ) -> Vec<(ColumnId, Want)> {
         let (page, settings) = (digest.number(), &digest.directory().settings);
         let starts = digest.digest().starts().clone();
         let starts = Starts::new(page.0, digest.time_ms(), Layout::of(settings), starts);
         let mut wanted = Vec::new();
-        for enrolment in self.enrolments.iter_mut().filter(|it| it.reads(page)) {
-            if let Some((_, device)) = devices.get(enrolment.organizer) {
-                wanted.extend(enrolment.contact.wants(&self.key, device, &starts));
+        for enrolment in &mut self.enrolments {
+            let Some((_, device)) = devices.get(enrolment.organizer) else {
+                continue;
+            };
+            let wants = |contact: &mut Contact| contact.wants(&self.key, device, &starts);
+            let mut wants = match pass {
+                Pass::Ahead => enrolment.contact.ahead(wants),
+                Pass::InOrder | Pass::Back => wants(&mut enrolment.contact),
+            };
+            // Her notices matter, but an organizer who is blocked must not hold up the others' alerts.
+            if !enrolment.shows(page) {
+                wants.retain(|(_, want)| !matches!(want, Want::Cohort { .. }));
+                (wants.iter_mut()).for_each(|(_, want)| *want = Want::Cohort { likely: false });
             }
+            wanted.extend(wants);
         }
         let named = |(index, want)| (ColumnId { page, index }, want);
         wanted.into_iter().map(named).collect()
+    }
+
+    pub(super) fn forget_ahead(&mut self) {
+        (self.enrolments.iter_mut()).for_each(|it| it.contact.forget_ahead());
     }
 
     /// The start of the earliest day whose pages can still be opened.

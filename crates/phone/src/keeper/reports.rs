@@ -12,7 +12,7 @@ use lantern_protocol::{CertifiedPage, PageNumber};
 
 use super::digests::Digests;
 use super::event::{Event, Fork};
-use super::member::Found;
+use super::member::{Found, Pass};
 use super::state::{Run, State};
 use super::window::Preview;
 use crate::chain::{ChainedDigest, Cursor, VerifiedPage};
@@ -31,10 +31,20 @@ const MAX_FORKS: usize = 8;
 /// only roughly when the member had a burst.
 const REREAD_STEP_PAGES: u64 = 2048;
 
+impl From<Track> for Pass {
+    fn from(track: Track) -> Self {
+        match track {
+            Track::InOrder => Self::InOrder,
+            Track::Preview => Self::Ahead,
+        }
+    }
+}
+
 impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
+        self.member.forget_ahead();
         self.note_revocations(now, &mut Vec::new());
         self.follow_repairs(self.directories.latest().version);
         if std::mem::replace(&mut self.record.may_be_ahead, true) {
@@ -116,7 +126,9 @@ impl State {
                     }
                     let near = self.run.preview.add(&page, &self.window);
                     let devices = &self.run.preview.devices;
-                    let found = self.member.scan_columns(devices, page.columns(), &near);
+                    let found =
+                        self.member
+                            .scan_columns(devices, page.columns(), &near, Pass::Ahead);
                     self.keep(found, now, events);
                 }
             }
@@ -127,7 +139,7 @@ impl State {
                 repeats,
             } => {
                 let held = &mut self.run.digests[track as usize];
-                held.add(&mut self.member, digests, repeats);
+                held.add((&mut self.member, track.into()), digests, repeats);
                 self.run.wanted.lock()[track as usize] = held.wanted(self.run.dozes);
             }
             Report::Columns {
@@ -136,7 +148,7 @@ impl State {
                 pages,
             } => {
                 let held = &mut self.run.digests[track as usize];
-                let found = held.scan(&mut self.member, columns, pages.start);
+                let found = held.scan((&mut self.member, track.into()), columns, pages.start);
                 self.run.wanted.lock()[track as usize] = held.wanted(self.run.dozes);
                 self.keep(found, now, events);
                 if track == Track::InOrder {
@@ -178,7 +190,9 @@ impl State {
             .settings
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
+        self.record.overflow = self.record.overflow.map(|page| page.min(repaired.next));
         (self.window, self.run.preview) = Default::default();
+        self.member.forget_ahead();
         self.run.digests[Track::Preview as usize] = Digests::default();
         self.run.digests[Track::InOrder as usize].go_back_to(repaired.next);
         self.checkpoint();
@@ -194,10 +208,10 @@ impl State {
         self.run.heard = now;
         let number = page.header().number;
         if self.progress.cursor.is_some_and(|it| number < it.next) {
-            // It only fills the look-back.
-            return;
+            let found = self.member.search(&self.window, Pass::Back);
+            return self.keep(found, now, events);
         }
-        let found = self.member.search(&self.window);
+        let found = self.member.search(&self.window, Pass::InOrder);
         self.keep(found, now, events);
         self.forget_before(page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
@@ -205,6 +219,7 @@ impl State {
         self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
         if (self.run.preview.newest()).is_some_and(|newest| newest <= number.0) {
             self.run.preview = Preview::default();
+            self.member.forget_ahead();
         }
         // Late pages make the estimate low, and a slow clock the other, so neither decides alone.
         let (time_ms, level) = (self.time_ms(now).max(now.wall_ms), self.run.level);

@@ -119,9 +119,11 @@ fn copies_of_a_column_neither_hide_it_nor_use_up_its_recipients_fetches() {
 #[test]
 fn copies_of_a_column_make_its_recipient_ask_what_every_phone_does() {
     let world = repeated_column();
-    let [recipient, other] = [false, true].map(|blocked| {
+    let [recipient, other] = [false, true].map(|leaves| {
         let mut trial = light_trial(&world, 0);
-        (trial.state.set_blocked(ORGANIZER, blocked)).unwrap();
+        if leaves {
+            trial.state.member.leave(ORGANIZER, None).unwrap();
+        }
         trial.run(&world, BEGINS_MS..world.now_ms(), 0);
         trial
     });

@@ -11,6 +11,7 @@ mod light;
 mod light_chance;
 mod light_faults;
 mod network;
+mod pieces;
 mod pool;
 mod relays;
 mod replicas;
@@ -34,6 +35,7 @@ use crate::keeper::{Record, State};
 use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
 use crate::report::Report;
+use crate::store::Store;
 use crate::{AlertId, Event, Reads};
 use faults::FaultPeriod;
 use network::{Link, Request, Simulated, Wires};
@@ -44,6 +46,8 @@ use world::{BEGINS_MS, World};
 struct Trial {
     rng: StdRng,
     state: State,
+    /// Without one, the state in memory is what a crash leaves.
+    store: Option<Store>,
     reads: Reads,
     periods: Vec<FaultPeriod>,
     phone_ahead_ms: i64,
@@ -71,6 +75,15 @@ fn at(true_ms: u64) -> Moment {
     skewed(true_ms, 0)
 }
 
+/// The first so many, or those that `LANTERN_SEEDS` names.
+fn seeds(count: u64) -> Range<u64> {
+    let Ok(range) = std::env::var("LANTERN_SEEDS") else {
+        return 0..count;
+    };
+    let (from, to) = range.split_once("..").expect("LANTERN_SEEDS is A..B");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
 impl Trial {
     fn new(world: &World, seed: u64) -> Self {
         let cursor = Some(Cursor::starting_at(PageNumber(0)));
@@ -78,6 +91,7 @@ impl Trial {
         Self {
             rng: StdRng::seed_from_u64(seed),
             state: State::new(world.first_directory.clone(), world.member.clone(), record),
+            store: None,
             reads: Reads::Stream,
             periods: Vec::new(),
             phone_ahead_ms: 0,
@@ -123,6 +137,9 @@ impl Trial {
                 }
                 self.state.apply(report, now, &mut events).unwrap();
             }
+            if let Some(store) = self.store.as_mut().filter(|_| self.state.unsaved) {
+                store.update(&mut self.state, true, |_| Ok(())).unwrap();
+            }
             (self.events).extend(events.into_iter().map(|event| (true_ms, event)));
             let news_ms = std::mem::replace(&mut wires.borrow_mut().news_ms, u64::MAX);
             true_ms = news_ms.min(wake_ms.saturating_add_signed(-ahead_ms));
@@ -131,7 +148,6 @@ impl Trial {
         let wires = Rc::into_inner(wires).unwrap().into_inner();
         (self.link, self.link.made_up) = (wires.link, wires.replicas.made_up);
         self.requests.extend(wires.requests);
-        // The state in memory is what a crash leaves here.
         self.state.record.may_be_ahead = false;
     }
 

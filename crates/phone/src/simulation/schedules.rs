@@ -183,18 +183,10 @@ impl Schedule {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(range) = std::env::var("LANTERN_SEEDS") else {
-        return 0..60;
-    };
-    let (from, to) = range.split_once("..").expect("LANTERN_SEEDS is A..B");
-    from.parse().unwrap()..to.parse().unwrap()
-}
-
 #[test]
 fn every_alert_is_shown_once_and_in_time_under_any_schedule() {
     let mut longest_ms = 0;
-    let seeds: Vec<u64> = seeds().collect();
+    let seeds: Vec<u64> = super::seeds(60).collect();
     for seeds in seeds.chunk_by(|a, b| a / SEEDS_PER_WORLD == b / SEEDS_PER_WORLD) {
         let world = World::busy(seeds[0] / SEEDS_PER_WORLD, ROUNDS, 0.15);
         for &seed in seeds {

@@ -19,7 +19,7 @@ use crate::{Error, Event, OrganizerState, Phone, Reads};
 
 const COPIES: [&str; 2] = ["phone.db", "mirror.db"];
 
-fn stored_phone(world: &World) -> TempDir {
+pub(super) fn stored_phone(world: &World) -> TempDir {
     let folder = TempDir::new().unwrap();
     let record = Record::new(Some(Cursor::starting_at(PageNumber(0))), at(BEGINS_MS));
     let state = State::new(world.directories.clone(), world.member.clone(), record);

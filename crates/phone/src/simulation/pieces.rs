@@ -1,0 +1,239 @@
+//! Alerts in many pieces, read through stops, crashes, absences and changes of the way of reading.
+//!
+//! What a phone shows must depend only on which pages it has read. `LANTERN_SEEDS=A..B` plays other lives.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use lantern_notification::{
+    Alert, CohortKey, Content, Layout, MemberKey, PackedColumn, Packer, Pair, Priority,
+};
+use lantern_protocol::RecordFormat;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::scenarios::verified;
+use super::storage::stored_phone;
+use super::world::{BEGINS_MS, World};
+use super::{Trial, at, seeds};
+use crate::store::Store;
+use crate::{AlertId, Kind, Light, Reads, Window};
+
+/// Past the first checkpoint.
+const PAGES: usize = 640;
+const HER: u64 = 0;
+const OTHERS: u64 = 1;
+const COHORT_MEMBERS: usize = 8;
+
+/// An organizer whose columns land late and out of order, as when rounds are lost or pages are full.
+pub(super) struct History {
+    pub world: World,
+    packer: Packer,
+    others: Vec<Pair>,
+    cohort: CohortKey,
+    offered: Vec<PackedColumn>,
+    /// Those that the organizer counts as saved for the member.
+    pub saved: BTreeSet<AlertId>,
+}
+
+impl History {
+    pub fn new(seed: u64) -> Self {
+        let mut world = World::new(seed, |it| it.set_columns(RecordFormat::Bundled, 204));
+        let device = SigningKey::from_bytes(world.local.organizers[0].seed());
+        let rng = &mut world.rng;
+        let other = |_| {
+            let key = MemberKey::generate(rng).public();
+            Pair::from_shared_secret(&rng.random(), key, &device.verifying_key(), BEGINS_MS)
+        };
+        let others = Vec::from_iter((0..120).map(other));
+        let layout = Layout::of(&world.local.directory.settings);
+        let mut packer = Packer::new(Arc::new(device), layout);
+        let cohort = CohortKey::generate(1, BEGINS_MS, &mut world.rng);
+        packer.push_key(AlertId(0), &cohort, 0, [(OTHERS, &world.pair)]);
+        let mut history = Self {
+            world,
+            packer,
+            others,
+            cohort,
+            offered: Vec::new(),
+            saved: BTreeSet::new(),
+        };
+        history.publish(1.0);
+        history
+    }
+
+    fn alert(&mut self, text_bytes: usize) -> Alert {
+        let (sent_ms, rng) = (self.world.now_ms(), &mut self.world.rng);
+        let text = String::from_iter((0..text_bytes).map(|_| rng.random_range('!'..='~')));
+        let content = Content::new(AlertId(rng.random()), Kind::Safety, sent_ms, &text);
+        Alert::new(content).unwrap()
+    }
+
+    pub fn send_to_list(&mut self, others: usize, text_bytes: usize) {
+        let alert = self.alert(text_bytes);
+        let mut list = Vec::from_iter(self.others[..others].iter().map(|it| (OTHERS, it)));
+        let place = self.world.rng.random_range(0..=others);
+        list.insert(place, (HER, &self.world.pair));
+        self.packer.push(&alert, Priority::Bulk, list);
+    }
+
+    fn send_to_group(&mut self, text_bytes: usize) {
+        let alert = self.alert(text_bytes);
+        (self.packer).push_cohort(&alert, Priority::Bulk, OTHERS, &self.cohort, COHORT_MEMBERS);
+        let others = self.others[1..COHORT_MEMBERS].iter().map(|it| (OTHERS, it));
+        let all = others.chain([(HER, &self.world.pair)]);
+        self.packer.push_following(&alert, Priority::Bulk, all);
+    }
+
+    /// One page, in which each column that is offered lands with this chance.
+    pub fn publish(&mut self, chance: f64) {
+        let (world, packer) = (&mut self.world, &mut self.packer);
+        let (page, time_ms) = (world.pages.len() as u64, world.now_ms());
+        let pace = usize::from(world.local.directory.settings.pace);
+        while self.offered.len() < pace
+            && let Some(packed) = packer.pack(time_ms, &mut world.rng)
+        {
+            self.offered.push(packed);
+        }
+        self.offered.shuffle(&mut world.rng);
+        let mut columns = Vec::new();
+        for packed in std::mem::take(&mut self.offered) {
+            if !packer.is_current(packed.id, time_ms) {
+                packer.withdraw(packed.id);
+            } else if world.rng.random_bool(chance) {
+                let saved = packer.saved(packed.id, page, time_ms).into_iter();
+                (self.saved).extend(saved.filter(|it| it.1 == HER).map(|it| it.0));
+                columns.extend(packed.column);
+            } else {
+                self.offered.push(packed);
+            }
+        }
+        packer.handle_page(page);
+        world.publish_altered(|body| body[..columns.len()].copy_from_slice(&columns));
+    }
+
+    /// Lists, groups and long texts all the time.
+    fn busy(seed: u64) -> Self {
+        let mut it = Self::new(seed);
+        for _ in 1..PAGES {
+            let rng = &mut it.world.rng;
+            let (others, text_bytes) = (rng.random_range(40..=120), rng.random_range(1..1500));
+            match rng.random_range(0..50) {
+                0 | 1 => it.send_to_list(others, text_bytes / 2),
+                2 => it.send_to_list(0, text_bytes),
+                3 => it.send_to_group(text_bytes / 2),
+                _ => {}
+            }
+            it.publish(0.6);
+        }
+        it
+    }
+
+    /// An alert to her group amid a burst that keeps a light reader busy for about five minutes.
+    fn burst(seed: u64) -> Self {
+        let mut it = Self::new(seed);
+        (0..160).for_each(|_| it.publish(1.0));
+        let (before, after) = (
+            it.world.rng.random_range(1..4),
+            it.world.rng.random_range(4..7),
+        );
+        (0..before).for_each(|_| it.send_to_list(0, 4000));
+        it.send_to_group(60);
+        (0..after).for_each(|_| it.send_to_list(0, 4000));
+        (161..PAGES).for_each(|_| it.publish(0.8));
+        it
+    }
+
+    /// What one reading in order shows.
+    fn in_order(&self) -> BTreeSet<AlertId> {
+        let (mut member, mut window) = (self.world.member.clone(), Window::default());
+        let scan = |page: &super::world::Published| {
+            window.push(verified(&self.world, &page.bytes));
+            member.scan(&window)
+        };
+        let alerts = self.world.pages.iter().flat_map(scan);
+        alerts.map(|alert| alert.id).collect()
+    }
+}
+
+/// Runs of up to so many seconds in any of these ways, and at last one with whole reads.
+fn live(history: &History, seed: u64, ways: &[Reads], longest_s: u64) {
+    let world = &history.world;
+    let (folder, mut trial) = (stored_phone(world), Trial::new(world, seed));
+    let run = |trial: &mut Trial, online| {
+        let (store, mut state) = Store::open(folder.path()).unwrap();
+        if trial.rng.random_bool(0.3) {
+            state.window = store.lookback(&state).unwrap_or_default();
+        }
+        (trial.store, trial.state) = (Some(store), state);
+        let crashes = trial.rng.random_bool(0.25);
+        trial.run(world, online, 0);
+        let mut store = trial.store.take().unwrap();
+        if !crashes {
+            if trial.state.has_lookback() {
+                store.save_lookback(&trial.state.window);
+            }
+            trial.state.end_run();
+            store.update(&mut trial.state, true, |_| Ok(())).unwrap();
+        }
+    };
+    let mut now_ms = BEGINS_MS;
+    while now_ms < world.now_ms() {
+        trial.reads = *ways.choose(&mut trial.rng).unwrap();
+        let end_ms = now_ms + trial.rng.random_range(100..longest_s * 1000);
+        run(&mut trial, now_ms..end_ms.min(world.now_ms()));
+        let away_s = *[0, 4, 10, 20, 40, 60].choose(&mut trial.rng).unwrap();
+        now_ms = end_ms + away_s * 1000;
+    }
+    trial.reads = Reads::Stream;
+    run(&mut trial, world.now_ms()..world.now_ms() + 20_000);
+
+    let right = history.in_order();
+    assert!(right.len() > 5 && right.is_superset(&history.saved));
+    let mut shown = trial.shown_ids();
+    shown.sort();
+    let lost = right.iter().filter(|id| !shown.contains(id)).count();
+    assert_eq!(lost, 0, "seed {seed} loses alerts");
+    assert!(
+        shown.iter().eq(&right),
+        "seed {seed} shows others, or one twice"
+    );
+    let status = trial.state.status(at(world.now_ms()));
+    assert_eq!((status.alerts, status.overflowed), (right.len(), false));
+}
+
+#[test]
+fn whole_reads_show_what_one_reading_in_order_does_wherever_they_stop() {
+    for seed in seeds(6) {
+        live(
+            &History::busy(seed),
+            seed,
+            &[Reads::Stream, Reads::Poll],
+            20,
+        );
+    }
+}
+
+#[test]
+fn so_does_any_mixture_of_ways_to_read() {
+    let every = Duration::from_secs(20);
+    let [light, dozing] = [Light::default(), Light::dozing(every)].map(Reads::Light);
+    let ways = [Reads::Stream, Reads::Doze { every }, light, light, dozing];
+    for seed in seeds(6) {
+        live(&History::busy(seed), seed, &ways, 90);
+    }
+}
+
+#[test]
+fn a_light_reader_that_a_burst_has_outrun_knows_what_a_whole_read_must_make_up() {
+    for seed in seeds(12) {
+        live(
+            &History::burst(seed),
+            seed,
+            &[Reads::Light(Light::default())],
+            5000,
+        );
+    }
+}
