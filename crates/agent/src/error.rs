@@ -28,6 +28,8 @@ pub enum Error {
     Renamed(Affected),
     #[error("only the agent's own passphrase allows that")]
     Forbidden,
+    #[error("log in first")]
+    LoggedOut,
     #[error("that file cannot be restored: {0}")]
     BadBackup(&'static str),
     #[error(

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::{Arc, Weak};
+use std::time::SystemTime;
 
 use lantern_link::dial::Proxy;
 use lantern_protocol::OrganizerId;
@@ -90,11 +92,6 @@ impl Profile {
 }
 
 impl Route {
-    /// With the proxy's password, if it has one.
-    pub fn as_typed(&self) -> &str {
-        self.0.as_deref().unwrap_or("none")
-    }
-
     pub(crate) fn proxy(&self) -> Result<Option<Proxy>, Error> {
         let proxy = self.0.as_deref().map(Proxy::from_str).transpose();
         proxy.map_err(|error| Error::Invalid(error.to_string()))
@@ -112,10 +109,37 @@ impl FromStr for Route {
 
 /// Someone who has given a right passphrase. The default is the holder of the agent's own.
 #[derive(Clone, Default)]
-pub struct Login(pub(crate) Option<Credential>);
+pub struct Login {
+    pub(crate) credential: Option<Credential>,
+    /// It lasts while this is held, and until that time.
+    session: Option<(Weak<()>, SystemTime)>,
+}
 
 impl Login {
     pub fn name(&self) -> Option<&str> {
-        self.0.as_ref().map(|it| it.name.as_str())
+        self.credential.as_ref().map(|it| it.name.as_str())
+    }
+
+    pub(crate) fn new(credential: Option<Credential>) -> Self {
+        Self {
+            credential,
+            session: None,
+        }
+    }
+
+    /// The same login, for as long as `session` is held and at most until `end`.
+    pub fn during(self, session: &Arc<()>, end: SystemTime) -> Self {
+        let session = Some((Arc::downgrade(session), end));
+        Self { session, ..self }
+    }
+
+    pub(crate) fn is_current(&self, logins: &[Credential]) -> bool {
+        let is_live =
+            |(held, end): &(Weak<()>, _)| held.strong_count() > 0 && SystemTime::now() < *end;
+        self.session.as_ref().is_none_or(is_live)
+            && self
+                .credential
+                .as_ref()
+                .is_none_or(|it| logins.contains(it))
     }
 }

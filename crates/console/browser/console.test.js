@@ -244,6 +244,8 @@ step("a backup downloads, and logging out leaves nothing on the page", async () 
   await go("Settings");
   const [download] = await Promise.all([page.waitForEvent("download"), button("Download a backup").click()]);
   assert.ok(statSync(await download.path()).size > 4096);
+  await button("The file is saved: count it as a backup").click();
+  await button("The file is saved: count it as a backup").waitFor({ state: "hidden" });
   await button("Log out").click();
   await see("Your passphrase");
   assert.doesNotMatch(await page.content(), /Okafor/);

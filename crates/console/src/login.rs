@@ -14,7 +14,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use lantern_agent::http::Problem;
+use lantern_agent::http::{Caller, Problem};
 use lantern_agent::{Agent, Lock, Login};
 use lantern_protocol::fresh;
 use parking_lot::Mutex;
@@ -22,6 +22,8 @@ use rand::RngExt;
 use serde::Deserialize;
 use serde_json::json;
 use subtle::ConstantTimeEq;
+
+mod account;
 
 const TOKEN_HEADER: &str = "x-lantern-session";
 /// By the wall clock, which unlike the monotonic one runs on while a laptop sleeps.
@@ -32,7 +34,7 @@ const MAX_SESSIONS: usize = 16;
 const MAX_LOGIN_BYTES: usize = 128 << 10;
 const FREE_TRIES: u32 = 5;
 const FIRST_WAIT: Duration = Duration::from_secs(5);
-/// Short, since whoever guesses also keeps the organizer out.
+/// Short, since whoever guesses also keeps out those who share her count.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// Tries are forgotten after this long without one.
 const TRIES_LIFE: Duration = Duration::from_secs(3600);
@@ -42,7 +44,8 @@ struct Gate {
     /// Distinct for each agent, because agents on one machine share a cookie jar.
     cookie_name: String,
     sessions: Mutex<Sessions>,
-    tries: Mutex<Tries>,
+    /// Those of other accounts on this machine, and those of the agent's own.
+    tries: [Mutex<Tries>; 2],
 }
 
 #[derive(Default)]
@@ -54,9 +57,11 @@ struct Session {
     token: String,
     ends: SystemTime,
     login: Login,
+    /// Requests that are under way lose their right with it.
+    _held: Arc<()>,
 }
 
-/// Failed tries since the organizer's last good one, from anyone: on loopback, all callers have one address.
+/// Failed tries since the organizer's last good one.
 #[derive(Default)]
 struct Tries {
     count: u32,
@@ -76,7 +81,7 @@ pub fn guard(agent: Agent, api: Router) -> Router {
         agent,
         cookie_name: format!("lantern-{:08x}", fresh::rng().random::<u32>()),
         sessions: Mutex::default(),
-        tries: Mutex::default(),
+        tries: Default::default(),
     });
     let login = post(login).layer(DefaultBodyLimit::max(MAX_LOGIN_BYTES));
     api.route("/logout", post(logout).with_state(gate.clone()))
@@ -88,9 +93,13 @@ pub fn guard(agent: Agent, api: Router) -> Router {
 async fn login(
     gate: State<Arc<Gate>>,
     headers: HeaderMap,
+    Extension(caller): Extension<Caller>,
     given: Json<Credentials>,
 ) -> Result<Response, Problem> {
-    if let Err(wait) = gate.tries.lock().take(SystemTime::now()) {
+    // A program of the agent's own account has no need to guess, since it can read the token.
+    let is_ours = account::is_ours(caller).await;
+    let tries = &gate.tries[usize::from(is_ours)];
+    if let Err(wait) = tries.lock().take(SystemTime::now()) {
         let seconds = (wait.as_secs() + 1).to_string();
         let advice = format!("too many tries; wait {seconds} seconds");
         let problem = Problem::new(StatusCode::TOO_MANY_REQUESTS, advice);
@@ -98,7 +107,7 @@ async fn login(
     }
     let lock = Lock::passphrase(&given.passphrase);
     let login = gate.agent.log_in(given.name.as_deref(), lock).await?;
-    gate.tries.lock().succeed(login.name().is_none());
+    tries.lock().succeed(login.name().is_none());
     let Session { cookie, token, .. } = gate.sessions.lock().open(
         login,
         cookie(&headers, &gate.cookie_name),
@@ -126,6 +135,7 @@ async fn admit(gate: State<Arc<Gate>>, mut request: Request, next: Next) -> Resp
     let Some(login) = login.filter(|it| gate.agent.is_current(it)) else {
         return Problem::new(StatusCode::UNAUTHORIZED, "log in first".into()).into_response();
     };
+    request.extensions().get().map(Caller::vouch);
     request.extensions_mut().insert(login);
     next.run(request).await
 }
@@ -147,11 +157,13 @@ impl Sessions {
         let secret = || hex::encode(fresh::rng().random::<[u8; 32]>());
         let is_sent = |it: &&String| sent.is_some_and(|sent| sent.ct_eq(it.as_bytes()).into());
         let in_use = self.0.iter().map(|it| &it.cookie).find(is_sent);
+        let (held, ends) = (Arc::new(()), now + SESSION_LIFE);
         let session = Session {
             cookie: in_use.cloned().unwrap_or_else(secret),
             token: secret(),
-            ends: now + SESSION_LIFE,
-            login,
+            ends,
+            login: login.during(&held, ends),
+            _held: held,
         };
         let mut hers = 0;
         self.0.retain(|it| {

@@ -64,8 +64,18 @@ act(backups, async () => {
   await change({ backup_folder: folder.value.trim() || null });
   await showBackups();
 });
+// A page cannot see whether the browser has saved a download, so she says.
+const saved = $("button", "backup-saved");
 act($("button", "backup"), async () => {
-  await download("backup", "backup");
+  saved.hidden = true;
+  saved.value = String(Date.now());
+  await download(`backup?ticket=${saved.value}`, "backup");
+  saved.hidden = false;
+});
+act(saved, async () => {
+  await post(`backup/${saved.value}/saved`);
+  saved.hidden = true;
+  showStatus();
   await showBackups();
 });
 act(logins, async () => {

@@ -1,5 +1,8 @@
 //! How every Lantern program starts and ends: panics, logging, limits and the exit code.
 
+#[cfg(feature = "door")]
+pub mod door;
+
 use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::{panic, process};

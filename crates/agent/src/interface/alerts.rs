@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Agent, ask, take};
+use super::{Agent, take};
 use crate::outbox::submission::Submission;
 use crate::roster::person::check_limit;
 use crate::worker::{Job, Worker};
@@ -60,7 +60,9 @@ impl Agent {
             ready.push(self.try_merges(submission).await?);
         }
         let (sender, answer) = oneshot::channel();
-        let _stopped = queue.send(Job::Send(ready, sender)).await;
+        let place = queue.reserve().await.or(Err(Error::Stopped))?;
+        self.right()()?;
+        place.send(Job::Send(ready, sender));
         answer.await.or(Err(Error::Stopped))
     }
 
@@ -92,7 +94,8 @@ impl Agent {
     }
 
     pub async fn alert(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        ask(&self.queues.prompt, move |worker| worker.alert(id)).await
+        self.ask(&self.queues.prompt, move |worker| worker.alert(id))
+            .await
     }
 
     pub async fn alerts(&self, query: AlertsQuery) -> Result<AlertsPage, Error> {
@@ -102,11 +105,13 @@ impl Agent {
 
     /// Starts the tries of a queued alert afresh, so that it goes as a new one would.
     pub async fn renew(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        ask(&self.queues.prompt, move |worker| worker.renew(id)).await
+        self.ask(&self.queues.prompt, move |worker| worker.renew(id))
+            .await
     }
 
     /// Stops what is unsent. Columns that are already offered may still be saved.
     pub async fn cancel(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        ask(&self.queues.prompt, move |worker| worker.cancel(id)).await
+        self.ask(&self.queues.prompt, move |worker| worker.cancel(id))
+            .await
     }
 }

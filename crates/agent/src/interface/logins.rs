@@ -31,14 +31,25 @@ impl Agent {
         };
         let opens = stretch(move || lock.opens(&verifier)).await?;
         match opens && name.is_some() == credential.is_some() {
-            true => Ok(Login(credential)),
+            true => Ok(Login::new(credential)),
             false => Err(Error::WrongPassphrase),
         }
     }
 
-    /// `false` once the login has been removed, or given another passphrase.
+    /// `false` once the login has been removed, or given another passphrase, or its session has ended.
     pub fn is_current(&self, login: &Login) -> bool {
-        (login.0.as_ref()).is_none_or(|it| self.logins.lock().contains(it))
+        login.is_current(&self.logins.lock())
+    }
+
+    /// Whether this clone's login still holds. It is asked as each piece of her work begins.
+    pub(super) fn right(&self) -> impl Fn() -> Result<(), Error> + Send + use<> {
+        let (login, logins) = (self.login.clone(), self.logins.clone());
+        move || {
+            login
+                .is_current(&logins.lock())
+                .then_some(())
+                .ok_or(Error::LoggedOut)
+        }
     }
 
     /// A clone whose alerts are recorded as hers, and which may do only what she may.

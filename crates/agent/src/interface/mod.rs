@@ -12,6 +12,7 @@ pub(crate) mod salvage;
 mod setup;
 mod upkeep;
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::links::{self, Links};
-use crate::profile::{Credential, Login, Profile};
+use crate::profile::{BackupMark, Credential, Login, Profile};
 use crate::store::Store;
 use crate::worker::{self, Job, Queues, Worker};
 use crate::{Error, Lock, Options, Status, device, threads};
@@ -41,6 +42,8 @@ pub struct Agent {
     importing: Arc<tokio::sync::Mutex<()>>,
     /// A copy of the store's, so that a session can be checked with no wait.
     logins: Arc<Mutex<Vec<Credential>>>,
+    /// Backups that were handed out and count once they are saved, by their takers' tickets.
+    unsaved_backups: Arc<Mutex<VecDeque<(u64, BackupMark)>>>,
     /// Who acts through this clone.
     login: Login,
 }
@@ -111,6 +114,7 @@ impl Agent {
             running,
             importing: Arc::default(),
             logins: Arc::new(profile.logins.into()),
+            unsaved_backups: Arc::default(),
             login: Login::default(),
         };
         let (logins, shared) = (agent.logins.clone(), links.shared());
@@ -140,7 +144,8 @@ impl Agent {
 
     pub async fn status(&self) -> Result<Status, Error> {
         let traffic = self.links.traffic.lock().clone();
-        ask(&self.queues.prompt, |worker| worker.status(traffic)).await
+        self.ask(&self.queues.prompt, |worker| worker.status(traffic))
+            .await
     }
 
     pub async fn directories(&self) -> Result<Directories, Error> {
@@ -152,7 +157,18 @@ impl Agent {
         work: impl FnOnce(&mut Worker) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let checked = |worker: &mut Worker| worker.check_sound().and_then(|()| work(worker));
-        ask(&self.queues.long, checked).await
+        self.ask(&self.queues.long, checked).await
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        queue: &mpsc::Sender<Job>,
+        work: impl FnOnce(&mut Worker) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let right = self.right();
+        let (job, answer) = job(move |worker| right().and_then(|()| work(worker)));
+        let _stopped = queue.send(job).await;
+        answer.await.or(Err(Error::Stopped))?
     }
 }
 
@@ -164,15 +180,6 @@ fn job<T: Send + 'static>(
     let (sender, answer) = oneshot::channel();
     let call = move |worker: &mut Worker| drop(sender.send(work(worker)));
     (Job::Call(Box::new(call)), answer)
-}
-
-async fn ask<T: Send + 'static>(
-    queue: &mpsc::Sender<Job>,
-    work: impl FnOnce(&mut Worker) -> Result<T, Error> + Send + 'static,
-) -> Result<T, Error> {
-    let (job, answer) = job(work);
-    let _stopped = queue.send(job).await;
-    answer.await.or(Err(Error::Stopped))?
 }
 
 /// Does slow work off the caller's runtime, and below the links' priority.

@@ -8,7 +8,7 @@ use lantern_protocol::{Directories, Identity, OrganizerId};
 use super::Agent;
 use crate::cohorts::Cohort;
 use crate::device::{directories, identity, profile, save_directories, save_identity};
-use crate::profile::{BackupMark, Profile, Unreviewed};
+use crate::profile::{BackupMark, Profile, Route, Unreviewed};
 use crate::roster::Roster;
 use crate::roster::rows::Summary;
 use crate::store::Store;
@@ -114,6 +114,11 @@ impl Agent {
     /// Fails unless `dir` has an agent that is not running.
     pub fn check_stopped(dir: &Path) -> Result<(), Error> {
         Store::check_free(dir)
+    }
+
+    pub fn set_route(dir: &Path, lock: &Lock, route: Route) -> Result<(), Error> {
+        let store = Store::open(dir, lock)?;
+        Profile::load(&store)?.change(&store, |it| it.route = route)
     }
 
     pub fn change_lock(dir: &Path, old: &Lock, new: &Lock) -> Result<(), Error> {

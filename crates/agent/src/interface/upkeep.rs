@@ -10,6 +10,8 @@ use crate::store;
 use crate::worker::Worker;
 use crate::{AlertId, Decisions, Error, Preferences, Review};
 
+const HELD_BACKUPS: usize = 16;
+
 impl Agent {
     /// A checked copy of the whole store, which opens with the passphrase of this moment.
     pub async fn backup(&self) -> Result<File, Error> {
@@ -25,6 +27,20 @@ impl Agent {
 
     pub(super) async fn note_backup(&self, mark: BackupMark) -> Result<(), Error> {
         self.call(move |worker| worker.note_backup(mark)).await
+    }
+
+    pub(super) fn hold_backup(&self, ticket: u64, mark: BackupMark) {
+        let mut held = self.unsaved_backups.lock();
+        held.push_front((ticket, mark));
+        held.truncate(HELD_BACKUPS);
+    }
+
+    /// Counts the backup that was taken with this ticket.
+    pub(super) async fn backup_saved(&self, ticket: u64) -> Result<(), Error> {
+        self.check_owner()?;
+        let held = (self.unsaved_backups.lock().iter().copied()).find(|it| it.0 == ticket);
+        let unknown = || Error::Conflict("the agent knows of no such backup; make another".into());
+        self.note_backup(held.ok_or_else(unknown)?.1).await
     }
 
     /// A key that stays the same across restarts, for what the console keeps in a browser.

@@ -101,9 +101,13 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
 #[tokio::main(worker_threads = 2)]
 async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>) -> Result<()> {
     let usual = Options::default();
+    // The units that earlier releases installed say this at every start.
+    let is_stale = locked
+        && args.proxy == Some(Route::default())
+        && std::env::var_os("LANTERN_PROXY").is_some_and(|it| it == "none");
     let options = Options {
         outbox_bound: args.outbox_bound,
-        route: args.proxy,
+        route: args.proxy.filter(|_| !is_stale),
         key_delay: key_delay.map_or(usual.key_delay, |it| it.0),
         ..usual
     };
@@ -166,6 +170,10 @@ fn install(dir: &Path, args: &Args) -> Result<()> {
         "{} runs another agent; remove it with `lantern org uninstall`",
         path.display()
     );
+    // In the unit it would undo, at each start, whatever she had set since.
+    if let Some(route) = args.proxy.clone() {
+        Agent::set_route(&dir, &passphrase::lock()?, route)?;
+    }
     files::replace(&path, unit.as_bytes())?;
     systemctl(&["daemon-reload"])?;
     systemctl(&["enable", "--now", UNIT])?;
@@ -178,11 +186,6 @@ fn install(dir: &Path, args: &Args) -> Result<()> {
 
 fn unit(program: &Path, dir: &Path, args: &Args) -> Result<String> {
     let (program, dir) = (quoted(program)?, quoted(dir)?);
-    let proxy = args
-        .proxy
-        .as_ref()
-        .map(|it| quoted(format!("LANTERN_PROXY={}", it.as_typed())));
-    let proxy = proxy.transpose()?.unwrap_or_default();
     let (listen, bound) = (args.listen, args.outbox_bound);
     Ok(format!(
         "[Unit]
@@ -190,7 +193,6 @@ Description=Lantern organizer's agent
 StartLimitIntervalSec=0
 
 [Service]
-Environment={proxy}
 # The colon keeps dollar signs in the paths as they are.
 ExecStart=:{program} org run --locked --dir {dir} --listen {listen} --outbox-bound {bound}
 Restart=always

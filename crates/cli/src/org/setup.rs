@@ -10,6 +10,8 @@ use lantern_agent::{Agent, Lock, save_file};
 use lantern_protocol::egress::AgentTraffic;
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{DirectoryStore, Identity, Settings, files, fresh, sizing};
+use rand::RngExt;
+use serde::de::IgnoredAny;
 
 use super::passphrase::{self, lock};
 use super::upkeep::backup_date;
@@ -109,15 +111,18 @@ fn print_needs(roster: u32) {
 }
 
 fn back_up(dir: &Path, to: &Path) -> Result<()> {
-    // The agent counts a backup as made once it has handed it over.
     ensure!(!to.exists(), "{} exists already", to.display());
-    tempfile::tempfile_in(std::path::absolute(to)?.with_file_name(""))
-        .with_context(|| format!("cannot create {}", to.display()))?;
-    let mut backup: Box<dyn Read> = match Client::open(dir) {
-        Ok(client) => Box::new(client.download("backup")?),
+    let (client, ticket) = (Client::open(dir), fresh::rng().random::<u64>());
+    let mut backup: Box<dyn Read> = match &client {
+        Ok(client) => Box::new(client.download(&format!("backup?ticket={ticket}"))?),
         Err(_) => Box::new(Agent::backup_folder(dir, &lock()?)?),
     };
     save_file(&mut backup, to, false).with_context(|| format!("cannot create {}", to.display()))?;
+    if let Ok(client) = client
+        && let Err(error) = client.post::<IgnoredAny>(&format!("backup/{ticket}/saved"), &())
+    {
+        eprintln!("The backup is whole, but the agent's status will not count it: {error}");
+    }
     println!("Saved {}. It opens with today's passphrase.", to.display());
     Ok(())
 }

@@ -19,6 +19,7 @@ use super::{Error, MAX_FILE_BYTES, Options, Report, roster};
 
 /// An upload that stalls would keep out every other.
 const UPLOAD_IDLE: Duration = Duration::from_secs(15);
+const LONGEST_UPLOAD: Duration = Duration::from_secs(300);
 
 #[derive(Clone)]
 struct Importer {
@@ -50,7 +51,7 @@ async fn preview(importer: State<Importer>, request: Request) -> Result<Json<Rep
 
 impl Importer {
     async fn run(
-        self,
+        mut self,
         request: Request,
         write: bool,
     ) -> Result<(Report, Result<(), Error>), Problem> {
@@ -59,8 +60,11 @@ impl Importer {
         if request.body().size_hint().lower() > MAX_FILE_BYTES as u64 {
             return Err(Error::file_too_large().into());
         }
+        let login = request.extensions().get().cloned();
+        self.agent = self.agent.acting_as(login.unwrap_or_default());
         let lock = self.lock.lock_owned().await;
-        let file = receive(request.into_body()).await?;
+        let file = timeout(LONGEST_UPLOAD, receive(request.into_body()));
+        let file = file.await.map_err(stalled)??;
         let groups = self.agent.groups().await?;
         // On a thread of its own, an import also finishes when its caller hangs up.
         let work = tokio::task::spawn_blocking(move || {
@@ -78,7 +82,6 @@ impl Importer {
 async fn receive(body: Body) -> Result<Vec<u8>, Problem> {
     let mut file = Vec::with_capacity(body.size_hint().lower() as usize);
     let mut pieces = body.into_data_stream();
-    let stalled = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stalled".into());
     while let Some(piece) = timeout(UPLOAD_IDLE, pieces.next()).await.map_err(stalled)? {
         let piece = piece.map_err(|it| Problem::new(StatusCode::BAD_REQUEST, it.to_string()))?;
         if file.len() + piece.len() > MAX_FILE_BYTES {
@@ -87,6 +90,10 @@ async fn receive(body: Body) -> Result<Vec<u8>, Problem> {
         file.extend_from_slice(&piece);
     }
     Ok(file)
+}
+
+fn stalled(_: tokio::time::error::Elapsed) -> Problem {
+    Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stalled".into())
 }
 
 impl From<Error> for Problem {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use lantern_link::{Receiver, Sender, encode};
+use lantern_link::{Link, Receiver, Sender, Traffic, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directory, PublicKey, Shard};
 use lantern_relay_core::{Input, Wanted};
@@ -98,6 +98,23 @@ pub async fn read_requests(
             ToRelay::Budget(message) => mesh.pass_on(Input::AgentBudget(agent, message)).await,
         }
     }
+}
+
+/// Gives a former agent the versions that it lacks, up to the first without it, and takes nothing from it.
+pub async fn tell_of_removal(versions: Versions, removal: u32, mut link: Link) -> io::Result<()> {
+    link.carry(Traffic::Agent);
+    link.receiver.limit_frames(SMALL_FRAME_BYTES);
+    let known = match link.receiver.receive().await? {
+        ToRelay::Hello { directory, .. } if directory < removal => directory,
+        _ => return Ok(()),
+    };
+    let directories = versions.get();
+    for next in (known + 1..=removal).filter_map(|it| directories.version(it)) {
+        let frame = encode(&ToAgent::Directory(next.bytes().clone()));
+        link.sender.feed(IN_ORDER, frame).await;
+    }
+    // Closing the link would drop what it has yet to send.
+    std::future::pending().await
 }
 
 impl Feeds {

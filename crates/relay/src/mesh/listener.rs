@@ -11,7 +11,7 @@ use lantern_protocol::{Directories, PublicKey, RelayId};
 use lantern_relay_core::Input;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
-use tokio::time::{interval, sleep};
+use tokio::time::{interval, sleep, timeout};
 
 use super::{Mesh, agent, peer};
 use crate::rounds::Arrival;
@@ -20,6 +20,8 @@ use crate::rounds::Arrival;
 const MAX_HANDSHAKES: usize = 1024;
 /// How often the links are compared with the directory in force.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// How long an agent that has left the directory may take to read of that.
+const FAREWELL: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -41,6 +43,8 @@ struct Listener {
     oldest_first: VecDeque<AbortHandle>,
     sessions: JoinSet<PublicKey>,
     admitted: HashMap<PublicKey, Admitted>,
+    /// One at a time for each key that was once an agent's.
+    farewells: HashMap<PublicKey, AbortHandle>,
     reviewed_version: u32,
 }
 
@@ -52,6 +56,7 @@ pub async fn listen(mesh: Arc<Mesh>, socket: TcpListener, acceptor: Acceptor) {
         oldest_first: VecDeque::new(),
         sessions: JoinSet::new(),
         admitted: HashMap::new(),
+        farewells: HashMap::new(),
         reviewed_version: 0,
     };
     let mut review = interval(REVIEW_PERIOD);
@@ -94,6 +99,7 @@ impl Listener {
     async fn admit(&mut self, link: Link) {
         let key = link.peer;
         let Some(caller) = identify(&self.mesh.versions.get(), &key) else {
+            self.see_off(link);
             return tracing::debug!(%key, "refused a key that is not in the directory");
         };
         link.carry(match caller {
@@ -128,6 +134,18 @@ impl Listener {
             earlier.sender.displace();
             earlier.session.abort();
         }
+    }
+
+    /// An agent that was off when it left the directory has no other way to learn of that.
+    fn see_off(&mut self, link: Link) {
+        let (key, directories) = (link.peer, self.mesh.versions.get());
+        let mut newest_first = directories.iter().rev();
+        let Some(last) = newest_first.find(|it| it.organizer_with_key(&key).is_some()) else {
+            return;
+        };
+        let telling = agent::tell_of_removal(self.mesh.versions.clone(), last.version + 1, link);
+        let task = tokio::spawn(timeout(FAREWELL, telling)).abort_handle();
+        self.farewells.insert(key, task).inspect(|it| it.abort());
     }
 
     /// Does nothing if a newer link has taken the place of this task's.

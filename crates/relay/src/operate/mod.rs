@@ -44,5 +44,5 @@ pub(crate) async fn serve(
         .route("/healthz", get(health))
         .route("/status", get(status))
         .route("/metrics", get(metrics));
-    axum::serve(socket, routes).await.ok();
+    lantern_process::door::serve(&socket, routes).await;
 }

@@ -6,10 +6,12 @@ use std::io;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::extract::Query;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::io::ReaderStream;
 
@@ -20,12 +22,26 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// Further downloads wait, with nothing made for them yet.
 static UNDER_WAY: Semaphore = Semaphore::const_new(2);
 
-/// It counts as a backup only once all of it has been taken.
-pub async fn backup(agent: Agent) -> Result<Response, Error> {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ticket {
+    ticket: Option<u64>,
+}
+
+/// With a ticket it counts as a backup once it is said to be saved, and otherwise once all of it
+/// has been taken.
+pub async fn backup(agent: Agent, Query(given): Query<Ticket>) -> Result<Response, Error> {
     agent.check_owner()?;
     let make = async move {
         let (file, mark) = agent.make_backup().await?;
-        Ok((file, async move { agent.note_backup(mark).await }))
+        let done = async move {
+            match given.ticket {
+                Some(ticket) => agent.hold_backup(ticket, mark),
+                None => agent.note_backup(mark).await?,
+            }
+            Ok(())
+        };
+        Ok((file, done))
     };
     download("lantern-agent.backup", make).await
 }

@@ -1,13 +1,12 @@
 //! What an agent serves while it waits for its passphrase, as a service does after a reboot.
 
 use std::io;
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use axum::extract::State;
 use axum::routing::post;
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
+use lantern_process::door;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -38,11 +37,9 @@ pub async fn wait(
     dir: &Path,
     options: Options,
 ) -> io::Result<Agent> {
-    let listener = TcpListener::from_std(listener.as_fd().try_clone_to_owned()?.into())?;
     let (started, mut agent) = mpsc::channel(1);
     let closed = CancellationToken::new();
-    let closes = closed.clone().drop_guard();
-    let listener = listener.tap_io(move |_| _ = &closes);
+    let _closes = closed.clone().drop_guard();
     let starter = Starter {
         dir: dir.into(),
         options,
@@ -56,15 +53,10 @@ pub async fn wait(
                     Run `lantern org unlock` in a terminal, and then load this page again.\n";
         (axum::http::StatusCode::SERVICE_UNAVAILABLE, text)
     };
-    let over = CancellationToken::new();
-    let serving = axum::serve(listener, Router::new().nest("/v1", api).fallback(page));
-    tokio::spawn(
-        serving
-            .with_graceful_shutdown(over.clone().cancelled_owned())
-            .into_future(),
-    );
-    let _ends_serving = over.drop_guard();
-    agent.recv().await.ok_or(io::ErrorKind::BrokenPipe.into())
+    tokio::select! {
+        never = door::serve(listener, Router::new().nest("/v1", api).fallback(page)) => match never {},
+        agent = agent.recv() => agent.ok_or(io::ErrorKind::BrokenPipe.into()),
+    }
 }
 
 async fn unlock(starter: State<Starter>, given: Json<Unlock>) -> Result<Json<Value>, Error> {

@@ -18,6 +18,7 @@ use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use lantern_process::door;
 use lantern_protocol::{files, fresh};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ use tokio::net::TcpListener;
 use crate::{Agent, Options};
 pub use bodies::MAX_BODY_BYTES;
 pub use client::{Client, ClientError};
+pub use door::Caller;
 pub use problem::Problem;
 pub use routes::{CutOffs, Erasure, Invitations, OptOuts, routes};
 
@@ -73,7 +75,8 @@ impl Server {
             let mut earlier = OpenOptions::new().write(true).open(&path).or(Err(error))?;
             earlier.write_all(text.as_bytes())
         })?;
-        let announcement = File::open(path)?;
+        // On NFS, an exclusive lock needs a file that is open for writing.
+        let announcement = OpenOptions::new().write(true).open(path)?;
         announcement.lock()?;
         Ok(Self {
             listener,
@@ -100,7 +103,7 @@ impl Server {
     /// Serves `/v1` behind the token, and `extra`, which must guard itself, until it is dropped.
     pub async fn serve(self, agent: Agent, extra: Router) -> io::Result<()> {
         let api = self.behind_token(routes(agent));
-        axum::serve(self.listener, extra.nest("/v1", api)).await
+        match door::serve(&self.listener, extra.nest("/v1", api)).await {}
     }
 }
 
@@ -108,6 +111,7 @@ async fn authenticate(State(token): State<Arc<str>>, request: Request, next: Nex
     let given = request.headers().get(header::AUTHORIZATION);
     let given = given.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     if given.is_some_and(|given| given.ct_eq(token.as_bytes()).into()) {
+        request.extensions().get().map(Caller::vouch);
         return next.run(request).await;
     }
     let advice = format!("send `Authorization: Bearer TOKEN`, with the token in {ENDPOINT_FILE}");

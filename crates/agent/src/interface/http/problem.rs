@@ -63,7 +63,7 @@ impl From<Error> for Problem {
                 StatusCode::NOT_FOUND
             }
             Error::Locked => StatusCode::LOCKED,
-            Error::WrongPassphrase => StatusCode::UNAUTHORIZED,
+            Error::WrongPassphrase | Error::LoggedOut => StatusCode::UNAUTHORIZED,
             Error::KeyReused | Error::Conflict(_) | Error::SharedPhone(_) | Error::Renamed(_) => {
                 StatusCode::CONFLICT
             }

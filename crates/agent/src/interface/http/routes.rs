@@ -91,6 +91,7 @@ pub fn routes(agent: Agent) -> Router {
         .route("/alerts/{id}/cancel", post(cancel))
         .route("/alerts/{id}/renew", post(renew))
         .route("/backup", get(downloads::backup))
+        .route("/backup/{ticket}/saved", post(backup_saved))
         .route("/exports/people", get(downloads::people))
         .route("/exports/alerts", get(downloads::alerts))
         .route("/review", get(review).post(confirm))
@@ -209,6 +210,10 @@ async fn cut_off(agent: Agent, Json(wanted): Json<CutOffs>) -> impl IntoResponse
 
 async fn opt_out(agent: Agent, Json(wanted): Json<OptOuts>) -> impl IntoResponse {
     agent.opt_out(wanted.ids, wanted.opted_out).await.map(done)
+}
+
+async fn backup_saved(agent: Agent, Path(ticket): Path<u64>) -> impl IntoResponse {
+    agent.backup_saved(ticket).await.map(done)
 }
 
 async fn review(agent: Agent) -> impl IntoResponse {

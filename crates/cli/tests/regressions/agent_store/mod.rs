@@ -1,1 +1,5 @@
 //! The agent's store, its backups and its secrets.
+
+mod backups;
+mod callers;
+mod device;
