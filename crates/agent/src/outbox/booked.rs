@@ -55,7 +55,7 @@ pub struct Booked {
 
 impl ClockSetting {
     /// How far the clock has been put forward since, if that is known and is enough to matter.
-    fn step_ms(self, now: Self) -> Option<i64> {
+    pub fn step_ms(self, now: Self) -> Option<i64> {
         let step_ms = now.booted_ms.wrapping_sub(self.booted_ms).cast_signed();
         (self.boot == now.boot && step_ms.unsigned_abs() > CLOCK_TOLERANCE_MS).then_some(step_ms)
     }

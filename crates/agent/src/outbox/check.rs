@@ -10,6 +10,7 @@ use super::stored::Stored;
 use super::submission::{Example, Submission};
 use super::table::Outbox;
 use super::texts::{self, check_text};
+use super::waits::{Basis, Waits};
 use crate::error::Error;
 use crate::roster::Roster;
 use crate::roster::person::check_label;
@@ -25,10 +26,12 @@ pub struct Checker<'a> {
     pub store: &'a Store,
     pub roster: &'a Roster,
     pub outbox: &'a Outbox,
-    /// As far as receipts bear it out.
+    /// Waits are counted from it.
     pub now_ms: u64,
-    /// This machine's clock, from which waits are counted.
-    pub wall_ms: u64,
+    /// What that rests on, unless receipts bear it out.
+    pub basis: Option<Basis>,
+    /// The time that is certain to have come.
+    pub reached_ms: Option<u64>,
 }
 
 /// A draft that breaks no rule. Its alert is scheduled, if only for now, and may be for nobody.
@@ -198,6 +201,10 @@ impl Checker<'_> {
             merge: draft.merge,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
             sent_by: submission.sent_by.clone(),
+            waits: Waits {
+                send: self.basis,
+                expires: draft.expires_in_ms.and(self.basis),
+            },
             ..Stored::new(self.new_id(&fingerprint), draft.text.clone(), self.now_ms)
         };
         if let Some(key) = &draft.key {
@@ -216,8 +223,20 @@ impl Checker<'_> {
         let kept = original.as_ref().filter(|it| it.1.to == alert.to);
         let earlier = kept.and_then(|it| it.1.excepted.as_ref());
         alert.excepted = alert.to.mix().map(|mix| self.excepted(mix, earlier));
-        alert.send_ms = send_ms.unwrap_or(alert.send_ms).max(self.now_ms);
+        if let Some(send_ms) = send_ms {
+            (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(self.basis));
+        }
+        if self.reached_ms.is_some_and(|it| alert.send_ms < it) {
+            (alert.send_ms, alert.waits.send) = (self.now_ms, self.basis);
+        }
         Ok((alert, original, audience))
+    }
+
+    /// A wait is over by any clock, but only receipts can say that a time has come.
+    pub fn is_due(&self, alert: &Stored) -> bool {
+        let own_ms = alert.waits.send.map(|_| self.now_ms);
+        let is_proved = self.basis.is_none() && alert.send_ms <= self.now_ms;
+        is_proved || Some(alert.send_ms) <= own_ms.max(self.reached_ms)
     }
 
     /// Each edit gives a new id, so whoever names an earlier one has not seen what she would replace.
@@ -244,7 +263,7 @@ impl Checker<'_> {
             let reason = format!("give {what}_ms or {what}_in_ms, and not both");
             return Err(Error::Invalid(reason));
         }
-        Ok(at_ms.or(in_ms.map(|wait_ms| wait_ms.saturating_add(self.wall_ms))))
+        Ok(at_ms.or(in_ms.map(|wait_ms| wait_ms.saturating_add(self.now_ms))))
     }
 
     /// The new version has a new id, since a restored copy of the old one may go out too.
@@ -260,6 +279,10 @@ impl Checker<'_> {
         }
         (alert.id, alert.aliases) = (self.edit_id(old.id, draft), old.ids().collect());
         (alert.fingerprint, alert.send_ms) = (old.fingerprint, old.send_ms);
+        alert.waits.send = old.waits.send;
+        if draft.expires_ms.is_some() && draft.expires_ms == old.expires_ms {
+            alert.waits.expires = old.waits.expires;
+        }
         (alert.corrects, alert.instead_of) = (old.corrects, old.instead_of);
         (alert.first, alert.after_ms) = (old.first, old.after_ms);
         alert.urgent |= old.urgent && old.corrects.is_some();

@@ -65,7 +65,7 @@ impl Checker<'_> {
         alert.expires_ms = alert.expires_ms.or(original.expires_ms);
         if original.state == State::Scheduled {
             (alert.instead_of, alert.corrects) = (Some(original.id), original.corrects);
-            alert.send_ms = original.send_ms;
+            (alert.send_ms, alert.waits.send) = (original.send_ms, original.waits.send);
             if follows {
                 alert.to = original.to.clone();
             }

@@ -18,6 +18,7 @@ mod stored;
 pub mod submission;
 mod table;
 pub mod texts;
+pub mod waits;
 mod write_ahead;
 
 pub use stored::Stored;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::alert::{AlertStatus, State};
 use super::audience::Audience;
 use super::texts::{self, Readers, Texts};
+use super::waits::Waits;
 use crate::store::{Row, Table};
 
 /// An alert to no more people than this is written ahead as it starts, which costs no sync.
@@ -59,6 +60,7 @@ pub struct Stored {
     pub excepted: Option<RoaringBitmap>,
     /// What it names that nobody had when it started.
     pub missing: Vec<String>,
+    pub waits: Waits,
 }
 
 impl Row for Stored {
@@ -99,6 +101,7 @@ impl Stored {
             readers: Readers::default(),
             excepted: None,
             missing: Vec::new(),
+            waits: Waits::default(),
         }
     }
 

@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::alert::State;
-use super::booked::{self, Booked};
+use super::booked::{self, Booked, ClockSetting};
 use super::doubts::Doubts;
 use super::stored::Stored;
 use crate::error::Error;
@@ -20,6 +20,8 @@ use crate::store::{Row, Store, Table, unless_damaged};
 pub struct Open {
     pub numbers: RoaringBitmap,
     pub next_number: u32,
+    /// The stamp of the latest notice, whose row may be gone.
+    pub notice_ms: u64,
 }
 
 impl Row for Open {
@@ -46,6 +48,12 @@ pub struct Outbox {
     /// When each scheduled alert starts, and when each queued one expires.
     pub starts: BTreeSet<(u64, u32)>,
     pub expiries: BTreeSet<(u64, u32)>,
+    /// The queued alerts that expire by this time are kept from the sender. This machine's clock says
+    /// that they have expired, and no receipt has borne that out.
+    pub lapsed_ms: u64,
+    /// The open alerts that have [waits](super::waits), and the clock that they last followed.
+    pub with_waits: RoaringBitmap,
+    pub followed: Option<ClockSetting>,
     pub counts: Counts,
     /// The queued alerts that have merge fields.
     pub merging: RoaringBitmap,
@@ -121,6 +129,9 @@ impl Outbox {
     /// Counts an alert that is already in the store.
     pub fn count(&mut self, number: u32, alert: &Stored) {
         self.open.next_number = self.open.next_number.max(number + 1);
+        if alert.is_notice {
+            self.open.notice_ms = self.open.notice_ms.max(alert.started_ms.unwrap_or(0));
+        }
         let Some(count) = self.counts.of(alert) else {
             self.open.numbers.remove(number);
             self.encoded.remove(&number);
@@ -135,6 +146,9 @@ impl Outbox {
         if alert.merge && alert.state == State::Queued {
             self.merging.insert(number);
         }
+        if !alert.waits.is_empty() {
+            self.with_waits.insert(number);
+        }
     }
 
     fn uncount(&mut self, number: u32, alert: &Stored) {
@@ -145,6 +159,7 @@ impl Outbox {
             deadlines.remove(&(time_ms, number));
         }
         self.merging.remove(number);
+        self.with_waits.remove(number);
     }
 
     fn deadline(&mut self, alert: &Stored) -> Option<(&mut BTreeSet<(u64, u32)>, u64)> {
@@ -161,6 +176,8 @@ impl Outbox {
         self.starts.clear();
         self.expiries.clear();
         self.merging.clear();
+        self.with_waits.clear();
+        self.followed = None;
         self.held.clear();
         self.encoded.clear();
         self.open.numbers.clone()

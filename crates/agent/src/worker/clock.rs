@@ -1,8 +1,7 @@
 //! The worker's time. It is read once for each piece of work, and all else here takes that reading.
 //!
-//! Alerts start, expire and are erased by it. None of that can be undone, so this machine's clock is
-//! believed only as far as certified receipts bear it out. Between receipts their time runs on, through
-//! a suspension too.
+//! Starting, expiring and erasing cannot be undone, so they take a [`Certified`] time, and wait while
+//! there is none. The bare numbers are for stamps, offers and display.
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -13,9 +12,14 @@ use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::outbox::booked::ClockSetting;
+use crate::outbox::waits::Basis;
 
 /// More than a receipt's age when it arrives, together with the error that a clock may have.
 const SLACK_MS: u64 = 20_000;
+/// How long a receipt's time runs on by this machine's uptime.
+const RUNS_ON_MS: u64 = 60_000;
+/// Uptime that passes while the process's own clock stands still, beyond this, is a suspension.
+const SUSPENDED_MS: u64 = 1_000;
 
 /// It changes when the machine restarts. Where the system hides it, each process has its own.
 static BOOT: LazyLock<Hash> =
@@ -28,8 +32,41 @@ pub struct Clock {
     /// Its steady time is the machine's uptime.
     now: Now,
     instant: Instant,
-    /// The certified time at which this machine started.
+    newest: Option<Heard>,
+    /// The latest time that any receipt gives for this machine's start.
     booted_ms: Option<u64>,
+}
+
+/// The start of a receipt's round, and when the receipt came.
+#[derive(Clone, Copy)]
+struct Heard {
+    round_ms: u64,
+    steady_ms: u64,
+    instant: Instant,
+}
+
+/// The time, as the newest receipt bears it out. Nothing else makes one.
+#[derive(Clone, Copy)]
+pub struct Certified {
+    receipt_ms: u64,
+    wall_ms: u64,
+}
+
+impl Certified {
+    /// A time that has come, by both witnesses: one altered leader can get a far-off round certified.
+    pub fn reached_ms(self) -> u64 {
+        self.wall_ms.min(self.receipt_ms.saturating_add(SLACK_MS))
+    }
+
+    /// The present, however wrong this machine's clock is.
+    pub fn present_ms(self) -> u64 {
+        self.reached_ms().max(self.receipt_ms)
+    }
+
+    /// Whether this machine's clock is about right.
+    pub fn bears_clock_out(self) -> bool {
+        self.present_ms().abs_diff(self.wall_ms) <= CLOCK_TOLERANCE_MS
+    }
 }
 
 /// Times a piece of work, to cut it into slices or to space it out. It decides nothing else.
@@ -44,12 +81,14 @@ impl Clock {
                 steady_ms: uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000,
             },
             instant: Instant::now(),
+            newest: None,
             booted_ms: None,
         }
     }
 
     pub fn read(&mut self) {
         *self = Self {
+            newest: self.newest,
             booted_ms: self.booted_ms,
             ..Self::new()
         };
@@ -69,26 +108,73 @@ impl Clock {
         self.now.unix_ms = self.now.unix_ms.strict_add_signed(ahead_ms);
     }
 
-    pub fn handle_receipt(&mut self, certified_ms: u64) {
-        let booted_ms = certified_ms.saturating_sub(self.now.steady_ms);
-        self.booted_ms = self.booted_ms.max(Some(booted_ms));
+    /// As if the machine had slept, and counted so much for it, until the next reading.
+    #[cfg(test)]
+    pub fn suspend(&mut self, ms: u64) {
+        self.now.unix_ms += ms;
+        self.now.steady_ms += ms;
     }
 
-    pub fn is_certified(&self) -> bool {
-        self.booted_ms.is_some()
+    pub fn handle_receipt(&mut self, round_ms: u64) {
+        let steady_ms = self.now.steady_ms;
+        self.booted_ms = self.booted_ms.max(Some(round_ms.saturating_sub(steady_ms)));
+        // A shard that lags does not put the time back, and a far-off round does not last.
+        if self.fresh().is_none_or(|it| it.round_ms < round_ms) {
+            self.newest = Some(Heard {
+                round_ms,
+                steady_ms,
+                instant: self.instant,
+            });
+        }
     }
 
-    /// As far as receipts bear it out.
+    /// `None` before the first receipt, after a suspension, and once receipts have stopped.
+    pub fn certified(&self) -> Option<Certified> {
+        self.fresh().map(|it| Certified {
+            receipt_ms: self.run_on(it),
+            wall_ms: self.wall_ms(),
+        })
+    }
+
+    fn fresh(&self) -> Option<Heard> {
+        self.newest.filter(|it| {
+            let age_ms = self.now.steady_ms.saturating_sub(it.steady_ms);
+            let awake = self.instant.saturating_duration_since(it.instant);
+            age_ms <= RUNS_ON_MS.min(awake.as_millis() as u64 + SUSPENDED_MS)
+        })
+    }
+
+    fn run_on(&self, heard: Heard) -> u64 {
+        (heard.round_ms.saturating_add(self.now.steady_ms)).saturating_sub(heard.steady_ms)
+    }
+
+    /// This machine's clock, unless receipts have shown it to be fast. It decides nothing for good.
     pub fn now_ms(&self) -> u64 {
         let latest = |booted_ms: u64| booted_ms.saturating_add(self.now.steady_ms + SLACK_MS);
         (self.wall_ms()).min(self.booted_ms.map_or(u64::MAX, latest))
     }
 
-    /// How far this machine's clock is behind certified receipts, if by too much for the agent to offer.
+    /// How far this machine's clock is behind the newest receipt, if by too much for the agent to offer.
     pub fn lag_ms(&self) -> u64 {
-        let certified_ms = (self.booted_ms).map(|it| it.saturating_add(self.now.steady_ms));
-        let lag_ms = certified_ms.and_then(|it| it.checked_sub(self.wall_ms()));
+        let lag_ms = (self.newest).and_then(|it| self.run_on(it).checked_sub(self.wall_ms()));
         lag_ms.filter(|ms| *ms > CLOCK_TOLERANCE_MS).unwrap_or(0)
+    }
+
+    /// What a wait that is counted from [`Self::now_ms`] rests on.
+    pub fn basis(&self) -> Basis {
+        Basis {
+            setting: ClockSetting {
+                boot: *BOOT,
+                booted_ms: self.now_ms().wrapping_sub(self.now.steady_ms),
+            },
+            lag_ms: self.lag_ms(),
+        }
+    }
+
+    /// The same, unless receipts bear the clock out.
+    pub fn unproved_basis(&self) -> Option<Basis> {
+        let is_proved = self.certified().is_some_and(Certified::bears_clock_out);
+        (!is_proved).then(|| self.basis())
     }
 
     /// Receipts count only where they prove the clock too slow for the agent to offer at all.

@@ -31,7 +31,9 @@ pub struct Compaction {
 
 impl Erasing {
     pub fn is_due(&self, profile: &Profile, clock: &Clock) -> bool {
-        profile.preferences.erase_after_days.is_some() && clock.has_reached(self.not_before)
+        profile.preferences.erase_after_days.is_some()
+            && clock.certified().is_some()
+            && clock.has_reached(self.not_before)
     }
 
     /// Returns whether it has erased any.
@@ -41,8 +43,11 @@ impl Erasing {
         profile: &Profile,
         clock: &Clock,
     ) -> Result<bool, Error> {
+        let Some(now) = clock.certified() else {
+            return Ok(false);
+        };
         let days = profile.preferences.erase_after_days.unwrap_or(u16::MAX);
-        let before_ms = clock.now_ms().saturating_sub(u64::from(days) * DAY_MS);
+        let before_ms = now.reached_ms().saturating_sub(u64::from(days) * DAY_MS);
         let (erased, next) = erase_slice((store, outbox), before_ms, self.next)?;
         self.next = next.unwrap_or(0);
         self.not_before = next.is_none().then(|| clock.instant() + ERASE_INTERVAL);

@@ -23,7 +23,8 @@ impl Worker {
             roster: &self.roster,
             outbox: &self.outbox,
             now_ms: self.clock.now_ms(),
-            wall_ms: self.clock.wall_ms(),
+            basis: self.clock.unproved_basis(),
+            reached_ms: self.clock.certified().map(|it| it.reached_ms()),
         }
     }
 
@@ -34,6 +35,7 @@ impl Worker {
     /// Any number of drafts cost one sync. One that changes an earlier alert goes by itself, so
     /// that it sees all before it and is seen by all after.
     pub fn accept(&mut self, drafts: Vec<impl Into<Submission>>) -> Vec<Result<Accepted, Error>> {
+        self.attempt(Self::follow_waits);
         let mut outcomes = Vec::with_capacity(drafts.len());
         let mut drafts = drafts.into_iter().map(Into::into).peekable();
         while let Some(first) = drafts.next() {
@@ -106,7 +108,7 @@ impl Worker {
             } else {
                 if original.state.is_open() {
                     (original.state, original.ended_ms) =
-                        (State::Replaced, Some(self.clock.wall_ms()));
+                        (State::Replaced, Some(self.ended_ms(&original)));
                 }
                 original.corrected_by = Some(alert.id);
                 self.store.put(old, &original)?;
@@ -176,7 +178,7 @@ impl Worker {
                 false => "the alert is for nobody who has enrolled".into(),
             }));
         }
-        if alert.send_ms <= checker.now_ms && !must_wait {
+        if checker.is_due(alert) && !must_wait {
             alert.start(checker.now_ms);
         }
         Ok(checked)

@@ -6,6 +6,7 @@
 
 mod backups;
 mod clock;
+mod deadlines;
 mod dispatch;
 mod erasing;
 mod health;
@@ -166,7 +167,7 @@ impl Worker {
             || !self.health.outages.is_empty()
             || self.listing.is_new()
             || self.dispatch.sender.has_work(Priority::Express)
-            || self.due().next().is_some()
+            || self.has_deadlines()
             || self.outbox.doubts.is_due(self.round(), now)
             || self.must_requeue()
             || self.outbox.booked.is_outdated(self.clock.setting())

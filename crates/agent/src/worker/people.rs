@@ -246,12 +246,16 @@ impl Worker {
 
     pub(super) fn owes_notices(&self) -> bool {
         !self.dispatch.paused
+            && self.clock.certified().is_some()
             && !self.roster.summary.untold.is_empty()
             && self.outbox.counts.notices <= NOTICE_BATCH as u64
     }
 
     /// Notices claim nothing under a budget, and go at whatever pace there is.
     pub(super) fn queue_notices(&mut self) -> Result<(), Error> {
+        let Some(now) = self.clock.certified() else {
+            return Ok(());
+        };
         let (number, now_ms) = (self.outbox.open.next_number, self.clock.now_ms());
         let mut notice = Stored::new(
             self.checker().new_id(&number.to_be_bytes()),
@@ -261,7 +265,9 @@ impl Worker {
         let mut edit = Edit::new(&mut self.roster, &self.store);
         notice.is_notice = true;
         notice.address(edit.take_untold(NOTICE_BATCH));
-        notice.start(now_ms);
+        // A phone takes only a later notice than its last.
+        notice.after_ms = self.outbox.open.notice_ms;
+        notice.start(now.present_ms());
         edit.commit_with(|| self.store.put(number, &notice))?;
         self.outbox.count(number, &notice);
         self.resume(number, notice)

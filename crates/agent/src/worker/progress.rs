@@ -5,13 +5,11 @@ use lantern_sending::Notification;
 use roaring::RoaringBitmap;
 
 use super::Worker;
+use super::clock::Certified;
 use super::keys::KEY;
 use crate::outbox::Stored;
 use crate::store::unless_damaged;
 use crate::{AlertStatus, AlertsPage, AlertsQuery, Error, Event, State, sending};
-
-/// Deadlines of each kind that one step deals with.
-const DEADLINE_SLICE: usize = 2_000;
 
 impl Worker {
     pub fn alert(&self, id: AlertId) -> Result<AlertStatus, Error> {
@@ -48,11 +46,11 @@ impl Worker {
             &self.roster,
             self.clock.wall_ms(),
         );
-        self.outbox
-            .doubts
-            .handle_end(number, &self.outbox.read(&self.store, number)?);
+        let alert = self.outbox.read(&self.store, number)?;
+        self.outbox.doubts.handle_end(number, &alert);
+        let ended_ms = self.ended_ms(&alert);
         let (id, told) = self.outbox.change(&self.store, number, |alert| {
-            (alert.state, alert.ended_ms) = (state, Some(self.clock.now_ms()));
+            (alert.state, alert.ended_ms) = (state, Some(ended_ms));
             (alert.id, alert.is_notice.then(|| alert.recipients.clone()))
         })?;
         match told {
@@ -62,39 +60,9 @@ impl Worker {
         Ok(())
     }
 
-    /// The first alerts that are due to start, and then those that are due to expire.
-    pub(super) fn due(&self) -> impl Iterator<Item = u32> {
-        let may_start =
-            !self.dispatch.paused && self.clock.is_certified() && !self.roster.summary.importing;
-        let until = ..=(self.clock.now_ms(), u32::MAX);
-        let starts = (self.outbox.starts.range(until))
-            .filter(|it| !self.outbox.doubts.waiting.contains(it.1));
-        let starts = starts.take(DEADLINE_SLICE * usize::from(may_start));
-        let expiries = self.outbox.expiries.range(until).take(DEADLINE_SLICE);
-        starts.chain(expiries).map(|(_, number)| *number)
-    }
-
-    pub(super) fn meet_deadlines(&mut self) -> Result<(), Error> {
-        if self
-            .outbox
-            .doubts
-            .is_due(self.round(), self.clock.instant())
-        {
-            self.settle_doubts()?;
-        }
-        let due = Vec::from_iter(self.due());
-        for &number in &due {
-            let alert = self.outbox.read(&self.store, number)?;
-            let now_ms = self.clock.now_ms();
-            if alert.expires_ms.is_some_and(|time_ms| time_ms <= now_ms) {
-                self.end(number, State::Expired)?;
-            } else if alert.state == State::Scheduled {
-                self.start(number, &alert, now_ms)?;
-            }
-        }
-        // A start is on disk before its offers, if the disk allows. The next flush reports a failure.
-        let _unwritten = due.first().map(|_| self.outbox.flush(&self.store));
-        Ok(())
+    /// Alerts are erased by it, so a slow clock must not make it early.
+    pub(super) fn ended_ms(&self, alert: &Stored) -> u64 {
+        (self.clock.now_ms() + self.clock.lag_ms()).max(alert.started_ms.unwrap_or(0))
     }
 
     pub(super) fn settle_doubts(&mut self) -> Result<(), Error> {
@@ -126,7 +94,13 @@ impl Worker {
         self.outbox.narrow_open(&self.store)
     }
 
-    fn start(&mut self, number: u32, alert: &Stored, now_ms: u64) -> Result<(), Error> {
+    pub(super) fn start(
+        &mut self,
+        number: u32,
+        alert: &Stored,
+        now: Certified,
+    ) -> Result<(), Error> {
+        let now_ms = now.reached_ms();
         if self.awaits_original(alert)? {
             self.outbox.doubts.waiting.insert(number);
             return Ok(());
@@ -145,6 +119,7 @@ impl Worker {
             if !is_empty {
                 alert.express = self.dispatch.express.take(alert, per_minute, now_ms);
                 alert.start(now_ms);
+                alert.waits.send = None;
                 self.dispatch.claims.note(alert);
             }
             alert.clone()
@@ -221,6 +196,7 @@ impl Worker {
         self.dispatch
             .reset(&self.listing, paused, self.clock.wall_ms());
         self.keys.cohorts.handle_reset();
+        self.outbox.lapsed_ms = self.clock.now_ms();
         for number in self.outbox.reset() {
             let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))? else {
                 continue;

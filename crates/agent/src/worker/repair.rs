@@ -44,15 +44,14 @@ impl Worker {
                 .bucket(*it)
                 .is_some_and(|it| buckets.contains(&it))
         };
+        let reached_ms = self.clock.certified().map(|it| it.reached_ms());
         let is_wanted = |it: &Stored| {
             matches!(it.state, State::Queued | State::Saved)
                 && it.corrected_by.is_none()
                 && it
                     .ended_ms
                     .is_none_or(|ended_ms| ended_ms + CLOCK_SLACK_MS >= since_ms)
-                && it
-                    .expires_ms
-                    .is_none_or(|expires_ms| expires_ms > self.clock.now_ms())
+                && (it.expires_ms).is_none_or(|expires_ms| Some(expires_ms) > reached_ms)
         };
         let mut void = Vec::new();
         self.store.scan(0, |number, alert: Option<Stored>| {

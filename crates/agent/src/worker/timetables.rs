@@ -21,6 +21,9 @@ impl Worker {
             Some(timetables) => timetables,
             None => self.book(number, alert, &buckets, alert.send_ms)?,
         };
+        if (alert.expires_ms).is_some_and(|it| it <= self.outbox.lapsed_ms) {
+            return Ok(());
+        }
         let members = buckets
             .values()
             .flat_map(|it| it.values())
@@ -154,7 +157,7 @@ impl Worker {
             opening(alert, send_ms),
             now_ms + lag_ms,
         );
-        let unproved = (!self.clock.is_certified()).then(|| self.clock.setting());
+        let unproved = (self.clock.certified().is_none()).then(|| self.clock.setting());
         let (booked, alert) = (&mut self.outbox.booked, (number, alert.id));
         Ok(booked.book(alert, (directory, lanes), times, unproved, needs))
     }

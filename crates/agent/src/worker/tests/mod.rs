@@ -1,6 +1,7 @@
 //! The worker against a cluster played by the test, with real phone code reading what it publishes.
 
 mod audience;
+mod clocks;
 mod corrections;
 mod damage;
 mod express;
@@ -330,7 +331,9 @@ impl Bench {
         for _ in 0..500 {
             self.work();
             let counts = self.worker().outbox.counts;
-            if counts.queued + counts.notices == 0 {
+            let worker = self.worker();
+            let owes_notices = !worker.dispatch.paused && !worker.roster.summary.untold.is_empty();
+            if counts.queued + counts.notices == 0 && !owes_notices {
                 return self.round(|_| true);
             }
             self.round(|_| true);

@@ -91,6 +91,7 @@ fn a_phone_is_told_when_it_is_enrolled_and_when_it_no_longer_is() {
 #[test]
 fn an_alert_waits_behind_few_of_a_great_many_notices() {
     let mut bench = Bench::new(2000);
+    bench.round(|_| true);
     let gone = Vec::from_iter((1..2000).map(|id| id.to_string()));
     bench.worker().remove(gone).unwrap();
     bench.work();

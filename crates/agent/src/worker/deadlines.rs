@@ -1,0 +1,113 @@
+//! Starting and expiring alerts when their time has come, and not by a wrong clock.
+
+use std::ops::Bound::{Excluded, Included};
+
+use super::Worker;
+use super::clock::Certified;
+use crate::outbox::booked::ClockSetting;
+use crate::{Error, State, sending};
+
+/// Deadlines of each kind that one step deals with.
+const DEADLINE_SLICE: usize = 2_000;
+
+impl Worker {
+    pub(super) fn has_deadlines(&self) -> bool {
+        (self.clock.certified()).is_some_and(|now| self.due(now).next().is_some())
+            || self.misjudged_expiries().next().is_some()
+            || self.waits_are_outdated()
+    }
+
+    /// The first alerts that are due to start, and then those that are due to expire.
+    fn due(&self, now: Certified) -> impl Iterator<Item = u32> {
+        let may_start = !self.dispatch.paused && !self.roster.summary.importing;
+        let until = ..=(now.reached_ms(), u32::MAX);
+        let starts = (self.outbox.starts.range(until))
+            .filter(|it| !self.outbox.doubts.waiting.contains(it.1));
+        let starts = starts.take(DEADLINE_SLICE * usize::from(may_start));
+        let expiries = self.outbox.expiries.range(until).take(DEADLINE_SLICE);
+        starts.chain(expiries).map(|(_, number)| *number)
+    }
+
+    pub(super) fn meet_deadlines(&mut self) -> Result<(), Error> {
+        self.follow_waits()?;
+        if (self.outbox.doubts).is_due(self.round(), self.clock.instant()) {
+            self.settle_doubts()?;
+        }
+        if let Some(now) = self.clock.certified() {
+            self.start_and_expire(now)?;
+        }
+        self.hold_lapsed()
+    }
+
+    fn start_and_expire(&mut self, now: Certified) -> Result<(), Error> {
+        let due = Vec::from_iter(self.due(now));
+        for &number in &due {
+            let alert = self.outbox.read(&self.store, number)?;
+            if alert.expires_ms.is_some_and(|it| it <= now.reached_ms()) {
+                self.end(number, State::Expired)?;
+            } else if alert.state == State::Scheduled {
+                self.start(number, &alert, now)?;
+            }
+        }
+        // A start is on disk before its offers, if the disk allows. The next flush reports a failure.
+        let _unwritten = due.first().map(|_| self.outbox.flush(&self.store));
+        Ok(())
+    }
+
+    /// The alerts that the sender has although the clock says that they have expired, or, if the clock
+    /// has been put back, that it lacks although they have not.
+    fn misjudged_expiries(&self) -> impl Iterator<Item = u32> {
+        let (then, now) = (self.outbox.lapsed_ms, self.clock.now_ms());
+        let (from, to) = ((then.min(now), u32::MAX), (then.max(now), u32::MAX));
+        (self.outbox.expiries.range((Excluded(from), Included(to)))).map(|it| it.1)
+    }
+
+    /// Until a receipt says whether they have expired, they neither go nor end.
+    fn hold_lapsed(&mut self) -> Result<(), Error> {
+        let (misjudged, now_ms) = (
+            Vec::from_iter(self.misjudged_expiries()),
+            self.clock.now_ms(),
+        );
+        if now_ms < self.outbox.lapsed_ms && !misjudged.is_empty() {
+            return self.requeue();
+        }
+        for number in misjudged {
+            let (sender, alert) = (
+                &mut self.dispatch.sender,
+                self.outbox.read(&self.store, number)?,
+            );
+            sending::withdraw(sender, &alert, &self.roster, self.clock.wall_ms());
+        }
+        self.outbox.lapsed_ms = now_ms;
+        Ok(())
+    }
+
+    fn waits_are_outdated(&self) -> bool {
+        let stands = |then: ClockSetting| {
+            (self.clock.unproved_basis()).is_some_and(|now| then.step_ms(now.setting).is_none())
+        };
+        !self.outbox.with_waits.is_empty() && !self.outbox.followed.is_some_and(stands)
+    }
+
+    /// Moves the times that were counted from a clock that has since been set.
+    pub(super) fn follow_waits(&mut self) -> Result<(), Error> {
+        let (now, is_proved) = (self.clock.basis(), self.clock.unproved_basis().is_none());
+        if self.outbox.with_waits.is_empty() {
+            self.outbox.followed = Some(now.setting);
+        }
+        if !self.waits_are_outdated() {
+            return Ok(());
+        }
+        let mut is_signed_wrongly = false;
+        for number in self.outbox.with_waits.clone() {
+            is_signed_wrongly |= self.outbox.change(&self.store, number, |alert| {
+                alert.follow_clock(now, is_proved) && alert.state == State::Queued
+            })?;
+        }
+        self.outbox.followed = Some(now.setting);
+        match is_signed_wrongly {
+            true => self.requeue(),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Nothing that cannot be undone rests on this machine's clock.
+
+use super::steps::*;
+use super::*;
+use crate::{AlertId, Preferences, State};
+
+const HOUR_MS: u64 = 3_600_000;
+const HOUR: i64 = HOUR_MS as i64;
+
+/// Does all that is due while the clock is wrong by so much. The next reading is right again.
+fn work_by(bench: &mut Bench, ahead_ms: i64) -> &mut Worker {
+    let worker = bench.worker();
+    worker.clock.misset(ahead_ms);
+    (0..4).for_each(|_| worker.work().unwrap());
+    worker
+}
+
+fn send_by(bench: &mut Bench, ahead_ms: i64, draft: Draft) -> AlertId {
+    let accepted = work_by(bench, ahead_ms).accept(vec![draft]).remove(0);
+    accepted.unwrap().alert
+}
+
+fn expiring(text: &str, wait_ms: u64) -> Draft {
+    Draft {
+        expires_in_ms: Some(wait_ms),
+        ..to_all(text)
+    }
+}
+
+#[test]
+fn a_start_under_a_fast_clock_expires_nothing() {
+    let mut bench = Bench::new(2);
+    bench.round(|_| true);
+    let id = bench.sent(expiring("Bailiffs", HOUR_MS));
+    bench.restart();
+    work_by(&mut bench, 2 * HOUR);
+    bench.drain();
+    assert_eq!(bench.alert(id).state, State::Saved);
+    assert_eq!(bench.phones_with("Bailiffs"), 2);
+}
+
+#[test]
+fn a_start_under_a_fast_clock_erases_nothing() {
+    let mut bench = Bench::new(1);
+    let id = bench.sent(to_all("Vote"));
+    bench.drain();
+    let preferences = Preferences {
+        erase_after_days: Some(30),
+        ..Preferences::default()
+    };
+    bench.worker().set_preferences(preferences).unwrap();
+    bench.stop_and_start();
+    work_by(&mut bench, 365 * 24 * HOUR);
+    bench.round(|_| true);
+    assert_eq!(bench.alert(id).state, State::Saved);
+}
+
+#[test]
+fn before_any_receipt_an_alert_for_now_goes_and_one_for_a_time_waits() {
+    let mut bench = Bench::new(1);
+    let send_ms = now_ms() + HOUR_MS;
+    let timed = Draft {
+        send_ms: Some(send_ms),
+        ..to_all("Later")
+    };
+    let timed = send_by(&mut bench, 2 * HOUR, timed);
+    send_by(&mut bench, 2 * HOUR, to_all("Now"));
+    bench.round(|_| true);
+    assert_eq!(bench.texts("0"), ["Now"]);
+    assert!(bench.phones["0"].inbox[0].sent_ms < send_ms);
+    let status = bench.alert(timed);
+    assert_eq!((status.state, status.send_ms), (State::Scheduled, send_ms));
+}
+
+#[test]
+fn an_alert_that_expired_while_the_agent_was_off_is_not_offered_before_the_first_receipt() {
+    let mut bench = Bench::new(1);
+    let id = bench.sent(expiring("Stale", 1));
+    std::thread::sleep(Duration::from_millis(5));
+    bench.restart();
+    bench.work();
+    assert_eq!(bench.alert(id).state, State::Queued);
+    bench.round(|_| true);
+    assert_eq!(bench.alert(id).state, State::Expired);
+    assert_eq!(bench.phones_with("Stale"), 0);
+}
+
+#[test]
+fn uptime_that_gains_with_the_clock_certifies_nothing() {
+    for gain in [Clock::suspend, Clock::advance] {
+        let mut bench = Bench::new(1);
+        bench.round(|_| true);
+        let id = bench.sent(later(to_all("Vote"), HOUR_MS / 2));
+        let worker = bench.worker();
+        gain(&mut worker.clock, HOUR_MS);
+        worker.work().unwrap();
+        worker.clock.handle_receipt(now_ms());
+        worker.work().unwrap();
+        assert_eq!(bench.alert(id).state, State::Scheduled);
+    }
+}
+
+#[test]
+fn a_wait_is_as_long_as_it_was_given_whatever_the_clock_said() {
+    for (ahead_ms, has_receipts, restarts) in
+        [-2 * HOUR, 2 * HOUR].into_iter().flat_map(|ahead_ms| {
+            [(true, false), (false, false), (false, true)].map(|it| (ahead_ms, it.0, it.1))
+        })
+    {
+        let mut bench = Bench::new(1);
+        if has_receipts {
+            bench.round(|_| true);
+        }
+        let brief = send_by(&mut bench, ahead_ms, expiring("Gas", HOUR_MS));
+        let waiting = send_by(&mut bench, ahead_ms, later(to_all("Vote"), HOUR_MS));
+        if restarts {
+            bench.restart();
+        }
+        bench.drain();
+        assert_eq!(bench.texts("0"), ["Gas"]);
+        let expires_ms = bench.phones["0"].inbox[0].expires_ms;
+        assert_eq!(bench.alert(brief).expires_ms, expires_ms);
+        for time_ms in [expires_ms.unwrap(), bench.alert(waiting).send_ms] {
+            assert!(time_ms.abs_diff(now_ms() + HOUR_MS) < 120_000);
+        }
+    }
+}
+
+#[test]
+fn the_stamps_of_notices_only_rise() {
+    for restarts in [false, true] {
+        let mut bench = Bench::new(0);
+        bench.put("ana", "Ana", &[]);
+        bench.round(|_| true);
+        bench.enrol("ana", "ana");
+        work_by(&mut bench, HOUR);
+        bench.drain();
+        if restarts {
+            bench.stop_and_start();
+        }
+        bench.worker().cut_off(vec!["ana".into()], None).unwrap();
+        work_by(&mut bench, -HOUR);
+        bench.drain();
+        let stamps = Vec::from_iter(bench.phones["ana"].notices.iter().map(|it| it.sent_ms));
+        assert!(stamps.len() == 2 && stamps[0] < stamps[1], "{stamps:?}");
+    }
+}
