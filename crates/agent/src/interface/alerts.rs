@@ -77,18 +77,33 @@ impl Agent {
     async fn foresee(&self, submission: Submission) -> Result<Preview, Error> {
         let ready = self.try_merges(submission).await?;
         let traffic = self.links.traffic.lock().clone();
-        self.call(move |worker| worker.preview(ready, &traffic))
+        self.consult(ready, move |worker, it| worker.preview(it, &traffic))
             .await
+    }
+
+    /// Waits for the roster to be whole, if the draft needs that.
+    async fn consult<T: Send + 'static>(
+        &self,
+        submission: Submission,
+        work: impl FnOnce(&mut Worker, Submission) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        if !submission.needs_whole_roster() {
+            return self.call(|worker| work(worker, submission)).await;
+        }
+        let (sender, answer) = oneshot::channel();
+        let call = move |worker: &mut Worker| drop(sender.send(work(worker, submission)));
+        let _stopped = self.queues.long.send(Job::Whole(Box::new(call))).await;
+        answer.await.or(Err(Error::Stopped))?
     }
 
     /// Tries merge fields a slice at a time, so that other sends pass in between.
     async fn try_merges(&self, mut submission: Submission) -> Result<Submission, Error> {
         while !submission.is_ready() {
-            let slice = move |worker: &mut Worker| {
+            let slice = |worker: &mut Worker, mut submission| {
                 worker.try_ahead(&mut submission);
                 Ok(submission)
             };
-            submission = self.call(slice).await?;
+            submission = self.consult(submission, slice).await?;
         }
         Ok(submission)
     }

@@ -65,6 +65,8 @@ struct Columns {
 impl Agent {
     /// An xlsx file that has no name.
     pub async fn export_people(&self) -> Result<File, Error> {
+        // No list of people is applied while it is read.
+        let _whole = self.begin_import().await?;
         let mut fields = self.fields().await?;
         if fields.len() > FIELD_COLUMNS {
             let holders = self.holders_of_fields().await?;
@@ -214,10 +216,7 @@ fn alert(alert: AlertStatus) -> Row {
     let to = match alert.to {
         Audience::Everyone => "everyone".into(),
         Audience::Group(name) => format!("the group {name}"),
-        Audience::People(ids) if alert.recipients > ids.len() as u64 => {
-            ids.join(", ") + " and others"
-        }
-        Audience::People(ids) => ids.join(", "),
+        Audience::People(ids) => cut(ids.join(", ")),
         Audience::RecipientsOf(earlier) => format!("the recipients of {earlier}"),
         Audience::Mix(mix) => cut(mix.to_string()),
     };

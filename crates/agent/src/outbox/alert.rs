@@ -75,7 +75,6 @@ pub struct AlertStatus {
     pub unsure: bool,
     /// How many more.
     pub may_have: u64,
-    /// A list of people is cut to its first few.
     pub to: Audience,
     pub kind: Kind,
     pub urgent: bool,

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::Error;
 use crate::roster::person::check_label;
 
-/// How many of a list of people an alert's status names.
-const NAMED_PEOPLE: usize = 3;
+/// How many of a list of people an alert's row has in their order. The rest are only among its recipients.
+const NAMED_PEOPLE: usize = 1_000;
 /// A mix is kept whole in its alert's row, which is written about once a second while it goes.
 const MOST_NAMES: usize = 10_000;
 const MOST_FILTERS: usize = 4;

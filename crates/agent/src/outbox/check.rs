@@ -221,8 +221,7 @@ impl Checker<'_> {
             None => self.audience(&draft.to)?,
         };
         let kept = original.as_ref().filter(|it| it.1.to == alert.to);
-        let earlier = kept.and_then(|it| it.1.excepted.as_ref());
-        alert.excepted = alert.to.mix().map(|mix| self.excepted(mix, earlier));
+        self.note_excepted(&mut alert, kept.map(|it| &it.1));
         if let Some(send_ms) = send_ms {
             (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(self.basis));
         }
@@ -286,7 +285,7 @@ impl Checker<'_> {
         (alert.corrects, alert.instead_of) = (old.corrects, old.instead_of);
         (alert.first, alert.after_ms) = (old.first, old.after_ms);
         alert.urgent |= old.urgent && old.corrects.is_some();
-        if draft.to != Draft::default().to {
+        if draft.to != Draft::default().to && draft.to != self.worded(old) {
             return self.audience(&draft.to);
         }
         alert.to = old.to.clone();

@@ -1,6 +1,7 @@
 //! Reading the outbox for callers.
 
 use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
+use super::audience::Audience;
 use super::check::Checker;
 use super::merge::Template;
 use super::stored::Stored;
@@ -8,17 +9,16 @@ use crate::error::{Affected, Error};
 use crate::roster::rows;
 use crate::store::unless_damaged;
 
+/// A page ends early once its alerts name this many people.
+const PAGE_NAMES: u64 = 100_000;
+
 impl Checker<'_> {
     pub fn status(&self, number: u32, alert: &Stored) -> Result<AlertStatus, Error> {
-        let mut status = alert.status();
-        if alert.state == State::Scheduled {
-            let mut now = alert.clone();
-            now.address(self.audience_now(alert)? & self.roster.enrolled());
-            now.readers = self.readers(alert.texts.as_ref(), &now.recipients)?;
-            now.missing = self.missing(alert)?;
-            status = now.status();
-        }
-        status.to = alert.to.renamed(|uids| self.roster.ids(uids));
+        let mut status = match alert.state {
+            State::Scheduled => self.looked_up(alert)?.status(),
+            _ => alert.status(),
+        };
+        status.to = self.worded(alert);
         status.held = self.held(number, alert)?;
         Ok(status)
     }
@@ -52,14 +52,17 @@ impl Checker<'_> {
             false => self.store.number_before::<Stored>(end),
         };
         let mut end = query.before.unwrap_or(u32::MAX);
-        let mut alerts = Vec::new();
+        let (mut alerts, mut names) = (Vec::new(), 0);
         while let Some(number) = before(end)? {
             if let Some(alert) = unless_damaged(self.outbox.read(self.store, number))?
                 && !alert.is_notice
             {
-                if alerts.len() == query.limit {
+                if alerts.len() == query.limit || names >= PAGE_NAMES {
                     let next = Some(end);
                     return Ok(AlertsPage { alerts, next });
+                }
+                if let Audience::People(_) = alert.to {
+                    names += alert.recipients.len();
                 }
                 alerts.push(self.status(number, &alert)?);
             }

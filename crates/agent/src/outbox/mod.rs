@@ -10,6 +10,7 @@ pub mod check;
 mod correction;
 mod doubts;
 pub mod express;
+mod heirs;
 mod listing;
 pub mod merge;
 mod recipients;

@@ -5,6 +5,7 @@ use roaring::RoaringBitmap;
 use super::alert::State;
 use super::audience::{Audience, Filter, Mix};
 use super::check::Checker;
+use super::heirs::FormerGroups;
 use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
 use crate::error::Error;
@@ -46,7 +47,9 @@ impl Checker<'_> {
                     _ => original.reached(),
                 })
             }
-            Audience::Mix(mix) => self.mixed(mix, alert.excepted.as_ref()),
+            // It was looked up before the list began.
+            _ if self.roster.summary.importing => Ok(alert.recipients.clone()),
+            Audience::Mix(mix) => self.mixed(mix, Some(alert)),
             to => self.audience(to),
         };
         Ok(match audience {
@@ -57,10 +60,28 @@ impl Checker<'_> {
         } & self.roster.present())
     }
 
-    fn mixed(&self, mix: &Mix, excepted: Option<&RoaringBitmap>) -> Result<RoaringBitmap, Error> {
-        let mut people = self.taken_in(mix) - self.excepted(mix, excepted);
+    /// A scheduled alert as it would start now.
+    pub fn looked_up(&self, alert: &Stored) -> Result<Stored, Error> {
+        let mut now = alert.clone();
+        now.address(self.audience_now(alert)? & self.roster.enrolled());
+        if !self.roster.summary.importing {
+            now.readers = self.readers(alert.texts.as_ref(), &now.recipients)?;
+            now.missing = self.missing(alert)?;
+        }
+        Ok(now)
+    }
+
+    /// `earlier` is the alert, if it has been accepted.
+    fn mixed(&self, mix: &Mix, earlier: Option<&Stored>) -> Result<RoaringBitmap, Error> {
+        let mut people = self.taken_in(mix) - self.excepted(mix, earlier);
         for Filter { field, values } in &mix.only {
             people &= self.roster.holders(self.store, field, values)?;
+            // Everyone is blank under a field that has been renamed.
+            if let Some(earlier) = earlier
+                && !self.roster.has_field(self.store, field)?
+            {
+                people &= &earlier.recipients;
+            }
         }
         Ok(people)
     }
@@ -73,15 +94,54 @@ impl Checker<'_> {
         }
     }
 
-    /// Renaming a group must not let its members in. So if one is gone, all stay out who were
-    /// left out `earlier`, when the alert was accepted.
-    pub fn excepted(&self, mix: &Mix, earlier: Option<&RoaringBitmap>) -> RoaringBitmap {
+    /// Renaming a group must not let its members in. So if one is gone, its heirs stay out, and all who
+    /// were left out when the `earlier` alert was accepted.
+    fn excepted(&self, mix: &Mix, earlier: Option<&Stored>) -> RoaringBitmap {
         let now = self.named(&mix.except_groups, &mix.except_people);
-        let is_gone = |name: &String| self.roster.group(name).is_err();
-        match earlier.filter(|_| mix.except_groups.iter().any(is_gone)) {
-            Some(earlier) => now | earlier,
+        match earlier.filter(|_| self.lacks_any(&mix.except_groups)) {
+            Some(it) => {
+                let heirs = it.former_groups.heirs(self.roster, &mix.except_groups);
+                now | heirs | it.excepted.clone().unwrap_or_default()
+            }
             None => now,
         }
+    }
+
+    /// Notes whom its mix leaves out. `earlier` is the alert that it has the mix from.
+    pub(super) fn note_excepted(&self, alert: &mut Stored, earlier: Option<&Stored>) {
+        let Some(mix) = alert.to.mix() else {
+            return;
+        };
+        let is_half = self.roster.summary.importing;
+        alert.former_groups = match earlier {
+            Some(it) if is_half || self.lacks_any(&mix.except_groups) => it.former_groups.clone(),
+            _ => FormerGroups::new(self.roster, &mix.except_groups),
+        };
+        let kept = earlier
+            .filter(|_| is_half)
+            .and_then(|it| it.excepted.clone());
+        alert.excepted = Some(kept.unwrap_or_else(|| self.excepted(mix, earlier)));
+    }
+
+    fn lacks_any(&self, groups: &[String]) -> bool {
+        groups.iter().any(|it| self.roster.group(it).is_err())
+    }
+
+    /// Its audience as a draft would give it, with today's ids.
+    pub(super) fn worded(&self, alert: &Stored) -> Audience {
+        let mut to = alert.to.renamed(|uids| self.roster.ids(uids));
+        if let (Audience::People(uids), Audience::People(ids)) = (&alert.to, &mut to) {
+            let rest = &alert.recipients - self.named(&[], uids);
+            // Releases before 0.4 kept ids, which may be another's now.
+            if uids.iter().all(|it| it.starts_with("uid:")) {
+                ids.extend(
+                    rest.iter()
+                        .filter_map(|it| self.roster.id(it))
+                        .map(String::from),
+                );
+            }
+        }
+        to
     }
 
     fn named(&self, groups: &[String], people: &[String]) -> RoaringBitmap {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::{AlertStatus, State};
 use super::audience::Audience;
+use super::heirs::FormerGroups;
 use super::texts::{self, Readers, Texts};
 use super::waits::Waits;
 use crate::store::{Row, Table};
@@ -61,6 +62,8 @@ pub struct Stored {
     /// What it names that nobody had when it started.
     pub missing: Vec<String>,
     pub waits: Waits,
+    /// Only while it is scheduled.
+    pub former_groups: FormerGroups,
 }
 
 impl Row for Stored {
@@ -102,6 +105,7 @@ impl Stored {
             excepted: None,
             missing: Vec::new(),
             waits: Waits::default(),
+            former_groups: FormerGroups::default(),
         }
     }
 
@@ -112,6 +116,7 @@ impl Stored {
 
     pub fn start(&mut self, now_ms: u64) {
         (self.state, self.started_ms) = (State::Queued, Some(now_ms.max(self.after_ms + 1)));
+        self.former_groups = FormerGroups::default();
         if self.recipients.len() <= FEW_PEOPLE {
             self.unsure = self.recipients.clone();
         }

@@ -89,6 +89,19 @@ impl Submission {
         self.unindexed.is_empty() && self.ahead.as_ref().is_some_and(RoaringBitmap::is_empty)
     }
 
+    /// Whether half of a list of people could change whom it reaches, or with which text. A list gives
+    /// nobody a phone, so those who are named, or have an earlier alert, are only ever dropped.
+    pub fn needs_whole_roster(&self) -> bool {
+        let Draft {
+            to, texts, merge, ..
+        } = &self.draft;
+        let is_for_one = matches!(to, Audience::People(ids) if ids.len() == 1);
+        matches!(to, Audience::Group(_) | Audience::Mix(_))
+            || texts.is_some()
+            || (*merge && !is_for_one)
+            || self.edits.is_some()
+    }
+
     /// Whether accepting it changes an earlier alert.
     pub fn has_original(&self) -> bool {
         self.edits.is_some() || self.draft.corrects.is_some()

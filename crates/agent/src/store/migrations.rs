@@ -2,6 +2,7 @@
 //!
 //! A step works on bytes and not on today's types, so that it stays right as they change.
 
+mod alerts;
 mod people;
 mod roles;
 mod rows;
@@ -16,7 +17,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-const LATEST: u32 = 6;
+const LATEST: u32 = 7;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -43,6 +44,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up_with_hook("", hook(people::give_uids)),
         M::up_with_hook("", hook(to_format_5)),
         M::up_with_hook("", hook(roles::drop_copies)),
+        M::up_with_hook("", hook(alerts::give_waits)),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {

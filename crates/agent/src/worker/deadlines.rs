@@ -19,11 +19,10 @@ impl Worker {
 
     /// The first alerts that are due to start, and then those that are due to expire.
     fn due(&self, now: Certified) -> impl Iterator<Item = u32> {
-        let may_start = !self.dispatch.paused && !self.roster.summary.importing;
         let until = ..=(now.reached_ms(), u32::MAX);
         let starts = (self.outbox.starts.range(until))
             .filter(|it| !self.outbox.doubts.waiting.contains(it.1));
-        let starts = starts.take(DEADLINE_SLICE * usize::from(may_start));
+        let starts = starts.take(DEADLINE_SLICE * usize::from(!self.dispatch.paused));
         let expiries = self.outbox.expiries.range(until).take(DEADLINE_SLICE);
         starts.chain(expiries).map(|(_, number)| *number)
     }

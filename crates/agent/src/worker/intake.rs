@@ -168,6 +168,9 @@ impl Worker {
 
     /// The alert is started if it is due.
     pub(super) fn check(&self, submission: Submission) -> Result<Checked, Error> {
+        if submission.needs_whole_roster() {
+            self.check_whole()?;
+        }
         let checker = self.checker();
         let mut checked = checker.check(submission)?;
         let alert = &mut checked.alert;

@@ -26,6 +26,7 @@ mod status;
 mod tests;
 mod timetables;
 mod upkeep;
+mod whole;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -77,6 +78,8 @@ pub struct Worker {
     roster: Roster,
     ratchet: Ratchet,
     import_waiter: Option<ImportWaiter>,
+    /// Jobs that wait for the roster to be whole.
+    waiting: Vec<Job>,
     keys: Keys,
     outbox: Outbox,
     dispatch: Dispatch,
@@ -99,6 +102,7 @@ impl Worker {
             roster: Roster::load(&store, &listing.directories.latest().settings)?,
             ratchet: Ratchet::default(),
             import_waiter: None,
+            waiting: Vec::new(),
             keys: Keys::load(&store, clock.instant())?,
             outbox: Outbox::default(),
             dispatch: Dispatch::new(&listing, shared, clock.wall_ms()),
@@ -156,6 +160,9 @@ impl Worker {
     /// Whether a step is due with no job to prompt it.
     pub fn has_work(&self) -> bool {
         let now = self.clock.instant();
+        if !self.waiting.is_empty() && !self.is_applying() {
+            return true;
+        }
         if self.check_sound().is_err() {
             return self.clock.has_reached(self.health.reload_at);
         }
@@ -186,7 +193,7 @@ impl Worker {
     }
 
     fn must_requeue(&self) -> bool {
-        self.health.troubled || (self.dispatch.stale_texts && !self.roster.summary.importing)
+        self.health.troubled || (self.dispatch.stale_texts && !self.is_applying())
     }
 
     /// The most pressing piece of work that no alert waits for.

@@ -214,6 +214,7 @@ impl Worker {
 
     /// The answer comes once it has all been applied.
     pub fn commit_import(&mut self) -> Result<oneshot::Receiver<Result<Upserted, Error>>, Error> {
+        self.look_up_scheduled()?;
         import::commit(&mut self.roster, &self.store)?;
         let (sender, answer) = oneshot::channel();
         self.import_waiter = Some((sender, Upserted::default()));

@@ -27,11 +27,22 @@ impl Worker {
 
     /// Stops what is unsent. Columns that are already offered may still be saved.
     pub fn cancel(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
-        let (number, _) = self.outbox.find(&self.store, id)?;
-        self.release(number)?;
+        let (number, alert) = self.outbox.find(&self.store, id)?;
+        // On disk first, so that what is listed as cancelled never goes after a restart.
+        if alert.state.is_open() {
+            let cancelled = Stored {
+                state: State::Cancelled,
+                ended_ms: Some(self.ended_ms(&alert)),
+                ..alert
+            };
+            self.outbox.get(&self.store, number)?;
+            (self.store).marked_transaction(|| self.store.put(number, &cancelled))?;
+        }
         self.end(number, State::Cancelled)?;
+        self.release(number)?;
         self.attempt(Self::settle_doubts);
-        self.outbox.flush(&self.store)?;
+        // It would only narrow who may have it. The next flush reports a failure.
+        let _unwritten = self.outbox.flush(&self.store);
         self.alert(id)
     }
 
@@ -105,17 +116,16 @@ impl Worker {
             self.outbox.doubts.waiting.insert(number);
             return Ok(());
         }
-        let checker = self.checker();
-        let recipients = checker.audience_now(alert)? & self.roster.enrolled();
-        let readers = checker.readers(alert.texts.as_ref(), &recipients)?;
-        let missing = checker.missing(alert)?;
-        let (is_empty, per_minute) = (recipients.is_empty(), self.settings().express_per_minute);
+        let found = self.checker().looked_up(alert)?;
+        let (is_empty, per_minute) = (
+            found.recipients.is_empty(),
+            self.settings().express_per_minute,
+        );
         let started = self.outbox.change(&self.store, number, |alert| {
+            let named = std::mem::replace(alert, found).recipients;
             if matches!(alert.to, crate::Audience::People(_)) {
-                alert.dropped = alert.recipients.len() - recipients.len();
+                alert.dropped = named.len() - alert.recipients.len();
             }
-            alert.address(recipients);
-            (alert.readers, alert.missing) = (readers, missing);
             if !is_empty {
                 alert.express = self.dispatch.express.take(alert, per_minute, now_ms);
                 alert.start(now_ms);

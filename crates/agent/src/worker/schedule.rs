@@ -25,6 +25,8 @@ pub enum Job {
         oneshot::Sender<Vec<Result<Accepted, Error>>>,
     ),
     Call(Box<dyn FnOnce(&mut Worker) + Send>),
+    /// A call that waits while a list of people is half applied.
+    Whole(Box<dyn FnOnce(&mut Worker) + Send>),
 }
 
 /// A pair of queues, or of their ends.
@@ -103,13 +105,13 @@ impl Worker {
     pub fn step(&mut self, jobs: Vec<Job>) {
         self.clock.read();
         let (mut drafts, mut senders, mut calls) = (Vec::new(), Vec::new(), Vec::new());
-        for job in jobs {
+        for job in self.ready_jobs(jobs) {
             match job {
                 Job::Send(more, sender) => {
                     senders.push((more.len(), sender));
                     drafts.extend(more);
                 }
-                Job::Call(call) => calls.push(call),
+                Job::Call(call) | Job::Whole(call) => calls.push(call),
             }
         }
         self.recover();

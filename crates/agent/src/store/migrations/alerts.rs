@@ -8,8 +8,8 @@ use crate::store::vault::Vault;
 
 const OPEN_ALERTS: i64 = 9;
 
-/// Alerts gain two empty waits, and the list of open ones the stamp of the latest notice.
+/// Alerts gain two empty waits and no former groups, and the list of open ones the stamp of the latest notice.
 pub(super) fn give_waits(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, OPEN_ALERTS, |_, it| Some([it, &[0]].concat()))?;
-    rewrite(db, vault, ALERTS, |_, it| Some([it, &[0; 2]].concat()))
+    rewrite(db, vault, ALERTS, |_, it| Some([it, &[0; 4]].concat()))
 }

@@ -17,6 +17,7 @@ mod slices;
 mod steps;
 mod timetables;
 mod upkeep;
+mod whole;
 
 use std::collections::{BTreeMap, HashSet};
 

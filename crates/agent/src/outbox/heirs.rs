@@ -1,0 +1,64 @@
+//! Knowing a group that a scheduled alert leaves out under a later name.
+//!
+//! A group is only a name that people have, so renaming one is many changes to people. Its *heir* is a
+//! name that is new since the alert was accepted, has most of its members, and is more like it than like
+//! any other group that has gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::roster::Roster;
+use crate::roster::names::group_key;
+
+/// The groups as they were when the alert was accepted, by [`group_key`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct FormerGroups {
+    names: BTreeSet<String>,
+    /// Of those that it leaves out, and of any that could be taken for one of them.
+    members: BTreeMap<String, RoaringBitmap>,
+}
+
+impl FormerGroups {
+    pub fn new(roster: &Roster, left_out: &[String]) -> Self {
+        let left_out = Vec::from_iter(left_out.iter().filter_map(|it| roster.group(it).ok()));
+        let mut former = Self::default();
+        for (key, people) in groups(roster).filter(|_| !left_out.is_empty()) {
+            if left_out.iter().any(|it| has_most_of(people, it)) {
+                former.members.insert(key.clone(), people.clone());
+            }
+            former.names.insert(key);
+        }
+        former
+    }
+
+    /// The members of the heirs of those of `left_out` that have gone.
+    pub fn heirs(&self, roster: &Roster, left_out: &[String]) -> RoaringBitmap {
+        let left_out = BTreeSet::from_iter(left_out.iter().map(|it| group_key(it)));
+        let gone = (self.members.iter()).filter(|it| roster.group(it.0).is_err());
+        let gone = Vec::from_iter(gone.map(|(key, people)| (key, people & roster.present())));
+        let mut heirs = RoaringBitmap::new();
+        for (_, people) in groups(roster).filter(|it| !self.names.contains(&it.0)) {
+            let likeness = |it: &RoaringBitmap| {
+                (people.intersection_len(it) << 32) / people.union_len(it).max(1)
+            };
+            let forebears = gone.iter().filter(|it| has_most_of(people, &it.1));
+            // In a tie, leaving out wins.
+            let likest = forebears.map(|it| (likeness(&it.1), left_out.contains(it.0)));
+            if likest.max().is_some_and(|it| it.1) {
+                heirs |= people;
+            }
+        }
+        heirs
+    }
+}
+
+fn has_most_of(group: &RoaringBitmap, people: &RoaringBitmap) -> bool {
+    !people.is_empty() && 2 * group.intersection_len(people) >= people.len()
+}
+
+fn groups(roster: &Roster) -> impl Iterator<Item = (String, &RoaringBitmap)> {
+    let names = roster.groups().into_iter().map(|it| it.name);
+    names.filter_map(|name| Some((group_key(&name), roster.group(&name).ok()?)))
+}

@@ -1,0 +1,14 @@
+# K4: a left-out group that was renamed let its new members in
+
+**Found by** the project's own review, and shown by a model testing the whole system. A model testing the clients found the same for a field.
+
+**How it showed.** A scheduled alert left out the landlords. They became "owners" and gained a member, who got it. One for those who were blank under "Paid" went to everyone once that was "Paid on".
+
+**Cause.** A group is only a name that people have, so a rename is not an event. The alert kept only who was left out when it was accepted.
+
+**Fix.** It also keeps the names of all groups, and the members of those that it leaves out or that could be taken for them. When one is gone, a new name that has at least half of its members,
+and is more like it than like any other that has gone, is left out too (`outbox/heirs.rs`). A filter on a field that is gone passes only those who passed before.
+
+**Cost.** This is an inference, and it errs toward leaving out. The status still warns that the alert names what is gone. A group that is merged into one that existed keeps out only its own earlier members.
+
+**Tests.** `worker/tests/whole.rs`: `a_group_is_left_out_under_a_later_name_*`, `renaming_a_field_makes_nobody_blank`.
