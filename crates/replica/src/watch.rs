@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lantern_protocol::{RelayId, Settings};
 
 /// An idle leader stays passed over for this long, unless no other can serve.
-pub(crate) const PASSED_OVER_MS: u64 = 600_000;
+const PASSED_OVER_MS: u64 = 600_000;
 /// With no leader for this long, no other can.
 const LEADERLESS_MS: u64 = 3_000;
 

@@ -137,6 +137,12 @@ impl Relay {
                 replica.restart(true_ms);
             }
         }
+        for shard in directories.latest().shards_held_by(self.me.0) {
+            self.replicas.entry(shard).or_insert_with(|| {
+                let ((id, identity), all) = (self.me.clone(), Directories::clone(&directories));
+                MemoryReplica::new(shard, id, identity, all, self.rng.random(), true_ms)
+            });
+        }
         self.directories = directories.clone();
         self.tell(Input::Directories(directories), true_ms);
     }

@@ -56,6 +56,8 @@ pub struct World {
     network: Network<Party, Frame>,
     /// Until when each party is stopped, and whether it then starts afresh.
     stopped: BTreeMap<Party, (u64, bool)>,
+    /// The agents and relays that cannot reach each other.
+    severed: BTreeSet<(Party, Party)>,
 }
 
 impl Default for Plan {
@@ -117,6 +119,7 @@ impl World {
             relays,
             network: Network::new(plan.conditions, StdRng::from_rng(rng)),
             stopped: BTreeMap::new(),
+            severed: BTreeSet::new(),
             keys,
         };
         (0..plan.lanes.len()).for_each(|agent| world.relink(Party::Agent(agent)));
@@ -240,6 +243,15 @@ impl World {
         }
     }
 
+    /// Ends one link for good, and both ends notice.
+    pub fn sever(&mut self, agent: usize, relay: RelayId) {
+        let ends = (Party::Agent(agent), relay.into());
+        self.severed.extend([ends, (ends.1, ends.0)]);
+        let key = self.keys.organizers[agent].public_key();
+        self.relays[usize::from(relay.0)].tell(Input::AgentUnlinked(key), self.now_ms);
+        self.agents[agent].handle_unlinked(relay);
+    }
+
     /// Each frame's time, ends and size.
     pub fn traffic(&self) -> &[(u64, Party, Party, usize)] {
         &self.network.seen
@@ -288,7 +300,7 @@ impl World {
             .arrivals(now_ms, |to| !matches!(stopped.get(&to), Some((_, false))))
         {
             match (from, to, frame) {
-                _ if stopped.contains_key(&to) => {}
+                _ if stopped.contains_key(&to) || self.severed.contains(&(from, to)) => {}
                 (_, Party::Relay(relay), frame) => self.relays[relay].handle(from, frame),
                 (_, Party::Agent(agent), frame)
                     if let Some(prober) = self.prober.as_mut().filter(|it| it.agent == agent) =>
@@ -307,6 +319,8 @@ impl World {
         let reachable = Vec::from_iter(reachable.map(|it| RelayId(it as u16)));
         for (me, agent) in (0..).map(Party::Agent).zip(&mut self.agents) {
             if !stopped.contains_key(&me) {
+                let mut reachable = reachable.clone();
+                reachable.retain(|it| !self.severed.contains(&(me, (*it).into())));
                 agent.step(&reachable, now_ms);
             }
             for (to, frame) in agent.outgoing.drain(..) {

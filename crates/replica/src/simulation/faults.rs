@@ -9,12 +9,11 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::checker::Violation;
-use super::world::{DAY_MS, ROUND_MS, World};
+use super::world::{DAY_MS, World};
 use crate::Role;
 use crate::memory::disk::Contents;
 use crate::recovery::Trust;
 use crate::store::Image;
-use crate::watch::PASSED_OVER_MS;
 
 const FAULTS_MS: u64 = 30_000;
 /// Longer than a resignation and a tenure together, after which the first replica must lead.
@@ -98,17 +97,18 @@ impl World {
         }
         self.start_all();
         self.proposing = true;
+        self.idle.clear();
         self.publish(2, SETTLE_MS)?;
-        let first = lantern_protocol::RelayId(self.listed()[0] as u16);
-        let mut nodes = self.machines.iter().filter_map(|it| it.node.as_ref());
-        if nodes.any(|node| node.report().passed_over.contains(&first)) {
-            self.publish(PASSED_OVER_MS / ROUND_MS, 2 * PASSED_OVER_MS)?;
+        let first = self.listed()[0];
+        let goal = "the directory's replicas under their first";
+        if let Err(violation) = self.run_until(SETTLE_MS, goal, |it| it.is_whole_under(first)) {
+            let mut nodes = self.machines.iter().filter_map(|it| it.node.as_ref());
+            let id = lantern_protocol::RelayId(first as u16);
+            self.first_waited = matches!(violation, Violation::Stuck(_))
+                && nodes.any(|node| node.report().passed_over.contains(&id))
+                && self.leader().is_some_and(|it| self.is_whole_under(it));
+            self.first_waited.then_some(()).ok_or(violation)?;
         }
-        self.run_until(
-            SETTLE_MS,
-            "the directory's replicas under their first",
-            Self::is_whole,
-        )?;
         self.publish(2, SETTLE_MS)?;
         self.proposing = false;
         self.run_for(1_000)?;
@@ -139,9 +139,9 @@ impl World {
         (disk.full, disk.failing, disk.sync_ms) = (false, None, 2);
     }
 
-    fn is_whole(&self) -> bool {
+    fn is_whole_under(&self, leader: usize) -> bool {
         let listed = self.listed();
-        let leads_all = self.status(listed[0]).is_some_and(|status| {
+        let leads_all = self.status(leader).is_some_and(|status| {
             let caught_up: Vec<usize> = status.caught_up.iter().map(|id| id.0.into()).collect();
             caught_up.len() == listed.len() && listed.iter().all(|index| caught_up.contains(index))
         });

@@ -7,6 +7,7 @@ mod administered;
 mod checker;
 mod faults;
 mod liar;
+mod liveness;
 mod network;
 mod scenarios;
 mod unsteady;

@@ -1,7 +1,6 @@
 //! Scripted faults: the known ways to lose a round, and what must keep working under each fault.
 
 use bytes::Bytes;
-use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{RelayId, Round};
 use rand::RngExt;
 
@@ -449,8 +448,10 @@ fn a_page_is_served_four_trips_after_its_proposal_and_six_with_two_replicas_down
     for (up, trips) in [(5, 4), (4, 4), (3, 6)] {
         let mut world = running(1);
         (up..5).for_each(|index| world.kill(index));
-        (world.proposing, world.network.trip_ms) = (false, Some(TRIP_MS));
-        planted::with(&[Flaw::KeepsIdleLeader], || world.run_for(5_000))?;
+        world.network.trip_ms = Some(TRIP_MS);
+        world.run_for(3_000)?;
+        world.proposing = false;
+        world.run_for(2_000)?;
         let next = world.checker.pages() + 1;
         world.propose_now(0)?;
         let served =

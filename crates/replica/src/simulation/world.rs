@@ -1,5 +1,6 @@
 //! One shard's machines, each running the real [`Node`], under one seeded clock.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -54,6 +55,10 @@ pub struct World {
     /// Every version that has been signed. A machine may know fewer.
     pub directories: Directories,
     pub proposing: bool,
+    /// Machines whose rounds all fail, as for want of a committee.
+    pub idle: BTreeSet<usize>,
+    /// The shard settled under another leader, since its first replica had been passed over.
+    pub first_waited: bool,
     /// A hash of everything sent, to show that a seed replays.
     pub trace: crc32fast::Hasher,
     pub compact_every: u64,
@@ -111,6 +116,8 @@ impl World {
             network: Network::default(),
             checker: Checker::default(),
             proposing: true,
+            idle: BTreeSet::new(),
+            first_waited: false,
             trace: crc32fast::Hasher::new(),
             compact_every: [2, 5, 32][rng.random_range(0..3)],
             settled_error_ms: 0,
@@ -366,7 +373,8 @@ impl World {
 
     fn step(&mut self, index: usize) -> Result<(), Violation> {
         let now = self.clock_of(index);
-        if self.proposing && self.machines[index].last_round != Round(now.wall_ms / ROUND_MS) {
+        let is_able = self.proposing && !self.idle.contains(&index);
+        if is_able && self.machines[index].last_round != Round(now.wall_ms / ROUND_MS) {
             self.propose(index);
         }
         let machine = &mut self.machines[index];

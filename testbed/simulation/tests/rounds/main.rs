@@ -8,6 +8,7 @@ mod faults;
 mod insiders;
 mod review;
 mod slow;
+mod stalls;
 mod strain;
 mod timetables;
 mod timing;

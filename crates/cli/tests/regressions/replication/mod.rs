@@ -1,1 +1,3 @@
 //! Shards under faults.
+
+mod stalls;

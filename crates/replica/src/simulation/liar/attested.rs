@@ -124,17 +124,40 @@ fn a_rotas_receipt_names_no_seats() {
 
 #[test]
 fn a_leader_cannot_go_back_to_a_directory_that_needed_no_attestation() {
+    // With the flaw, the round gets into the log.
+    for flaws in [&[][..], &[Flaw::TakesHeldRounds]] {
+        let mut liar = Liar::under(Selection::Committee);
+        let proposal = liar.attested(1);
+        assert!(liar.outcome_of(proposal).unwrap().is_some());
+        let older = Proposal {
+            attestation: None,
+            directory: 1,
+            ..liar.attested(2)
+        };
+        assert_eq!(planted::with(flaws, || liar.outcome_of(older)), Ok(None));
+        liar.report.last = liar.world.machines[1].node.as_ref().unwrap().report().last;
+        let proposal = liar.attested(3);
+        assert!(liar.outcome_of(proposal).unwrap().flatten().is_some());
+    }
+}
+
+/// A log of release 0.2.0 is marked in this way, and so is a snapshot before the first page if its sender likes.
+#[test]
+#[should_panic(expected = "open bug: unattested-until-the-first")]
+fn a_log_from_before_committees_takes_no_new_page_that_none_signed() {
     let mut liar = Liar::under(Selection::Committee);
-    let proposal = liar.attested(1);
-    assert!(liar.outcome_of(proposal).unwrap().is_some());
-    let older = Proposal {
+    for index in 1..5 {
+        liar.world.kill(index);
+        let mut disk = liar.world.machines[index].disk.0.borrow_mut();
+        disk.contents.image.log.base.predates_committees = true;
+        drop(disk);
+        liar.world.start(index);
+    }
+    super::stalls::idle(&mut liar, 1_000);
+    let proposal = Proposal {
         attestation: None,
-        directory: 1,
-        ..liar.attested(2)
+        ..liar.attested(1)
     };
-    // Even if it gets into the log.
-    let outcome = planted::with(&[Flaw::TakesHeldRounds], || liar.outcome_of(older));
-    assert_eq!(outcome, Ok(None));
-    let proposal = liar.attested(3);
-    assert!(liar.outcome_of(proposal).unwrap().flatten().is_some());
+    let outcome = liar.outcome_of(proposal).unwrap();
+    assert_eq!(outcome, None, "open bug: unattested-until-the-first");
 }

@@ -12,6 +12,7 @@ use crate::message::{Body, WitnessRequest};
 use crate::planted::{BUG, Bug};
 use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
+use crate::simulation::liveness::stuck_by;
 use crate::simulation::network::Packet;
 use crate::simulation::scenarios::{Outcome, running};
 use crate::simulation::seeds;
@@ -240,4 +241,24 @@ fn no_split_forks_while_most_witnesses_answer_and_a_repair_survives_crashes() {
         outcomes.len()
     );
     assert!(forks > 0 || outcomes.len() < 8);
+}
+
+#[test]
+#[should_panic(expected = "open bug: fork-by-a-liar")]
+fn a_liar_and_a_partition_fork_nothing() {
+    let mut liar = Liar::new();
+    liar.cut(&[3, 4], &[1, 2, 5, 6, 7, 8, 9]);
+    let outcome = liar.tell_both_pairs();
+    let has_forked = matches!(outcome, Err(Violation::Fork(_)));
+    assert!(!has_forked, "open bug: fork-by-a-liar");
+    outcome.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug: stopped-by-a-liar")]
+fn followers_that_were_each_told_another_page_go_on_by_themselves() {
+    let mut liar = Liar::new();
+    (1..5).for_each(|follower| liar.branch(&[follower]).unwrap());
+    liar.world.proposing = true;
+    stuck_by("stopped-by-a-liar", liar.world.publish(1, 120_000));
 }

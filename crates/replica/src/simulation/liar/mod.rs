@@ -4,6 +4,7 @@
 mod attested;
 mod forks;
 mod leader;
+mod open;
 mod random;
 mod screened;
 mod stalls;

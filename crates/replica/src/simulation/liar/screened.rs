@@ -8,6 +8,7 @@ use crate::chain::{Chain, Command};
 use crate::membership::{Change, Membership};
 use crate::message::RaftMessage;
 use crate::position::{MAX_COUNTER, Position};
+use crate::simulation::liveness::stuck_by;
 use crate::simulation::scenarios::{Outcome, running};
 use crate::simulation::world::ROUND_MS;
 
@@ -136,10 +137,15 @@ fn starts_can_be_neither_used_up_nor_crowded_out() -> Outcome {
 /// The flaws stand for followers that do not hear each other's reports.
 #[test]
 fn pages_that_hide_a_directory_are_not_certified_until_a_page_names_it() -> Outcome {
+    hide_a_directory(&[])?;
+    hide_a_directory(&[Flaw::TakesHeldRounds, Flaw::KeepsIdleLeader])
+}
+
+fn hide_a_directory(flaws: &[Flaw]) -> Outcome {
     let mut liar = Liar::new();
     liar.denounce(0);
     let (before, Position { index, .. }) = (liar.world.checker.pages(), liar.report.last);
-    planted::with(&[Flaw::TakesHeldRounds, Flaw::KeepsIdleLeader], || {
+    planted::with(flaws, || {
         while liar.report.last.index < index + 200 {
             liar.publish(1, 1).unwrap();
             liar.world.run_for(ROUND_MS - 20).unwrap();
@@ -149,16 +155,27 @@ fn pages_that_hide_a_directory_are_not_certified_until_a_page_names_it() -> Outc
     liar.world.settle()
 }
 
-#[test]
-fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down() -> Outcome {
+fn hear_late_with_two_replicas_down(flaws: &[Flaw]) -> Outcome {
     let mut world = running(1);
     (3..5).for_each(|index| world.kill(index));
     world.replace(4, 0);
     (1..3).for_each(|index| world.spread_directories(index));
-    planted::with(&[Flaw::KeepsIdleLeader], || world.run_for(20_000))?;
+    planted::with(flaws, || world.run_for(20_000))?;
     world.spread_directories(0);
     world.publish(17, 3 * ROUND_MS)?;
     world.settle()
+}
+
+#[test]
+#[should_panic(expected = "open bug: late-directory-loses-rounds")]
+fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down() {
+    let outcome = hear_late_with_two_replicas_down(&[]);
+    stuck_by("late-directory-loses-rounds", outcome);
+}
+
+#[test]
+fn a_full_backlog_is_released_when_its_leader_hears_of_the_directory() -> Outcome {
+    hear_late_with_two_replicas_down(&[Flaw::KeepsIdleLeader])
 }
 
 /// With no flaw planted it is passed over meanwhile, which may cost rounds but must not stop the shard.

@@ -11,7 +11,7 @@ use crate::simulation::network::Packet;
 use crate::simulation::scenarios::{Outcome, running};
 use crate::simulation::world::ROUND_MS;
 
-fn idle(liar: &mut Liar, for_ms: u64) {
+pub fn idle(liar: &mut Liar, for_ms: u64) {
     for _ in 0..for_ms / 100 {
         liar.say(RaftMessage::Heartbeat { commit: 0 }).unwrap();
         liar.world.run_for(80).unwrap();

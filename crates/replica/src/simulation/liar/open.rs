@@ -1,0 +1,40 @@
+//! What one liar can still do.
+
+use bytes::Bytes;
+
+use super::leader::Liar;
+use super::stalls::idle;
+use crate::chain::Command;
+use crate::simulation::world::ROUND_MS;
+
+#[test]
+#[should_panic(expected = "open bug: held-rounds-in-a-partition")]
+fn rounds_held_past_a_revocation_are_refused_by_followers_that_cannot_hear_each_other() {
+    let mut liar = Liar::new();
+    let before = liar.world.checker.pages();
+    let pairs = (1..5).flat_map(|from| (1..5).map(move |to| (from, to)));
+    liar.world.network.cut.extend(pairs);
+    let mut held = Vec::new();
+    for _ in 0..8 {
+        held.push(Command::Publish(liar.proposal(0, 1, Bytes::new())));
+        idle(&mut liar, ROUND_MS);
+    }
+    liar.denounce(0);
+    idle(&mut liar, 3_500);
+    held.into_iter().for_each(|it| liar.commit(it).unwrap());
+    liar.world.network.heal();
+    idle(&mut liar, 3_000);
+    let published = liar.world.checker.pages() - before;
+    assert_eq!(published, 0, "open bug: held-rounds-in-a-partition");
+}
+
+/// An honest leader adds one for each term.
+#[test]
+#[should_panic(expected = "open bug: empty-entries")]
+fn a_leader_cannot_make_its_followers_sync_empty_entries_without_end() {
+    let mut liar = Liar::new();
+    let syncs = |liar: &Liar| liar.world.machines[1].disk.0.borrow().syncs;
+    let before = syncs(&liar);
+    (0..200).for_each(|_| liar.commit(Command::Nothing).unwrap());
+    assert!(syncs(&liar) - before < 100, "open bug: empty-entries");
+}
