@@ -1,57 +1,74 @@
 //! The queue from the reader to the keeper.
 //!
-//! The keeper's speed depends on what it finds, so the reader must not wait for it. The queue holds
-//! six seconds of backlog at the reader's fastest pace, however a relay cuts that into answers.
+//! The keeper's speed depends on what it finds, so the reader never waits for it. If the queue is full,
+//! what the reader has read is dropped, and a later run reads it again.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
+use crate::chain::ChainedDigest;
 use crate::clock::Moment;
 use crate::report::Report;
 
-const QUEUED_PAGES: usize = 4096;
-/// The most reports that share one transaction.
-const BATCH_REPORTS: usize = 256;
+/// By default that is seven hours of whole reads, a day of light ones, or 20 s of a backlog.
+const QUEUED_BYTES: usize = 64 << 20;
+/// About what anything takes in memory beside its contents.
+const OVERHEAD_BYTES: usize = 512;
+/// The most reports that share one transaction. With fewer, a slow disk could not follow a backlog.
+const BATCH_REPORTS: usize = 4096;
 
 /// A report, and when the reader made it. The keeper goes by that time and not by its own.
 pub(crate) type Stamped = (Report, Moment);
 
 pub(crate) struct ReportSender {
     reports: Sender<Stamped>,
-    taken_pages: Receiver<usize>,
-    queued_pages: usize,
+    queued_bytes: Arc<AtomicUsize>,
+    is_dropping: bool,
 }
 
 pub(crate) struct ReportReceiver {
     reports: Receiver<Stamped>,
-    taken_pages: Sender<usize>,
+    queued_bytes: Arc<AtomicUsize>,
 }
 
 pub(crate) fn handover() -> (ReportSender, ReportReceiver) {
-    let (reports, taken_pages) = (mpsc::channel(), mpsc::channel());
+    let (reports, queued_bytes) = (mpsc::channel(), Arc::default());
     let sender = ReportSender {
         reports: reports.0,
-        taken_pages: taken_pages.1,
-        queued_pages: 0,
+        queued_bytes: Arc::clone(&queued_bytes),
+        is_dropping: false,
     };
     let receiver = ReportReceiver {
         reports: reports.1,
-        taken_pages: taken_pages.0,
+        queued_bytes,
     };
     (sender, receiver)
 }
 
 impl ReportSender {
-    /// Waits only if the queue is full. The keeper goes away only after stopping the run.
     pub fn give(&mut self, report: Report) {
-        self.queued_pages += pages_in(&report);
-        _ = self.reports.send((report, Moment::now()));
-        self.queued_pages -= self.taken_pages.try_iter().sum::<usize>();
-        while self.queued_pages > QUEUED_PAGES
-            && let Ok(pages) = self.taken_pages.recv()
-        {
-            self.queued_pages -= pages;
+        // These come once, and the keeper could not go on without them.
+        let is_vital = matches!(
+            report,
+            Report::Placed(_) | Report::Level | Report::Directory(_)
+        );
+        if is_vital {
+            self.send(report);
+        } else if self.queued_bytes.load(Ordering::Relaxed) < QUEUED_BYTES {
+            self.is_dropping = false;
+            self.send(report);
+        } else if !std::mem::replace(&mut self.is_dropping, true) {
+            self.send(Report::Dropped);
         }
+    }
+
+    /// The keeper goes away only after stopping the run.
+    fn send(&self, report: Report) {
+        self.queued_bytes
+            .fetch_add(bytes_of(&report), Ordering::Relaxed);
+        _ = self.reports.send((report, Moment::now()));
     }
 }
 
@@ -60,38 +77,40 @@ impl ReportReceiver {
     pub fn take(&self, wait: Duration) -> Result<Vec<Stamped>, RecvTimeoutError> {
         let mut batch = vec![self.reports.recv_timeout(wait)?];
         batch.extend(self.reports.try_iter().take(BATCH_REPORTS - 1));
-        let pages = batch.iter().map(|(report, _)| pages_in(report)).sum();
-        _ = self.taken_pages.send(pages);
+        let bytes = batch.iter().map(|(report, _)| bytes_of(report)).sum();
+        self.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
         Ok(batch)
     }
 }
 
-/// Any other report counts as a batch of backlog, which bounds those that hold digests or columns.
-fn pages_in(report: &Report) -> usize {
-    match report {
-        Report::Pages(pages) | Report::Preview(pages) => pages.len(),
-        _ => 64,
-    }
+fn bytes_of(report: &Report) -> usize {
+    let digest_bytes = |it: &ChainedDigest| it.digest().starts().len() + OVERHEAD_BYTES;
+    let contents = match report {
+        Report::Pages(pages) | Report::Preview(pages) => {
+            pages.iter().map(|page| page.encoded().len()).sum()
+        }
+        Report::Contradiction(page) => page.encoded().len(),
+        Report::Digests { digests, .. } => digests.iter().map(digest_bytes).sum(),
+        Report::Columns { columns, .. } => columns.iter().map(|(_, it)| it.len()).sum(),
+        _ => 0,
+    };
+    contents + OVERHEAD_BYTES
 }
 
 #[cfg(test)]
 mod tests {
-    use std::thread;
-
     use super::*;
 
     #[test]
-    fn a_full_queue_holds_the_reader_until_the_keeper_takes_or_leaves() {
+    fn a_reader_never_waits_and_the_keeper_learns_where_reports_were_dropped() {
         let (mut sender, receiver) = handover();
-        let reader = thread::spawn(move || (0..1000).for_each(|_| sender.give(Report::Level)));
-        let mut taken = 0;
-        while taken < 500 {
-            let batch = receiver.take(Duration::MAX).unwrap();
-            assert!(batch.len() <= QUEUED_PAGES / 64 + 1);
-            taken += batch.len();
-        }
-        assert!(!reader.is_finished());
-        drop(receiver);
-        reader.join().unwrap();
+        let room = QUEUED_BYTES / OVERHEAD_BYTES;
+        (0..2 * room as u64).for_each(|federation_ms| sender.give(Report::Time { federation_ms }));
+        sender.give(Report::Level);
+        let batches = std::iter::from_fn(|| receiver.take(Duration::ZERO).ok());
+        let reports = Vec::from_iter(batches.flatten().map(|(report, _)| report));
+        assert!(matches!(reports[room..], [Report::Dropped, Report::Level]));
+        sender.give(Report::Time { federation_ms: 0 });
+        assert!(receiver.take(Duration::ZERO).is_ok());
     }
 }

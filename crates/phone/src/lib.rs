@@ -1,6 +1,6 @@
 //! The phone library: follows one bucket, verifies it, and keeps a member's inbox.
 //!
-//! A running phone is two threads. The `reader` decides every request from public data alone: it has
+//! A running phone has two halves, each on a thread of its own. The `reader` decides every request from public data alone: it has
 //! no access to the member's keys. It hands verified pages to the `keeper`, which scans them and
 //! fills the inbox. Nothing flows back but a light reader's choice of columns, which its queries
 //! hide, so nothing that a replica sees can depend on what was found.
@@ -24,6 +24,7 @@ mod simulated;
 #[cfg(test)]
 mod simulation;
 mod store;
+mod telling;
 mod transport;
 mod verdict;
 

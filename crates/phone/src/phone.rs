@@ -1,6 +1,7 @@
-//! A phone: its state, where that is stored, and the two threads that run it.
+//! A phone: its state, where that is stored, and the threads that run it.
 
 use std::io;
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError;
 use std::thread;
@@ -22,6 +23,7 @@ use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
 use crate::report::{Report, Start};
 use crate::store::{RunLock, Store};
+use crate::telling::{Heard, Teller, telling};
 use crate::verdict::Verdict;
 
 /// An app may hang up when it first hears whether the phone is current. It hears that a whole number
@@ -95,7 +97,7 @@ impl Phone {
 
     /// Alerts from a blocked organizer are skipped for good. She cannot tell.
     pub fn set_blocked(&mut self, organizer: OrganizerId, blocked: bool) -> Result<(), Error> {
-        self.change(|state| state.set_blocked(organizer, blocked))
+        self.change(|state| state.set_blocked(organizer, blocked, Moment::now()))
     }
 
     /// Erases these alerts and those that they correct, or none if one is not in the inbox. Returns
@@ -134,13 +136,13 @@ impl Phone {
     }
 
     /// Reads the bucket until `control` is stopped, calling `on_event` on this thread after each
-    /// alert is stored. Only storage that is gone or damaged can make it fail: the network and a full
+    /// alert is stored. The reading never waits for it. Only storage that is gone or damaged can make it fail: the network and a full
     /// disk are retried for ever.
     pub fn run(
         &mut self,
         options: &Options,
         control: &Control,
-        mut on_event: impl FnMut(Event),
+        on_event: impl FnMut(Event),
     ) -> Result<(), Error> {
         if let Reads::Light(light) = options.reads {
             let mut versions = (self.directories()).current_and_coming(Moment::now().wall_ms);
@@ -157,20 +159,28 @@ impl Phone {
         if let Some(store) = self.store.as_ref().filter(|_| !self.state.has_lookback()) {
             self.state.window = store.lookback(&self.state).unwrap_or_default();
         }
+        let bookmark = self.store.as_ref().map(Store::bookmark).unwrap_or_default();
         let start = self.update(true, |state| {
+            (bookmark.get().into_iter()).for_each(|it| state.announcements.heard(it));
             control.set_proxy(state.preferences.parsed_proxy()?);
             Ok(state.begin_run(options.reads, Moment::now()))
         })?;
-        let (sender, reports) = handover();
+        let ((sender, reports), (teller, mut heard, listener)) = (handover(), telling());
         thread::scope(|scope| {
-            let read = move || read(start, options, control, (events, sockets), sender);
-            let reader = thread::Builder::new().name("phone reader".into());
-            let reader = reader.spawn_scoped(scope, read)?;
             let _stop = StopOnDrop(control);
-            self.keep(reports, control, lock.as_ref(), &mut on_event)?;
-            let outcome = reader.join();
-            Ok::<_, Error>(outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
+            let read = move || read(start, options, control, (events, sockets), sender);
+            let keep = || {
+                let _stop = StopOnDrop(control);
+                self.keep(reports, control, lock.as_ref(), (teller, &mut heard))
+            };
+            let named = |name: &str| thread::Builder::new().name(name.into());
+            let reader = named("phone reader").spawn_scoped(scope, read)?;
+            let keeper = named("phone keeper").spawn_scoped(scope, keep)?;
+            listener.listen(control, &bookmark, on_event);
+            keeper.join().unwrap_or_else(|panic| resume_unwind(panic))?;
+            Ok::<_, Error>(reader.join().unwrap_or_else(|panic| resume_unwind(panic))?)
         })?;
+        heard.strike_from(&mut self.state.announcements);
         self.end_run()
     }
 
@@ -179,7 +189,7 @@ impl Phone {
         reports: ReportReceiver,
         control: &Control,
         lock: Option<&RunLock>,
-        on_event: &mut impl FnMut(Event),
+        (teller, heard): (Teller, &mut Heard),
     ) -> Result<(), Error> {
         let (mut verdict, mut level_ms) = (Verdict::default(), None);
         loop {
@@ -189,7 +199,7 @@ impl Phone {
                 if is_first {
                     wait_for_step(control, level_ms.unwrap_or(Verdict::stalls_ms(&self.state)));
                 }
-                on_event(event);
+                teller.tell(event, true);
             }
             let wait_ms = holds_ms.min(LOOK_AGAIN_MS);
             let batch = match reports.take(Duration::from_millis(wait_ms)) {
@@ -199,12 +209,14 @@ impl Phone {
             };
             let level = batch.iter().find(|it| matches!(it, (Report::Level, _)));
             level_ms = level_ms.or(level.map(|(_, at)| at.uptime_ms));
+            heard.strike_from(&mut self.state.announcements);
             let mut events = self.apply(batch, control)?;
             events.extend(self.state.storage_event());
             if let Some((lock, run_status)) = lock.zip(self.state.own_run_status()) {
                 lock.publish(run_status)?;
             }
-            events.into_iter().for_each(&mut *on_event);
+            let is_stored = self.state.unstored.is_none();
+            (events.into_iter()).for_each(|event| teller.tell(event, is_stored));
         }
     }
 
@@ -212,6 +224,7 @@ impl Phone {
         self.update(true, |state| {
             control.set_proxy(state.preferences.parsed_proxy()?);
             let mut events = Vec::new();
+            state.announce(Moment::now(), &mut events);
             for (report, at) in batch {
                 state.apply(report, at, &mut events)?;
             }
@@ -298,7 +311,7 @@ fn wait_for_step(control: &Control, since_ms: u64) {
     control.sleep_until(control.now_ms() + VERDICT_STEP_MS - spent_ms);
 }
 
-/// Ends the reader however the keeper ends, even by a panic in the app's callback.
+/// Ends the reader however the keeper or the app's callback ends, even by a panic.
 struct StopOnDrop<'a>(&'a Control);
 
 impl Drop for StopOnDrop<'_> {

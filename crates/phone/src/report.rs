@@ -19,6 +19,8 @@ pub(crate) struct Start {
     pub has_lookback: bool,
     /// How long ago the phone was set up, as far as its clocks can tell.
     pub age_ms: RangeInclusive<u64>,
+    /// When that was, by its wall clock.
+    pub created_ms: u64,
     /// No earlier page can be opened with the phone's keys. `None` if it has joined nobody.
     pub first_day_ms: Option<u64>,
     pub wanted: Wanted,
@@ -64,6 +66,8 @@ pub(crate) enum Report {
     },
     /// For the first time in this run, the cursor has reached a source's newest page, and it is recent.
     Level,
+    /// The keeper was too far behind, so reports are missing here.
+    Dropped,
     Directory(SignedDirectory),
     Left(Source, Trouble),
 }

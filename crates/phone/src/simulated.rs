@@ -94,6 +94,7 @@ impl SimulatedPhone {
             }
             self.state.apply(report, moment(now_ms), events)?;
         }
+        self.state.announcements.heard_all();
         let (event, holds_ms) = verdict.review(&self.state, moment(now_ms));
         events.extend(event);
         Ok(wake_ms.min(now_ms.saturating_add(holds_ms)))

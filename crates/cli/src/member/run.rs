@@ -87,9 +87,12 @@ impl Run {
                 outcome = Ok(NOT_CURRENT.into());
             }
             if let Err(error) = printed {
-                // Relays see a run end, so neither an alert nor a log that one has filled may end it.
-                let is_public = is_verdict || matches!(event, Event::Page(_));
-                if is_public && error.kind() == io::ErrorKind::BrokenPipe {
+                if matches!(event, Event::Shown(_) | Event::Silent(_)) {
+                    control.could_not_announce();
+                }
+                // Relays see a run end, so nothing may end it that an alert can bring about. An alert
+                // can fill a log, and can hold up a light reader until it says that it is cut off.
+                if matches!(event, Event::Page(_)) && error.kind() == io::ErrorKind::BrokenPipe {
                     control.stop();
                 }
                 outcome = Err(error);

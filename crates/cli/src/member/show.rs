@@ -13,7 +13,7 @@ use crate::terminal::{plain, time};
 
 const CUT_OFF: &str = "CUT OFF: there may be alerts that this phone has not got";
 
-const OVERFLOW: &str = "WAITING: more came at once than light reads could fetch. \
+const OVERFLOW: &str = "WAITING: more came at once than the phone could take. \
     `lantern member run --once` gets the rest, and shows a relay roughly when that was.";
 
 /// An alert that went this long after its organizer's clock says it was sent shows both times.

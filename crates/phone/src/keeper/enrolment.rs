@@ -1,16 +1,17 @@
 //! One person's enrolment with one organizer. Several people may share a phone.
 
 use lantern_notification::{Contact, Content, Notice, Pair, Reply};
-use lantern_protocol::{Hash, OrganizerId, PageNumber};
+use lantern_protocol::{Hash, OrganizerId};
 use serde::{Deserialize, Serialize};
+
+use super::blocks::Blocks;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Enrolment {
     /// From 1, and never used again on this phone.
     pub number: u32,
     pub organizer: OrganizerId,
-    /// Pages before this one were passed while the organizer was blocked. `None` while she is.
-    pub shown_from: Option<PageNumber>,
+    pub blocks: Blocks,
     pub state: EnrolmentState,
     pub person: Option<String>,
     /// When the latest notice was sent. Notices may be read in any order, and more than once.
@@ -46,7 +47,7 @@ impl Enrolment {
         Self {
             number,
             organizer,
-            shown_from: Some(PageNumber(0)),
+            blocks: Blocks::default(),
             state,
             person: None,
             notice_ms: None,
@@ -56,12 +57,7 @@ impl Enrolment {
     }
 
     pub fn is_blocked(&self) -> bool {
-        self.shown_from.is_none()
-    }
-
-    /// Whether alerts in this page are shown. Notices count in any.
-    pub fn shows(&self, page: PageNumber) -> bool {
-        self.shown_from.is_some_and(|first| first <= page)
+        self.blocks.is_in_force()
     }
 
     /// Returns whether a notice has news for the member. An alert shows that the reply was accepted.

@@ -14,9 +14,10 @@ use crate::transport::Source;
 /// Something that a running phone has stored, or has noticed.
 #[derive(Debug)]
 pub enum Event {
-    /// A new alert is in the inbox.
+    /// A new alert is in the inbox. If a run dies before its callback has returned, the next has this again.
     Shown(InboxEntry),
-    /// So is this one, but its kind is muted or these are quiet hours.
+    /// So is this one, but its kind is muted or these are quiet hours. For a correction,
+    /// [`Event::Shown`] follows if something that it corrects comes later and is announced.
     Silent(InboxEntry),
     /// An organizer says that a person on this phone is enrolled, or no longer is.
     Enrolment {
@@ -56,7 +57,8 @@ pub enum Event {
     Fork(Fork),
     /// These pages were past the federation's retention before the phone could read them.
     Pruned(Range<u64>),
-    /// More came at once than light reads could fetch. A run with whole reads gets the rest.
+    /// More came at once than light reads could fetch, or than the phone could hold while it was held up.
+    /// A run with whole reads gets the rest.
     Overflow,
     Directory(SignedDirectory),
 }

@@ -69,7 +69,7 @@ pub(crate) struct Inbox {
     pub deleted: Vec<(Identity, u64)>,
 }
 
-type Identity = (OrganizerId, u32, AlertId);
+pub(super) type Identity = (OrganizerId, u32, AlertId);
 
 impl Alert {
     pub(super) fn new(to: &Enrolment, name: &str, verified: Verified, page: PageNumber) -> Self {
@@ -124,6 +124,10 @@ impl Inbox {
         self.alerts.insert(alert.identity(), (alert, got_ms));
     }
 
+    pub fn get(&self, identity: &Identity) -> Option<&Alert> {
+        self.alerts.get(identity).map(|(alert, _)| alert)
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &(Alert, u64)> {
         self.alerts.values()
     }
@@ -167,14 +171,10 @@ impl Inbox {
 
     pub fn entry(&self, alert: &Alert, now_ms: u64, shared: bool) -> InboxEntry {
         let original_sent_ms = self.corrected(alert).map(|it| it.sent_ms).max();
-        let later = self
-            .thread(alert)
-            .into_iter()
-            .filter(|it| alert.is_before(it));
         InboxEntry {
             alert: alert.clone(),
             expired: alert.expires_ms.is_some_and(|ms| ms <= now_ms),
-            corrected_by: later.max_by_key(|it| (it.sent_ms, it.id)).map(|it| it.id),
+            corrected_by: self.corrections(alert).last().map(|it| it.id),
             original_sent_ms,
             lacks_original: alert.corrects.is_some() && original_sent_ms.is_none(),
             shared,
@@ -184,6 +184,14 @@ impl Inbox {
     /// The alerts in the inbox that `alert` corrects.
     pub fn corrected<'a>(&'a self, alert: &'a Alert) -> impl Iterator<Item = &'a Alert> {
         (self.thread(alert).into_iter()).filter(|it| it.is_before(alert))
+    }
+
+    /// The alerts in the inbox that correct `alert`, the latest last.
+    pub fn corrections(&self, alert: &Alert) -> Vec<&Alert> {
+        let mut later = self.thread(alert);
+        later.retain(|it| alert.is_before(it));
+        later.sort_by_key(|it| (it.sent_ms, it.id));
+        later
     }
 
     /// A correction may name the thread's first alert or any later one.

@@ -4,12 +4,14 @@ use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Contact, Invitation, Layout, Leave, MemberKey, Pair, Reply, Starts, Want,
+    AlertId, Columns, Contact, Invitation, Layout, Leave, MemberKey, Pair, RATCHET_MS, Reply,
+    Starts, Want,
 };
 use lantern_protocol::{Bucket, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::Blocks;
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::inbox::{Alert, NO_ENROLMENT};
 use super::window::{Devices, Window};
@@ -146,16 +148,15 @@ impl Member {
         self.enrolments.iter().filter(move |it| it.organizer == id)
     }
 
-    /// Blocks the organizer with `None`, or lifts a block from the given page on.
-    pub(crate) fn show_from(
+    /// Changes the blocks of each enrolment with the organizer.
+    pub(super) fn change_blocks(
         &mut self,
         id: OrganizerId,
-        page: Option<PageNumber>,
+        change: impl Fn(&mut Blocks),
     ) -> Result<(), Error> {
         self.with(id).next().ok_or(Error::NotJoined(id))?;
-        for enrolment in self.enrolments.iter_mut().filter(|it| it.organizer == id) {
-            enrolment.shown_from = page.map(|page| enrolment.shown_from.unwrap_or(page));
-        }
+        let enrolments = self.enrolments.iter_mut().filter(|it| it.organizer == id);
+        enrolments.for_each(|it| change(&mut it.blocks));
         Ok(())
     }
 
@@ -205,7 +206,7 @@ impl Member {
                         enrolment: enrolment.status(),
                     });
                 } else if content.notice.is_none()
-                    && enrolment.shows(number)
+                    && !enrolment.blocks.hide(page.time_ms())
                     && !self.shown.contains(&(organizer, NO_ENROLMENT, content.id))
                     && self.shown.insert((organizer, enrolment.number, content.id))
                 {
@@ -237,7 +238,7 @@ impl Member {
                 Pass::InOrder | Pass::Back => wants(&mut enrolment.contact),
             };
             // Her notices matter, but an organizer who is blocked must not hold up the others' alerts.
-            if !enrolment.shows(page) {
+            if enrolment.blocks.hide(digest.time_ms()) {
                 wants.retain(|(_, want)| !matches!(want, Want::Cohort { .. }));
                 (wants.iter_mut()).for_each(|(_, want)| *want = Want::Cohort { likely: false });
             }
@@ -251,6 +252,12 @@ impl Member {
         (self.enrolments.iter_mut()).for_each(|it| it.contact.forget_ahead());
     }
 
+    /// The start of the earliest day with a record that waits for its text.
+    pub(super) fn waits_since_ms(&self) -> Option<u64> {
+        let contacts = self.enrolments.iter().map(|it| &it.contact);
+        contacts.filter_map(Contact::waits_since_ms).min()
+    }
+
     /// The start of the earliest day whose pages can still be opened.
     pub(crate) fn first_day_ms(&self) -> Option<u64> {
         let pairs = self.enrolments.iter().map(|it| it.contact.pair());
@@ -261,6 +268,7 @@ impl Member {
     pub(crate) fn forget_before(&mut self, time_ms: u64) {
         for enrolment in &mut self.enrolments {
             enrolment.contact.forget_before(time_ms);
+            (enrolment.blocks).forget_before(time_ms.saturating_sub(2 * RATCHET_MS));
         }
     }
 }

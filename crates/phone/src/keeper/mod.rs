@@ -1,5 +1,7 @@
 //! The half of a phone that holds the member's keys and inbox. It is free of I/O.
 
+mod announcements;
+mod blocks;
 mod digests;
 mod enrolment;
 mod event;
@@ -12,6 +14,7 @@ mod state;
 mod status;
 mod window;
 
+pub(crate) use announcements::{Announcement, Announcements};
 pub use enrolment::{EnrolmentState, EnrolmentStatus};
 pub use event::{Event, Fork};
 pub use inbox::{Alert, InboxEntry};

@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use jiff::tz::TimeZone;
 use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::{CertifiedPage, PageNumber};
 
@@ -45,6 +44,7 @@ impl State {
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
         self.member.forget_ahead();
+        self.announcements.begin_run();
         self.note_revocations(now, &mut Vec::new());
         self.follow_repairs(self.directories.latest().version);
         if std::mem::replace(&mut self.record.may_be_ahead, true) {
@@ -71,6 +71,7 @@ impl State {
             cursor: self.progress.cursor,
             has_lookback: is_whole && self.has_lookback(),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
+            created_ms: created.wall_ms,
             first_day_ms: self.member.first_day_ms(),
             wanted: self.run.wanted.clone(),
         }
@@ -115,10 +116,10 @@ impl State {
                 let ahead_ms = self.clock_ahead_ms(now);
                 events.extend(ahead_ms.map(|ahead_ms| Event::WrongClock { ahead_ms }));
             }
-            Report::Pages(pages) => {
+            Report::Pages(pages) if !self.run.has_gap => {
                 (pages.into_iter()).for_each(|it| self.advance(it, now, events))
             }
-            Report::Preview(pages) => {
+            Report::Pages(pages) | Report::Preview(pages) => {
                 for page in pages {
                     // Only the backlog's progress puts off the warning that the phone is cut off.
                     if self.run.preview.newest() > Some(page.header().number.0) {
@@ -155,6 +156,10 @@ impl State {
                     self.settle(pages, now, events);
                 }
             }
+            Report::Dropped => {
+                self.run.has_gap = true;
+                self.read_again_from(self.next_page().unwrap_or_default(), events);
+            }
             Report::Level => self.run.level = true,
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
             Report::Directory(directory) => {
@@ -165,6 +170,7 @@ impl State {
             }
             Report::Left(from, trouble) => events.push(Event::Switched { from, trouble }),
         }
+        self.announce(now, events);
         self.note_revocations(now, events);
         Ok(())
     }
@@ -200,7 +206,7 @@ impl State {
 
     fn checkpoint(&mut self) {
         (self.record.checkpoint, self.unsaved) = (self.progress.clone(), true);
-        (self.inbox).forget_deleted(self.progress.as_of_ms.unwrap_or(0));
+        self.forget_deleted();
     }
 
     fn advance(&mut self, page: VerifiedPage, now: Moment, events: &mut Vec<Event>) {
@@ -221,6 +227,7 @@ impl State {
             self.run.preview = Preview::default();
             self.member.forget_ahead();
         }
+        self.announce(now, events);
         // Late pages make the estimate low, and a slow clock the other, so neither decides alone.
         let (time_ms, level) = (self.time_ms(now).max(now.wall_ms), self.run.level);
         self.run.told_until.take_if(|(end, began)| {
@@ -242,12 +249,9 @@ impl State {
     /// Moves the cursor up to the first of the pages that a light reader's fetch covered. Resuming
     /// from the first column that is still wanted would give that column away.
     fn settle(&mut self, pages: Range<PageNumber>, now: Moment, events: &mut Vec<Event>) {
-        let digests = &mut self.run.digests[Track::InOrder as usize];
-        if let Some(page) = digests.take_missed() {
-            events.extend(self.record.overflow.is_none().then_some(Event::Overflow));
-            self.record.overflow = Some(self.record.overflow.unwrap_or(page).min(page));
-            self.unsaved = true;
-        }
+        let missed = self.run.digests[Track::InOrder as usize].take_missed();
+        (missed.into_iter()).for_each(|page| self.read_again_from(page, events));
+        let digests = &self.run.digests[Track::InOrder as usize];
         let as_of_ms = digests.complete_to(pages.end).map(ChainedDigest::time_ms);
         if as_of_ms > self.progress.as_of_ms {
             (self.progress.as_of_ms, self.progress.moved) = (as_of_ms, now);
@@ -260,6 +264,27 @@ impl State {
             };
             self.move_cursor(Cursor::before(oldest.link()), every);
             self.forget_before(oldest.time_ms(), now);
+        }
+    }
+
+    /// Leaves the pages from this one on to the next run with whole reads.
+    fn read_again_from(&mut self, page: PageNumber, events: &mut Vec<Event>) {
+        events.extend(self.record.overflow.is_none().then_some(Event::Overflow));
+        self.record.overflow = Some(self.record.overflow.unwrap_or(page).min(page));
+        self.unsaved = true;
+    }
+
+    /// Has the pages read again in which the text of a waiting record may lie. Releases up to 0.4.0
+    /// could pass it by. A round makes at most one page.
+    pub fn seek_passed_texts(&mut self) {
+        let (cursor, read_ms) = (self.progress.cursor, self.progress.as_of_ms);
+        if let Some((since_ms, (cursor, read_ms))) =
+            self.member.waits_since_ms().zip(cursor.zip(read_ms))
+        {
+            let round_ms = self.directories.latest().settings.round_ms;
+            let rounds = read_ms.saturating_sub(since_ms).div_ceil(round_ms.into());
+            let page = PageNumber(cursor.next.0.saturating_sub(rounds + 1));
+            self.read_again_from(page, &mut Vec::new());
         }
     }
 
@@ -285,20 +310,10 @@ impl State {
     fn keep(&mut self, found: Vec<Found>, now: Moment, events: &mut Vec<Event>) {
         for found in found {
             self.unsaved = true;
-            events.push(match found {
+            match found {
                 Found::Alert(alert) => {
-                    // A correction is announced if what it corrects would be.
-                    let silences =
-                        |it| (self.preferences).silences(it, self.time_ms(now), TimeZone::system);
-                    let silent = silences(&alert) && self.inbox.corrected(&alert).all(silences);
-                    let got_ms = self.sure_time_ms(now).max(alert.published_ms.unwrap_or(0));
-                    let entry = self.entry(&alert, now);
-                    self.inbox.add(alert, got_ms);
-                    if silent {
-                        Event::Silent(entry)
-                    } else {
-                        Event::Shown(entry)
-                    }
+                    self.add_to_inbox(alert, now);
+                    self.announce(now, events);
                 }
                 Found::Notice {
                     organizer,
@@ -306,13 +321,13 @@ impl State {
                     enrolment,
                 } => {
                     self.inbox.name(enrolment.number, &enrolment.person);
-                    Event::Enrolment {
+                    events.push(Event::Enrolment {
                         organizer,
                         organizer_name,
                         enrolment,
-                    }
+                    });
                 }
-            });
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use super::announcements::Announcements;
 use super::digests::Digests;
 use super::enrolment::Enrolment;
 use super::event::{Event, Fork};
@@ -29,6 +30,7 @@ pub(crate) struct State {
     pub preferences: Preferences,
     pub record: Record,
     pub inbox: Inbox,
+    pub announcements: Announcements,
     pub forks: Vec<Fork>,
     /// Ahead of the record's checkpoint during a run.
     pub progress: Progress,
@@ -54,6 +56,8 @@ pub(super) struct Run {
     /// Whether it reads lightly, and only when it is woken.
     pub dozes: bool,
     pub level: bool,
+    /// The reader has had to drop reports, so the cursor cannot pass whole pages any more.
+    pub has_gap: bool,
     pub heard: Moment,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
@@ -76,7 +80,7 @@ pub(crate) struct Record {
     /// The federation's time at that moment.
     pub time: Option<(u64, Moment)>,
     pub pruned_pages: u64,
-    /// The first page with a wanted column that light reads did not fetch.
+    /// The first page that has to be read again, as for a wanted column that light reads did not fetch.
     pub overflow: Option<PageNumber>,
     /// How long the last run went between reads on purpose.
     pub pause_ms: u64,
@@ -132,6 +136,7 @@ impl State {
             progress: record.checkpoint.clone(),
             record,
             inbox: Inbox::default(),
+            announcements: Announcements::default(),
             forks: Vec::new(),
             window: Window::default(),
             run_status: None,
@@ -146,6 +151,7 @@ impl State {
     pub fn adopt(&mut self, stored: Self) {
         let mine = std::mem::replace(self, stored);
         (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
+        self.announcements = mine.announcements;
         if mine.unsaved {
             (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
             self.record = Record {
@@ -166,9 +172,8 @@ impl State {
             let mut enrolments = self.member.enrolments.iter_mut();
             if let Some(stored) = enrolments.find(|it| it.number == scanned.number) {
                 // A block is all that another handle can change.
-                let shown_from = stored.shown_from;
-                *stored = scanned;
-                stored.shown_from = shown_from;
+                let blocks = std::mem::take(&mut stored.blocks);
+                *stored = Enrolment { blocks, ..scanned };
                 self.inbox.name(stored.number, &stored.person);
             }
         }
@@ -239,7 +244,7 @@ impl State {
         let directory = listing.unwrap_or(self.directories.latest());
         let reply = self.member.join(invitation, directory, rng)?;
         let unblocked = self.member.with(id).any(Enrolment::is_blocked);
-        self.set_blocked(id, false)?;
+        self.set_blocked(id, false, now)?;
         Ok(Joined {
             reply,
             repeat: self.member.enrolments.len() == before,
@@ -247,9 +252,25 @@ impl State {
         })
     }
 
-    pub fn set_blocked(&mut self, id: OrganizerId, blocked: bool) -> Result<(), Error> {
-        let next = self.next_page().unwrap_or_default();
-        self.member.show_from(id, (!blocked).then_some(next))
+    /// Where the time is in doubt, the block is taken to be shorter, so that no wanted alert is lost.
+    pub fn set_blocked(
+        &mut self,
+        id: OrganizerId,
+        blocked: bool,
+        now: Moment,
+    ) -> Result<(), Error> {
+        let running_ms = self.run_status.map(|it| it.as_of_ms);
+        let unread_ms = running_ms.or(self.progress.as_of_ms).map_or(0, |ms| ms + 1);
+        let latest_ms = self
+            .known_time_ms(now)
+            .unwrap_or(now.wall_ms)
+            .max(unread_ms);
+        let earliest_ms =
+            (self.sure_time_ms(now).saturating_sub(CLOCK_TOLERANCE_MS)).max(unread_ms);
+        self.member.change_blocks(id, |blocks| match blocked {
+            true => blocks.begin(latest_ms),
+            false => blocks.lift(earliest_ms),
+        })
     }
 
     pub fn delete(&mut self, ids: &[AlertId]) -> Result<usize, Error> {

@@ -39,6 +39,7 @@ struct Shared {
 struct Signals {
     stopped: bool,
     pushed: bool,
+    failed_to_announce: bool,
     has_new_network: bool,
     proxy: Option<Proxy>,
     reader: Option<Waker>,
@@ -92,6 +93,16 @@ impl Control {
     /// Whether [`Control::stop`] has been called.
     pub fn is_stopped(&self) -> bool {
         self.0.signals.lock().stopped
+    }
+
+    /// Call this from the callback if an alert could not be put before the member. The run goes on,
+    /// and the next announces that alert again, and those after it.
+    pub fn could_not_announce(&self) {
+        self.0.signals.lock().failed_to_announce = true;
+    }
+
+    pub(crate) fn has_failed_to_announce(&self) -> bool {
+        self.0.signals.lock().failed_to_announce
     }
 
     /// Delivers the wake-up push to a dozing phone.

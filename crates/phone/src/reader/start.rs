@@ -2,7 +2,7 @@
 //!
 //! A head is unsigned and the phone's clock may be wrong, so each of these rests on certified pages.
 
-use lantern_protocol::{Header, PageNumber};
+use lantern_protocol::{Header, PageNumber, Round};
 
 use super::visit::Reading;
 use crate::chain::Cursor;
@@ -15,6 +15,9 @@ const PREVIEW_PAGES: u64 = 5;
 const OPINION_MS: u64 = 1500;
 /// Without a majority's opinion the phone may be following a replica that lags, so it asks again.
 pub(super) const RECHECK_MS: u64 = 6000;
+
+/// A phone that claims to be this much older than its keys had no clock set.
+const UNSET_CLOCK_MS: u64 = 30 * 86_400_000;
 
 impl Reading {
     /// Once in a run, compares the phone's clock with the source's newest page. If they disagree,
@@ -95,8 +98,10 @@ impl Reading {
         let newest = self.newest.ok_or(Trouble::Stale)?;
         let settings = &self.directories.at(newest.round).settings;
         let newest_ms = settings.round_start_ms(newest.round);
-        let keys_ms = (self.first_day_ms).map_or(0, |day_ms| newest_ms.saturating_sub(day_ms));
-        let age_ms = keys_ms.clamp(*self.age_ms.start(), *self.age_ms.end());
+        // Nothing tells a clock that was always slow from one that stood still with the other.
+        let slow_ms = (self.timetable.federation_ms(self.now_ms())).saturating_sub(self.now_ms());
+        let oldest_ms = self.age_ms.end().saturating_add(slow_ms);
+        let age_ms = (self.keys_age_ms(newest_ms)).clamp(*self.age_ms.start(), oldest_ms);
         let back_ms = age_ms + (self.now_ms() - self.began_ms);
         let rounds = back_ms.div_ceil(settings.round_ms.into());
         let first = PageNumber(newest.number.0.saturating_sub(rounds + 1));
@@ -105,15 +110,37 @@ impl Reading {
         Ok(())
     }
 
-    /// A source's word is not enough to skip pages: its oldest page must be certified, and so much
-    /// older than the newest that the signed retention lets everything before it go.
+    /// The first day of the keys is by the organizer's clock. If that was fast, they open earlier days too.
+    fn keys_age_ms(&self, newest_ms: u64) -> u64 {
+        let age_ms = |since_ms| newest_ms.saturating_sub(since_ms);
+        let (keys_ms, created_ms) = (self.first_day_ms.map(age_ms), age_ms(self.created_ms));
+        keys_ms.map_or(0, |keys_ms| match created_ms <= keys_ms + UNSET_CLOCK_MS {
+            true => keys_ms.max(created_ms),
+            false => keys_ms,
+        })
+    }
+
+    /// Whether some version's retention, in the last round under it, let the pages before `oldest` go.
+    fn may_be_pruned_before(&self, oldest: Round, newest: Round) -> bool {
+        let starts = self.directories.iter().map(|it| it.activation);
+        let last_rounds = starts.filter_map(|round| round.0.checked_sub(1).map(Round));
+        last_rounds
+            .filter(|round| *round < newest)
+            .chain([newest])
+            .any(|round| {
+                let settings = &self.directories.at(round).settings;
+                let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
+                let reach = round.0 + gap_rounds * (1 + self.edge_pages);
+                (settings.retention_rounds)
+                    .is_some_and(|kept| oldest.0.saturating_add(kept) <= reach)
+            })
+    }
+
+    /// A source's word is not enough to skip pages: its oldest page must be certified, and so old
+    /// that a signed retention has let everything before it go.
     pub(super) fn skip_to(&mut self, oldest: &Header) -> Result<(), Trouble> {
         let newest = self.newest.ok_or(Trouble::Withheld)?.round;
-        let settings = &self.directories.at(newest).settings;
-        let retention = settings.retention_rounds.ok_or(Trouble::Withheld)?;
-        let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
-        let age_rounds = newest.0.saturating_sub(oldest.round.0);
-        if age_rounds + gap_rounds * (1 + self.edge_pages) < retention {
+        if !self.may_be_pruned_before(oldest.round, newest) {
             return Err(Trouble::Withheld);
         }
         let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..oldest.number.0;

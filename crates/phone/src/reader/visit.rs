@@ -56,6 +56,7 @@ pub(super) struct Reading {
     /// How old the phone was at `began_ms`, when the run began.
     pub(super) age_ms: RangeInclusive<u64>,
     pub(super) began_ms: u64,
+    pub(super) created_ms: u64,
     pub(super) first_day_ms: Option<u64>,
     pub(super) cursor: Option<Cursor>,
     /// The keeper's cursor at the start, which any pages before it must lead up to.
@@ -104,6 +105,7 @@ impl Reading {
             repaired: start.directories.latest().version,
             directories: start.directories,
             bucket: start.bucket,
+            created_ms: start.created_ms,
             first_day_ms: start.first_day_ms,
             cursor,
             anchor: start.cursor,

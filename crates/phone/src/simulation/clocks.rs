@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use lantern_notification::Content;
+use ed25519_dalek::SigningKey;
+use lantern_notification::{Content, Pair, RATCHET_MS};
 
 use super::faults::{Fault, FaultPeriod};
-use super::world::{BEGINS_MS, SHARD, World};
+use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
 use super::{Trial, at, skewed};
 use crate::clock::Moment;
 use crate::keeper::{Record, State};
@@ -38,10 +39,47 @@ fn first_run(created: impl Fn(u64) -> Moment, ahead_ms: i64, reads: Reads) -> us
 
 #[test]
 fn a_new_phone_reads_everything_since_it_was_set_up_whatever_its_clock_says() {
-    for ahead_ms in [0, 24 * HOUR_MS, -24 * HOUR_MS] {
+    for ahead_ms in [0, 24 * HOUR_MS, -60_000] {
         let pages = first_run(|ms| skewed(ms, ahead_ms), ahead_ms, Reads::Stream);
-        assert!((100..105).contains(&pages));
+        // A slow clock may have stood still since.
+        let least = 100 + (-ahead_ms).max(0) as usize / 2000;
+        assert!((least..least + 5).contains(&pages), "{pages}");
     }
+    assert_eq!(
+        first_run(|ms| skewed(ms, -24 * HOUR_MS), -24 * HOUR_MS, Reads::Stream),
+        200
+    );
+}
+
+#[test]
+fn a_phone_whose_clocks_both_stood_still_before_its_first_run_loses_nothing() {
+    for reads in every_way() {
+        let just_before = |ms| skewed(ms + 119_000, -119_000);
+        first_run(just_before, -119_000, reads);
+    }
+}
+
+#[test]
+fn a_phone_that_was_restarted_before_its_first_run_does_not_trust_keys_from_a_fast_clock() {
+    let mut world = World::new(1, |_| {});
+    let device = SigningKey::from_bytes(world.local.organizers[0].seed()).verifying_key();
+    let (member, fast_ms) = (*world.pair.member(), BEGINS_MS + 3 * RATCHET_MS);
+    world.pair = Pair::from_shared_secret(&[1; 32], member, &device, fast_ms);
+    world.member.leave(ORGANIZER, None).unwrap();
+    world.member.add_contact(ORGANIZER, world.pair.clone());
+    let alert = world.send(100);
+    world.publish(50);
+    let mut trial = Trial::new(&world, 0);
+    trial.state.record = Record::new(
+        None,
+        Moment {
+            boot: Default::default(),
+            ..at(BEGINS_MS)
+        },
+    );
+    trial.state.progress.cursor = None;
+    trial.run(&world, world.pages[40].saved_ms..world.now_ms(), 0);
+    assert_eq!(trial.shown_ids(), [alert]);
 }
 
 #[test]

@@ -127,3 +127,54 @@ fn a_correction_finds_the_original_of_her_earlier_enrolment_and_not_another_pers
         assert_eq!(correction.lacks_original, !is_hers);
     }
 }
+
+/// Whether each version was announced, in the order of the events.
+fn told(events: impl IntoIterator<Item = Event>) -> Vec<(AlertId, bool)> {
+    let told = |event| match event {
+        Event::Shown(entry) => Some((entry.alert.id, true)),
+        Event::Silent(entry) => Some((entry.alert.id, false)),
+        _ => None,
+    };
+    events.into_iter().filter_map(told).collect()
+}
+
+#[test]
+fn a_muted_correction_that_is_read_before_its_original_is_told_once_and_as_that_is() {
+    for kind in [Kind::Safety, Kind::Vote] {
+        let mut world = World::new(1, |_| {});
+        for content in [
+            Content {
+                kind,
+                ..nth(0, None)
+            },
+            nth(1, Some(0)),
+            nth(2, Some(0)),
+        ] {
+            world.publish(5);
+            world.send_content(content);
+        }
+        world.publish(5);
+        let mut trial = Trial::new(&world, 0);
+        trial.state.preferences.muted = vec![Kind::Vote];
+        trial.run(&world, world.now_ms()..world.now_ms() + 5000, 0);
+        let told = told(trial.events.into_iter().map(|(_, event)| event));
+        assert_eq!(told, [0, 1, 2].map(|nth| (id(nth), kind == Kind::Safety)));
+    }
+}
+
+#[test]
+fn a_muted_correction_is_announced_after_all_if_an_urgent_original_is_published_later() {
+    let phone = &mut phone();
+    phone.1.preferences.muted = vec![Kind::Vote];
+    assert_eq!(told(deliver(phone, nth(1, Some(0)))), [(id(1), false)]);
+    let (world, state) = phone;
+    world.send_content(Content {
+        urgent: true,
+        ..nth(0, None)
+    });
+    world.publish(1);
+    let (page, mut events) = (&world.pages[1], Vec::new());
+    let report = Report::Pages(vec![verified(world, &page.bytes)]);
+    state.apply(report, at(page.saved_ms), &mut events).unwrap();
+    assert_eq!(told(events), [(id(0), true), (id(1), true)]);
+}

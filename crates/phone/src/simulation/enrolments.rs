@@ -5,7 +5,7 @@ use lantern_notification::{Content, InvitationSecret, Notice};
 use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
 use crate::keeper::{Record, State};
-use crate::{AlertId, EnrolmentState, Event, Kind, Member, OrganizerState};
+use crate::{AlertId, EnrolmentState, Event, Kind, Light, Member, OrganizerState, Reads};
 
 fn alert(id: u64, kind: Kind, text: &str) -> Content {
     Content::new(AlertId(id), kind, BEGINS_MS, text)
@@ -83,7 +83,7 @@ fn joining_waits_for_acceptance_lifts_a_block_and_enrols_once_for_each_invitatio
         (false, true, again.reply)
     );
     assert_eq!(state_of(&state), OrganizerState::Waiting);
-    state.set_blocked(ORGANIZER, true).unwrap();
+    state.set_blocked(ORGANIZER, true, at(BEGINS_MS)).unwrap();
     assert!(join(&mut state, &second).unblocked);
     assert!(state.member.enrolments.iter().all(|it| !it.is_blocked()));
 
@@ -189,4 +189,49 @@ fn alerts_are_deleted_on_time_and_not_by_a_fast_clock() {
         trial.state.delete_old_alerts(now);
         assert_eq!(trial.state.inbox.iter().len(), kept);
     }
+}
+
+#[test]
+fn a_phone_learns_that_it_was_cut_off_under_a_slow_clock_or_while_it_blocks_the_organizer() {
+    for (removed_ms, blocked) in [(1, false), (3, true)] {
+        let mut world = World::new(1, |_| {});
+        for content in [
+            notice(Notice::Enrolled, 2, "Ada"),
+            alert(7, Kind::Vote, "At six"),
+            notice(Notice::Removed, removed_ms, ""),
+            notice(Notice::Enrolled, 2, "Ada"),
+        ] {
+            world.send_content(content);
+            world.publish(5);
+        }
+        for reads in [Reads::Stream, Reads::Light(Light::default())] {
+            let (mut trial, end) = (Trial::new(&world, 0), at(world.now_ms()));
+            trial.reads = reads;
+            (trial.state.set_blocked(ORGANIZER, blocked, at(BEGINS_MS))).unwrap();
+            trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+            trial.state.set_blocked(ORGANIZER, false, end).unwrap();
+            let status = trial.state.status(end);
+            assert_eq!(status.organizers[0].state, OrganizerState::Unenrolled);
+            assert_eq!(status.alerts, usize::from(!blocked));
+        }
+    }
+}
+
+#[test]
+fn a_block_hides_what_was_saved_while_it_lasted_whenever_that_is_read() {
+    let mut world = World::new(1, |_| {});
+    world.publish(10);
+    let [before, _during, after] = [(); 3].map(|()| {
+        world.publish(10);
+        let id = world.send(100);
+        world.publish(10);
+        id
+    });
+    let mut trial = Trial::new(&world, 0);
+    let at_page = |page: usize| at(world.pages[page].saved_ms);
+    trial.run(&world, BEGINS_MS..at_page(10).wall_ms, 0);
+    (trial.state.set_blocked(ORGANIZER, true, at_page(30))).unwrap();
+    (trial.state.set_blocked(ORGANIZER, false, at_page(59))).unwrap();
+    trial.run(&world, world.now_ms()..world.now_ms() + 5000, 0);
+    assert_eq!(trial.shown_ids(), [after, before]);
 }

@@ -282,14 +282,12 @@ fn replicas_see_the_same_requests_whether_or_not_anything_is_for_the_phone() {
     let world = World::busy(0, 200, 0.1);
     let (mut changed, mut wrong_answers) = (0, 0);
     for seed in 0..30 {
-        let [busy, idle] = [false, true].map(|blocked| {
+        let [busy, idle] = [false, true].map(|leaves| {
             let mut schedule = Schedule::draw(&world, seed);
             schedule.trial.reads = Reads::Light(Light::default());
-            schedule
-                .trial
-                .state
-                .set_blocked(ORGANIZER, blocked)
-                .unwrap();
+            if leaves {
+                schedule.trial.state.member.leave(ORGANIZER, None).unwrap();
+            }
             schedule.play(&world);
             schedule.trial
         });

@@ -7,6 +7,7 @@ mod congestion;
 mod corrections;
 mod enrolments;
 mod faults;
+mod interrupted;
 mod light;
 mod light_chance;
 mod light_faults;
@@ -137,6 +138,7 @@ impl Trial {
                 }
                 self.state.apply(report, now, &mut events).unwrap();
             }
+            self.state.announcements.heard_all();
             if let Some(store) = self.store.as_mut().filter(|_| self.state.unsaved) {
                 store.update(&mut self.state, true, |_| Ok(())).unwrap();
             }

@@ -264,10 +264,12 @@ fn a_backlog_that_is_withheld_holds_up_no_new_alert_and_causes_few_dials() {
 fn relays_see_the_same_of_a_whole_reader_whether_or_not_anything_is_for_her() {
     let world = World::busy(0, 200, 0.1);
     for (seed, reads) in (0..12).zip([Reads::Stream, Reads::Poll, DOZE].into_iter().cycle()) {
-        let [busy, idle] = [false, true].map(|blocked| {
+        let [busy, idle] = [false, true].map(|leaves| {
             let mut schedule = super::schedules::Schedule::draw(&world, seed);
             schedule.trial.reads = reads;
-            (schedule.trial.state.set_blocked(ORGANIZER, blocked)).unwrap();
+            if leaves {
+                schedule.trial.state.member.leave(ORGANIZER, None).unwrap();
+            }
             schedule.play(&world);
             schedule.trial
         });

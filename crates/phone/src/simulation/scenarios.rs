@@ -4,7 +4,7 @@ use lantern_notification::Content;
 use lantern_protocol::{CertifiedPage, Identity, PageNumber, Repair, Round};
 
 use super::faults::{Fault, FaultPeriod};
-use super::world::{BEGINS_MS, BUCKET, SHARD, World};
+use super::world::{BEGINS_MS, BUCKET, ORGANIZER, SHARD, World};
 use super::{Trial, at};
 use crate::report::Report;
 use crate::{AlertId, Event, Kind, Light, OrganizerState, Reads, Trouble, VerifiedPage};
@@ -293,8 +293,55 @@ fn after_a_repair_a_phone_on_the_void_branch_goes_back_and_shows_each_alert_once
         let mut trial = Trial::new(&void, 0);
         trial.reads = reads;
         trial.run(&void, BEGINS_MS..void.now_ms(), 0);
+        // A block that is over must not hide the new pages, which have lower numbers.
+        for blocked in [true, false] {
+            let now = at(void.now_ms() - 1000);
+            trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
+        }
         trial.run(&repaired, void.now_ms() + 2500..repaired.now_ms(), 0);
         assert_eq!(trial.shown_ids(), [AlertId(1), AlertId(2)], "{reads:?}");
         assert!(!trial.state.status(at(repaired.now_ms())).cut_off);
+    }
+}
+
+#[test]
+fn a_repair_takes_back_the_page_from_which_whole_reads_must_make_up_for_light_ones() {
+    let mut repaired = world();
+    let repair = Repair {
+        shard: SHARD,
+        page: PageNumber(0),
+        last_round: None,
+        heads: vec![Default::default()],
+    };
+    repaired.round = repaired.round.next();
+    repaired.amend(|directory| directory.repairs.push(repair));
+    let alert = repaired.send(100);
+    repaired.publish(10);
+    let mut trial = Trial::new(&repaired, 0);
+    trial.state.directories = repaired.directories.clone();
+    trial.state.record.overflow = Some(PageNumber(3000));
+    trial.run_through(&repaired);
+    assert_eq!(trial.shown_ids(), [alert]);
+}
+
+#[test]
+fn pages_that_an_earlier_shorter_retention_let_go_are_skipped_and_no_others() {
+    for longer in [Some(100_000), None] {
+        let mut world = World::new(1, |settings| settings.retention_rounds = Some(300));
+        world.publish(330);
+        let alert = world.send(100);
+        world.publish(10);
+        world.amend(|directory| directory.settings.retention_rounds = longer);
+        world.publish(200);
+        for reads in [Reads::Stream, Reads::Light(Light::default())] {
+            for (first_held, pruned) in [(40, 40), (60, 0)] {
+                let mut trial = Trial::new(&world, 0);
+                (trial.first_held, trial.reads) = (first_held, reads);
+                trial.run(&world, world.pages[520].saved_ms..world.now_ms(), 0);
+                let status = trial.state.status(at(world.now_ms()));
+                assert_eq!((status.pruned_pages, status.cut_off), (pruned, pruned == 0));
+                assert!(pruned == 0 || trial.shown_ids() == [alert], "{reads:?}");
+            }
+        }
     }
 }

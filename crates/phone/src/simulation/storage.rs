@@ -28,7 +28,12 @@ pub(super) fn stored_phone(world: &World) -> TempDir {
 }
 
 /// Hands the keeper these pages one at a time, with `between` before each, and then crashes.
-fn read(folder: &Path, world: &World, pages: std::ops::Range<usize>, between: impl Fn(usize)) {
+pub(super) fn read(
+    folder: &Path,
+    world: &World,
+    pages: std::ops::Range<usize>,
+    between: impl Fn(usize),
+) {
     let (mut store, mut state) = Store::open(folder).unwrap();
     let begin = |state: &mut State| Ok(state.begin_run(Reads::Stream, at(BEGINS_MS)));
     store.update(&mut state, true, begin).unwrap();
@@ -36,13 +41,17 @@ fn read(folder: &Path, world: &World, pages: std::ops::Range<usize>, between: im
         between(number);
         let page = &world.pages[number];
         let report = Report::Pages(vec![verified(world, &page.bytes)]);
-        let apply = |state: &mut State| state.apply(report, at(page.saved_ms), &mut Vec::new());
+        let apply = |state: &mut State| {
+            state.apply(report, at(page.saved_ms), &mut Vec::new())?;
+            state.announcements.heard_all();
+            Ok(())
+        };
         store.update(&mut state, true, apply).unwrap();
     }
 }
 
 /// Runs what is stored against the replicas.
-fn restart(folder: &Path, world: &World) -> Trial {
+pub(super) fn restart(folder: &Path, world: &World) -> Trial {
     let mut trial = Trial::new(world, 0);
     trial.state = Store::open(folder).unwrap().1;
     trial.run(world, world.now_ms()..world.now_ms() + 20_000, 0);
@@ -341,4 +350,24 @@ fn after_a_crash_pages_are_reported_from_the_restart_on_even_if_the_time_is_misj
         _ => None,
     });
     assert_eq!(reported.collect::<Vec<_>>(), [41, 42, 43, 44]);
+}
+
+#[test]
+fn no_deleted_alert_is_left_in_the_files_of_an_inbox_that_has_many_pages() {
+    let mut world = World::new(1, |settings| settings.pace = 40);
+    let mut ids = Vec::new();
+    for _ in 0..40 {
+        for _ in 0..10 {
+            let text_bytes = world.rng.random_range(30..400);
+            ids.push(world.send(text_bytes));
+        }
+        world.publish(1);
+    }
+    let folder = stored_phone(&world);
+    read(folder.path(), &world, 0..40, |_| {});
+    let copies = |id: &_| copies_of(folder.path(), &world.sent[id].text.as_bytes()[..16]);
+    let gone = Vec::from_iter(ids.into_iter().step_by(2));
+    assert!(gone.iter().all(|id| copies(id) >= 2));
+    Phone::open(folder.path()).unwrap().delete(&gone).unwrap();
+    assert_eq!(gone.iter().map(copies).sum::<usize>(), 0);
 }

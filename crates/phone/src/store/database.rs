@@ -11,10 +11,10 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rusqlite_migration::{M, Migrations};
 
 use super::rows::Rows;
-use super::{format_1, table};
+use super::{format_1, format_2, table};
 use crate::error::Error;
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// The journal holds the secrets as they were before each commit. One that persists is overwritten in
 /// place, where every other mode would leave copies in the file system's free blocks.
 const PRAGMAS: &str =
@@ -115,6 +115,7 @@ fn migrate(connection: &mut Connection) -> Result<(), Error> {
     let steps = vec![
         M::up(format_1::SCHEMA),
         M::up_with_hook(table::SCHEMA, format_1::migrate),
+        M::up_with_hook("", format_2::migrate),
     ];
     (Migrations::new(steps).to_latest(connection)).map_err(|error| match error {
         rusqlite_migration::Error::RusqliteError { err, .. } => err.into(),

@@ -69,6 +69,7 @@ pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
             preferences: &Default::default(),
             record: &record,
             inbox: &inbox,
+            announcements: &Default::default(),
             forks: &decode(&values("forks")?)?,
             directories: directories.iter().map(|file| &file[..]).collect(),
         };
@@ -113,7 +114,9 @@ impl OldRecord {
             };
             let enrolment = member.enrol(id, contact.pair().clone(), state);
             enrolment.contact = contact;
-            enrolment.shown_from.take_if(|_| blocked);
+            if blocked {
+                enrolment.blocks.begin(0);
+            }
         }
         member
     }

@@ -8,8 +8,10 @@
 //! A run outlasts a full disk. An alert is what fills it, so a run that ended then would show the
 //! relays when one came.
 
+mod bookmark;
 mod database;
 mod format_1;
+mod format_2;
 mod rows;
 mod run_lock;
 mod table;
@@ -24,6 +26,7 @@ use crate::chain::VerifiedPage;
 use crate::error::Error;
 use crate::keeper::{Progress, State, Window};
 use crate::transport::read_page;
+pub(crate) use bookmark::Bookmark;
 use database::{Contents, Database};
 use rows::{MEMBER, Rows};
 pub(crate) use run_lock::RunLock;
@@ -83,6 +86,10 @@ impl Store {
 
     pub fn lock_for_run(&self) -> Result<RunLock, Error> {
         RunLock::take(&self.folder)
+    }
+
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark::open(&self.folder)
     }
 
     /// Brings `state` up to date and changes it. It is stored only if the change says that it must be.

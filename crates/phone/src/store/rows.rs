@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::error::Error;
-use crate::keeper::{Alert, Fork, Inbox, Member, Preferences, Record, State};
+use crate::keeper::{Alert, Announcements, Fork, Inbox, Member, Preferences, Record, State};
 
 /// A kind of row, and a number among those of that kind.
 pub(super) type Key = (i64, i64);
@@ -22,6 +22,9 @@ const DELETED: Key = (3, 0);
 pub(super) const DIRECTORY: i64 = 4;
 const ALERT: i64 = 5;
 const FORK: i64 = 6;
+const ANNOUNCEMENTS: Key = (7, 0);
+/// What each enrolment has opened. Within the member's row, every alert would make that look like an erasure.
+const OPENED: Key = (8, 0);
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Rows(pub BTreeMap<Key, Value>);
@@ -40,6 +43,7 @@ pub(super) struct Parts<'a> {
     pub preferences: &'a Preferences,
     pub record: &'a Record,
     pub inbox: &'a Inbox,
+    pub announcements: &'a Announcements,
     pub forks: &'a [Fork],
     pub directories: Vec<&'a [u8]>,
 }
@@ -51,6 +55,7 @@ impl Rows {
             preferences: &state.preferences,
             record: &state.record,
             inbox: &state.inbox,
+            announcements: &state.announcements,
             forks: &state.forks,
             directories: state.directories.iter().map(|it| &it.bytes()[..]).collect(),
         };
@@ -58,10 +63,14 @@ impl Rows {
     }
 
     pub fn of_parts(parts: &Parts<'_>, generation: u64) -> Self {
+        let enrolments = parts.member.enrolments.iter();
+        let opened = BTreeMap::from_iter(enrolments.map(|it| (it.number, it.contact.opened())));
         let mut rows = BTreeMap::from([
             (MEMBER, encode(&(parts.member, parts.preferences))),
             (RECORD, encode(parts.record)),
             (DELETED, encode(&parts.inbox.deleted)),
+            (ANNOUNCEMENTS, encode(parts.announcements)),
+            (OPENED, encode(&opened)),
         ]);
         for (version, file) in (1..).zip(&parts.directories) {
             rows.insert((DIRECTORY, version), file.to_vec().into());
@@ -96,6 +105,12 @@ impl Rows {
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {
             state.inbox.add(alert, got_ms);
         }
+        state.announcements = self.get(ANNOUNCEMENTS).unwrap_or_default();
+        let mut opened: BTreeMap<u32, _> = self.get(OPENED).unwrap_or_default();
+        for enrolment in &mut state.member.enrolments {
+            let opened = opened.remove(&enrolment.number).unwrap_or_default();
+            enrolment.contact.restore_opened(opened);
+        }
         state.member.shown = state.inbox.identities().collect();
         Ok(state)
     }
@@ -108,6 +123,17 @@ impl Rows {
     pub fn is_whole(&self) -> bool {
         self.get(MANIFEST)
             .is_some_and(|it: Manifest| it.sum == self.sum())
+    }
+
+    /// Whether `old` has a row that these lack, or a secret: an enrolment's of some day, or the proxy's.
+    pub fn erase_part_of(&self, old: &Self) -> bool {
+        let secrets = |rows: &Self| {
+            let (member, preferences): (Member, Preferences) = rows.get(MEMBER)?;
+            let pairs = member.enrolments.iter().map(|it| it.contact.pair().clone());
+            Some((Vec::from_iter(pairs), preferences.proxy))
+        };
+        old.0.keys().any(|key| !self.0.contains_key(key))
+            || secrets(old).is_some_and(|old| Some(old) != secrets(self))
     }
 
     fn sum(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, params};
 
-use super::rows::{Key, MANIFEST, Rows, checksum};
+use super::rows::{MANIFEST, Rows, checksum};
 
 pub(super) const SCHEMA: &str = "
     CREATE TABLE rows (
@@ -29,8 +29,19 @@ pub(super) fn read(
     Ok(())
 }
 
+/// Makes the table hold `rows`, and leaves nothing in the file of what it held.
+///
+/// SQLite leaves copies of the rows that it moves between pages, and blanks only pages that it frees.
+pub(super) fn write_afresh(connection: &Connection, rows: &Rows) -> rusqlite::Result<()> {
+    connection.execute("DELETE FROM rows", [])?;
+    write(connection, &Rows::default(), rows)
+}
+
 /// Turns a table that holds `old` into one that holds `new`.
 pub(super) fn write(connection: &Connection, old: &Rows, new: &Rows) -> rusqlite::Result<()> {
+    if new.erase_part_of(old) {
+        return write_afresh(connection, new);
+    }
     let mut put = connection.prepare("REPLACE INTO rows VALUES (?, ?, ?, ?)")?;
     for (key, value) in new
         .0
@@ -39,7 +50,5 @@ pub(super) fn write(connection: &Connection, old: &Rows, new: &Rows) -> rusqlite
     {
         put.execute(params![key.0, key.1, checksum(*key, value), &value[..]])?;
     }
-    let mut delete = connection.prepare("DELETE FROM rows WHERE kind = ? AND number = ?")?;
-    let mut gone = old.0.keys().filter(|key| !new.0.contains_key(key));
-    gone.try_for_each(|key: &Key| delete.execute(*key).map(drop))
+    Ok(())
 }

@@ -1,0 +1,121 @@
+//! The alerts that are in the inbox, and of which the app has yet to hear.
+//!
+//! They are stored with the alerts, so a run that dies in between leaves them to the next.
+
+use std::collections::BTreeSet;
+
+use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
+
+use super::event::Event;
+use super::inbox::{Alert, Identity};
+use super::state::State;
+use crate::clock::Moment;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    alert: Identity,
+    silent: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Announcements {
+    /// In the order in which the app hears of them.
+    due: Vec<Announcement>,
+    /// So many of those are on their way to it.
+    #[serde(skip)]
+    sent: usize,
+    /// Silent corrections that came ahead of unread pages, in which a version may be that is not silent.
+    held: Vec<Identity>,
+    /// Corrections that have been silent so far.
+    silenced: BTreeSet<Identity>,
+}
+
+impl Announcement {
+    pub fn of(event: &Event) -> Option<Self> {
+        let (entry, silent) = match event {
+            Event::Shown(entry) => (entry, false),
+            Event::Silent(entry) => (entry, true),
+            _ => return None,
+        };
+        let alert = entry.alert.identity();
+        Some(Self { alert, silent })
+    }
+}
+
+impl Announcements {
+    pub(super) fn begin_run(&mut self) {
+        self.sent = 0;
+    }
+
+    /// The app has heard of this one, and so of all before it.
+    pub fn heard(&mut self, announcement: Announcement) {
+        if let Some(last) = self.due.iter().position(|it| *it == announcement) {
+            self.due.drain(..=last);
+            self.sent = self.sent.saturating_sub(last + 1);
+        }
+    }
+
+    /// For an app that is on the keeper's thread.
+    pub fn heard_all(&mut self) {
+        self.due.drain(..std::mem::take(&mut self.sent));
+    }
+
+    fn add(&mut self, alert: Identity, silent: bool) {
+        self.due.push(Announcement { alert, silent });
+    }
+}
+
+impl State {
+    /// A correction is announced if anything that it corrects would be, whichever of them comes first.
+    pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
+        let silences = |it| (self.preferences).silences(it, self.time_ms(now), TimeZone::system);
+        let silent = silences(&alert) && self.inbox.corrected(&alert).all(silences);
+        let (identity, announcements) = (alert.identity(), &mut self.announcements);
+        if silent && alert.corrects.is_some() {
+            announcements.held.push(identity);
+            announcements.silenced.insert(identity);
+        } else {
+            announcements.add(identity, silent);
+        }
+        for later in self
+            .inbox
+            .corrections(&alert)
+            .into_iter()
+            .map(Alert::identity)
+        {
+            if !silent && announcements.silenced.remove(&later) {
+                announcements.held.retain(|it| *it != later);
+                announcements.add(later, false);
+            }
+        }
+        let got_ms = self.sure_time_ms(now).max(alert.published_ms.unwrap_or(0));
+        self.inbox.add(alert, got_ms);
+    }
+
+    /// Adds an event for each alert that is due, unless this run has had one.
+    pub fn announce(&mut self, now: Moment, events: &mut Vec<Event>) {
+        let (inbox, announcements) = (&self.inbox, &mut self.announcements);
+        let is_passed = |it: &mut Identity| {
+            (inbox.get(it)).is_none_or(|alert| alert.published_ms <= self.progress.as_of_ms)
+        };
+        for alert in Vec::from_iter(announcements.held.extract_if(.., is_passed)) {
+            announcements.add(alert, true);
+            self.unsaved = true;
+        }
+        let sent = std::mem::replace(&mut announcements.sent, announcements.due.len());
+        events.extend(self.announcements.due[sent..].iter().filter_map(|it| {
+            let entry = self.entry(self.inbox.get(&it.alert)?, now);
+            Some(match it.silent {
+                true => Event::Silent(entry),
+                false => Event::Shown(entry),
+            })
+        }));
+    }
+
+    pub(super) fn forget_deleted(&mut self) {
+        self.inbox
+            .forget_deleted(self.progress.as_of_ms.unwrap_or(0));
+        (self.announcements.silenced).retain(|it| self.inbox.get(it).is_some());
+    }
+}

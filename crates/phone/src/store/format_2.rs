@@ -1,0 +1,20 @@
+//! The migration from what releases 0.3.0 and 0.4.0 stored.
+
+use rusqlite::Transaction;
+use rusqlite_migration::HookResult;
+
+use super::rows::Rows;
+use super::table;
+
+/// A copy that is not whole is left to be mended.
+pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
+    let mut old = Rows::default();
+    table::read(transaction, false, &mut old)?;
+    if let Some(generation) = old.generation().filter(|_| old.is_whole())
+        && let Ok(mut state) = old.state()
+    {
+        state.seek_passed_texts();
+        table::write_afresh(transaction, &Rows::of(&state, generation))?;
+    }
+    Ok(())
+}
