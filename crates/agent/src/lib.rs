@@ -57,4 +57,4 @@ pub use status::{
     Traffic,
 };
 pub use store::Lock;
-pub use store::backup::save as save_file;
+pub use store::staging::save as save_file;

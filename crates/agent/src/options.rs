@@ -1,5 +1,6 @@
 //! What a program chooses each time that it starts an agent.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -17,6 +18,9 @@ pub struct Options {
     /// The mean of the secret time that each column of an audience key waits. It hides from a member
     /// that her organizer was busy, so only a trial should shorten it. `None` makes no keys.
     pub key_delay: Option<Duration>,
+    /// A folder outside the agent's, for a file that shows when the agent's has been put back. With
+    /// `None` only relays can show that.
+    pub witness_folder: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -25,6 +29,7 @@ impl Default for Options {
             outbox_bound: 1_200_000,
             events: None,
             route: None,
+            witness_folder: None,
             key_delay: Some(Duration::from_secs(180)),
         }
     }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::links::{self, Links};
-use crate::profile::{BackupMark, Credential, Login, Profile};
+use crate::profile::{BackupMark, Credential, Login};
 use crate::store::Store;
 use crate::worker::{self, Job, Queues, Worker};
 use crate::{Error, Lock, Options, Status, device, threads};
@@ -82,13 +82,10 @@ impl Agent {
     /// The passphrase and the roster take the same time whatever is being sent, and offers wait for
     /// them, so this runs at the links' priority. The outbox is left to the worker's first job, or its
     /// length would show in when the links start.
-    fn open(dir: &Path, lock: &Lock, options: Options) -> Result<(Self, Answer<()>), Error> {
+    fn open(dir: &Path, lock: &Lock, mut options: Options) -> Result<(Self, Answer<()>), Error> {
         let mut store = Store::open(dir, lock)?;
         let (identity, directories) = (device::identity(&store)?, device::directories(&store)?);
-        let mut profile = Profile::load(&store)?;
-        if let Some(route) = options.route.clone().filter(|it| *it != profile.route) {
-            profile.change(&store, |it| it.route = route)?;
-        }
+        let profile = setup::prepare(&store, &mut options)?;
         let (proxy, stamps) = (profile.route.proxy()?, store.begin_stamps()?);
         let (links, notices) = Links::new(dir, &identity, directories.clone(), proxy, stamps)?;
         let may_dial = profile.knows_route(options.route.as_ref());
@@ -104,6 +101,7 @@ impl Agent {
             shared,
             options,
         )?);
+        worker.want_compaction();
         let (senders, queues) = worker::queues();
         let (stop_sender, stop) = oneshot::channel();
         let (running_sender, running) = watch::channel(());

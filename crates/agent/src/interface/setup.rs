@@ -12,7 +12,7 @@ use crate::profile::{BackupMark, Profile, Route, Unreviewed};
 use crate::roster::Roster;
 use crate::roster::rows::Summary;
 use crate::store::Store;
-use crate::{Error, Lock, links, now_ms};
+use crate::{Error, Lock, Options, links, now_ms};
 
 impl Agent {
     /// Makes an agent that can start at once.
@@ -75,24 +75,18 @@ impl Agent {
         lock: &Lock,
         new_device: Option<&Identity>,
     ) -> Result<Restored, Error> {
-        Store::restore(backup, dir, lock, |store, made_ms| {
+        Store::restore(backup, dir, lock, new_device.is_some(), |store, made_ms| {
             let (old_key, directories) = (identity(store)?.public_key(), directories(store)?);
             let roster = Roster::load(store, &directories.latest().settings)?;
             let mut profile = profile(store, &directories, &old_key)?;
-            let backup_ms = profile
-                .unreviewed
-                .map_or(made_ms, |earlier| earlier.backup_ms);
+            let backup_ms = hold_for_review(store, &mut profile, made_ms)?;
             profile.change(store, |profile| {
-                profile.unreviewed = Some(Unreviewed { backup_ms });
-                profile.backup_serial = None;
                 profile.last_backup = made_ms.map(|at_ms| BackupMark {
                     at_ms,
                     edits: roster.summary.edits,
                     removals: roster.summary.removals,
                 });
             })?;
-            // The backup does not know which of them have been retired since.
-            store.delete::<Cohort>(0..=u32::MAX)?;
             new_device.map_or(Ok(()), |identity| save_identity(store, identity))?;
             let entry = |id| directories.iter().rev().find_map(|it| it.organizer(id));
             Ok(Restored {
@@ -116,14 +110,56 @@ impl Agent {
         Store::check_free(dir)
     }
 
-    pub fn set_route(dir: &Path, lock: &Lock, route: Route) -> Result<(), Error> {
-        let store = Store::open(dir, lock)?;
-        Profile::load(&store)?.change(&store, |it| it.route = route)
+    /// Remembers the route in `options`, as a start would.
+    pub fn set_route(dir: &Path, lock: &Lock, mut options: Options) -> Result<(), Error> {
+        prepare(&Store::open(dir, lock)?, &mut options).map(drop)
     }
 
+    /// The store also gets a new key, which an earlier copy and its passphrase do not give.
     pub fn change_lock(dir: &Path, old: &Lock, new: &Lock) -> Result<(), Error> {
-        Store::open(dir, old)?.relock(new)
+        Store::open(dir, old)?.rekey(new).map(drop)
     }
+}
+
+/// The caller's transaction makes it one step. Returns when the state is from.
+fn hold_for_review(
+    store: &Store,
+    profile: &mut Profile,
+    state_ms: Option<u64>,
+) -> Result<Option<u64>, Error> {
+    let backup_ms = (profile.unreviewed).map_or(state_ms, |earlier| earlier.backup_ms);
+    profile.change(store, |profile| {
+        profile.unreviewed = Some(Unreviewed { backup_ms });
+        profile.backup_serial = None;
+    })?;
+    // This state does not know which of them have been retired since.
+    store.delete::<Cohort>(0..=u32::MAX)?;
+    store.leave_witness().map(|()| backup_ms)
+}
+
+/// What must be known before any relay is dialled: whether the folder was put back, and the route.
+pub(super) fn prepare(store: &Store, options: &mut Options) -> Result<Profile, Error> {
+    let mut profile = Profile::load(store)?;
+    if let Some(folder) = &options.witness_folder
+        && let Some(put_back) = store.ask_witness(folder)?
+    {
+        store.transaction(|| hold_for_review(store, &mut profile, store.marked_ms()?))?;
+        if put_back.had_no_proxy {
+            options.route.get_or_insert(profile.route.clone());
+        }
+    }
+    if let Some(route) = options.route.clone().filter(|it| *it != profile.route) {
+        profile.change(store, |it| it.route = route)?;
+    }
+    let may_have_proxy =
+        profile.route != Route::default() || !profile.knows_route(options.route.as_ref());
+    // A full disk must not stop what was accepted.
+    if let Some(folder) = &options.witness_folder
+        && let Err(error) = store.keep_witness(folder, may_have_proxy)
+    {
+        tracing::warn!(%error, folder = %folder.display(), "no witness of the folder is kept");
+    }
+    Ok(profile)
 }
 
 pub struct Restored {

@@ -12,7 +12,8 @@ use super::Store;
 use crate::error::Error;
 
 /// A number in the file's header. Each commit flips its last bit, which tells whether it happened.
-const WITNESS: &str = "application_id";
+/// The other bits count the commits that the [witness](super::witness) was told of.
+const COUNTER: &str = "application_id";
 
 #[derive(Default)]
 pub(super) struct Access {
@@ -21,6 +22,7 @@ pub(super) struct Access {
     open: RefCell<Option<Result<u64, Error>>>,
     /// What can be read may not outlast a power cut.
     is_unsynced: Cell<bool>,
+    syncs_witness: Cell<bool>,
 }
 
 impl Store {
@@ -67,22 +69,26 @@ impl Store {
         outcome
     }
 
-    /// SQLite can report a failure after the transaction has taken effect, from the last sync.
     fn commit(&self) -> Result<(), Error> {
-        let before = self.witness()?;
-        let Err(error) = self.commit_as(before ^ 1) else {
-            return Ok(());
-        };
+        let before = self.counter()?;
+        let after = (before ^ 1).wrapping_add(self.witness.get().map_or(0, |_| 2));
+        (self.commit_as(after)).or_else(|error| self.settle(before, after, error))?;
+        self.tell_witness(after & !1, self.access.syncs_witness.take());
+        Ok(())
+    }
+
+    /// SQLite can report a failure after the transaction has taken effect, from the last sync.
+    fn settle(&self, before: i32, after: i32, error: Error) -> Result<(), Error> {
         self.roll_back();
         let was_unsynced = self.access.is_unsynced.replace(true);
-        if self.witness().is_ok_and(|it| it == before) {
+        if self.counter().is_ok_and(|it| it == before) {
             self.access.is_unsynced.set(was_unsynced);
             return Err(error);
         }
         // Another commit makes this one last.
         let synced = self.read(|db| {
             db.execute_batch("BEGIN")?;
-            self.commit_as(before)
+            self.commit_as(after ^ 1)
         });
         synced.map_err(|error| {
             self.clear_fault();
@@ -90,15 +96,24 @@ impl Store {
         })
     }
 
-    fn commit_as(&self, witness: i32) -> Result<(), Error> {
-        self.db.pragma_update(None, WITNESS, witness)?;
+    fn commit_as(&self, counter: i32) -> Result<(), Error> {
+        self.db.pragma_update(None, COUNTER, counter)?;
         self.db.execute_batch("COMMIT")?;
         self.access.is_unsynced.set(false);
         Ok(())
     }
 
-    fn witness(&self) -> Result<i32, Error> {
-        self.read(|db| Ok(db.pragma_query_value(None, WITNESS, |row| row.get(0))?))
+    pub(super) fn commits(&self) -> Result<i32, Error> {
+        Ok(self.counter()? & !1)
+    }
+
+    /// The next commit must be witnessed through a power cut too.
+    pub(super) fn sync_witness_next(&self) {
+        self.access.syncs_witness.set(true);
+    }
+
+    fn counter(&self) -> Result<i32, Error> {
+        self.read(|db| Ok(db.pragma_query_value(None, COUNTER, |row| row.get(0))?))
     }
 
     fn roll_back(&self) {

@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
 use super::vault::Vault;
-use super::{Lock, Store, file};
+use super::{Lock, Store, file, staging};
 use crate::error::Error;
 
 const LABEL: &[u8; 16] = b"lantern backup 2";
@@ -39,8 +39,7 @@ struct Trailer {
 impl Store {
     pub fn snapshot(&self) -> Result<Snapshot, Error> {
         let not_utf8 = || Error::Invalid("the path of the agent's folder is not UTF-8".into());
-        let dir = self.db.path().and_then(|path| Path::new(path).parent());
-        let copy = NamedTempFile::with_prefix_in(file::COPY_PREFIX, dir.ok_or_else(not_utf8)?)?;
+        let copy = staging::stage(&self.path.with_file_name("."))?;
         let path = copy.path().to_str().ok_or_else(not_utf8)?;
         self.fault().map_or(Ok(()), Err)?;
         self.db.execute("VACUUM INTO ?", [path])?;
@@ -54,18 +53,20 @@ impl Store {
         backup: &Path,
         dir: &Path,
         lock: &Lock,
+        rekey: bool,
         adjust: impl FnOnce(&Self, Option<u64>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let restored = file::install(dir, |path| {
             let trailer = unpack(backup, path)?;
             let store = Self::open_file(path, lock)?;
-            let is_forged = |it: &Trailer| it.tag != store.tag("backup", &it.digest);
+            let is_forged = |it: &Trailer| it.tag != store.vault.tag("backup", &it.digest);
             store.check_structure()?;
             if trailer.as_ref().is_some_and(is_forged)
                 || !file::unreadable_places(&store.db, &store.vault)?.is_empty()
             {
                 return Err(DAMAGED);
             }
+            let store = if rekey { store.rekey(lock)? } else { store };
             store.transaction(|| adjust(&store, trailer.map(|it| it.made_ms)))
         });
         restored.map_err(|error| match error {
@@ -99,17 +100,12 @@ pub fn damage_unresolved() -> Error {
     Error::Conflict(advice.into())
 }
 
-/// Writes a backup or an export to `path`, for its owner alone and whole or not at all, and syncs its folder.
-pub fn save(bytes: &mut impl Read, path: &Path, overwrite: bool) -> io::Result<()> {
-    let folder = std::path::absolute(path)?.with_file_name("");
-    let mut file = NamedTempFile::new_in(&folder)?;
-    io::copy(bytes, &mut file)?;
-    file.as_file().sync_all()?;
-    match overwrite {
-        true => file.persist(path)?,
-        false => file.persist_noclobber(path)?,
-    };
-    File::open(folder)?.sync_all()
+/// When the backup in this file says that it was made.
+pub fn made_ms(file: &File) -> Option<u64> {
+    let mut end = [0; TRAILER_BYTES];
+    let start = file.metadata().ok()?.len().checked_sub(end.len() as u64)?;
+    file.read_exact_at(&mut end, start).ok()?;
+    (end.ends_with(LABEL)).then(|| u64::from_be_bytes(end.as_chunks().0[0]))
 }
 
 /// Copies the database in a backup to `path`.

@@ -5,12 +5,13 @@ use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension};
+use zeroize::Zeroizing;
 
+use super::staging;
 use super::vault::Vault;
 use crate::error::Error;
 
-pub(super) const COPY_PREFIX: &str = ".snapshot-";
 const NAME: &str = "agent.db";
 /// SQLite would apply any of these to a new database of the same name.
 const SIDE_FILES: [&str; 2] = ["agent.db-wal", "agent.db-journal"];
@@ -33,7 +34,8 @@ pub fn install<T>(dir: &Path, make: impl FnOnce(&Path) -> Result<T, Error>) -> R
             left.display()
         )));
     }
-    let file = tempfile::NamedTempFile::new_in(dir)?;
+    staging::sweep(dir);
+    let file = staging::stage(dir)?;
     let made = make(file.path())?;
     file.as_file().sync_all()?;
     match file.persist_noclobber(dir.join(NAME)) {
@@ -82,13 +84,18 @@ pub fn unreadable_places(db: &Connection, vault: &Vault) -> Result<Vec<i64>, Err
     Ok(places)
 }
 
-/// A crash in mid-backup leaves a copy of the store, which would outlast what is erased from it.
-pub(super) fn erase_left_copies(dir: &Path) {
-    for entry in dir.read_dir().into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(COPY_PREFIX) {
-            let _gone_or_stuck = std::fs::remove_file(entry.path());
-        }
-    }
+/// `None` if it is not there, or neither opens nor can be mended.
+pub(super) fn open_row(
+    db: &Connection,
+    vault: &Vault,
+    place: i64,
+) -> rusqlite::Result<Option<Zeroizing<Vec<u8>>>> {
+    let mut statement = db.prepare_cached("SELECT sealed FROM rows WHERE place = ?")?;
+    let open = |row: &rusqlite::Row| {
+        let sealed = row.get_ref(0)?.as_blob().unwrap_or_default();
+        Ok(vault.open_or_mend(&place.to_be_bytes(), sealed))
+    };
+    Ok(statement.query_row([place], open).optional()?.flatten())
 }
 
 pub(super) fn write_row(db: &Connection, place: i64, sealed: &[u8]) -> rusqlite::Result<()> {

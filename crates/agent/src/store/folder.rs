@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use super::backup;
+use super::{backup, staging};
 
 const LABEL: &str = "lantern-backups.txt";
 const LABEL_TEXT: &str =
@@ -41,10 +41,17 @@ impl Written {
 }
 
 pub fn label(folder: &Path) -> io::Result<()> {
-    backup::save(&mut LABEL_TEXT.as_bytes(), &folder.join(LABEL), true)
+    staging::save(&mut LABEL_TEXT.as_bytes(), &folder.join(LABEL), true)
 }
 
-pub fn write(folder: &Path, serial: u32, backup: &mut File) -> io::Result<Written> {
+/// With `only_over`, it replaces only a backup that was made at one of those times, and gives `None`
+/// for any other.
+pub fn write(
+    folder: &Path,
+    serial: u32,
+    backup: &mut File,
+    only_over: Option<&[u64]>,
+) -> io::Result<Option<Written>> {
     // A folder that release 0.3 chose has only its backups to show for it.
     let is_ours =
         |name: &str| name == LABEL || (name.starts_with("lantern-") && name.ends_with(".backup"));
@@ -53,6 +60,11 @@ pub fn write(folder: &Path, serial: u32, backup: &mut File) -> io::Result<Writte
         return Err(io::Error::other(IS_AWAY));
     }
     let path = folder.join(format!("lantern-{serial:08x}.backup"));
-    backup::save(backup, &path, true)?;
-    Written::at(path)
+    let made_ms = || backup::made_ms(&File::open(&path).ok()?);
+    let is_among = |times: &[u64]| made_ms().is_some_and(|it| times.contains(&it));
+    if path.try_exists()? && !only_over.is_none_or(is_among) {
+        return Ok(None);
+    }
+    staging::save(backup, &path, true)?;
+    Written::at(path).map(Some)
 }

@@ -28,7 +28,7 @@ impl Store {
         let found = super::unless_damaged(self.find::<Mark>(0))?;
         let mark = found.map_or_else(now_ms, |mark| mark.map_or(0, |it| it.0));
         let stamps = Stamps {
-            key: self.tag("stamp", &[]).into(),
+            key: self.key_for("stamp", &[]).into(),
             history: Mutex::new(History {
                 marks: [mark].into(),
                 lost: None,
@@ -38,6 +38,12 @@ impl Store {
             }),
         };
         Ok(self.stamps.insert(stamps.into()).clone())
+    }
+
+    /// When the store was last known to have changed.
+    pub fn marked_ms(&self) -> Result<Option<u64>, Error> {
+        let found = super::unless_damaged(self.find::<Mark>(0))?;
+        Ok(found.flatten().map(|it| it.0))
     }
 
     /// Whether a later state of this store may exist, or is known to.

@@ -12,14 +12,17 @@ mod file;
 pub mod folder;
 mod mark;
 mod migrations;
+mod rekey;
 mod salvage;
+pub mod staging;
 mod stamp;
 mod vault;
+mod witness;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension};
@@ -85,7 +88,10 @@ pub(crate) trait Row: Serialize + DeserializeOwned {
 pub(crate) struct Store {
     db: Connection,
     access: access::Access,
+    path: PathBuf,
     vault: Arc<Vault>,
+    lineage: rekey::Lineage,
+    witness: OnceCell<witness::Witness>,
     /// The places of rows that were wanted, and were missing or did not open.
     damaged: RefCell<BTreeSet<i64>>,
     mended: Cell<u64>,
@@ -101,7 +107,7 @@ impl Store {
         fill: impl FnOnce(&Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
         file::install(dir, |path| {
-            let store = Self::migrated(file::connect(path)?, Vault::generate().into())?;
+            let store = Self::migrated(file::connect(path)?, path, Vault::generate().into())?;
             store.transaction(|| {
                 let wrapped = [store.vault.wrap(lock)];
                 store.db.execute("INSERT INTO vault VALUES (?)", wrapped)?;
@@ -112,7 +118,7 @@ impl Store {
 
     pub fn open(dir: &Path, lock: &Lock) -> Result<Self, Error> {
         let store = Self::open_file(&file::find(dir)?, lock)?;
-        file::erase_left_copies(dir);
+        staging::sweep(dir);
         Ok(store)
     }
 
@@ -125,15 +131,20 @@ impl Store {
         let db = file::connect(path)?;
         migrations::check_format(&db)?;
         let vault = Vault::unwrap(&wrapped_key(&db)?, lock)?;
-        Self::migrated(db, vault.into())
+        let mut store = Self::migrated(db, path, vault.into())?;
+        store.lineage = store.find(rekey::LINEAGE)?.unwrap_or_default();
+        Ok(store)
     }
 
-    fn migrated(mut db: Connection, vault: Arc<Vault>) -> Result<Self, Error> {
+    fn migrated(mut db: Connection, path: &Path, vault: Arc<Vault>) -> Result<Self, Error> {
         migrations::apply(&mut db, &vault)?;
         Ok(Self {
             db,
             access: Default::default(),
+            path: path.into(),
             vault,
+            lineage: Default::default(),
+            witness: OnceCell::new(),
             damaged: RefCell::default(),
             mended: Cell::new(0),
             stamps: None,
@@ -145,19 +156,15 @@ impl Store {
         self.read(wrapped_key)
     }
 
-    pub fn relock(&self, lock: &Lock) -> Result<(), Error> {
-        let wrapped = [self.vault.wrap(lock)];
-        self.db
-            .execute("UPDATE vault SET wrapped_key = ?", wrapped)?;
-        Ok(())
-    }
-
     pub fn put<R: Row>(&self, number: u32, row: &R) -> Result<(), Error> {
         let place = R::TABLE.place(number);
         let plain = postcard::to_stdvec(row).expect("rows are plain data");
         let sealed = self.vault.seal(&place.to_be_bytes(), plain);
         self.write(&|db| file::write_row(db, place, &sealed))?;
         self.damaged.borrow_mut().remove(&place);
+        if matches!(R::TABLE, Table::LostPhones) {
+            self.sync_witness_next();
+        }
         Ok(())
     }
 
@@ -300,11 +307,6 @@ impl Store {
         self.read(file::check_structure)
     }
 
-    /// A keyed hash that stays the same across restarts and restores.
-    pub fn tag(&self, purpose: &str, value: &[u8]) -> [u8; 32] {
-        self.vault.tag(purpose, value)
-    }
-
     /// Indexes an alert by an id, which recipients know and so is not stored as it is.
     pub fn index_alert(&self, id: u64, number: u32) -> Result<(), Error> {
         let sql = "INSERT OR REPLACE INTO alert_tags VALUES (?, ?)";
@@ -333,10 +335,6 @@ impl Store {
                 statement.query_row([self.alert_tag(id)], |row| row.get::<_, Option<i64>>(0));
             Ok(number.optional()?.flatten().map(|number| number as u32))
         })
-    }
-
-    fn alert_tag(&self, id: u64) -> Vec<u8> {
-        self.tag("alert index", &id.to_be_bytes())[..16].to_vec()
     }
 }
 

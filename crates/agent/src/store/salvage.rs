@@ -3,9 +3,8 @@
 use std::path::Path;
 
 use rusqlite::Connection;
-use tempfile::NamedTempFile;
 
-use super::{Lock, Store, file};
+use super::{Lock, Store, file, staging};
 use crate::error::Error;
 
 /// More rows than a page of the file holds.
@@ -18,8 +17,8 @@ impl Store {
         lock: &Lock,
         adjust: impl FnOnce(&Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (old, copy) = (Self::open(dir, lock)?, NamedTempFile::new_in(dir)?);
-        let new = Self::migrated(file::connect(copy.path())?, old.vault.clone())?;
+        let (old, copy) = (Self::open(dir, lock)?, staging::stage(dir)?);
+        let new = Self::migrated(file::connect(copy.path())?, copy.path(), old.vault.clone())?;
         new.transaction(|| {
             (new.db).execute("INSERT INTO vault VALUES (?)", [old.wrapped_key()?])?;
             // A scan ends at the damage, so come at it from both sides, and then row by row.

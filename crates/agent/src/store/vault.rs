@@ -112,22 +112,24 @@ impl Lock {
 pub(crate) struct Vault {
     key: Key,
     rows: LessSafeKey,
-    tags: hmac::Key,
+    tag_key: Key,
 }
 
 impl Vault {
     pub fn generate() -> Self {
-        Self::new(fresh::rng().random::<[u8; 32]>().into())
+        Self::new(random_key())
     }
 
     fn new(key: Key) -> Self {
         let root = hkdf::Salt::new(hkdf::HKDF_SHA256, b"lantern agent store").extract(&*key);
         let rows = root.expand(&[b"rows"], &AES_256_GCM_SIV);
         let tags = root.expand(&[b"tags"], hmac::HMAC_SHA256);
+        let mut tag_key = Key::default();
+        (tags.and_then(|it| it.fill(&mut *tag_key))).expect("one block of output");
         Self {
             key,
             rows: LessSafeKey::new(UnboundKey::from(rows.expect("one block of output"))),
-            tags: tags.expect("one block of output").into(),
+            tag_key,
         }
     }
 
@@ -184,15 +186,27 @@ impl Vault {
         open(sealed).or_else(|| Some(mend(sealed, open)?.1))
     }
 
-    /// A keyed hash, for finding a row by a value without storing the value in the clear.
     pub fn tag(&self, purpose: &str, value: &[u8]) -> [u8; 32] {
-        let mut context = hmac::Context::with_key(&self.tags);
-        context.update(purpose.as_bytes());
-        context.update(&[0]);
-        context.update(value);
-        let tag = context.sign();
-        tag.as_ref().try_into().expect("SHA-256 gives 32 bytes")
+        tag(&self.tag_key, purpose, value)
     }
+
+    pub fn tag_key(&self) -> &Key {
+        &self.tag_key
+    }
+}
+
+pub fn random_key() -> Key {
+    fresh::rng().random::<[u8; 32]>().into()
+}
+
+/// A keyed hash, for finding a row by a value without storing the value in the clear.
+pub fn tag(key: &[u8; 32], purpose: &str, value: &[u8]) -> [u8; 32] {
+    let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, key));
+    context.update(purpose.as_bytes());
+    context.update(&[0]);
+    context.update(value);
+    let tag = context.sign();
+    tag.as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
 
 /// So that damage is not taken for a wrong passphrase.

@@ -3,30 +3,70 @@
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
+
 use super::clock::{Clock, Stopwatch};
 use crate::Error;
 use crate::outbox::Outbox;
 use crate::profile::{BackupMark, Profile};
 use crate::roster::Roster;
-use crate::store::Store;
 use crate::store::backup::{self, Snapshot};
 use crate::store::folder::{self, Written};
+use crate::store::{Row, Store, Table, unless_damaged};
 
 pub const DAY_MS: u64 = 24 * 3600 * 1000;
 /// Between automatic backups. A long store waits longer, so that copying takes 1% of the worker.
 const BACKUP_PAUSE: Duration = Duration::from_secs(5);
 /// One stall of the disk must not put the next backup off for long.
 const LONGEST_BACKUP_PAUSE: Duration = Duration::from_secs(30);
+/// With no sign for this long that the folder's backup is current, it is overdue.
+const OVERDUE: Duration = Duration::from_secs(60);
+/// Row 0 of its table is the profile.
+const MADE: u32 = 1;
+/// Enough for several sticks that take turns.
+const REMEMBERED: usize = 256;
+
+/// The times of this store's own automatic backups. Any other in its file may be of a later state.
+#[derive(Default, Serialize, Deserialize)]
+struct Made {
+    written: Vec<u64>,
+    begun: u64,
+}
+
+impl Row for Made {
+    const TABLE: Table = Table::Profile;
+}
+
+impl Made {
+    fn load(store: &Store) -> Result<Self, Error> {
+        Ok(unless_damaged(store.find(MADE))?
+            .flatten()
+            .unwrap_or_default())
+    }
+}
 
 /// Automatic backups follow the roster and the day, and never a send: the folder may be one that
 /// is copied over a network.
-#[derive(Default)]
 pub struct Backups {
     /// Gives the backup that the folder holds, if it has one.
     thread: Option<JoinHandle<Result<Option<Kept>, Error>>>,
     kept: Option<Kept>,
     not_before: Option<Instant>,
+    /// When the folder was last seen to hold a current backup.
+    confirmed: Instant,
     pub error: Option<String>,
+}
+
+impl Default for Backups {
+    fn default() -> Self {
+        Self {
+            thread: None,
+            kept: None,
+            not_before: None,
+            confirmed: Instant::now(),
+            error: None,
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -34,6 +74,12 @@ struct Kept {
     file: Written,
     mark: BackupMark,
     written_ms: u64,
+}
+
+impl Kept {
+    fn is_current(&self, roster: &Roster, now_ms: u64) -> bool {
+        self.mark.edits == roster.summary.edits && now_ms < self.written_ms + DAY_MS
+    }
 }
 
 /// What a backup is made of.
@@ -61,19 +107,31 @@ impl Original<'_> {
     }
 
     pub fn note_backup(&mut self, mark: BackupMark) -> Result<(), Error> {
+        // One that took long to save may have been overtaken.
+        if (self.profile.last_backup).is_some_and(|last| last.edits > mark.edits) {
+            return Ok(());
+        }
         (self.profile).change(self.store, |it| it.last_backup = Some(mark))
     }
 }
 
 impl Backups {
-    pub fn is_due(&self, store: &Store, profile: &Profile, clock: &Clock) -> bool {
+    pub fn is_due(&self, profile: &Profile, clock: &Clock) -> bool {
         if let Some(thread) = &self.thread {
             return thread.is_finished();
         }
         profile.preferences.backup_folder.is_some()
             && profile.unreviewed.is_none()
-            && !store.is_in_doubt()
             && clock.has_reached(self.not_before)
+    }
+
+    /// Whatever holds it up: a folder that hangs, a review, or a worker that is never idle.
+    pub fn is_overdue(&self, profile: &Profile, roster: &Roster, clock: &Clock) -> bool {
+        let is_current = |it: &Kept| it.is_current(roster, clock.wall_ms());
+        profile.preferences.backup_folder.is_some()
+            && clock.has_reached(Some(self.confirmed + OVERDUE))
+            && (self.thread.as_ref().is_some_and(|it| !it.is_finished())
+                || !self.kept.as_ref().is_some_and(is_current))
     }
 
     /// Writes a backup, or looks whether the last is still there. The folder may hang, so a thread
@@ -92,8 +150,7 @@ impl Backups {
         let (started, now_ms) = (of.clock.instant(), of.clock.wall_ms());
         let (stopwatch, thread) = (Stopwatch::start(), std::thread::Builder::new());
         self.not_before = Some(started + BACKUP_PAUSE);
-        let is_current =
-            |it: &Kept| it.mark.edits == of.roster.summary.edits && now_ms < it.written_ms + DAY_MS;
+        let is_current = |it: &Kept| it.is_current(of.roster, now_ms);
         if let Some(kept) = self.kept.clone().filter(is_current) {
             let look = move || Ok(Some(kept).filter(|it| it.file.is_there()));
             self.thread = Some(thread.spawn(look)?);
@@ -101,7 +158,9 @@ impl Backups {
         }
         self.kept = None;
         let serial = of.profile.backup_serial.unwrap_or_else(rand::random);
-        (of.profile).change(of.store, |it| it.backup_serial = Some(serial))?;
+        if of.profile.backup_serial.is_none() {
+            (of.profile).change(of.store, |it| it.backup_serial = Some(serial))?;
+        }
         let folder = of
             .profile
             .preferences
@@ -111,10 +170,19 @@ impl Backups {
         let (snapshot, mark) = of.snapshot()?;
         self.not_before =
             Some(started + (100 * stopwatch.elapsed()).clamp(BACKUP_PAUSE, LONGEST_BACKUP_PAUSE));
+        let mut made = Made::load(of.store)?;
+        let last = of.profile.last_backup.map(|it| it.at_ms);
+        let own = [&made.written[..], &[made.begun], last.as_slice()].concat();
+        // Until relays have answered this may be an old copy, which must not replace a newer backup.
+        let only_over = of.store.is_in_doubt().then_some(own);
+        made.begun = mark.at_ms;
+        of.store.put(MADE, &made)?;
         let write = move || {
-            let file = folder::write(&folder, serial, &mut snapshot.into_backup(mark.at_ms)?);
-            Ok(Some(Kept {
-                file: file.map_err(|it| Error::Invalid(format!("{}: {it}", folder.display())))?,
+            let backup = &mut snapshot.into_backup(mark.at_ms)?;
+            let file = folder::write(&folder, serial, backup, only_over.as_deref());
+            let file = file.map_err(|it| Error::Invalid(format!("{}: {it}", folder.display())))?;
+            Ok(file.map(|file| Kept {
+                file,
                 mark,
                 written_ms: now_ms,
             }))
@@ -129,9 +197,18 @@ impl Backups {
         outcome: Result<Option<Kept>, Error>,
     ) -> Result<(), Error> {
         match outcome? {
+            None if self.kept.is_none() => {
+                (of.profile).change(of.store, |it| it.backup_serial = None)?;
+                self.not_before = None;
+            }
             None => (self.kept, self.not_before) = (None, None),
-            Some(_) if self.kept.is_some() => {}
+            Some(_) if self.kept.is_some() => self.confirmed = of.clock.instant(),
             Some(kept) => {
+                let mut made = Made::load(of.store)?;
+                made.written.insert(0, kept.mark.at_ms);
+                made.written.truncate(REMEMBERED);
+                of.store.put(MADE, &made)?;
+                self.confirmed = of.clock.instant();
                 of.note_backup(kept.mark)?;
                 (self.kept, self.error) = (Some(kept), None);
             }

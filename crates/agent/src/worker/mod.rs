@@ -214,9 +214,7 @@ impl Worker {
             () if is_idle && self.ratchet.is_due() => Self::step_ratchet,
             () if is_idle && upkeep.erasing.is_due(&self.profile, clock) => Self::erase_old_alerts,
             () if is_idle && upkeep.compaction.is_due(clock) => Self::compact,
-            () if is_idle && upkeep.backups.is_due(&self.store, &self.profile, clock) => {
-                Self::back_up
-            }
+            () if is_idle && upkeep.backups.is_due(&self.profile, clock) => Self::back_up,
             () => return None,
         })
     }

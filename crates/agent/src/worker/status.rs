@@ -282,7 +282,16 @@ impl Worker {
             let text = format!("The automatic backup failed: {error}.{last}");
             return Some(Finding::new(Concern::BackupFailed, text).at(at_ms));
         }
+        let is_overdue = (self.upkeep.backups).is_overdue(&self.profile, &self.roster, &self.clock);
         let (text, at_ms) = match self.profile.last_backup {
+            Some(mark) if is_overdue => (
+                "The automatic backup is overdue, so check its disk, or make one by hand. The last is from",
+                Some(mark.at_ms),
+            ),
+            None if is_overdue => (
+                "The first automatic backup is overdue, so check its disk, or make one by hand.",
+                None,
+            ),
             Some(mark) if mark.removals < self.roster.summary.removals => (
                 "The last backup would bring back someone or something that you have removed, so make another. It is from",
                 Some(mark.at_ms),

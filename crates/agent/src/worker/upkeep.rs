@@ -20,6 +20,11 @@ impl Worker {
         stepped.map(|has_erased| self.upkeep.compaction.is_wanted |= has_erased)
     }
 
+    /// The last run may have stopped between an erasure and the compaction that it called for.
+    pub fn want_compaction(&mut self) {
+        self.upkeep.compaction.is_wanted = true;
+    }
+
     pub(super) fn compact(&mut self) -> Result<(), Error> {
         self.upkeep.compaction.run(&self.store, &self.clock);
         Ok(())
@@ -53,7 +58,7 @@ impl Worker {
     }
 
     pub fn console_key(&self, login: &str) -> [u8; 32] {
-        self.store.tag("console", login.as_bytes())
+        self.store.key_for("console", login.as_bytes())
     }
 
     pub fn wrapped_key(&self) -> Result<Vec<u8>, Error> {

@@ -100,7 +100,7 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
 
 #[tokio::main(worker_threads = 2)]
 async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>) -> Result<()> {
-    let usual = Options::default();
+    let usual = usual_options(dir);
     // The units that earlier releases installed say this at every start.
     let is_stale = locked
         && args.proxy == Some(Route::default())
@@ -151,6 +151,20 @@ async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>
     outcome
 }
 
+/// With no home folder the witness lies in the agent's, where it is copied along and so vouches for no copy.
+fn usual_options(dir: &Path) -> Options {
+    let state = user_folder("XDG_STATE_HOME", ".local/state").unwrap_or(dir.into());
+    Options {
+        witness_folder: Some(state.join("lantern-witness")),
+        ..Options::default()
+    }
+}
+
+fn user_folder(variable: &str, usual: &str) -> Option<PathBuf> {
+    let given = std::env::var_os(variable).map(PathBuf::from);
+    (given.filter(|it| it.is_absolute())).or_else(|| Some(std::env::home_dir()?.join(usual)))
+}
+
 /// One that waits for its passphrase has not opened its store.
 fn check_stopped(dir: &Path) -> Result<()> {
     ensure!(
@@ -171,8 +185,12 @@ fn install(dir: &Path, args: &Args) -> Result<()> {
         path.display()
     );
     // In the unit it would undo, at each start, whatever she had set since.
-    if let Some(route) = args.proxy.clone() {
-        Agent::set_route(&dir, &passphrase::lock()?, route)?;
+    if args.proxy.is_some() {
+        let options = Options {
+            route: args.proxy.clone(),
+            ..usual_options(&dir)
+        };
+        Agent::set_route(&dir, &passphrase::lock()?, options)?;
     }
     files::replace(&path, unit.as_bytes())?;
     systemctl(&["daemon-reload"])?;
@@ -224,11 +242,7 @@ fn quoted(text: impl AsRef<std::ffi::OsStr>) -> Result<String> {
 }
 
 fn unit_path() -> Result<PathBuf> {
-    let given = std::env::var_os("XDG_CONFIG_HOME").map(PathBuf::from);
-    let folder = given
-        .filter(|it| it.is_absolute())
-        .or_else(|| Some(std::env::home_dir()?.join(".config")));
-    Ok(folder
+    Ok(user_folder("XDG_CONFIG_HOME", ".config")
         .context("you have no home folder")?
         .join("systemd/user")
         .join(UNIT))

@@ -146,3 +146,72 @@ fn a_copy_of_the_database_and_a_folder_with_leftovers_are_refused() {
     let refusal = Agent::restore(&backup, dir.path(), &Lock::key(LOCK), None).err();
     assert!(refusal.unwrap().to_string().contains("agent.db-wal"));
 }
+
+/// Whether the old lock and an old wrapped key give the device's key in the store of `dir`.
+fn opens_with_key_of(old: &[u8], dir: &std::path::Path) -> bool {
+    let taken = TempDir::new().unwrap();
+    let path = taken.path().join("agent.db");
+    std::fs::copy(dir.join("agent.db"), &path).unwrap();
+    let db = rusqlite::Connection::open(path).unwrap();
+    db.execute("UPDATE vault SET wrapped_key = ?", [old])
+        .unwrap();
+    drop(db);
+    let store = Store::open(taken.path(), &Lock::key(LOCK));
+    store.and_then(|it| device::identity(&it)).is_ok()
+}
+
+#[test]
+fn a_new_passphrase_or_device_shuts_out_the_old_key_and_loses_nothing() {
+    let mut bench = Bench::new(2);
+    bench.put("1", "Bo", &[]);
+    bench.worker().opt_out(vec!["1".into()], true).unwrap();
+    bench.worker().remove(vec!["1".into()]).unwrap();
+    let alert = bench.sent(keyed("k", to_all("hall")));
+    let (old, backup) = (
+        bench.worker().wrapped_key().unwrap(),
+        bench.backup().unwrap(),
+    );
+    let console_key = bench.worker().console_key("");
+    let same_device = restored(&backup, None).unwrap();
+    assert!(opens_with_key_of(&old, same_device.path()));
+    let device = Identity::generate(&mut bench.rng);
+    let new_device = restored(&backup, Some(&device)).unwrap();
+    assert!(!opens_with_key_of(&old, new_device.path()));
+
+    bench.worker = None;
+    let locks = [LOCK, [7; 32], LOCK].map(Lock::key);
+    for pair in locks.windows(2) {
+        Agent::change_lock(bench.dir.path(), &pair[0], &pair[1]).unwrap();
+    }
+    assert!(!opens_with_key_of(&old, bench.dir.path()));
+    bench.restart();
+    assert_ne!(bench.worker().console_key(""), console_key);
+    let repeat = bench.send(keyed("k", to_all("hall"))).unwrap();
+    assert_eq!((repeat.alert, repeat.repeat), (alert, true));
+    bench.put("1", "Bo", &[]);
+    assert!(bench.worker().person("1").unwrap().opted_out);
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["hall"]);
+    assert_eq!(bench.warning(Concern::Damage), None);
+    restored(&bench.backup().unwrap(), None).unwrap();
+}
+
+#[test]
+fn an_automatic_backup_that_is_overdue_is_a_warning() {
+    let (mut bench, stick) = (Bench::new(1), TempDir::new().unwrap());
+    bench.backup().unwrap();
+    let preferences = crate::Preferences {
+        backup_folder: Some(stick.path().into()),
+        ..Default::default()
+    };
+    bench.worker().set_preferences(preferences).unwrap();
+    let worker = bench.worker();
+    worker.clock.advance(61_000);
+    let status = worker.status(Traffic::new(0, 10_000, now_ms())).unwrap();
+    assert!(
+        status
+            .warnings
+            .iter()
+            .any(|it| it.text.contains("backup is overdue"))
+    );
+}

@@ -114,6 +114,8 @@ fn a_folder_that_is_copied_back_asks_for_a_review_and_a_crash_does_not() {
     let newer_bytes = std::fs::read(&newer).unwrap();
 
     std::fs::write(&database, copy).unwrap();
+    // Only the relays are left to tell.
+    std::fs::remove_dir_all(world.path("state")).unwrap();
     world.cluster.kill(0).unwrap();
     let (agent, client) = world.start("first", &[]);
     // It is refused, or waits for the review.

@@ -18,6 +18,7 @@ pub const PASSPHRASE: &str = "harbour lights at dusk";
 /// `lantern` with the words of `line`, to run in `folder`.
 pub fn command(folder: impl AsRef<Path>, line: &str) -> Command {
     let mut command = Command::new(LANTERN);
+    command.env("XDG_STATE_HOME", folder.as_ref().join("state"));
     command.args(line.split_whitespace()).current_dir(folder);
     command.env("LANTERN_PASSPHRASE", PASSPHRASE);
     command.stdin(Stdio::null());

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::org_world::{World, status};
+use crate::org_world::{World, status, wait};
 use crate::support::{LANTERN, assert_fails, kill};
 
 #[test]
@@ -18,4 +18,37 @@ fn a_backup_that_did_not_fit_does_not_count() {
     world.run("org --dir first backup whole.backup", &[]);
     assert!(status(&client).backup.last_ms.is_some());
     kill(agent);
+}
+
+#[test]
+fn backups_follow_the_roster_with_no_network_and_an_old_copy_replaces_no_newer_one() {
+    let mut world = World::new();
+    (0..world.cluster.federation().relays.len()).for_each(|it| world.cluster.kill(it).unwrap());
+    let (stick, database) = (world.path("stick"), world.path("first/agent.db"));
+    std::fs::create_dir(&stick).unwrap();
+    let backups = || {
+        let paths = stick.read_dir().unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(paths.filter(|it| it.extension().is_some_and(|it| it == "backup")))
+    };
+    let run_once = |line: &str| {
+        let (agent, client) = world.start("first", &[]);
+        world.run(line, &[]);
+        let changed_ms = lantern_protocol::clock::now_ms();
+        world.run("org --dir first add", &[&changed_ms.to_string()]);
+        wait("a backup", || {
+            status(&client).backup.last_ms.filter(|it| *it > changed_ms)
+        });
+        kill(agent);
+    };
+    run_once("org --dir first settings --backup-folder stick");
+    let copy = std::fs::read(&database).unwrap();
+    run_once("org --dir first add bo");
+    let [newer] = backups().try_into().unwrap();
+    let bytes = std::fs::read(&newer).unwrap();
+
+    std::fs::write(&database, copy).unwrap();
+    std::fs::remove_dir_all(world.path("state")).unwrap();
+    run_once("org --dir first add cy");
+    assert_eq!(backups().len(), 2);
+    assert!(std::fs::read(newer).unwrap() == bytes);
 }

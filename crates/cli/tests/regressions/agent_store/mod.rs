@@ -2,4 +2,5 @@
 
 mod backups;
 mod callers;
+mod copies;
 mod device;

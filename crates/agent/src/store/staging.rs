@@ -1,0 +1,76 @@
+//! Files that take their names only once they are whole.
+//!
+//! A crash leaves one behind, where it would outlast whatever is later erased. So whoever next
+//! works in that folder deletes it. In a folder that others may share, one that is being made is locked.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+
+const SUFFIX: &str = ".lantern-partial";
+
+pub fn stage(folder: &Path) -> io::Result<NamedTempFile> {
+    let mut names = tempfile::Builder::new();
+    names.prefix("").suffix(SUFFIX).tempfile_in(folder)
+}
+
+pub fn sweep(folder: &Path) {
+    for entry in folder.read_dir().into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        // Releases up to 0.4 named them as any program might.
+        let may_be_old = name.starts_with(".tmp") || name.starts_with(".snapshot-");
+        if (name.ends_with(SUFFIX) || may_be_old)
+            && entry.file_type().is_ok_and(|it| it.is_file())
+            && let Ok(file) = File::options().read(true).write(true).open(entry.path())
+            && (name.ends_with(SUFFIX) || is_store(&file))
+            && file.try_lock().is_ok()
+        {
+            let _gone_or_stuck = std::fs::remove_file(entry.path());
+        }
+    }
+}
+
+fn is_store(file: &File) -> bool {
+    const TABLE: &[u8] = b"CREATE TABLE vault (wrapped_key";
+    let mut page = Vec::new();
+    let _short = file.take(4096).read_to_end(&mut page);
+    page.starts_with(b"SQLite format 3\0") && page.windows(TABLE.len()).any(|it| it == TABLE)
+}
+
+/// Writes a backup or an export to `path`, for its owner alone and whole or not at all, and syncs its folder.
+pub fn save(bytes: &mut impl Read, path: &Path, overwrite: bool) -> io::Result<()> {
+    let folder = std::path::absolute(path)?.with_file_name("");
+    sweep(&folder);
+    let mut file = stage(&folder)?;
+    let _not_on_every_file_system = file.as_file().try_lock();
+    io::copy(bytes, &mut file)?;
+    file.as_file().sync_all()?;
+    match overwrite {
+        true => file.persist(path)?,
+        false => file.persist_noclobber(path)?,
+    };
+    File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{Lock, Store};
+
+    #[test]
+    fn what_a_crash_left_is_deleted_and_nothing_else() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name: &str| dir.path().join(name);
+        Store::create(dir.path(), &Lock::key([1; 32]), |_| Ok(())).unwrap();
+        std::fs::copy(path("agent.db"), path(".tmpAbCdEf")).unwrap();
+        std::fs::write(path(".tmpTheirs"), "another program's").unwrap();
+        let (_, crashed) = stage(dir.path()).unwrap().keep().unwrap();
+        let under_way = stage(dir.path()).unwrap();
+        under_way.as_file().lock().unwrap();
+        save(&mut &b"new"[..], &path("new.backup"), true).unwrap();
+        assert!(!crashed.exists() && !path(".tmpAbCdEf").exists());
+        assert!(under_way.path().exists() && path(".tmpTheirs").exists());
+    }
+}

@@ -1,0 +1,149 @@
+//! Noticing that the folder was put back, with no relay to ask.
+//!
+//! A small file outside the folder, the *witness*, follows the count of commits in the store's
+//! header. A store that is behind it has lost something. Each of the two also knows when its own
+//! file was made, so a copy shows as one, and a copy of the store needs a witness that is none.
+//! See journal/bug-copied-folder.md.
+
+use std::fs::{DirBuilder, File, Metadata};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Row, Store, Table, unless_damaged, vault};
+use crate::error::Error;
+
+/// Row 0 of its table is the mark.
+const ORIGIN: u32 = 1;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Origin {
+    witness: u128,
+    /// Of the store's own file.
+    birth: u128,
+}
+
+impl Row for Origin {
+    const TABLE: Table = Table::Mark;
+}
+
+/// All of one length, so that it is overwritten in place.
+#[derive(Serialize, Deserialize)]
+struct Testimony {
+    commits: [u8; 4],
+    has_proxy: bool,
+    /// Of the witness's own file.
+    birth: [u8; 16],
+}
+
+pub(super) struct Witness {
+    file: File,
+    path: PathBuf,
+    has_proxy: bool,
+}
+
+/// A later state of the store exists, or may.
+pub struct PutBack {
+    /// The latest state is known to have dialled relays directly.
+    pub had_no_proxy: bool,
+}
+
+impl Store {
+    /// `folder` is where witnesses are kept.
+    pub fn ask_witness(&self, folder: &Path) -> Result<Option<PutBack>, Error> {
+        let Some(origin) = self.origin()? else {
+            return Ok(None);
+        };
+        let (heard, commits) = (hear(&origin.path(folder)), self.commits()?);
+        let is_ahead = |it: &Testimony| i32::from_be_bytes(it.commits).wrapping_sub(commits) > 0;
+        let is_behind = heard.as_ref().is_some_and(|(it, _)| is_ahead(it));
+        let first_hand = heard.filter(|(it, birth)| it.birth == birth.to_be_bytes());
+        let is_unvouched = first_hand.is_none() && origin.birth != self.birth()?;
+        let had_no_proxy = first_hand.is_some_and(|(it, _)| !it.has_proxy);
+        Ok((is_behind || is_unvouched).then_some(PutBack { had_no_proxy }))
+    }
+
+    /// After a restore, the old witness stays to tell on other copies, and the store gets another.
+    pub fn leave_witness(&self) -> Result<(), Error> {
+        self.delete::<Origin>(ORIGIN..=ORIGIN)
+    }
+
+    /// From now on the witness is told of each commit. Without one, any copy is taken for an old one.
+    pub fn keep_witness(&self, folder: &Path, has_proxy: bool) -> Result<(), Error> {
+        let known = self.origin()?;
+        let origin = Origin {
+            witness: known.map_or_else(rand::random, |it| it.witness),
+            birth: self.birth()?,
+        };
+        if known != Some(origin) {
+            self.put(ORIGIN, &origin)?;
+        }
+        let (path, mut how) = (origin.path(folder), File::options());
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)?;
+        let file = how.write(true).create(true).mode(0o600).open(&path)?;
+        let _first = self.witness.set(Witness {
+            file,
+            path,
+            has_proxy,
+        });
+        self.tell_witness(self.commits()?, true);
+        Ok(File::open(folder)?.sync_all()?)
+    }
+
+    /// A witness that has missed a commit would vouch for an old copy, so it goes.
+    pub(super) fn tell_witness(&self, commits: i32, sync: bool) {
+        if let Some(witness) = self.witness.get()
+            && let Err(error) = witness.write(commits, sync)
+            && std::fs::remove_file(&witness.path).is_ok()
+        {
+            tracing::warn!(%error, "a copy of the folder will need a review");
+        }
+    }
+
+    fn origin(&self) -> Result<Option<Origin>, Error> {
+        Ok(unless_damaged(self.find(ORIGIN))?.flatten())
+    }
+
+    fn birth(&self) -> Result<u128, Error> {
+        Ok(birth(&self.path.metadata()?))
+    }
+}
+
+impl Origin {
+    fn path(&self, folder: &Path) -> PathBuf {
+        folder.join(format!("{:032x}", self.witness))
+    }
+}
+
+impl Witness {
+    fn write(&self, commits: i32, sync: bool) -> io::Result<()> {
+        let testimony = Testimony {
+            commits: commits.to_be_bytes(),
+            has_proxy: self.has_proxy,
+            birth: birth(&self.file.metadata()?).to_be_bytes(),
+        };
+        let bytes = postcard::to_stdvec(&testimony).expect("it is plain data");
+        self.file.write_all_at(&vault::with_checksum(bytes), 0)?;
+        if sync { self.file.sync_data() } else { Ok(()) }
+    }
+}
+
+/// What it says, and when its file was made.
+fn hear(path: &Path) -> Option<(Testimony, u128)> {
+    let bytes = std::fs::read(path).ok()?;
+    let (testimony, checksum) = postcard::take_from_bytes(&bytes).ok()?;
+    let is_whole = vault::with_checksum(bytes[..bytes.len() - checksum.len()].into()) == bytes;
+    is_whole.then_some((testimony, birth(&path.metadata().ok()?)))
+}
+
+/// No program that copies a file can keep this.
+fn birth(file: &Metadata) -> u128 {
+    let since = |time: std::time::SystemTime| time.duration_since(UNIX_EPOCH).ok();
+    (file.created().ok().and_then(since)).map_or(file.ino().into(), |it| it.as_nanos())
+}
