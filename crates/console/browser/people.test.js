@@ -115,6 +115,8 @@ step("a name typed in Edit is a question, and someone new gets nothing of the la
   await see(/Maria Garcia. is now .Maria Lopez/);
   await inspect("renamed");
   await answer("Someone new");
+  await see(/have been cleared: .Arrears., .Hearing/);
+  await button("Save").click();
   await see(/Saved .Maria Lopez/);
   const [{ person, standing }] = found("Lopez");
   assert.deepEqual([person.fields, person.groups, standing], [{}, ["Welcome"], "not_invited"]);

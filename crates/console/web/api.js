@@ -81,6 +81,9 @@ function find(path) {
 /** @param {string} id @returns {Promise<Listed | null>} */
 export const findPerson = (id) => find(`people/${encodeURIComponent(id)}`);
 
+/** Names her only while she is as she was read. @param {{uid: string, version: string}} it */
+export const asSeen = ({ uid, version }) => `${uid}@${version}`;
+
 /** @param {string} id @returns {Promise<Alert | null>} */
 export const findAlert = (id) => find(`alerts/${id}`);
 

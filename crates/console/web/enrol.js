@@ -1,7 +1,7 @@
 // Enrolment: invitations out on paper, and reply codes back.
 
 /** @import {Listed, Named, PeoplePage} from "./api.js" */
-import { get, post } from "./api.js";
+import { asSeen, findPerson, get, Problem, post } from "./api.js";
 import { $, act, asked, complain, confirmed, make, names, number, own, people } from "./dom.js";
 
 /** Twenty sheets of paper. */
@@ -15,17 +15,27 @@ const [dialog, nextBatch, note] = [
 ];
 const [codes, result] = [$("textarea", "codes"), $("div", "replies-result")];
 const [renewal, slips] = [$("button", "invitations-renew"), $("ul", "slips")];
-/** The uids of those whose slips are shown. @type {string[]} */
+/** Those whose slips are shown, as they were then. @type {string[]} */
 let shown = [];
 let showNext = async () => {};
+/** Reads the batch that is shown again. */
+let showAgain = async () => {};
 
 /** @param {Named} it */
 const slipHead = ({ id, name }) => make("p", {}, make("strong", {}, own(name)), " ", own(id));
 
 /** Makes their invitations, which marks them as invited. @param {string[]} ids */
 async function show(ids, renew = false) {
-  /** @type {{id: string, name: string, invitation: string}[]} */
-  const invited = await post("invitations", { ids, renew });
+  /** @type {(Named & {uid: string, version: string, invitation: string})[]} */
+  const invited = await post("invitations", { ids, renew }).catch(async (problem) => {
+    if (!(problem instanceof Problem) || ![404, 409].includes(problem.status)) throw problem;
+    if (renew)
+      throw new Error(
+        `Nothing was withdrawn: ${problem.message}. A slip may have been answered, so look at the list.`,
+      );
+    await showAgain();
+    throw new Error("Someone changed the list meanwhile. Check it, and try again.");
+  });
   /** @type {string[]} */
   const pictures = await post(
     "qr",
@@ -48,24 +58,27 @@ async function show(ids, renew = false) {
       make("code", {}, invitation),
     ),
   );
-  open(ids, made, true);
+  open(invited.map(asSeen), made, true);
 }
 
-/** @param {string[]} uids @param {HTMLLIElement[]} items @param {boolean} areMade */
-function open(uids, items, areMade) {
+/** @param {string[]} ids @param {HTMLLIElement[]} items @param {boolean} areMade */
+function open(ids, items, areMade) {
   slips.replaceChildren(...items);
-  [shown, renewal.hidden] = [uids, !areMade];
+  [shown, renewal.hidden] = [ids, !areMade];
   complain(dialog, "");
   dialog.showModal();
 }
 
 /** @param {Listed} listed */
-export async function inviteOne({ uid, person, standing, shares_phone_with }) {
+export async function inviteOne(listed) {
+  // The list may have been on the screen for hours.
+  const now = (await findPerson(listed.uid)) ?? listed;
+  const { person, standing, shares_phone_with } = now;
   const shared = `It is shared with ${names(shares_phone_with)}, and you will then be asked about that. `;
   const text =
     "The old phone gets alerts until you enter the new phone's reply code. " +
     (shares_phone_with.length > 0 ? shared : "") +
-    "If it was stolen, cut it off now, under Edit.";
+    "If it was stolen, cut it off first, under Edit.";
   if (
     standing === "enrolled" &&
     !(await confirmed(`Invite a new phone for ${names([person])}?`, text, "Invite"))
@@ -73,7 +86,8 @@ export async function inviteOne({ uid, person, standing, shares_phone_with }) {
     return;
   nextBatch.hidden = true;
   note.textContent = "Hand it over in person: it works for whoever answers it first.";
-  await show([uid]);
+  showAgain = async () => {};
+  await show([asSeen(now)]);
 }
 
 /** Those whom the list's filter leaves and who have not enrolled, a batch at a time. Nobody is
@@ -94,8 +108,9 @@ export async function inviteEveryone(filter, from = 0, done = 0) {
     "Print makes their codes. Cut them apart and hand each over in person: it works for whoever answers it first.";
   nextBatch.hidden = end === all;
   showNext = () => inviteEveryone(filter, page.next ?? 0, end);
+  showAgain = () => inviteEveryone(filter, from, done);
   open(
-    page.people.map((it) => it.uid),
+    page.people.map(asSeen),
     page.people.map((it) => make("li", {}, slipHead(it.person))),
     false,
   );
@@ -161,10 +176,11 @@ async function askAboutOldPhones(outcomes) {
     const left = moved.left_on_old_phone?.filter((it) => !settled.has(it.id)) ?? [];
     if (left.length === 0) continue;
     for (const { id } of left) settled.add(id);
+    const asTheyAre = (await Promise.all(left.map((it) => findPerson(it.id)))).flatMap((it) => it ?? []);
     const title = `The old phone of ${names([moved])} still gets alerts for ${names(left)}`;
     const text = "If it is lost or has changed hands, cut it off, and invite them to a new one.";
     if (!(await asked(title, text, ["Cut it off"], "They still use it"))) continue;
-    await post("cut-offs", { ids: left.map((it) => it.id), others: "keep" });
+    await post("cut-offs", { ids: asTheyAre.map(asSeen), others: "keep" });
     result.append(
       summary(
         "Cut off",

@@ -1,9 +1,10 @@
 //! Keeping the roster.
 
-use lantern_notification::find_codes;
+use lantern_notification::{Code, find_codes};
 
 use super::{Agent, aside, slices};
 use crate::roster::person::{check_id, check_limit};
+use crate::roster::uid::Uid;
 use crate::roster::upsert::check_distinct;
 use crate::worker::Worker;
 use crate::{
@@ -49,6 +50,11 @@ impl Agent {
         let mut import = self.begin_import().await?;
         if ids.len() <= ROW_SLICE {
             return self.call(|worker| worker.remove(ids)).await;
+        }
+        if ids.iter().any(|id| Uid::with_version(id).is_some()) {
+            let limit =
+                format!("at most {ROW_SLICE} people can be removed at once with their versions");
+            return Err(Error::Invalid(limit));
         }
         import
             .push(ids.into_iter().map(Change::Remove).collect())
@@ -204,6 +210,17 @@ impl Agent {
                     Some(Answered { code, outcome })
                 }
             }));
+        }
+        // A leave code may have come before its own reply code.
+        for answered in &mut outcomes {
+            let mut codes = find_codes(&answered.code);
+            codes.retain(|it| matches!(it.code, Ok(Code::Leave(_))));
+            if !codes.is_empty() && matches!(answered.outcome, ReplyOutcome::Rejected { .. }) {
+                *answered = self
+                    .call(|worker| worker.take_codes(codes))
+                    .await?
+                    .remove(0);
+            }
         }
         Ok(outcomes)
     }

@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use lantern_notification::{Notice, Pair};
 use roaring::RoaringBitmap;
 
+use super::cut_offs::{CutOffs, LeaveCheck};
 use super::field_index::Values;
 use super::index::Roster;
 use super::names::{group_key, id_key};
 use super::opt_outs;
 use super::person::{Change, MAX_PEOPLE, Named, Others, Person, Upserted};
 use super::roles::Roles;
-use super::rows::{Entry, FIRST_FORMER, FormerIds, FormerPhone, LostPhones, Record, Summary};
+use super::rows::{self, Entry, FIRST_FORMER, FormerIds, FormerPhone, LostPhones, Record, Summary};
+use super::uid::Uid;
 use super::upsert::Renamed;
 use crate::error::{Affected, Error};
 use crate::store::{Store, unless_damaged};
@@ -28,6 +30,10 @@ pub struct Edit<'a> {
     former_phones: Vec<FormerPhone>,
     former_ids: BTreeMap<u32, FormerIds>,
     roles: Option<Roles>,
+    /// Read when it is first needed.
+    cut_offs: Option<CutOffs>,
+    /// `None` is erased.
+    pub(super) leave_checks: BTreeMap<u32, Option<LeaveCheck>>,
     /// Of groups that are new to the roster.
     spellings: HashMap<String, String>,
     pub(super) changes: Changes,
@@ -57,12 +63,25 @@ impl<'a> Edit<'a> {
             former_phones: Vec::new(),
             former_ids: BTreeMap::new(),
             roles: None,
+            cut_offs: None,
+            leave_checks: BTreeMap::new(),
             spellings: HashMap::new(),
             changes: Changes::default(),
         }
     }
 
     pub fn number(&self, id: &str) -> Result<u32, Error> {
+        if let Some((uid, seen)) = Uid::with_version(id) {
+            let number = self.number(uid)?;
+            let record = rows::record(self.store, number)?;
+            return match self.roster.version(self.store, number, &record) == seen {
+                true => Ok(number),
+                false => Err(Error::Conflict(format!(
+                    "{:?} has been changed since you read their details; read them again",
+                    record.person.id
+                ))),
+            };
+        }
         let number = match self.ids.get(id) {
             Some(number) => *number,
             None => self.roster.number(id).ok(),
@@ -192,6 +211,7 @@ impl<'a> Edit<'a> {
 
     pub fn remove(&mut self, number: u32) -> Result<(), Error> {
         self.retire_phone(number, Notice::Removed)?;
+        self.leave_checks.insert(number, None);
         let (store, record) = (self.store, self.record(number)?);
         let id = record.person.id.clone();
         let is_out = record.opted_out;
@@ -214,6 +234,7 @@ impl<'a> Edit<'a> {
         let was = std::mem::replace(&mut self.record(number)?.opted_out, opted_out);
         if opted_out && !was {
             self.changes.is_removal = true;
+            self.leave_checks.insert(number, None);
             self.withdraw(number)?;
             self.retire_phone(number, Notice::Removed)?;
         }
@@ -225,7 +246,7 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
-    /// Ends these people's enrolments, and returns all who lost one.
+    /// Ends these people's enrolments and invitations, and returns all who lost one.
     pub fn cut_off(&mut self, ids: &[String], others: Option<Others>) -> Result<Vec<Named>, Error> {
         let numbers = ids.iter().map(|id| self.number(id));
         let mut numbers: RoaringBitmap = numbers.collect::<Result<_, _>>()?;
@@ -249,19 +270,32 @@ impl<'a> Edit<'a> {
         if others.is_none() && sharers.count > 0 {
             return Err(Error::SharedPhone(sharers));
         }
-        let mut cut_off = Vec::new();
-        for number in numbers {
-            if self.retire_phone(number, Notice::Removed)?.is_some() {
+        let (mut cut_off, mut members) = (Vec::new(), Vec::new());
+        for number in &numbers {
+            self.withdraw(number)?;
+            if let Some(pair) = self.retire_phone(number, Notice::Removed)? {
                 cut_off.push(self.record(number)?.person.named());
+                members.push(*pair.member());
+                self.leave_checks.insert(number, Some(LeaveCheck::of(pair)));
             }
         }
+        let unanswered = self.roster.invited() - numbers;
+        self.cut_offs()?.add(&members, unanswered);
         Ok(cut_off)
     }
 
-    /// Those who were enrolled with this member key before the edit, and still are.
+    pub(super) fn cut_offs(&mut self) -> Result<&mut CutOffs, Error> {
+        if self.cut_offs.is_none() {
+            self.cut_offs = unless_damaged(self.store.find(0))?.flatten();
+        }
+        Ok(self.cut_offs.get_or_insert_default())
+    }
+
+    /// Those who are enrolled with this member key.
     pub(super) fn on_phone(&mut self, member: &[u8; 32]) -> Result<Vec<u32>, Error> {
         let mut people = Vec::new();
-        for number in Vec::from_iter(self.roster.candidates(member)) {
+        let before = RoaringBitmap::from_iter(self.roster.candidates(member));
+        for number in before | &self.changes.gained_phone {
             if matches!(self.entry(number)?, Entry::Present(record) if record.is_on(member)) {
                 people.push(number);
             }
@@ -354,6 +388,11 @@ impl<'a> Edit<'a> {
             entries.try_for_each(|(number, (_, after))| store.put(*number, after))?;
             let mut phones = former_phones.iter();
             phones.try_for_each(|(number, phone)| store.put(*number, phone))?;
+            (self.leave_checks.iter()).try_for_each(|(&number, check)| match check {
+                Some(check) => store.put(number, check),
+                None => store.delete::<LeaveCheck>(number..=number),
+            })?;
+            (self.cut_offs.iter()).try_for_each(|it| store.put(0, it))?;
             store.put(0, summary)?;
             self.roles.iter().try_for_each(|it| store.put(0, it))?;
             for (number, ids) in &self.former_ids {

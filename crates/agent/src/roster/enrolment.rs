@@ -1,10 +1,13 @@
 //! Invitations, and the codes that come back.
 
+use std::ops::ControlFlow;
+
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Code, InvitationSecret, Leave, Notice, Reply};
 use lantern_protocol::OrganizerId;
 use lantern_protocol::fresh;
 
+use super::cut_offs::LeaveCheck;
 use super::edit::Edit;
 use super::index::Roster;
 use super::person::{Enrolment, Invited, Named, Person, ReplyOutcome};
@@ -42,6 +45,7 @@ impl Edit<'_> {
             self.changes.lost_phone.insert(number);
         }
         self.changes.gained_phone.insert(number);
+        self.leave_checks.insert(number, None);
         Ok(())
     }
 
@@ -52,6 +56,9 @@ impl Edit<'_> {
         if renew {
             self.withdraw(number)?;
         }
+        if self.record(number)?.invitation.is_none() {
+            self.cut_offs()?.handle_new_invitation(number);
+        }
         let rng = &mut fresh::rng();
         let fresh = || InvitationSecret::generate(by.organizer, by.federation, by.now_ms, rng);
         let record = self.record(number)?;
@@ -61,7 +68,10 @@ impl Edit<'_> {
             Some(member) => self.roster.others_on(self.store, &member, number)?,
             None => Vec::new(),
         };
+        let record = self.record(number)?.clone();
         Ok(Invited {
+            uid: self.roster.uid(number).to_string(),
+            version: self.roster.version(self.store, number, &record),
             id,
             name,
             invitation,
@@ -110,7 +120,13 @@ impl Edit<'_> {
             Ok(pair) => pair,
             Err(error) => return Ok(rejected(error)),
         };
+        if self.cut_offs()?.bars(number, reply.member()) {
+            return Ok(rejected(
+                "that phone was cut off after it was invited; if it is in safe hands, withdraw and replace the invitation",
+            ));
+        }
         pair.forget_before(keep_from_ms);
+        self.leave_checks.insert(number, None);
         let old = self.retire_phone(number, Notice::Replaced)?;
         self.summary.untold.insert(number);
         self.changes.gained_phone.insert(number);
@@ -147,16 +163,30 @@ impl Edit<'_> {
     }
 
     fn take_leave(&mut self, leave: &Leave) -> Result<Taken, Error> {
+        let (member, mut leavers) = (leave.member(), Vec::new());
+        for number in self.on_phone(&member)? {
+            let pair = self.record(number)?.pair.as_ref();
+            leavers.extend(
+                pair.is_some_and(|it| leave.verify(it).is_ok())
+                    .then_some(number),
+            );
+        }
+        self.store.scan(0, |number, check: Option<LeaveCheck>| {
+            let is_hers = |it: LeaveCheck| *it.0.member() == member && leave.verify(&it.0).is_ok();
+            let is_kept =
+                !self.leave_checks.contains_key(&number) && self.roster.id(number).is_some();
+            leavers.extend((is_kept && check.is_some_and(is_hers)).then_some(number));
+            ControlFlow::Continue(())
+        })?;
         let mut people = Vec::new();
-        for number in self.on_phone(&leave.member())? {
-            let record = self.record(number)?;
-            if (record.pair.as_ref()).is_some_and(|pair| leave.verify(pair).is_ok()) {
-                people.push(record.person.named());
-                self.opt_out(number, true)?;
-            }
+        for number in leavers {
+            people.push(self.record(number)?.person.named());
+            self.opt_out(number, true)?;
         }
         Ok(match people.is_empty() {
-            true => rejected("nobody is enrolled on that phone now; it may have been taken before"),
+            true => rejected(
+                "it is nobody's present enrolment: it was taken before, its reply code was never entered, or its owner has been removed or has another phone",
+            ),
             false => Taken::Other(ReplyOutcome::OptedOut { people }),
         })
     }

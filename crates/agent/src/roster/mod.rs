@@ -3,6 +3,7 @@
 //! A person's number is never given to another, because alerts name recipients by number. Callers
 //! know her by a uid that is made from it. Her id is only a label, which can change or pass on.
 
+mod cut_offs;
 mod edit;
 mod enrolment;
 mod field_index;
@@ -17,7 +18,7 @@ mod ratchet;
 pub mod roles;
 pub mod rows;
 mod spellings;
-mod uid;
+pub mod uid;
 pub mod upsert;
 pub mod values;
 

@@ -44,7 +44,7 @@ pub enum Stage {
 pub struct Listed {
     /// Hers alone for good, and taken wherever an id is.
     pub uid: String,
-    /// Of her details, for an [`Upsert`](crate::Upsert) that must overwrite no later edit.
+    /// Of all that is listed here, and of which phone and invitation she has. A change that names it is refused if she has another.
     pub version: String,
     pub person: Person,
     #[serde(rename = "standing")]
@@ -150,6 +150,9 @@ pub struct Group {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invited {
+    /// With the invitation.
+    pub uid: String,
+    pub version: String,
     pub id: String,
     pub name: String,
     /// The single-use code to hand over.
@@ -279,7 +282,7 @@ impl std::ops::AddAssign for Upserted {
 }
 
 pub(crate) fn check_id(id: &str) -> Result<(), Error> {
-    match Uid::parse(id) {
+    match Uid::parse(id.split('@').next().unwrap_or(id)) {
         Some(_) => Err(Error::Invalid(format!(
             "{id:?} is a uid, and cannot be an id"
         ))),

@@ -13,6 +13,11 @@ pub struct Uid {
 }
 
 impl Uid {
+    /// The two parts of `UID@VERSION`, which names a person only while she is as she was read.
+    pub fn with_version(text: &str) -> Option<(&str, &str)> {
+        (text.split_once('@')).filter(|(uid, _)| Self::parse(uid).is_some())
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let digits = text.strip_prefix(PREFIX).filter(|it| it.len() == 16)?;
         let value = u64::from_str_radix(digits, 16).ok()?;

@@ -67,9 +67,20 @@ pub(crate) fn check_distinct(upserts: &[Upsert], named: Vec<Option<Listed>>) -> 
 }
 
 impl Roster {
-    /// Changes with her details, and is never another person's.
+    /// Changes with her details, her phone and who shares it, her invitation and her opt-out, and is
+    /// never another person's.
     pub(super) fn version(&self, store: &Store, number: u32, record: &Record) -> String {
-        let details = postcard::to_stdvec(&(number, record.salt, &record.person));
+        let member = record.pair.as_ref().map(|pair| pair.member());
+        let sharers = Vec::from_iter(member.into_iter().flat_map(|it| self.candidates(it)));
+        let invitation = record.invitation.as_ref().map(|it| it.id());
+        let phone = (
+            member,
+            record.answered,
+            sharers,
+            invitation,
+            record.opted_out,
+        );
+        let details = postcard::to_stdvec(&(number, record.salt, &record.person, phone));
         let tag = store.tag("version", &details.expect("a person is plain data"));
         format!("{:016x}", u64::from_be_bytes(tag.as_chunks().0[0]))
     }

@@ -55,6 +55,8 @@ pub(crate) enum Table {
     Bookings = 31,
     Roles = 40,
     FormerIds = 41,
+    CutOffs = 50,
+    LeaveChecks = 51,
 }
 
 impl Table {
@@ -70,6 +72,7 @@ impl Table {
             Self::OpenAlerts | Self::RosterSummary | Self::Mark => "an index",
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Import => "an import",
+            Self::CutOffs | Self::LeaveChecks => "a phone that was cut off",
             Self::Roles => "the roles of columns",
             Self::FormerIds => "a person's earlier ids",
             Self::Timetables | Self::Bookings => "a timetable",

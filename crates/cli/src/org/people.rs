@@ -152,7 +152,7 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
                 said,
             )?;
         }
-        Command::Withdraw { ids } => done(client.delete("invitations", &ids)?, json, "Withdrawn.")?,
+        Command::Withdraw { ids } => withdraw(client, ids, json)?,
         Command::People {
             search,
             group,
@@ -197,6 +197,29 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
 
 fn done(value: Value, json: bool, said: &str) -> Result<()> {
     answer(&value, json, |_| said.into())
+}
+
+fn person(client: &Client, id: &str) -> Result<Listed, ClientError> {
+    let escaped: String = id.bytes().map(|byte| format!("%{byte:02X}")).collect();
+    client.get(&format!("people/{escaped}"), &())
+}
+
+/// An invitation that has been answered is gone already, and whoever answered it is enrolled.
+fn withdraw(client: &Client, ids: Vec<String>, json: bool) -> Result<()> {
+    let value: Value = client.delete("invitations", &ids)?;
+    let people = ids.iter().filter_map(|id| person(client, id).ok());
+    let enrolled = people
+        .filter(|it| it.stage == Stage::Enrolled)
+        .map(|it| it.person);
+    let enrolled = Vec::from_iter(enrolled.map(|Person { id, name, .. }| Named { id, name }));
+    let said = match enrolled.is_empty() {
+        true => "Withdrawn.".into(),
+        false => format!(
+            "No invitation of theirs works now, but a phone is enrolled for {}. If a stranger answered, cut it off.",
+            show::people(&enrolled)
+        ),
+    };
+    done(value, json, &said)
 }
 
 fn cut_off(client: &Client, wanted: CutOffs, json: bool) -> Result<()> {
@@ -269,9 +292,7 @@ fn edit(
     change: impl FnOnce(&mut Person),
 ) -> Result<Upserted> {
     ensure!(!id.is_empty(), "an id cannot be empty");
-    let escaped: String = id.bytes().map(|byte| format!("%{byte:02X}")).collect();
-    let found = client.get::<Listed>(&format!("people/{escaped}"), &());
-    let known = match found {
+    let known = match person(client, &id) {
         Err(ClientError::Problem(problem)) if problem.status == 404 => None,
         found => Some(found?),
     };

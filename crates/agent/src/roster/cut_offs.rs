@@ -1,0 +1,76 @@
+//! What is remembered of phones that were cut off.
+//!
+//! Such a phone may have answered someone's invitation before it was stolen, and its owner may have
+//! made a leave code on it. Both codes can arrive afterwards.
+
+use lantern_notification::{Pair, RATCHET_MS};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::store::{Row, Table};
+
+/// The pair that checks a leave code starts this far past any day on which it was used.
+const UNUSED_AFTER_MS: u64 = 60 * RATCHET_MS;
+
+/// The start of a member's key.
+type Phone = [u8; 8];
+
+/// Invitations and cut-offs in the order of their making, from the oldest unanswered invitation on.
+#[derive(Default, Serialize, Deserialize)]
+pub struct CutOffs(Vec<Spell>);
+
+#[derive(Serialize, Deserialize)]
+struct Spell {
+    /// Those who were invited since the spell before.
+    invited: RoaringBitmap,
+    then_cut_off: Vec<Phone>,
+}
+
+/// Under the number of someone who was cut off, until she has another phone or is removed.
+#[derive(Serialize, Deserialize)]
+pub struct LeaveCheck(pub Pair);
+
+impl Row for CutOffs {
+    const TABLE: Table = Table::CutOffs;
+}
+
+impl Row for LeaveCheck {
+    const TABLE: Table = Table::LeaveChecks;
+}
+
+impl CutOffs {
+    /// `unanswered` are all who have an invitation.
+    pub fn add(&mut self, members: &[[u8; 32]], mut unanswered: RoaringBitmap) {
+        for spell in &mut self.0 {
+            spell.invited &= &unanswered;
+            unanswered -= &spell.invited;
+        }
+        self.0.push(Spell {
+            invited: unanswered,
+            then_cut_off: members.iter().map(phone).collect(),
+        });
+        let needless = self.0.iter().take_while(|it| it.invited.is_empty());
+        self.0.drain(..needless.count());
+    }
+
+    pub fn handle_new_invitation(&mut self, person: u32) {
+        (self.0.iter_mut()).for_each(|spell| _ = spell.invited.remove(person));
+    }
+
+    /// Whether this phone was cut off after her invitation was made.
+    pub fn bars(&self, person: u32, member: &[u8; 32]) -> bool {
+        let mut since = self.0.iter().skip_while(|it| !it.invited.contains(person));
+        since.any(|it| it.then_cut_off.contains(&phone(member)))
+    }
+}
+
+impl LeaveCheck {
+    pub fn of(mut pair: Pair) -> Self {
+        pair.forget_before(pair.first_day_ms() + UNUSED_AFTER_MS);
+        Self(pair)
+    }
+}
+
+fn phone(member: &[u8; 32]) -> Phone {
+    member.as_chunks().0[0]
+}
