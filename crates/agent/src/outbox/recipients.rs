@@ -159,25 +159,32 @@ impl Checker<'_> {
             missing.extend(gone.map(|name| format!("the group {name:?}")));
             missing.extend(self.unheld_values(mix)?);
         }
-        if let Some(texts) = &alert.texts
-            && !self.roster.has_field(self.store, &texts.field)?
-        {
-            missing.push(format!("the field {:?}", texts.field));
+        if let Some(Texts { field, variants }) = &alert.texts {
+            missing.extend(self.unheld(field, variants.iter().flat_map(|it| &it.values))?);
         }
         Ok(missing)
     }
 
     fn unheld_values(&self, mix: &Mix) -> Result<Vec<String>, Error> {
+        let unheld = |Filter { field, values }: &Filter| self.unheld(field, values);
+        let all: Vec<_> = mix.only.iter().map(unheld).collect::<Result<_, _>>()?;
+        Ok(all.concat())
+    }
+
+    /// The field if nobody has it, or else those of its `values` that nobody has, in words.
+    fn unheld<'v>(
+        &self,
+        field: &str,
+        values: impl IntoIterator<Item = &'v String>,
+    ) -> Result<Vec<String>, Error> {
+        if !self.roster.has_field(self.store, field)? {
+            return Ok(vec![format!("the field {field:?}")]);
+        }
         let mut unheld = Vec::new();
-        for Filter { field, values } in &mix.only {
-            if !self.roster.has_field(self.store, field)? {
-                unheld.push(format!("the field {field:?}"));
-                continue;
-            }
-            for value in values.chunks(1).filter(|it| !it[0].trim().is_empty()) {
-                if self.roster.holders(self.store, field, value)?.is_empty() {
-                    unheld.push(format!("{:?} under {field:?}", value[0]));
-                }
+        for value in values.into_iter().filter(|it| !it.trim().is_empty()) {
+            let holders = (self.roster).holders(self.store, field, std::slice::from_ref(value))?;
+            if holders.is_empty() {
+                unheld.push(format!("{value:?} under {field:?}"));
             }
         }
         Ok(unheld)

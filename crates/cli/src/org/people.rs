@@ -292,7 +292,7 @@ fn edit(
     change: impl FnOnce(&mut Person),
 ) -> Result<Upserted> {
     ensure!(!id.is_empty(), "an id cannot be empty");
-    let known = match person(client, &id) {
+    let known = match person(client, id) {
         Err(ClientError::Problem(problem)) if problem.status == 404 => None,
         found => Some(found?),
     };

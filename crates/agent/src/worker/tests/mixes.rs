@@ -196,6 +196,25 @@ fn renaming_a_group_that_is_left_out_lets_none_of_it_in() {
 }
 
 #[test]
+fn renaming_the_value_that_a_scheduled_text_is_for_gives_a_warning() {
+    let mut bench = bench(false);
+    let draft = translated(to_all("Come at six"), &[("Spanish", "Venga a las seis")]);
+    let alert = bench.sent(later(draft, SOON_MS));
+    assert_eq!(bench.warning(Concern::NoRecipients), None);
+    bench.change(0..PEOPLE, |it| {
+        let values = it.fields.values_mut();
+        (values.filter(|it| it.to_lowercase().contains("spanish")))
+            .for_each(|it| *it = "ES".into());
+    });
+    let warning = bench.warning(Concern::NoRecipients).unwrap();
+    assert!(warning.contains("Spanish"), "{warning}");
+    assert_eq!(
+        bench.alert(alert).missing,
+        ["\"Spanish\" under \"Language\""]
+    );
+}
+
+#[test]
 fn a_name_that_leads_to_nobody_is_refused_with_its_cause() {
     let mut bench = bench(false);
     let only = |field: &str, value: &str| serde_json::json!([{"field": field, "values": [value]}]);
