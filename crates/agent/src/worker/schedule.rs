@@ -52,6 +52,11 @@ pub fn queues() -> (Queues<mpsc::Sender<Job>>, Queues<mpsc::Receiver<Job>>) {
 }
 
 impl Worker {
+    /// A window of the budget's ledger that has been left cannot be gone back to. Time 0 renews nothing.
+    pub(super) fn ledger_ms(&self) -> u64 {
+        self.clock.certified().map_or(0, |now| now.reached_ms())
+    }
+
     /// Runs until the links have stopped.
     pub async fn run(
         mut self: Box<Self>,
@@ -121,7 +126,7 @@ impl Worker {
         }
         self.recover();
         self.attempt(Self::work);
-        self.dispatch.pay_claims(&self.store, self.clock.wall_ms());
+        self.dispatch.pay_claims(&self.store, self.ledger_ms());
         for call in calls {
             self.clock.read();
             self.recover();

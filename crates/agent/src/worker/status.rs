@@ -56,8 +56,7 @@ impl Worker {
             audience_keys: self.keys.status(self.options.key_delay.is_some()),
             outbox_bound: self.options.outbox_bound,
             // The status is how she learns that the store is failing.
-            budget: budget::spending(&self.store, directory, self.clock.wall_ms())
-                .unwrap_or_default(),
+            budget: budget::spending(&self.store, directory, self.ledger_ms()).unwrap_or_default(),
             backup: BackupStatus {
                 folder: self.profile.preferences.backup_folder.clone(),
                 last_ms: self.profile.last_backup.map(|mark| mark.at_ms),

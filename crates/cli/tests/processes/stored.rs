@@ -272,6 +272,18 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     }
     let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
     let saved = || org("--json sent").lines().any(is_saved).then_some(());
+    if stores.has_newest_records && agent != "spare" {
+        // With a committee, an alert that fell due long ago is tried once in four minutes.
+        let is_queued = |line: &&str| line.contains(SCHEDULED) && !line.contains(r#""scheduled""#);
+        let started = || Some(org("--json sent").lines().find(is_queued)?.to_owned());
+        let alert: Value = serde_json::from_str(&within(TIMEOUT, started).unwrap()).unwrap();
+        // It fails if the alert has just had its try.
+        let renew = format!(
+            "org --dir {agent} renew {}",
+            alert["alert"].as_str().unwrap()
+        );
+        command(&stores.root, &renew).output().unwrap();
+    }
     if !stores.has_long_records {
         // Nothing holds the scheduled alert back, so it would race with the reply.
         within(TIMEOUT, saved).expect(SCHEDULED);

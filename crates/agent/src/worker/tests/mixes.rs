@@ -210,7 +210,7 @@ fn renaming_the_value_that_a_scheduled_text_is_for_gives_a_warning() {
     assert!(warning.contains("Spanish"), "{warning}");
     assert_eq!(
         bench.alert(alert).missing,
-        ["\"Spanish\" under \"Language\""]
+        ["\"Spanish\" under \"language\""]
     );
 }
 

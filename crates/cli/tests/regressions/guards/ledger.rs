@@ -71,7 +71,6 @@ impl Office {
 }
 
 #[test]
-#[should_panic(expected = "open bug: ledger-clock")]
 fn a_clock_that_is_briefly_a_month_ahead_renews_nothing() {
     let (office, agent) = Office::new();
     let before = office.spend();
@@ -79,10 +78,7 @@ fn a_clock_that_is_briefly_a_month_ahead_renews_nothing() {
     office.shim.set(Control::ClockOffsetS, 31 * 86_400).unwrap();
     let agent = office.start("first");
     office.run("org --dir first send --to m Ahead");
-    assert!(
-        office.spending("first").unwrap().spent >= before.spent,
-        "open bug: ledger-clock"
-    );
+    assert!(office.spending("first").unwrap().spent >= before.spent);
     kill(agent);
     office.shim.set(Control::ClockOffsetS, 0).unwrap();
     let agent = office.start("first");
