@@ -187,12 +187,17 @@ fn anchor_in_place(shard: &Path) {
 }
 
 /// Asserts that the two are equal, but for fields that `now` has gained and for what time changes:
-/// a scheduled alert falls due and is given its class, and another expires.
+/// a scheduled alert falls due and is given its class, and another expires. A person's version is
+/// worked out and not stored, and covers more than it did.
 fn assert_kept(place: &str, now: &Value, then: &Value) {
     match (now, then) {
         (_, Value::Object(fields)) => {
             for (name, then) in fields {
-                if !["expired", "express"].contains(&name.as_str()) && then != "scheduled" {
+                let is_persons_version = name == "version" && fields.contains_key("uid");
+                if !is_persons_version
+                    && !["expired", "express"].contains(&name.as_str())
+                    && then != "scheduled"
+                {
                     assert_kept(&format!("{place}.{name}"), &now[name], then);
                 }
             }
