@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 
-use lantern_protocol::{OrganizerId, RelayId, Release, Shard};
+use lantern_protocol::{OrganizerId, PageNumber, RelayId, Release, Shard};
+
+use crate::network::Network;
 
 /// Why a change looks like a slip. Nothing is signed unless she says that she means it.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -69,7 +71,12 @@ pub enum Doubt {
     Bundled(u32, u32),
     #[error("relays {} do not answer, and may hold a branch that parted earlier", ids(.0))]
     SilentReplicas(Vec<RelayId>),
-    #[error("a repair cannot be withdrawn, and agents must send again what the void pages held")]
+    #[error(
+        "shard {0}'s published pages from {1} on become void, and an alert on them reaches phones that \
+         missed it only once its organizer's agent has sent it again"
+    )]
+    VoidsPages(Shard, PageNumber),
+    #[error("a repair cannot be withdrawn")]
     RepairIsFinal,
 }
 
@@ -90,6 +97,32 @@ pub enum Remark {
         name: String,
         back_to: u32,
     },
+}
+
+/// The doubts that the administrator has accepted so far.
+#[derive(Default)]
+pub(crate) struct Consent(Vec<Doubt>);
+
+impl Consent {
+    /// An answer that took longer than this may be about a federation that has changed.
+    const FRESH_MS: u64 = 1000;
+
+    /// Asks about those that are new. Returns whether the relays must be looked at again.
+    pub fn obtain<E>(
+        &mut self,
+        doubts: &[Doubt],
+        network: &dyn Network,
+        ask: &mut impl FnMut(&[Doubt]) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        let new = Vec::from_iter(doubts.iter().filter(|it| !self.0.contains(it)).cloned());
+        if new.is_empty() {
+            return Ok(false);
+        }
+        let asked_ms = network.now_ms();
+        ask(&new)?;
+        self.0.extend(new);
+        Ok(network.now_ms().abs_diff(asked_ms) >= Self::FRESH_MS)
+    }
 }
 
 /// A list as commands take it.

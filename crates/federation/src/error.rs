@@ -87,6 +87,11 @@ pub enum Error {
     NoSuchVersion,
     #[error("version {0} is not planned; `lantern fed show` lists those that are")]
     NotPlanned(u32),
+    #[error(
+        "version {0} changes a key or repairs a shard, which holds as soon as it is published and \
+         cannot be withdrawn; keep the new key, and change it again if you wish"
+    )]
+    Irrevocable(u32),
     #[error("planned version {0} cannot follow this change; withdraw it first: {1}")]
     InPlan(u32, Box<Self>),
     #[error(transparent)]
@@ -127,6 +132,31 @@ pub enum Error {
     NoSuchShard,
     #[error("shard {0} has no majority that answers; start relays {relays} first", relays = ids(.1))]
     NoMajority(Shard, Vec<RelayId>),
-    #[error("no replica of shard {0} serves page {1}")]
-    PageUnserved(Shard, u64),
+    #[error(
+        "relay {1} may hold pages of shard {0}, and failed a question ({2}), so nothing was signed; try \
+         again, and if it alone keeps failing, pass --without {1}"
+    )]
+    Unanswered(Shard, RelayId, Unheard),
+    #[error(
+        "relays {relays} do not answer, and may hold later pages of shard {0}, which a repair would make \
+         void; start them, or if they are gone for good, pass --without {relays}", relays = ids(.1)
+    )]
+    EndUnproven(Shard, Vec<RelayId>),
+    #[error(
+        "shard {0}'s replicas have yet to copy its newest pages from relay {1}, and a repair would not \
+         help them: check that they reach each other's mesh ports"
+    )]
+    NotCopied(Shard, RelayId),
+    #[error(
+        "relay {1} reports a fork of shard {0}, but no relay serves a second history, so nothing was \
+         signed; start any replica that is down, or restart that relay to clear its report"
+    )]
+    ForkUnshown(Shard, RelayId),
+    #[error("shard {0} has gone on meanwhile, so nothing was signed")]
+    GoesOn(Shard),
+    #[error(
+        "version {0} repairs a shard that may have gone on since, and could make saved pages void; \
+         delete its file and all later ones, and run `lantern fed repair` again if it is still needed"
+    )]
+    StaleRepair(u32),
 }

@@ -101,6 +101,11 @@ impl Folder {
         Ok(())
     }
 
+    /// Sets aside every version after these.
+    pub fn set_aside_after(&self, kept: &Directories) -> Result<(), Error> {
+        (self.set_aside_from(kept.latest().version + 1)).map_err(self.failed())
+    }
+
     fn set_aside_from(&self, first: u32) -> io::Result<()> {
         let mut present = Vec::new();
         for file in fs::read_dir(self.0.join("directories"))

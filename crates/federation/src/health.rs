@@ -184,6 +184,12 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
              run `lantern fed repair`",
             replica.shard, replica.dissenters[0]
         ))
+    } else if let Some(replica) = answer.report.shards.iter().find(|it| it.lost_pages > 0) {
+        Some(format!(
+            "its disk is old, and lacks {} published pages of shard {1}; unless its volunteer has the \
+             newer disk, run `lantern fed repair {1}`",
+            replica.lost_pages, replica.shard
+        ))
     } else if let Some(shard) = answer.report.forked.first() {
         Some(format!(
             "it has seen two certified histories of shard {shard}, so a replica has lied; run \
@@ -256,7 +262,10 @@ fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
     let settings = &survey.in_force().settings;
     let allowed_ms = STOPPED_MS.max(STOPPED_PAGES * settings.page_gap_ms());
     let oldest = settings.round_at(survey.began_ms().saturating_sub(allowed_ms));
-    let fresh = following.iter().filter(|it| it.last_round >= Some(oldest));
+    // A round from the future, made while clocks were ahead, blocks all before it.
+    let lately = oldest..=settings.round_at(survey.now_ms() + allowed_ms);
+    let fresh =
+        (following.iter()).filter(|it| it.last_round.is_some_and(|it| lately.contains(&it)));
     fresh.count() < settings.majority()
 }
 

@@ -68,6 +68,9 @@ pub struct ReplicaReport {
     #[serde(default)]
     pub outgoing: Vec<RelayId>,
     pub missing_pages: Option<u64>,
+    /// Certified pages that a lone replica's disk has forgotten.
+    #[serde(default)]
+    pub lost_pages: u64,
     pub dispute: Option<Dispute>,
     /// The version that its newest page names.
     pub page_directory: Option<u32>,

@@ -108,6 +108,10 @@ impl Redo for Vec<RelayId> {
         let joined = after.iter().find(|it| !before.contains(it));
         let place = self.iter().position(|it| Some(it) == left);
         match place.zip(joined) {
+            // Steps since have made this move, or another in its place.
+            _ if left
+                .zip(joined)
+                .is_some_and(|(_, it)| place.is_none() || self.contains(it)) => {}
             Some((place, joined)) if self != before => self[place] = *joined,
             _ if before != after => self.clone_from(after),
             _ => {}

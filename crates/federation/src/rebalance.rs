@@ -9,6 +9,9 @@ use lantern_protocol::{Directory, RelayId, Shard};
 use crate::health::{Health, NO_COMMITTEE};
 use crate::survey::Survey;
 
+/// Shards wait for a change of relays that is this near. One that is planned for later does not hold them up.
+const SOON_S: u32 = 600;
+
 #[derive(Debug, PartialEq)]
 pub enum Next {
     /// No relay holds the newest version.
@@ -26,11 +29,12 @@ pub fn next(survey: &Survey, delay_s: u32) -> Next {
     if survey.is_online() {
         if survey.answered().count() > 0 && survey.holders(&survey.directories, newest) == 0 {
             return Next::Publish;
-        } else if let Some(reason) = unfinished(survey) {
+        } else if let Some(reason) = unfinished(survey, delay_s) {
             return Next::Wait(reason);
         }
     }
-    let current: &Directory = survey.directories.at(survey.round_in(delay_s));
+    let from = survey.round_in(delay_s);
+    let current = &survey.directories.at(from).taking_effect(from);
     match std::iter::successors(placement::step(current), placement::step).count() {
         0 if survey.closable(current).is_none() => Next::Done,
         steps => Next::Step(steps.max(1)),
@@ -38,9 +42,13 @@ pub fn next(survey: &Survey, delay_s: u32) -> Next {
 }
 
 /// What must happen before shards may move again.
-fn unfinished(survey: &Survey) -> Option<String> {
-    let directory = survey.in_force();
-    let mut coming = survey.directories.current_and_coming(survey.now_ms());
+fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
+    let (directory, horizon) = (
+        survey.in_force(),
+        survey.round_in(delay_s.saturating_add(SOON_S)),
+    );
+    let coming = survey.directories.current_and_coming(survey.now_ms());
+    let mut coming = coming.filter(|it| it.activation <= horizon);
     let relays = |it: &Directory| {
         Vec::from_iter(
             it.relays
@@ -67,7 +75,8 @@ fn unfinished(survey: &Survey) -> Option<String> {
                     .any(|it| is_gone(*it) && !report.voters.contains(it))
         })
     };
-    let health = Health::of(survey);
+    let mut health = Health::of(survey);
+    (health.relays).retain(|it| directory.relay(it.relay).is_some());
     let lacking = health
         .relays
         .iter()

@@ -7,6 +7,7 @@ use lantern_protocol::{Directories, Identity, Keys};
 
 use crate::amendment::{Amendment, Signers};
 use crate::change::Change;
+use crate::doubt::{Consent, Doubt};
 use crate::error::Error;
 use crate::folder::{Folder, new_key};
 use crate::network::Network;
@@ -16,30 +17,65 @@ use crate::sync;
 /// The folder, locked and level with the relays that answer.
 pub struct Session<'a> {
     folder: &'a Folder,
+    network: &'a dyn Network,
+    offline: bool,
     pub survey: Survey,
-    /// What the folder held before it caught up.
+    /// What the folder held before it last caught up.
     pub held: Directories,
     _lock: File,
 }
 
 impl<'a> Session<'a> {
     /// Stores the versions that the relays hold and the folder lacks. Offline, it asks nobody.
-    pub fn begin(folder: &'a Folder, network: &dyn Network, offline: bool) -> Result<Self, Error> {
+    pub fn begin(
+        folder: &'a Folder,
+        network: &'a dyn Network,
+        offline: bool,
+    ) -> Result<Self, Error> {
         let _lock = folder.directories().and_then(|_| folder.lock())?;
         let held = folder.directories()?;
-        let survey = match offline {
-            true => Survey::offline(held.clone(), network.now_ms()),
-            false => sync::survey(&held, network)?,
-        };
-        if sync::staleness(&held, &survey.directories).is_some() {
-            folder.store_from(held.latest().version + 1, &survey.directories)?;
-        }
-        Ok(Self {
+        let mut session = Self {
+            survey: Survey::offline(held.clone(), network.now_ms()),
             folder,
-            survey,
+            network,
+            offline,
             held,
             _lock,
-        })
+        };
+        session.look().map(|()| session)
+    }
+
+    fn look(&mut self) -> Result<(), Error> {
+        self.held = self.folder.directories()?;
+        self.survey = match self.offline {
+            true => Survey::offline(self.held.clone(), self.network.now_ms()),
+            false => sync::survey(&self.held, self.network)?,
+        };
+        match sync::staleness(&self.held, &self.survey.directories) {
+            Some(_) => {
+                (self.folder).store_from(self.held.latest().version + 1, &self.survey.directories)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The amendment to sign, once `ask` has accepted all its doubts. If that takes time, it is made
+    /// again from a new look at the relays, and `delay_s` counts from then.
+    pub fn agree<E: From<Error>>(
+        &mut self,
+        mut change: Change,
+        delay_s: u32,
+        mut ask: impl FnMut(&[Doubt]) -> Result<(), E>,
+    ) -> Result<Amendment, E> {
+        let mut consent = Consent::default();
+        loop {
+            let amendment = Amendment::new(&self.survey, change, delay_s)?;
+            if !consent.obtain(&amendment.doubts, self.network, &mut ask)? {
+                return Ok(amendment);
+            }
+            self.look()?;
+            change = amendment.change.renewed(&self.survey, self.network)?;
+        }
     }
 
     /// Signs and stores all of the amendment's versions or none. Its doubts must have been answered.

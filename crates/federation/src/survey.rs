@@ -11,7 +11,7 @@ use lantern_protocol::{
 use crate::error::Error;
 use crate::network::{self, Connection, Network, ReplicaReport, Report, Unheard};
 
-/// Less than this between the clocks may be the time that the survey took.
+/// Less than this between the clocks is not worth a word.
 const CLOCK_TOLERANCE_MS: u64 = 5000;
 
 #[derive(Debug)]
@@ -103,25 +103,53 @@ impl Survey {
         replicas.iter().find(|replica| replica.shard == shard)
     }
 
-    /// How far the relays' clocks are ahead of this machine's, if that is enough to matter. It takes
-    /// three to outvote a wrong one.
-    pub fn clock_error_ms(&self) -> Option<i64> {
+    /// How far the relays' time is ahead of this machine's: the median of their clocks. Between two
+    /// in the middle it is the one nearer to the newest round, or with no pages, to this machine's.
+    fn offset_ms(&self) -> i64 {
         let mut offsets = Vec::from_iter(self.answered().map(|answer| answer.ahead_ms));
         offsets.sort_unstable();
-        let median = *offsets.get(offsets.len() / 2)?;
-        (offsets.len() >= 3 && median.unsigned_abs() > CLOCK_TOLERANCE_MS).then_some(median)
+        let Some(&upper) = offsets.get(offsets.len() / 2) else {
+            return 0;
+        };
+        let settings = &self.directories.latest().settings;
+        let newest_ms = self.newest_round().map(|it| settings.round_start_ms(it));
+        let distance = |offset: &i64| {
+            let theirs_ms = self.ended_ms.saturating_add_signed(*offset);
+            theirs_ms.abs_diff(newest_ms.unwrap_or(self.ended_ms))
+        };
+        std::cmp::min_by_key(offsets[(offsets.len() - 1) / 2], upper, distance)
+    }
+
+    /// The newest round that any shard has committed, on the word of two replicas if it has two.
+    fn newest_round(&self) -> Option<Round> {
+        let mut rounds: BTreeMap<Shard, Vec<Round>> = BTreeMap::new();
+        for replica in self.answered().flat_map(|it| &it.report.shards) {
+            (rounds.entry(replica.shard).or_default()).extend(replica.last_round);
+        }
+        let vouched = |mut rounds: Vec<Round>| {
+            rounds.sort_unstable();
+            rounds.get(rounds.len().saturating_sub(2)).copied()
+        };
+        rounds.into_values().filter_map(vouched).max()
+    }
+
+    pub fn has_relays_time(&self) -> bool {
+        self.answered().next().is_some()
+    }
+
+    /// The same, if it is enough to tell her of.
+    pub fn clock_error_ms(&self) -> Option<i64> {
+        Some(self.offset_ms()).filter(|it| it.unsigned_abs() > CLOCK_TOLERANCE_MS)
     }
 
     /// The relays' time when the survey ended, which is the one by which versions take effect.
     pub fn now_ms(&self) -> u64 {
-        self.ended_ms
-            .saturating_add_signed(self.clock_error_ms().unwrap_or(0))
+        self.ended_ms.saturating_add_signed(self.offset_ms())
     }
 
     /// The relays' time before any of them was asked.
     pub fn began_ms(&self) -> u64 {
-        self.began_ms
-            .saturating_add_signed(self.clock_error_ms().unwrap_or(0))
+        self.began_ms.saturating_add_signed(self.offset_ms())
     }
 
     pub fn round(&self) -> Round {
@@ -156,9 +184,10 @@ impl Survey {
     }
 
     /// The version from which to close older ones, if one of those has a replica that `next` does not
-    /// list, and the pages are known to have left it behind.
+    /// list, and the pages are known to have left it behind before `next` takes effect.
     pub(crate) fn closable(&self, next: &Directory) -> Option<u32> {
-        let reached = self.version_of_pages()?;
+        let is_later = self.newest_round() < Some(next.activation);
+        let reached = self.version_of_pages().filter(|_| is_later)?;
         let open = next.oldest_named.unwrap_or(1)..reached;
         let open = open.filter_map(|version| self.directories.version(version));
         let mut replicas = open.flat_map(|it| it.shards.iter().flatten());

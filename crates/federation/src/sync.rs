@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use lantern_protocol::{Card, Directories, PublicKey, RelayEntry, RelayId, Round};
 
-use crate::doubt::Doubt;
+use crate::doubt::{Consent, Doubt};
 use crate::error::Error;
 use crate::folder::Folder;
-use crate::harm;
 use crate::network::{self, Network, Unheard};
 use crate::survey::{self, Survey};
 use crate::timeline::Timeline;
+use crate::{harm, repair};
 
 /// How the folder's versions stand to those that a survey ended with.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -48,9 +48,26 @@ pub fn survey(held: &Directories, network: &dyn Network) -> Result<Survey, Error
     }
 }
 
+/// The survey by which to publish, once `ask` has accepted all doubts. If that takes time, the
+/// relays are looked at again.
+pub fn agree<E: From<Error>>(
+    held: &Directories,
+    network: &dyn Network,
+    mut ask: impl FnMut(&[Doubt]) -> Result<(), E>,
+) -> Result<Survey, E> {
+    let mut consent = Consent::default();
+    loop {
+        let survey = survey(held, network)?;
+        if !consent.obtain(&doubts(&survey), network, &mut ask)? {
+            repair::check_unpublished(&survey, network)?;
+            return Ok(survey);
+        }
+    }
+}
+
 /// What the versions that no relay holds would spoil, as things are now. They may have been signed
 /// offline, or long ago.
-pub fn doubts(survey: &Survey) -> Vec<Doubt> {
+fn doubts(survey: &Survey) -> Vec<Doubt> {
     let (directories, now) = (&survey.directories, survey.round());
     let Some(published) = survey.published() else {
         return Vec::new();

@@ -67,6 +67,10 @@ pub struct Directory {
     /// Made by this version alone. They hold as soon as it is known, whatever is in force.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repairs: Vec<Repair>,
+    /// The repaired shards for which the administrator was shown a fork or a lost disk, and agreed
+    /// that certified pages become void. For any other, a relay that holds one refuses the version.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voids_pages: Vec<Shard>,
 }
 
 /// Who signed a version, and who may sign the next. Keys pass on by version, whatever is in force.
@@ -232,6 +236,7 @@ impl Directory {
         let mut copy = Self {
             activation,
             repairs: Vec::new(),
+            voids_pages: Vec::new(),
             ..self.clone()
         };
         copy.drop_unused();

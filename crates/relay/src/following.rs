@@ -37,6 +37,7 @@ pub struct Following {
 struct Found {
     current: BTreeSet<Shard>,
     forked: Vec<Shard>,
+    next_pages: BTreeMap<Shard, Option<u64>>,
     words: BTreeMap<Shard, Vec<Word>>,
 }
 
@@ -89,6 +90,10 @@ impl Following {
             .unwrap_or_default()
     }
 
+    pub fn next_page(&self, shard: Shard) -> Option<u64> {
+        *self.found.read().next_pages.get(&shard)?
+    }
+
     pub fn current_shards(&self) -> usize {
         self.found.read().current.len()
     }
@@ -101,6 +106,7 @@ impl Following {
 impl Found {
     fn update(&mut self, follower: &Follower, shards: BTreeSet<Shard>, now_ms: u64) {
         for shard in shards {
+            self.next_pages.insert(shard, follower.next_page(shard));
             match follower.is_current(shard, now_ms) {
                 true => self.current.insert(shard),
                 false => self.current.remove(&shard),

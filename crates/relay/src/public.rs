@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_feed::Load;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Bucket, Directories, PageNumber, Pass, RelayId};
+use lantern_protocol::{Bucket, Directories, Directory, PageNumber, Pass, RelayId, Repair};
 use lantern_serve::{Source, Unavailable};
 
 use crate::operate::{Monitor, Status};
@@ -21,12 +21,36 @@ pub struct Public {
     pub monitor: Arc<Monitor>,
 }
 
+impl Public {
+    /// Keeps a repair that would void pages unawares from entering the mesh here. Once another relay
+    /// has it, phones and agents go by it, so it is taken from a peer whatever it says.
+    fn check_repairs(&self, next: &Directory) -> Result<(), String> {
+        let is_new = next.version > self.versions.get().latest().version;
+        let voids_a_page = |repair: &&Repair| {
+            let followed = self.monitor.following.next_page(repair.shard);
+            self.shards.next_page(repair.shard).max(followed) > Some(repair.page.0)
+        };
+        let mut unaware = next
+            .repairs
+            .iter()
+            .filter(|it| is_new && !next.voids_pages.contains(&it.shard));
+        match unaware.find(voids_a_page) {
+            Some(Repair { shard, page, .. }) => Err(format!(
+                "shard {shard} has certified page {page}, which this repair would make void with no fork"
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
 impl Source for Public {
     fn directories(&self) -> Arc<Directories> {
         self.versions.get()
     }
 
     fn accept_directory(&self, file: Bytes) -> Result<(), String> {
+        let next = self.versions.get().verify(file.clone());
+        next.map_or(Ok(()), |next| self.check_repairs(&next))?;
         self.versions
             .accept(file)
             .map_err(|error| error.to_string())

@@ -146,8 +146,8 @@ impl Command {
 
 pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
     let (change, how) = command.read()?;
-    let session = signing::begin(folder, offline)?;
-    signing::make(folder, &session, change.clone(), &how)?;
+    let mut session = signing::begin(folder, offline)?;
+    signing::make(folder, &mut session, change.clone(), &how)?;
     match change {
         Change::AddRelays(..) => println!(
             "Give each volunteer the directories folder, for `lantern relay run` without `found`.\n\

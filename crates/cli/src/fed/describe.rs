@@ -4,14 +4,35 @@ use lantern_federation::Survey;
 use lantern_protocol::{Directories, Directory, RelayEntry};
 use serde_json::Value;
 
-use crate::terminal::plain;
+use crate::terminal::{plain, time};
+
+/// When a version takes effect, by the relays' time if any was heard.
+pub fn when(version: &Directory, survey: &Survey) -> String {
+    let start_ms = version.settings.round_start_ms(version.activation);
+    match start_ms.checked_sub(survey.now_ms()) {
+        Some(wait_ms) => format!("in {} s, at {}", wait_ms / 1000, time(start_ms)),
+        None => "as the relays get it".into(),
+    }
+}
+
+pub fn print_clock(survey: &Survey) {
+    if let Some(error_ms) = survey.clock_error_ms() {
+        let error_s = -error_ms / 1000;
+        println!("This machine's clock is {error_s:+} s from the relays', so theirs was used.");
+    }
+}
 
 /// Prints what `version` changed when it was signed.
 pub fn print_version(directories: &Directories, version: u32) {
     let earlier = directories.iter().take(version as usize - 1);
     let after = directories.version(version).expect("the version is here");
-    let before = earlier.rev().find(|it| it.activation <= after.activation);
-    print(before.unwrap_or(after), after);
+    let before = earlier
+        .clone()
+        .rfind(|it| it.activation <= after.activation);
+    let mut lines = changes(before.unwrap_or(after), after);
+    lines.extend(keys(earlier.last().unwrap_or(after), after));
+    lines.extend(repairs(after));
+    print_lines(&lines);
 }
 
 /// Prints what a planned version would change when its time came.
@@ -23,17 +44,27 @@ pub fn print_plan(survey: &Survey, version: u32) {
     step.inspect(|[before, after]| print(before, after));
 }
 
+/// Prints what happens when `after` takes effect. Keys and repairs do not wait for that.
 pub fn print(before: &Directory, after: &Directory) {
+    print_lines(&changes(before, after));
+}
+
+fn changes(before: &Directory, after: &Directory) -> Vec<String> {
     let [before, after] = [before, after].map(|directory| {
         let mut directory = directory.clone();
         directory.drop_unused();
         directory
     });
-    let lines = [organizers, relays, settings, keys, repairs].map(|part| part(&before, &after));
-    for line in lines.iter().flatten() {
-        println!("  {}", plain(line));
+    let mut lines = ([organizers, relays, settings].map(|part| part(&before, &after))).concat();
+    if before.oldest_named < after.oldest_named {
+        lines.push("relays that have left can no longer certify pages".into());
     }
-    if lines.iter().all(Vec::is_empty) {
+    lines
+}
+
+fn print_lines(lines: &[String]) {
+    lines.iter().for_each(|line| println!("  {}", plain(line)));
+    if lines.is_empty() {
         println!("  nothing changes");
     }
 }
@@ -157,16 +188,12 @@ fn keys(before: &Directory, after: &Directory) -> Vec<String> {
     if let Some(key) = is.recovery.filter(|_| was.recovery != is.recovery) {
         lines.push(format!("the recovery key is now {key}"));
     }
-    if before.oldest_named < after.oldest_named {
-        lines.push("relays that have left can no longer certify pages".into());
+    if !lines.is_empty() {
+        lines.push("keys change as soon as this is published, and that cannot be withdrawn".into());
     }
     lines
 }
 
-fn repairs(before: &Directory, after: &Directory) -> Vec<String> {
-    let repairs = after
-        .repairs
-        .iter()
-        .filter(|it| !before.repairs.contains(it));
-    Vec::from_iter(repairs.map(|it| format!("shard {} goes on from page {}", it.shard, it.page)))
+fn repairs(by: &Directory) -> impl Iterator<Item = String> {
+    (by.repairs.iter()).map(|it| format!("shard {} goes on from page {}", it.shard, it.page))
 }

@@ -19,7 +19,6 @@ mod sync;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use http::Http;
 use lantern_federation::Folder;
 use lantern_federation::found::Founding;
 use lantern_protocol::clock::now_ms;
@@ -84,8 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Rebalance(how) => rebalance::run(&folder, args.offline, &how)?,
         Command::Repair(repair) => repair::run(&folder, args.offline, repair)?,
         Command::Publish(confirm) => {
-            let survey = lantern_federation::sync::survey(&folder.directories()?, &Http)?;
-            sync::publish_unless_harmful(&survey, &confirm)?
+            sync::publish_unless_harmful(&folder.directories()?, &confirm)?
         }
         Command::Fetch(fetch) => sync::fetch(&folder, fetch)?,
         Command::Status(args) => return status::run(&folder, args),

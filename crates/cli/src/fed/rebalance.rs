@@ -8,7 +8,7 @@ use lantern_federation::{Change, Folder};
 use lantern_protocol::Directory;
 
 use super::signing::{self, How};
-use super::sync;
+use super::{describe, sync};
 
 const POLL: Duration = Duration::from_secs(1);
 
@@ -16,14 +16,14 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
     let delay_s = how.delay_s.unwrap_or(Change::Step.usual_delay_s());
     let mut said = String::new();
     loop {
-        let session = signing::begin(folder, offline)?;
+        let mut session = signing::begin(folder, offline)?;
         let survey = &session.survey;
         ensure!(
             offline || survey.answered().count() > 0 || !said.is_empty(),
             "no relay answered; without a network, pass --offline to sign one step"
         );
         match rebalance::next(survey, delay_s) {
-            Next::Publish => sync::publish_unless_harmful(survey, &how.confirm)?,
+            Next::Publish => sync::publish_unless_harmful(&survey.directories, &how.confirm)?,
             Next::Wait(reason) if reason == said => {}
             Next::Wait(reason) => {
                 println!("Waiting: {reason}.");
@@ -31,7 +31,7 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
             }
             Next::Step(steps) => {
                 println!("Steps to go: {steps}.");
-                signing::make(folder, &session, Change::Step, how)?;
+                signing::make(folder, &mut session, Change::Step, how)?;
                 if !offline {
                     continue;
                 }
@@ -41,7 +41,14 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
                 return Ok(());
             }
             Next::Done => {
-                print_result(survey.directories.at(survey.round_in(delay_s)));
+                let result = survey.directories.at(survey.round_in(delay_s));
+                print_result(result);
+                let mut plans = survey.directories.current_and_coming(survey.now_ms());
+                let is_later = |it: &Directory| it.version > result.version;
+                if let Some(plan) = plans.find(|it| is_later(it) && it.relays != result.relays) {
+                    let (version, when) = (plan.version, describe::when(plan, survey));
+                    println!("Version {version} changes the relays {when}. Run this again then.");
+                }
                 return Ok(());
             }
         }

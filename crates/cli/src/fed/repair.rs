@@ -1,9 +1,8 @@
 //! `lantern fed repair`: prints the evidence, signs the repair and publishes it.
 
-use anyhow::{Result, ensure};
-use lantern_federation::repair::{self, Mending};
-use lantern_federation::{Change, Folder, Survey, ids};
-use lantern_protocol::Shard;
+use anyhow::{Result, bail, ensure};
+use lantern_federation::repair::{self, Mending, Scope};
+use lantern_federation::{Change, Folder, ids};
 
 use super::http::Http;
 use super::signing::{self, How};
@@ -11,8 +10,8 @@ use super::sync;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The shard to repair even if it only makes no pages [default: every shard whose replicas differ].
-    shard: Option<Shard>,
+    #[command(flatten)]
+    scope: Scope,
     #[command(flatten)]
     how: How,
 }
@@ -22,8 +21,8 @@ pub fn run(folder: &Folder, offline: bool, args: Args) -> Result<()> {
         !offline,
         "a repair needs the replicas' pages, so it cannot be made offline"
     );
-    let session = signing::begin(folder, false)?;
-    let mendings = repair::examine(&session.survey, &Http, args.shard)?;
+    let mut session = signing::begin(folder, false)?;
+    let mendings = repair::examine(&session.survey, &Http, &args.scope)?;
     if mendings.is_empty() {
         println!(
             "No replicas differ, so nothing was signed. For a shard that only makes no pages, give its number."
@@ -32,8 +31,16 @@ pub fn run(folder: &Folder, offline: bool, args: Args) -> Result<()> {
     }
     mendings.iter().for_each(print_finding);
     let names_a_liar = mendings.iter().any(|it| !it.finding.liars.is_empty());
-    let signed = signing::make(folder, &session, Change::Repair(mendings), &args.how)?;
-    sync::publish(&Survey::take(signed, &Http))?;
+    let change = Change::Repair(args.scope, mendings);
+    let signed = signing::make(folder, &mut session, change, &args.how)?;
+    // It goes at once, while the logs still end where they did.
+    let before = std::mem::replace(&mut session.survey.directories, signed);
+    if let Err(error) = sync::publish(&session.survey) {
+        folder.set_aside_after(&before)?;
+        bail!(
+            "{error}, so it has been set aside; run `lantern fed status`, and repair again if that says so"
+        );
+    }
     println!("Whoever runs an HTTP cache in front of these shards must empty it.");
     if names_a_liar {
         println!(
@@ -56,6 +63,9 @@ fn print_finding(mending: &Mending) {
         (None, false) => println!(
             "In shard {shard}, relay {liars} told the other replicas different things, by their word."
         ),
+        (None, true) if mending.is_lost => {
+            println!("Shard {shard}'s replicas have lost pages that they had published.")
+        }
         (None, true) => println!(
             "Shard {shard} has no second certified history, and nothing shows who lied, if anyone did."
         ),

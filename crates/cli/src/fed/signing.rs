@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use lantern_federation::change::fitted;
-use lantern_federation::{Amendment, Change, Folder, Remark, Session, Survey};
+use lantern_federation::{Change, Folder, Remark, Session, Survey};
 use lantern_protocol::Directories;
 
 use super::confirm::Confirm;
@@ -26,10 +26,16 @@ pub fn begin(folder: &Folder, offline: bool) -> Result<Session<'_>> {
     Ok(session)
 }
 
-pub fn make(folder: &Folder, session: &Session, change: Change, how: &How) -> Result<Directories> {
+pub fn make(
+    folder: &Folder,
+    session: &mut Session,
+    change: Change,
+    how: &How,
+) -> Result<Directories> {
     let delay_s = how.delay_s.unwrap_or(change.usual_delay_s());
-    let amendment = Amendment::new(&session.survey, change, delay_s)?;
-    how.confirm.despite(&amendment.doubts)?;
+    let known = session.survey.directories.clone();
+    let amendment = session.agree(change, delay_s, |doubts| how.confirm.despite(doubts))?;
+    sync::print_fetched(&known, &session.survey.directories);
     let directories = session.sign(&amendment)?;
     print_signed(folder, &session.survey, &directories);
     (amendment.remarks.iter()).for_each(|remark| print_remark(remark, &session.survey));
@@ -39,15 +45,13 @@ pub fn make(folder: &Folder, session: &Session, change: Change, how: &How) -> Re
 fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {
     let first = survey.directories.latest().version + 1;
     for signed in directories.iter().filter(|it| it.version >= first) {
-        let start_ms = signed.settings.round_start_ms(signed.activation);
-        let (path, time) = (folder.path(signed.version), terminal::time(start_ms));
-        let (path, wait_s) = (
-            path.display(),
-            start_ms.saturating_sub(survey.now_ms()) / 1000,
-        );
+        let (path, when) = (folder.path(signed.version), describe::when(signed, survey));
         match signed.version == first {
-            true => println!("Signed {path}. It takes effect in {wait_s} s, at {time}:"),
-            false => println!("Signed {path}, for what is still planned at {time}:"),
+            true => println!("Signed {}. It takes effect {when}:", path.display()),
+            false => println!(
+                "Signed {}, for what is still planned {when}:",
+                path.display()
+            ),
         }
         describe::print_version(directories, signed.version);
         let before = survey.directories.at(signed.activation);
@@ -56,10 +60,7 @@ fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {
             cost::print_fit(&is.0, is.1);
         }
     }
-    if let Some(error_ms) = survey.clock_error_ms() {
-        let error_s = -error_ms / 1000;
-        println!("This machine's clock is {error_s:+} s from the relays', so theirs was used.");
-    }
+    describe::print_clock(survey);
 }
 
 fn print_remark(remark: &Remark, survey: &Survey) {

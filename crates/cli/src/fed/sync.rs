@@ -19,9 +19,20 @@ pub struct Fetch {
     relay_key: Option<PublicKey>,
 }
 
-pub fn publish_unless_harmful(survey: &Survey, confirm: &Confirm) -> Result<()> {
-    confirm.despite(&sync::doubts(survey))?;
-    publish(survey)
+pub fn publish_unless_harmful(held: &Directories, confirm: &Confirm) -> Result<()> {
+    let survey = sync::agree(held, &Http, |doubts| confirm.despite(doubts))?;
+    publish(&survey)?;
+    // It may have been signed offline, by a clock that is wrong.
+    let coming = survey.directories.current_and_coming(survey.now_ms());
+    for new in coming.filter(|it| Some(it.version) > survey.published()) {
+        println!(
+            "Version {} takes effect {}.",
+            new.version,
+            describe::when(new, &survey)
+        );
+    }
+    describe::print_clock(&survey);
+    Ok(())
 }
 
 pub fn publish(survey: &Survey) -> Result<()> {

@@ -8,15 +8,17 @@ mod tuning;
 use std::path::PathBuf;
 
 use lantern_protocol::founding::{Request, placement};
-use lantern_protocol::{Directory, OrganizerId, RelayId};
+use lantern_protocol::{Directories, Directory, OrganizerId, RelayId};
 pub use recovery::Recovery;
 pub use tuning::{Chosen, Fit, Kbit, Tuning, fitted};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
+use crate::network::Network;
 use crate::outline::Outline;
 use crate::plan;
-use crate::repair::{self, Mending};
+use crate::repair::{self, Mending, Scope};
+use crate::survey::Survey;
 use crate::timeline::Timeline;
 
 /// Time to carry a version to a machine that is online, and publish it.
@@ -37,7 +39,8 @@ pub enum Change {
     Upgrade(Fit),
     /// One step of a rebalance.
     Step,
-    Repair(Vec<Mending>),
+    /// What she asked for, and what was found.
+    Repair(Scope, Vec<Mending>),
     Withdraw(u32),
     RotateKey,
     NameRecoveryKey {
@@ -54,15 +57,26 @@ impl Change {
     pub fn usual_delay_s(&self) -> u32 {
         match self {
             Self::Revoke(_) | Self::Withdraw(_) | Self::Recover(_) => SHORT_DELAY_S,
-            Self::Step | Self::Repair(_) => SHORT_DELAY_S,
+            Self::Step | Self::Repair(..) => SHORT_DELAY_S,
             _ => ORDINARY_DELAY_S,
+        }
+    }
+
+    /// The same change, for the relays as they are now.
+    pub(crate) fn renewed(self, survey: &Survey, network: &dyn Network) -> Result<Self, Error> {
+        let Self::Repair(scope, before) = self else {
+            return Ok(self);
+        };
+        match repair::examine(survey, network, &scope)? {
+            now if now.is_empty() => Err(Error::GoesOn(before[0].repair.shard)),
+            now => Ok(Self::Repair(scope, now)),
         }
     }
 
     /// What the next versions are to say, in order.
     pub(crate) fn versions(&self, outline: &mut Outline) -> Result<Vec<Directory>, Error> {
         let directories = outline.directories();
-        if let Self::Repair(mendings) = self {
+        if let Self::Repair(_, mendings) = self {
             if outline.from > outline.survey.round_in(SHORT_DELAY_S) {
                 return Err(Error::SlowRepair {
                     most_s: SHORT_DELAY_S,
@@ -70,8 +84,13 @@ impl Change {
             }
             outline.from = repair::earliest(mendings).max(outline.from);
         }
+        // With no relay to ask, only her clock could time it, and that may be hours ahead.
+        let is_urgent = outline.from <= outline.survey.round_in(SHORT_DELAY_S);
+        if matches!(self, Self::Revoke(_)) && is_urgent && !outline.survey.has_relays_time() {
+            outline.from = (outline.from).min(directories.at(outline.from).activation.next());
+        }
         // Two moves in one round would be one step too long to sign again, after a revocation.
-        let moves_shards = matches!(self, Self::ReplaceRelay(..) | Self::Step | Self::Repair(_));
+        let moves_shards = matches!(self, Self::ReplaceRelay(..) | Self::Step | Self::Repair(..));
         while moves_shards && directories.at(outline.from).activation == outline.from {
             outline.from = outline.from.next();
         }
@@ -95,9 +114,12 @@ impl Change {
                 relays::relieve(&mut next, outline.survey);
                 next = placement::step(&next).unwrap_or(next);
             }
-            Self::Repair(mendings) => repair::mend(&mut next, mendings, outline),
+            Self::Repair(_, mendings) => repair::mend(&mut next, mendings, outline),
             Self::RotateKey | Self::NameRecoveryKey { .. } => {}
             Self::Withdraw(version) => {
+                if is_irrevocable(directories, *version) {
+                    return Err(Error::Irrevocable(*version));
+                }
                 let now = outline.survey.round();
                 let versions = plan::withdraw(directories, now, outline.from, *version)?;
                 let round = directories
@@ -113,4 +135,11 @@ impl Change {
         }
         Ok(plan::followed_by_plans(directories, next))
     }
+}
+
+/// Keys and repairs hold once their version is known, whatever is in force.
+fn is_irrevocable(directories: &Directories, version: u32) -> bool {
+    let keys = |it: &Directory| (it.keys().signing, it.keys().recovery);
+    let pair = (directories.version(version.saturating_sub(1))).zip(directories.version(version));
+    pair.is_some_and(|(before, it)| keys(before) != keys(it) || !it.repairs.is_empty())
 }

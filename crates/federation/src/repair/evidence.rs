@@ -12,13 +12,15 @@ use crate::network::Dispute;
 #[derive(Clone, Debug)]
 pub struct Served {
     pub round: Round,
+    /// The version that it names.
+    pub directory: u32,
     /// Each bucket's head, and those who signed it.
     pub pages: Vec<(Hash, BTreeSet<RelayId>)>,
 }
 
 pub struct Account {
     pub relay: RelayId,
-    /// The pages that it claims to hold.
+    /// The pages that it holds.
     pub held: std::ops::Range<u64>,
     pub dispute: Option<Dispute>,
 }
@@ -34,68 +36,75 @@ pub struct Finding {
     pub liars: BTreeSet<RelayId>,
 }
 
-/// `fetch` gives a replica's round by number, if the replica serves it and it verifies.
-pub fn examine(
+/// `fetch` gives a relay's round by number, verified. One that fails is no evidence, and ends this.
+pub fn examine<E>(
     accounts: &[Account],
-    mut fetch: impl FnMut(RelayId, u64) -> Option<Served>,
-) -> Finding {
+    mut fetch: impl FnMut(RelayId, u64) -> Result<Served, E>,
+) -> Result<Finding, E> {
     let mut finding = Finding::default();
     for (place, one) in accounts.iter().enumerate() {
-        if let Some(newest) = one
-            .held
-            .clone()
-            .next_back()
-            .filter(|n| fetch(one.relay, *n).is_some())
-        {
+        if let Some(newest) = one.held.clone().next_back() {
+            fetch(one.relay, newest)?;
             finding.end = finding.end.max(newest + 1);
         }
         for other in &accounts[..place] {
-            if let Some((page, both)) = first_difference(one, other, &mut fetch) {
+            if let Some((page, both)) = first_difference(one, other, &mut fetch)? {
                 finding.fork = Some(finding.fork.unwrap_or(page).min(page));
                 finding.liars.extend(both);
             }
         }
     }
-    let disputes = Vec::from_iter(
-        accounts
-            .iter()
-            .filter_map(|it| Some((it.relay, it.dispute?))),
-    );
-    let mut disputed = Vec::from_iter(disputes.iter().map(|(_, dispute)| dispute.page));
+    // A liar may have shown phones a page that the two who signed it never saw certified. A replica
+    // that has the disputed page certified has merely been contradicted, which anyone can do.
+    let stuck = |it: &Account| {
+        it.dispute
+            .map(|it| it.page)
+            .filter(|page| it.held.end <= *page)
+    };
+    let mut disputed = Vec::from_iter(accounts.iter().filter_map(stuck));
     disputed.sort_unstable();
-    // A liar may have shown phones a page that the two who signed it never saw certified.
     finding.first_void =
         (disputed.get(1).into_iter().chain(&finding.fork)).fold(finding.end, |a, b| a.min(*b));
     if finding.liars.is_empty() {
-        finding.liars = accused(&disputes);
+        let disputes = accounts
+            .iter()
+            .filter_map(|it| Some((it.relay, it.dispute?)));
+        finding.liars = accused(&Vec::from_iter(disputes));
     }
-    finding
+    Ok(finding)
 }
 
 /// The first round that the two serve differently, and the relays that signed both.
-fn first_difference(
+fn first_difference<E>(
     one: &Account,
     other: &Account,
-    fetch: &mut impl FnMut(RelayId, u64) -> Option<Served>,
-) -> Option<(u64, BTreeSet<RelayId>)> {
+    fetch: &mut impl FnMut(RelayId, u64) -> Result<Served, E>,
+) -> Result<Option<(u64, BTreeSet<RelayId>)>, E> {
     let mut signed_both = |number| {
         let (ours, theirs) = (fetch(one.relay, number)?, fetch(other.relay, number)?);
-        let (ours, theirs) =
-            (ours.pages.iter().zip(&theirs.pages)).find(|(ours, theirs)| ours.0 != theirs.0)?;
-        Some(&ours.1 & &theirs.1)
+        let differing = (ours.pages.iter().zip(&theirs.pages)).find(|(a, b)| a.0 != b.0);
+        Ok(differing.map(|(ours, theirs)| &ours.1 & &theirs.1))
     };
-    let common = one.held.start.max(other.held.start)..one.held.end.min(other.held.end);
-    let (mut low, mut high) = (common.start, common.clone().next_back()?);
-    let mut both = signed_both(high)?;
+    let (mut low, end) = (
+        one.held.start.max(other.held.start),
+        one.held.end.min(other.held.end),
+    );
+    if low >= end {
+        return Ok(None);
+    }
+    let mut high = end - 1;
+    let Some(mut both) = signed_both(high)? else {
+        return Ok(None);
+    };
     // Pages are chained, so two logs that differ at one differ at all later ones.
     while low < high {
         let middle = low + (high - low) / 2;
-        match signed_both(middle) {
+        match signed_both(middle)? {
             Some(signers) => (high, both) = (middle, signers),
             None => low = middle + 1,
         }
     }
-    Some((high, both))
+    Ok(Some((high, both)))
 }
 
 /// Leaders that sent two rounds under one number, even if any one of their accusers is lying.
@@ -137,7 +146,7 @@ mod tests {
     }
 
     /// From `fork` on, relays 3 and 4 have another page in the second bucket. Nobody has page 1,000.
-    fn served(fork: u64) -> impl FnMut(RelayId, u64) -> Option<Served> {
+    fn served(fork: u64) -> impl FnMut(RelayId, u64) -> Result<Served, RelayId> {
         move |relay, number| {
             let is_other = relay.0 >= 3 && number >= fork;
             let signers = BTreeSet::from(if is_other { [0, 3, 4] } else { [0, 1, 2] }.map(RelayId));
@@ -145,17 +154,19 @@ mod tests {
                 (Hash::default(), signers.clone()),
                 (Hash([is_other.into(); 32]), signers),
             ];
-            (number < 1_000).then_some(Served {
+            let served = Served {
                 round: Round(number),
+                directory: 1,
                 pages,
-            })
+            };
+            (number < 1_000).then_some(served).ok_or(relay)
         }
     }
 
     #[test]
     fn a_fork_is_found_at_its_first_page_and_names_the_relay_that_signed_both() {
         for fork in [0, 1, 37, 79] {
-            let finding = examine(&accounts([0, 90, 91, 80, 80], [None; 5]), served(fork));
+            let finding = examine(&accounts([0, 90, 91, 80, 80], [None; 5]), served(fork)).unwrap();
             let liars = [RelayId(0)].into();
             assert_eq!(
                 finding,
@@ -175,7 +186,8 @@ mod tests {
         let finding = examine(
             &accounts([50, 50, 50, 60, 60], [None, a, a, b, b]),
             served(u64::MAX),
-        );
+        )
+        .unwrap();
         assert_eq!(
             (finding.first_void, finding.fork, finding.liars),
             (50, None, [RelayId(0)].into())
@@ -185,12 +197,9 @@ mod tests {
     #[test]
     fn one_replicas_word_neither_blames_a_leader_nor_voids_a_page() {
         let (honest, false_claim) = (Some((50, 1, 0)), Some((50, 2, 0)));
-        let framed = accounts(
-            [50, 50, 50, 50, u64::MAX],
-            [None, honest, honest, honest, false_claim],
-        );
+        let framed = accounts([50; 5], [None, honest, honest, honest, false_claim]);
         assert_eq!(
-            examine(&framed, served(u64::MAX)),
+            examine(&framed, served(u64::MAX)).unwrap(),
             Finding {
                 first_void: 50,
                 end: 50,
@@ -201,6 +210,28 @@ mod tests {
             [50, 50, 50, 50, 3],
             [None, None, None, None, Some((0, 2, 0))],
         );
-        assert_eq!(examine(&alarmed, served(u64::MAX)).first_void, 50);
+        assert_eq!(examine(&alarmed, served(u64::MAX)).unwrap().first_void, 50);
+    }
+
+    #[test]
+    fn replicas_that_were_only_contradicted_void_nothing() {
+        let old = Some((50, 1, 0));
+        let running = accounts([900; 5], [None, old, old, old, Some((50, 2, 0))]);
+        assert_eq!(examine(&running, served(u64::MAX)).unwrap().first_void, 900);
+    }
+
+    #[test]
+    fn a_page_that_cannot_be_fetched_is_neither_absent_nor_the_same() {
+        let boasting = accounts([50, 50, 50, 50, u64::MAX], [None; 5]);
+        assert_eq!(examine(&boasting, served(u64::MAX)), Err(RelayId(4)));
+        let mut forked = served(10);
+        let patchy = |relay, number| match (relay, number) {
+            (RelayId(3), ..79) => Err(relay),
+            _ => forked(relay, number),
+        };
+        assert_eq!(
+            examine(&accounts([80; 5], [None; 5]), patchy),
+            Err(RelayId(3))
+        );
     }
 }

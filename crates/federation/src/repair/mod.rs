@@ -1,51 +1,84 @@
 //! Bringing a forked or stalled shard back to one log.
 
 mod evidence;
+mod sources;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lantern_protocol::{
-    Bucket, Directories, Directory, Hash, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
+    Directories, Directory, Hash, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
 };
 
 pub use self::evidence::Finding;
 use self::evidence::{Account, Served};
+use self::sources::Sources;
 use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::health;
-use crate::network::{Connection, Network};
+use crate::network::Network;
 use crate::outline::Outline;
 use crate::survey::Survey;
+
+/// What the administrator asks to have repaired.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Scope {
+    /// The shard to repair even if it only makes no pages [default: every shard whose replicas differ].
+    pub shard: Option<Shard>,
+    /// Relays that are gone for good, or lie. Pages that only they hold become void.
+    #[arg(long, value_name = "ID", num_args = 1..)]
+    pub without: Vec<RelayId>,
+}
 
 /// One shard's repair, and the evidence for it.
 #[derive(Clone, Debug)]
 pub struct Mending {
     pub repair: Repair,
     pub finding: Finding,
+    /// The pages that become void do so because the replicas' disks have lost them.
+    pub is_lost: bool,
     silent: Vec<RelayId>,
 }
 
-/// One shard's replicas, as far as they answer.
-struct Replicas<'a> {
-    directories: &'a Directories,
-    shard: Shard,
-    clients: BTreeMap<RelayId, Box<dyn Connection + 'a>>,
-    fetched: BTreeMap<(RelayId, u64), Option<Served>>,
-}
-
-/// The repairs that `named` needs, or without it, those of every shard whose replicas differ.
+/// The repairs that the scope's shard needs, or without one, those of every shard whose replicas differ.
 pub fn examine(
     survey: &Survey,
     network: &dyn Network,
-    named: Option<Shard>,
+    scope: &Scope,
 ) -> Result<Vec<Mending>, Error> {
     let settings = &survey.in_force().settings;
-    if named.is_some_and(|shard| shard.0 >= settings.shards) {
+    if scope.shard.is_some_and(|shard| shard.0 >= settings.shards) {
         return Err(Error::NoSuchShard);
     }
-    let shards = (settings.all_shards()).filter(|shard| named.is_none_or(|it| it == *shard));
-    let mendings = shards.map(|shard| examine_shard(survey, network, shard, named.is_some()));
+    let shards = (settings.all_shards()).filter(|shard| scope.shard.is_none_or(|it| it == *shard));
+    let mendings = shards.map(|shard| examine_shard(survey, network, shard, scope));
     mendings.filter_map(Result::transpose).collect()
+}
+
+/// Refuses to publish a repair that was to void nothing, unless the log still ends where it did.
+pub(crate) fn check_unpublished(survey: &Survey, network: &dyn Network) -> Result<(), Error> {
+    let Some(published) = survey.published() else {
+        return Ok(());
+    };
+    let (old, new) = (survey.directories.iter(), survey.directories.iter());
+    let old = old.take(published as usize).cloned().map(Ok);
+    for by in new.skip(published as usize) {
+        for repair in by
+            .repairs
+            .iter()
+            .filter(|it| !by.voids_pages.contains(&it.shard))
+        {
+            let before = Survey::take(Directories::from_versions(old.clone())?, network);
+            let scope = Scope {
+                shard: Some(repair.shard),
+                without: Vec::new(),
+            };
+            let found = examine(&before, network, &scope).unwrap_or_default();
+            if !found.iter().any(|it| it.repair == *repair) {
+                return Err(Error::StaleRepair(by.version));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The first round that follows every page that stands.
@@ -55,16 +88,16 @@ pub(crate) fn earliest(mendings: &[Mending]) -> Round {
 }
 
 pub(crate) fn mend(next: &mut Directory, mendings: &[Mending], outline: &mut Outline) {
-    for Mending {
-        repair,
-        finding,
-        silent,
-    } in mendings
-    {
-        if silent.len() > 1 {
-            outline.doubts.push(Doubt::SilentReplicas(silent.clone()));
+    for mending in mendings {
+        let Mending { repair, silent, .. } = mending;
+        if mending.finding.first_void < mending.finding.end {
+            next.voids_pages.push(repair.shard);
+            (outline.doubts).push(Doubt::VoidsPages(repair.shard, repair.page));
+            if silent.len() > 1 {
+                outline.doubts.push(Doubt::SilentReplicas(silent.clone()));
+            }
         }
-        unseat(next, repair.shard, &finding.liars, outline.survey);
+        unseat(next, repair.shard, &mending.finding.liars, outline.survey);
         next.repairs.push(repair.clone());
     }
     outline.doubts.push(Doubt::RepairIsFinal);
@@ -74,56 +107,116 @@ fn examine_shard(
     survey: &Survey,
     network: &dyn Network,
     shard: Shard,
-    is_named: bool,
+    scope: &Scope,
 ) -> Result<Option<Mending>, Error> {
     let directory = survey.in_force();
-    let (listed, answers) = (directory.replicas(shard), survey.answers.keys().copied());
-    let saw_a_fork = |it: &RelayId| {
-        survey
-            .answer(*it)
-            .is_some_and(|it| it.report.forked.contains(&shard))
-    };
-    let followers = Vec::from_iter(answers.filter(|it| saw_a_fork(it) && !listed.contains(it)));
-    let (mut replicas, accounts) = Replicas::ask(survey, network, shard, &followers);
-    let finding = evidence::examine(&accounts, |relay, number| replicas.fetch(relay, number));
-    let is_disputed = accounts.iter().any(|account| account.dispute.is_some());
-    let differ = finding.fork.is_some() || is_disputed;
-    let stopped = health::shard_health(survey, shard).stopped;
-    if !(differ || is_named && (stopped.is_some() || !followers.is_empty())) {
-        return Ok(None);
+    let (mut sources, accounts) = Sources::ask(survey, network, shard, &scope.without)?;
+    let mut finding = evidence::examine(&accounts, |relay, number| sources.fetch(relay, number))?;
+    let differ = finding.fork.is_some() || accounts.iter().any(|it| it.dispute.is_some());
+    let is_stopped = health::shard_health(survey, shard).stopped.is_some();
+    if !(differ || scope.shard.is_some() && is_stopped) {
+        let mut alarmed = accounts.iter().map(|it| it.relay);
+        return match alarmed.find(|it| !sources.replicas.contains_key(it)) {
+            Some(follower) => Err(Error::ForkUnshown(shard, follower)),
+            None => Ok(None),
+        };
     }
-    let mut silent = listed.to_vec();
-    silent.retain(|relay| accounts.iter().all(|it| it.relay != *relay));
+    let listed = directory.replicas(shard);
+    let is_up = |it: &RelayId| match scope.without.contains(it) {
+        true => survey.replica(*it, shard).is_some(),
+        false => sources.replicas.contains_key(it),
+    };
+    let silent = Vec::from_iter(listed.iter().copied().filter(|it| !is_up(it)));
     if listed.len() - silent.len() < directory.settings.majority() {
         return Err(Error::NoMajority(shard, silent));
     }
-    let sound = accounts
+    let sound = listed
         .iter()
-        .filter(|it| is_sound(survey, it.relay, shard));
+        .filter(|it| is_up(it) && is_sound(survey, **it, shard));
     if !differ && !silent.is_empty() && sound.count() < directory.settings.majority() {
         return Err(Error::AwaitsRelays(shard, silent));
     } else if !differ && health::spare_helpers(survey) < 0 {
         return Err(Error::NoCommittee(shard));
     }
-    let mut repair = Repair {
+
+    let is_forked = finding.fork.is_some() || finding.first_void < finding.end;
+    let holds = |it: &&Account| it.held.end >= finding.first_void && !it.held.is_empty();
+    let holders = Vec::from_iter(accounts.iter().filter(holds).map(|it| it.relay));
+    let last = match (finding.first_void.checked_sub(1), holders.first()) {
+        (Some(last), Some(first)) => {
+            let holder = holders.iter().find(|it| listed.contains(it));
+            Some(sources.fetch(*holder.ok_or(Error::NotCopied(shard, *first))?, last)?)
+        }
+        _ => None,
+    };
+    if !is_forked {
+        let excused = scope
+            .without
+            .iter()
+            .chain(&finding.liars)
+            .copied()
+            .collect();
+        let unheard = may_hold_more(survey, shard, &sources, last.as_ref(), &excused);
+        if !unheard.is_empty() {
+            return Err(Error::EndUnproven(shard, unheard));
+        }
+        finding.end = finding.end.max(published_end(&mut sources, listed));
+        let has_lost = listed.iter().any(|it| !is_sound(survey, *it, shard));
+        if finding.end > finding.first_void && !has_lost {
+            return Err(Error::GoesOn(shard));
+        }
+    }
+    let no_heads = vec![Hash::default(); directory.settings.buckets_of(shard).len()];
+    let repair = Repair {
         shard,
         page: PageNumber(finding.first_void),
-        last_round: None,
-        heads: vec![Hash::default(); directory.settings.buckets_of(shard).len()],
+        last_round: last.as_ref().map(|it| it.round),
+        heads: last.map_or(no_heads, |it| it.pages.iter().map(|it| it.0).collect()),
     };
-    if let Some(last) = finding.first_void.checked_sub(1) {
-        let served = accounts
-            .iter()
-            .find_map(|it| replicas.fetch(it.relay, last));
-        let served = served.ok_or(Error::PageUnserved(shard, last))?;
-        repair.last_round = Some(served.round);
-        repair.heads = served.pages.iter().map(|(head, _)| *head).collect();
-    }
     Ok(Some(Mending {
+        is_lost: finding.first_void < finding.end && !is_forked,
         repair,
         finding,
         silent,
     }))
+}
+
+/// One past the newest page that a follower shows, or that a lone replica knows itself to have lost.
+fn published_end(sources: &mut Sources, listed: &[RelayId]) -> u64 {
+    let lone = sources
+        .replicas
+        .get(&listed[0])
+        .filter(|_| listed.len() == 1);
+    let known = lone.filter(|it| it.lost_pages > 0);
+    let known = known.map_or(0, |it| it.next_page.saturating_add(it.lost_pages));
+    known.max(sources.followed_end())
+}
+
+/// The unheard relays that could have a certified page after `last`. A majority of some version's
+/// replicas would have committed that page, so enough sound ones that have not rule it out.
+fn may_hold_more(
+    survey: &Survey,
+    shard: Shard,
+    sources: &Sources,
+    last: Option<&Served>,
+    excused: &BTreeSet<RelayId>,
+) -> Vec<RelayId> {
+    let repairs = survey.directories.repairs(shard).map(|(by, _)| by.version);
+    let first = repairs.chain(last.map(|it| it.directory)).max();
+    let rules_out = |relay: &&RelayId| {
+        let replica = sources.replicas.get(relay);
+        replica.is_some_and(|it| it.is_sound() && it.last_round <= last.map(|it| it.round))
+    };
+    let versions = (survey.directories.iter()).filter(|it| {
+        Some(it.version) >= first
+            && it.activation <= survey.round().max(survey.in_force().activation)
+    });
+    let signers = Vec::from_iter(versions.map(|it| it.replicas(shard)));
+    if (signers.iter()).all(|it| it.iter().filter(rules_out).count() > it.len() / 2) {
+        return Vec::new();
+    }
+    let holders = BTreeSet::from_iter(signers.concat());
+    Vec::from_iter(&(&holders - &sources.heard) - excused)
 }
 
 fn is_sound(survey: &Survey, relay: RelayId, shard: Shard) -> bool {
@@ -152,80 +245,5 @@ fn unseat(next: &mut Directory, shard: Shard, liars: &BTreeSet<RelayId>, survey:
     let mut places = next.shards[usize::from(shard.0)].iter_mut();
     if let Some((place, successor)) = places.find(|id| liars.contains(id)).zip(successor) {
         *place = successor;
-    }
-}
-
-impl<'a> Replicas<'a> {
-    fn ask(
-        survey: &'a Survey,
-        network: &'a dyn Network,
-        shard: Shard,
-        followers: &[RelayId],
-    ) -> (Self, Vec<Account>) {
-        let (directory, mut clients) = (survey.in_force(), BTreeMap::new());
-        let account = |&relay: &RelayId| {
-            // One that has yet to hear of the last repair still tells of the log before it.
-            let repairs = survey.directories.repairs(shard).next_back();
-            survey
-                .answer(relay)
-                .filter(|it| repairs.is_none_or(|(by, _)| it.newest.0 >= by.version))?;
-            let dispute = match followers.contains(&relay) {
-                true => None,
-                false => survey.replica(relay, shard)?.dispute,
-            };
-            let mut client = network.dial(directory.relay(relay)?);
-            let held = client.held(directory.settings.buckets_of(shard).next()?);
-            clients.insert(relay, client);
-            let held = held.unwrap_or(0..0);
-            Some(Account {
-                relay,
-                held,
-                dispute,
-            })
-        };
-        let accounts = directory
-            .replicas(shard)
-            .iter()
-            .chain(followers)
-            .filter_map(account)
-            .collect();
-        let (directories, fetched) = (&survey.directories, BTreeMap::new());
-        (
-            Self {
-                directories,
-                shard,
-                clients,
-                fetched,
-            },
-            accounts,
-        )
-    }
-
-    fn fetch(&mut self, relay: RelayId, number: u64) -> Option<Served> {
-        let (directories, shard) = (self.directories, self.shard);
-        let client = self.clients.get_mut(&relay)?;
-        let page = |bucket: Bucket| {
-            let page = client.page(bucket, PageNumber(number))?;
-            let header = page.page.header;
-            let head = page
-                .verify(directories.named(header.directory, header.round).ok()?)
-                .ok()?;
-            let stands = (header.bucket, header.number.0) == (bucket, number)
-                && !directories.is_void(shard, header.number, header.directory);
-            let signers = page.certificate.0.iter().map(|(signer, _)| *signer);
-            stands.then(|| (header.round, (head, signers.collect())))
-        };
-        let fetch = || {
-            let buckets = directories.latest().settings.buckets_of(shard);
-            let (rounds, pages): (Vec<_>, _) = buckets.map(page).collect::<Option<_>>()?;
-            Some(Served {
-                round: *rounds.first()?,
-                pages,
-            })
-        };
-        self.fetched
-            .entry((relay, number))
-            .or_insert_with(fetch)
-            .clone()
     }
 }

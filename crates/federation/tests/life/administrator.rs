@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::MutexGuard;
+use std::sync::{Arc, MutexGuard};
 
 use lantern_federation::health::Health;
 use lantern_federation::rebalance::{self, Next};
-use lantern_federation::{Amendment, Change, Doubt, Error, Folder, Session, Survey, repair, sync};
+use lantern_federation::repair::Scope;
+use lantern_federation::{Change, Doubt, Error, Folder, Session, Survey, repair, sync};
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     Directory, DirectoryStore, Identity, Keys, RecordFormat, Settings, Shard, sizing,
@@ -19,11 +20,24 @@ use crate::rules::{self, Verdict, require};
 
 pub struct Administrator {
     pub rng: StdRng,
+    /// Draws what goes wrong on her side, apart from her commands.
+    pub mishaps: StdRng,
     pub diary: Vec<String>,
     /// Which copy of the folder she uses.
     pub copy: usize,
-    wires: Wires,
+    /// How long she takes over a question. The relays find each other again meanwhile.
+    pub thinks_s: u64,
+    wires: Arc<Wires>,
     root: tempfile::TempDir,
+}
+
+/// Why a command went no further.
+#[derive(thiserror::Error, Debug)]
+enum Stop {
+    #[error("she said no")]
+    Declined,
+    #[error(transparent)]
+    Refused(#[from] Error),
 }
 
 impl Administrator {
@@ -45,6 +59,7 @@ impl Administrator {
         let Local {
             federation,
             directory,
+            relays: mut keys,
             ..
         } = founding::local(settings, &addresses, &lanes, &mut rng).unwrap();
         let (root, recovery) = (tempfile::tempdir().unwrap(), Identity::generate(&mut rng));
@@ -59,12 +74,15 @@ impl Administrator {
             federation.save(&copy.join("federation.key")).unwrap();
             (DirectoryStore::new(copy.join("directories")).save(&first)).unwrap();
         }
+        keys.extend(crate::whims::newcomers());
         Self {
+            mishaps: StdRng::seed_from_u64(!seed),
+            thinks_s: 0,
             diary: vec![format!(
                 "{relays} relays hold {:?}; old: {is_old}",
                 first.shards
             )],
-            wires: Wires(Cluster::new(first, is_old).into()),
+            wires: Arc::new(Wires(Cluster::new(first, is_old, keys).into())),
             copy: 0,
             rng,
             root,
@@ -88,7 +106,7 @@ impl Administrator {
         self.cluster().wait(seconds);
     }
 
-    fn agrees(&mut self, doubts: &[Doubt]) -> bool {
+    fn answer(&mut self, doubts: &[Doubt]) -> Result<(), Stop> {
         let is_upgraded = !self.cluster().is_old;
         let is_harmless = |doubt: &Doubt| match doubt {
             Doubt::Namesake { .. } | Doubt::OtherName { .. } => true,
@@ -96,26 +114,38 @@ impl Administrator {
             Doubt::LocksOut(_) => is_upgraded,
             _ => false,
         };
+        if self.thinks_s > 0 {
+            self.cluster().is_split = false;
+            self.wait(self.thinks_s);
+        }
         let refused = doubts.iter().find(|doubt| !is_harmless(doubt));
         self.diary.extend(refused.map(|it| format!("  no: {it:?}")));
-        refused.is_none()
+        refused.map_or(Ok(()), |_| Err(Stop::Declined))
     }
 
     /// Whether it was signed.
     pub fn sign(&mut self, change: Change, delay_s: u32, offline: bool) -> Result<bool, String> {
-        let (folder, now) = (self.folder(), self.cluster().round());
+        let (folder, wires) = (self.folder(), self.wires.clone());
         let shown = format!("{change:?}").chars().take(170).collect::<String>();
         (self.diary).push(format!("in {delay_s} s, offline {offline}: {shown}"));
-        let session = match Session::begin(&folder, &self.wires, offline) {
-            Ok(session) => session,
-            Err(error) => return self.refused(&change, error),
+        // What is signed offline can have no time but hers, and `publish` tells her of it.
+        let error_ms = self.cluster().her_error_ms;
+        let is_urgent = matches!(change, Change::Revoke(_)) && delay_s <= 10;
+        let is_blind = offline && !(is_urgent && error_ms > 0);
+        self.cluster().her_error_ms = if is_blind { 0 } else { error_ms };
+        let agreed = Session::begin(&folder, &*wires, offline)
+            .map_err(Stop::Refused)
+            .and_then(|mut session| {
+                let amendment = session.agree(change.clone(), delay_s, |it| self.answer(it))?;
+                Ok((session, amendment))
+            });
+        self.cluster().her_error_ms = error_ms;
+        let (session, amendment) = match agreed {
+            Ok(agreed) => agreed,
+            Err(Stop::Declined) => return Ok(false),
+            Err(Stop::Refused(error)) => return self.refused(&change, error),
         };
-        let before = session.survey.directories.clone();
-        let amendment = match Amendment::new(&session.survey, change.clone(), delay_s) {
-            Ok(amendment) if self.agrees(&amendment.doubts) => amendment,
-            Ok(_) => return Ok(false),
-            Err(error) => return self.refused(&change, error),
-        };
+        let (before, now) = (session.survey.directories.clone(), self.cluster().round());
         let outcome = session.sign(&amendment);
         let after = folder.directories().unwrap();
         if let Err(error) = outcome {
@@ -131,6 +161,10 @@ impl Administrator {
             !self.cluster().is_old,
             "it signs what the relays cannot read",
         )?;
+        if session.survey.has_relays_time() || offline {
+            let asked_ms = self.cluster().now_ms + u64::from(delay_s) * 1000;
+            rules::timed(&change, asked_ms, offline, &before, &after)?;
+        }
         rules::signed(&change, now, &before, &after).map(|()| true)
     }
 
@@ -148,15 +182,17 @@ impl Administrator {
 
     pub fn publish(&mut self) -> Verdict {
         self.diary.push("publish".into());
-        let Ok(survey) = sync::survey(&self.folder().directories().unwrap(), &self.wires) else {
-            return self.fetch();
+        let (held, wires) = (self.folder().directories().unwrap(), self.wires.clone());
+        let survey = match sync::agree(&held, &*wires, |it| self.answer(it)) {
+            Ok(survey) => survey,
+            Err(Stop::Declined | Stop::Refused(Error::StaleRepair(_))) => {
+                self.discard();
+                return Ok(());
+            }
+            Err(Stop::Refused(_)) => return self.fetch(),
         };
-        if !self.agrees(&sync::doubts(&survey)) {
-            self.discard();
-            return Ok(());
-        }
         let before = self.cluster().clone();
-        sync::publish(&survey, &self.wires);
+        sync::publish(&survey, &*self.wires);
         rules::published(&before, &self.cluster())
     }
 
@@ -185,9 +221,9 @@ impl Administrator {
         let from = relays
             .next()
             .map(|it| (it.public_address.clone(), it.card.signing));
-        let fetched = sync::fetch(&folder, &self.wires, None);
+        let fetched = sync::fetch(&folder, &*self.wires, None);
         if fetched
-            .or_else(|_| sync::fetch(&folder, &self.wires, from))
+            .or_else(|_| sync::fetch(&folder, &*self.wires, from))
             .is_err()
         {
             return Ok(());
@@ -201,7 +237,7 @@ impl Administrator {
 
     pub fn status(&mut self) -> Result<u8, String> {
         let held = self.folder().directories().unwrap();
-        let health = Health::take(&self.folder(), &self.wires).unwrap();
+        let health = Health::take(&self.folder(), &*self.wires).unwrap();
         self.diary
             .push(format!("status exits {}", health.exit_code()));
         rules::status(&self.cluster(), &held, health.exit_code()).map(|()| health.exit_code())
@@ -211,7 +247,7 @@ impl Administrator {
     pub fn rebalance(&mut self, looks: usize) -> Result<bool, String> {
         for _ in 0..looks {
             let folder = self.folder();
-            let Ok(session) = Session::begin(&folder, &self.wires, false) else {
+            let Ok(session) = Session::begin(&folder, &*self.wires, false) else {
                 return Ok(false);
             };
             let next = rebalance::next(&session.survey, 10);
@@ -230,19 +266,47 @@ impl Administrator {
         Ok(false)
     }
 
-    pub fn repair(&mut self, shard: Option<Shard>) -> Verdict {
+    /// `late_s` passes between signing and publishing, as if the first try had failed.
+    pub fn repair(&mut self, shard: Option<Shard>, late_s: u64) -> Verdict {
         self.publish()?;
-        let survey = Survey::take(self.folder().directories().unwrap(), &self.wires);
-        let mendings = repair::examine(&survey, &self.wires, shard).unwrap_or_default();
+        let survey = Survey::take(self.folder().directories().unwrap(), &*self.wires);
+        let scope = Scope {
+            shard,
+            without: Vec::new(),
+        };
+        let found = repair::examine(&survey, &*self.wires, &scope);
+        (self.diary).extend(found.as_ref().err().map(|it| format!("no repair: {it}")));
+        if let Err(Error::EndUnproven(_, unheard)) = &found {
+            let entries = survey.directories.iter().flat_map(|it| &it.relays);
+            let mut cluster = self.cluster();
+            let keys = entries.filter(|it| unheard.contains(&it.id));
+            let started = keys.filter(|it| cluster.down.remove(&it.card.signing));
+            if started.count() > 0 {
+                cluster.wait(20);
+                drop(cluster);
+                self.diary.push("she has them started".into());
+                return self.repair(shard, late_s);
+            }
+        }
+        let mendings = found.unwrap_or_default();
         let shards = Vec::from_iter(mendings.iter().map(|it| it.repair.shard));
         let had_liar =
             |cluster: &Cluster, it: &Shard| cluster.shards[usize::from(it.0)].liar.is_some();
         let before = self.cluster().clone();
-        if shards.is_empty() || !self.sign(Change::Repair(mendings), 10, false)? {
+        if shards.is_empty() || !self.sign(Change::Repair(scope, mendings), 10, false)? {
             return Ok(());
         }
-        self.publish()?;
+        if late_s > 0 {
+            self.cluster().is_split = false;
+            self.wait(late_s);
+            return self.publish();
+        }
+        let (before_publishing, signed) =
+            (self.cluster().clone(), self.folder().directories().unwrap());
+        sync::publish(&Survey::take(signed, &*self.wires), &*self.wires);
+        rules::published(&before_publishing, &self.cluster())?;
         let mut after = self.cluster().clone();
+        after.is_split = false;
         after.wait(12);
         let helps = |it: &Shard| had_liar(&before, it) || after.makes_pages(*it);
         require(
@@ -256,6 +320,8 @@ impl Administrator {
         self.diary.push("tidy up".into());
         self.discard();
         self.cluster().is_old = false;
+        self.cluster().is_split = false;
+        self.cluster().fetches_left = None;
         self.cluster().wait_for_plans();
         let mut cluster = self.cluster().clone();
         let mut shards = cluster.in_force().settings.all_shards();
@@ -281,13 +347,13 @@ impl Administrator {
         self.fetch()?;
         self.sign(crate::whims::recover(self, None), 0, false)?;
         self.sign(Change::Upgrade(Default::default()), 0, false)?;
-        self.repair(None)?;
+        self.repair(None, 0)?;
         self.wait(15);
         // Plans that take effect while their newcomers are dead can leave a shard no voters. One that
         // the commands above have left so is not excused.
         for shard in cluster.in_force().settings.all_shards() {
             if !cluster.has_majority(shard) && !self.cluster().has_majority(shard) {
-                self.repair(Some(shard))?;
+                self.repair(Some(shard), 0)?;
                 self.wait(15);
             }
         }

@@ -2,15 +2,16 @@
 //!
 //! Relays that run pass versions on at once, so the cluster has one history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use lantern_federation::network::{Connection, Network, Report, Unheard};
 use lantern_protocol::committee::SEATS;
 use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Directory, LastContact, PageNumber, Pass, PublicKey,
-    RecordFormat, RelayEntry, RelayId, Release, Round, Selection, Shard, SignedDirectory,
+    Bucket, Certificate, CertifiedPage, Directories, Directory, Hash, Header, Identity,
+    LastContact, Page, PageNumber, Pass, PublicKey, RecordFormat, RelayEntry, RelayId, Release,
+    Round, Selection, Shard, SignedDirectory,
 };
 use serde_json::json;
 
@@ -23,6 +24,13 @@ pub struct Cluster {
     /// The relays run release 0.2.0, and take no version that this one signs.
     pub is_old: bool,
     pub shards: Vec<Group>,
+    /// How far the administrator's clock is ahead.
+    pub her_error_ms: i64,
+    /// Her requests for heads and pages fail, once this many more have been answered.
+    pub fetches_left: Option<u32>,
+    /// The relays cannot reach each other.
+    pub is_split: bool,
+    keys: Arc<BTreeMap<PublicKey, Identity>>,
 }
 
 #[derive(Clone)]
@@ -30,8 +38,10 @@ pub struct Group {
     voters: Vec<RelayId>,
     /// Made voters by a repair, with no log. They vote once the others can vouch for them.
     blank: Vec<RelayId>,
-    /// The version that its newest page names, and that page's round.
-    newest: (u32, Round),
+    /// Each certified page's version and round. A wait of any length makes a page or two.
+    log: Vec<(u32, Round)>,
+    /// How many of them each relay with a log holds.
+    held: BTreeMap<RelayId, usize>,
     /// Has told the others different things, which stops the shard until a repair.
     pub liar: Option<RelayId>,
 }
@@ -41,11 +51,12 @@ pub struct Wires(pub Mutex<Cluster>);
 struct Wire<'a>(&'a Wires, PublicKey);
 
 impl Cluster {
-    pub fn new(first: SignedDirectory, is_old: bool) -> Self {
+    pub fn new(first: SignedDirectory, is_old: bool, keys: Vec<Identity>) -> Self {
         let group = |voters: &Vec<RelayId>| Group {
             voters: voters.clone(),
             blank: Vec::new(),
-            newest: (1, Round(0)),
+            log: Vec::new(),
+            held: BTreeMap::new(),
             liar: None,
         };
         let mut cluster = Self {
@@ -53,6 +64,10 @@ impl Cluster {
             shards: first.shards.iter().map(group).collect(),
             published: Directories::new(first).unwrap(),
             down: BTreeSet::new(),
+            her_error_ms: 0,
+            fetches_left: None,
+            is_split: false,
+            keys: Arc::new(keys.into_iter().map(|it| (it.public_key(), it)).collect()),
             is_old,
         };
         cluster.wait(1);
@@ -102,6 +117,7 @@ impl Cluster {
         self.has_majority(shard)
             && self.has_most_replicas(shard)
             && group.liar.is_none()
+            && !self.is_split
             && (directory.selection() == Selection::Rota || cooperatives.len() >= SEATS)
     }
 
@@ -140,11 +156,83 @@ impl Cluster {
             {
                 group.voters = wanted.to_vec();
             }
-            self.shards[index] = group;
-            if self.makes_pages(shard) {
-                self.shards[index].newest = (directory.version, self.round());
+            self.shards[index] = group.clone();
+            let round = self.round();
+            // A repair stops the shard until it takes effect.
+            let is_held =
+                (self.published.repairs(shard)).any(|(by, _)| by.version > directory.version);
+            if !is_held && self.makes_pages(shard) && group.log.last().is_none_or(|it| it.1 < round)
+            {
+                group.log.push((directory.version, round));
             }
+            if self.has_majority(shard) {
+                for relay in group
+                    .voters
+                    .iter()
+                    .chain(wanted)
+                    .filter(|it| self.is_up(**it))
+                {
+                    group.held.insert(*relay, group.log.len());
+                }
+            }
+            self.shards[index] = group;
         }
+    }
+
+    /// Whether a phone that knows every version would take every page that was ever certified.
+    pub fn is_readable(&self) -> bool {
+        let mut logs = self.in_force().settings.all_shards().zip(&self.shards);
+        logs.all(|(shard, group)| {
+            (0..).zip(&group.log).all(|(number, &(version, round))| {
+                self.published.named(version, round).is_ok()
+                    && !self.published.is_void(shard, PageNumber(number), version)
+            })
+        })
+    }
+
+    /// The pages that a relay serves, and their shard.
+    fn served(&mut self, key: &PublicKey, bucket: Bucket) -> Option<(Shard, &[(u32, Round)])> {
+        if let Some(left) = &mut self.fetches_left {
+            *left = left.checked_sub(1)?;
+        }
+        let shard = self.in_force().settings.shard_of(bucket)?;
+        let group = &self.shards[usize::from(shard.0)];
+        Some((shard, &group.log[..*group.held.get(&self.id_of(key)?)?]))
+    }
+
+    fn id_of(&self, key: &PublicKey) -> Option<RelayId> {
+        let mut versions = self.published.iter();
+        versions.find_map(|it| Some(it.relay_with_key(key)?.id))
+    }
+
+    fn page(
+        &mut self,
+        key: &PublicKey,
+        bucket: Bucket,
+        number: PageNumber,
+    ) -> Option<CertifiedPage> {
+        let (shard, log) = self.served(key, bucket)?;
+        let (version, round) = *log.get(number.0 as usize)?;
+        let directory = self.published.version(version)?;
+        let page = Page {
+            header: Header {
+                bucket,
+                number,
+                round,
+                directory: version,
+                previous: Hash::default(),
+            },
+            column_bytes: directory.settings.column_bytes,
+            body: Default::default(),
+        };
+        let head = page.head(directory);
+        let signers = BTreeSet::from_iter(directory.replicas(shard)).into_iter();
+        let signatures = signers.take(directory.settings.majority()).map(|id| {
+            let key = directory.relay(*id).unwrap().card.signing;
+            (*id, Certificate::sign(&self.keys[&key], &head))
+        });
+        let certificate = Certificate(signatures.collect()).published(directory, shard, &head);
+        Some(CertifiedPage { page, certificate })
     }
 
     fn take(&mut self, next: &SignedDirectory) -> Result<(), Unheard> {
@@ -179,10 +267,12 @@ impl Cluster {
 
     fn report(&self, key: &PublicKey) -> serde_json::Value {
         let directory = self.in_force();
-        let me = directory.relay_with_key(key).map(|it| it.id);
+        let me = self.id_of(key);
         let replica = |(shard, group): (Shard, &Group)| {
             let me = me
                 .filter(|me| group.voters.contains(me) || directory.replicas(shard).contains(me))?;
+            let held = group.held.get(&me).copied().unwrap_or(0);
+            let newest = group.log[..held].last();
             let is_blank = group.blank.contains(&me) || !group.voters.contains(&me);
             let liar = group.liar.filter(|liar| *liar != me);
             let honest = group
@@ -191,13 +281,13 @@ impl Cluster {
                 .filter(|it| Some(**it) != liar && self.is_up(**it));
             let told = hex_of(honest.take_while(|it| **it != me).count() as u8 % 2);
             Some(json!({
-                "shard": shard, "voters": group.voters, "next_page": 0,
+                "shard": shard, "voters": group.voters, "next_page": held,
                 "role": if is_blank { "recovering" } else { "follower" },
                 "current": self.has_majority(shard) && !is_blank,
-                "page_directory": group.newest.0, "last_round": group.newest.1,
+                "page_directory": newest.map(|it| it.0), "last_round": newest.map(|it| it.1),
                 "missing_pages": (!self.is_old).then_some(0),
                 "dissenters": Vec::from_iter(liar),
-                "dispute": liar.map(|liar| json!({"page": 0, "hash": told, "sent_by": liar})),
+                "dispute": liar.map(|liar| json!({"page": group.log.len(), "hash": told, "sent_by": liar})),
             }))
         };
         let shards = directory.settings.all_shards().zip(&self.shards);
@@ -224,7 +314,8 @@ fn hex_of(byte: u8) -> String {
 
 impl Network for Wires {
     fn now_ms(&self) -> u64 {
-        self.0.lock().unwrap().now_ms
+        let cluster = self.0.lock().unwrap();
+        cluster.now_ms.saturating_add_signed(cluster.her_error_ms)
     }
 
     fn at_once(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
@@ -278,11 +369,16 @@ impl Connection for Wire<'_> {
         self.with(|cluster| cluster.take(directory))
     }
 
-    fn held(&mut self, _: Bucket) -> Result<Range<u64>, Unheard> {
-        self.with(|_| Ok(0..0))
+    fn held(&mut self, bucket: Bucket) -> Result<Range<u64>, Unheard> {
+        self.with(|cluster| {
+            let (_, log) = cluster
+                .served(&self.1, bucket)
+                .ok_or(Unheard("503".into()))?;
+            Ok(0..log.len() as u64)
+        })
     }
 
-    fn page(&mut self, _: Bucket, _: PageNumber) -> Option<CertifiedPage> {
-        None
+    fn page(&mut self, bucket: Bucket, number: PageNumber) -> Option<CertifiedPage> {
+        (self.with(|cluster| Ok(cluster.page(&self.1, bucket, number)))).ok()?
     }
 }

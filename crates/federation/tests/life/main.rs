@@ -1,5 +1,6 @@
 //! An administrator's random life: any commands in any order, from folders of any age, while relays
-//! die and come back. `LANTERN_SEEDS=0..5000` lives more of them.
+//! die and come back, her clock is wrong, her fetches fail and she lingers over questions.
+//! `LANTERN_SEEDS=0..5000` lives more of them.
 //!
 //! She says no to every question that warns of harm. So whatever harm comes was done unasked.
 

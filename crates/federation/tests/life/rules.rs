@@ -94,9 +94,30 @@ pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directo
     }
 }
 
+/// A change takes effect when she asked for it by the true time, whatever her clock says.
+pub fn timed(
+    change: &Change,
+    asked_ms: u64,
+    offline: bool,
+    before: &Directories,
+    after: &Directories,
+) -> Verdict {
+    let first = after.version(before.latest().version + 1).unwrap();
+    let asked = first.settings.round_at(asked_ms);
+    // Two moves never share a round, and offline a revocation may follow a plan that she takes for past.
+    let plans = before.iter().filter(|it| it.activation > asked).count() as u64;
+    let is_late = first.activation.0 > asked.0 + 1 + plans && !(offline && plans > 0);
+    let may_be_early = matches!(change, Change::Withdraw(_) | Change::Recover(_)) || offline;
+    require(
+        !is_late && (may_be_early || first.activation > asked),
+        "her clock, or her wait at a question, times a change",
+    )
+}
+
 /// Judges a publication by what follows from it, if no relay starts or stops.
 pub fn published(before: &Cluster, after: &Cluster) -> Verdict {
     let (mut without, mut with) = (before.clone(), after.clone());
+    require(after.is_readable(), "a certified page is void or closed")?;
     let new = after.published.iter().skip(before.published.iter().len());
     let repaired = Vec::from_iter(new.flat_map(|it| &it.repairs).map(|it| it.shard));
     let rounds = after.published.iter().map(|it| it.activation);
@@ -105,6 +126,7 @@ pub fn published(before: &Cluster, after: &Cluster) -> Verdict {
         let seconds = then_ms.saturating_sub(with.now_ms).div_ceil(1000);
         without.wait(seconds);
         with.wait(seconds);
+        require(with.is_readable(), "a certified page is void or closed")?;
         let back = &shut_out(&before.published, before.round()) & &keys(with.in_force());
         require(back.is_empty(), "publish lists a key again")?;
         for shard in with.in_force().settings.all_shards() {

@@ -16,6 +16,9 @@ const KEYS: u8 = 12;
 
 pub fn act(life: &mut Administrator) -> Verdict {
     let held = life.folder().directories().unwrap();
+    if life.mishaps.random_ratio(1, 8) {
+        mishap(life)?;
+    }
     match life.rng.random_range(0..100) {
         0..45 => {
             let change = change(life, &held);
@@ -42,7 +45,8 @@ pub fn act(life: &mut Administrator) -> Verdict {
         }
         67..71 => {
             let shard = pick(life, &[None, Some(Shard(0)), Some(Shard(0))]);
-            life.repair(shard)
+            let late_s = *[0, 0, 0, 30].choose(&mut life.mishaps).unwrap();
+            life.repair(shard, late_s)
         }
         71..74 => {
             life.copy ^= 1;
@@ -59,6 +63,36 @@ pub fn act(life: &mut Administrator) -> Verdict {
             Ok(())
         }
     }
+}
+
+/// Her clock goes wrong, she grows slow, or she repairs a shard that has only lost its links.
+fn mishap(life: &mut Administrator) -> Verdict {
+    let rng = &mut life.mishaps;
+    let error_ms = *[0, -4_000, -60_000, -900_000, 18_000_000]
+        .choose(rng)
+        .unwrap();
+    let fetches = rng.random_bool(0.5).then(|| rng.random_range(0..12));
+    let (late_s, is_split) = (*[0, 0, 30].choose(rng).unwrap(), rng.random_bool(0.5));
+    life.thinks_s = *[0, 0, 40].choose(rng).unwrap();
+    life.cluster().her_error_ms = error_ms;
+    life.diary.push(format!("her clock is {error_ms:+} ms off"));
+    if is_split {
+        life.diary
+            .push(format!("the relays lose their links; fetches: {fetches:?}"));
+        life.cluster().is_split = true;
+        life.wait(20);
+        life.cluster().fetches_left = fetches;
+        life.repair(Some(Shard(0)), late_s)?;
+        life.cluster().fetches_left = None;
+        life.cluster().is_split = false;
+        life.wait(15);
+    }
+    Ok(())
+}
+
+/// The keys of all relays that may ask to join.
+pub fn newcomers() -> impl Iterator<Item = Identity> {
+    (KEYS..2 * KEYS).map(|number| Identity::from_seed(&[number; 32]))
 }
 
 fn pick<T: Copy>(life: &mut Administrator, choices: &[T]) -> T {

@@ -33,6 +33,7 @@ pub(super) struct Followed {
     advanced_at_ms: u64,
     /// The usual source has sent nothing since it last missed a page.
     is_source_late: bool,
+    /// It then keeps its branch until a repair, for which that may be the only evidence.
     pub is_forked: bool,
 }
 
@@ -55,6 +56,10 @@ pub(super) struct Step<'a> {
 }
 
 impl Followed {
+    pub fn next_page(&self) -> Option<u64> {
+        self.span.as_ref().map(|span| span.next)
+    }
+
     /// How many replicas have said, since this time, that they have no more than the span.
     pub fn confirmations(&self, since_ms: u64) -> usize {
         let next = self.span.as_ref().map_or(0, |span| span.next);
@@ -72,7 +77,6 @@ impl Followed {
 
     pub fn handle_pages(&mut self, from: RelayId, pages: Verified, step: &mut Step) {
         self.is_source_late &= from != step.source;
-        let is_stuck = self.is_stuck(step);
         let is_newer = (self.span.as_ref()).is_none_or(|span| pages.round > span.round);
         if is_newer {
             let claimed = self.replicas.get(&from).and_then(|replica| replica.next);
@@ -84,16 +88,14 @@ impl Followed {
         };
         if span.contradicts(&pages) {
             self.is_forked = true;
-            if is_newer && is_stuck {
-                step.outputs.push_back(Output::Void(step.shard));
-                self.restart(pages, step);
-            }
         } else if !is_newer {
             if span.extend(&pages) {
                 (step.outputs).push_back(Output::Publish(step.shard, pages.number, pages.pages));
             }
         } else if pages.number - span.next > MAX_WANTED {
-            self.restart(pages, step);
+            if !self.is_forked {
+                self.restart(pages, step);
+            }
         } else {
             self.early.insert(pages.number, pages);
             self.take_early(from, step);

@@ -66,7 +66,12 @@ impl Follower {
         let settings = &self.directories.at_time(now_ms).settings;
         let since_ms = now_ms.saturating_sub(2 * feed::tick_after_ms(settings));
         (self.followed.get(&shard))
-            .is_some_and(|it| it.confirmations(since_ms) >= settings.majority())
+            .is_some_and(|it| !it.is_forked && it.confirmations(since_ms) >= settings.majority())
+    }
+
+    /// One past the newest page that it has of a shard that it follows.
+    pub fn next_page(&self, shard: Shard) -> Option<u64> {
+        self.followed.get(&shard)?.next_page()
     }
 
     /// The shards of which two histories have been certified, since their last repair.

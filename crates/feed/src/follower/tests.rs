@@ -271,6 +271,10 @@ fn a_fork_is_reported_and_a_repair_drops_what_it_voids() {
     world.heads = kept.clone();
     world.run_rounds(1);
     assert_eq!(Vec::from_iter(world.follower().forked()), [SHARD]);
+    // Its branch is the evidence, however long the administrator takes.
+    world.run_rounds(30);
+    assert_eq!(world.served.held(), 0..5);
+    assert!(!world.is_current());
 
     let mut next = world
         .local

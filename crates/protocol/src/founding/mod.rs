@@ -67,6 +67,7 @@ impl Directory {
             previous: None,
             oldest_named: None,
             repairs: Vec::new(),
+            voids_pages: Vec::new(),
             keys: None,
         }
     }

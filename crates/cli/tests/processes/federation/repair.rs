@@ -40,6 +40,7 @@ fn a_bare_majority_goes_on_through_a_repair() {
         last_round: Some(header.round),
         heads: vec![last.verify(&newest).unwrap()],
     }];
+    next.voids_pages = vec![Shard(0)];
     let key = Identity::load(&world.path("federation/federation.key")).unwrap();
     world.store().save(&next.sign(&key).unwrap()).unwrap();
     world.ok("fed publish");

@@ -1,1 +1,20 @@
 //! The administrator's commands.
+
+mod clocks;
+mod repairs;
+mod steps;
+
+use std::process::Output;
+
+use crate::federation_world::World;
+
+/// All that a command printed, whatever its exit code.
+fn said(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
+}
+
+fn wait_until_stopped(world: &World) {
+    world.wait_for("a stop", || {
+        world.run("fed status --relays").status.code() == Some(3)
+    });
+}
