@@ -83,7 +83,7 @@ pub enum Doubt {
 /// What follows from a change that its versions do not show.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Remark {
-    /// The relay's volunteer must restart it at its new addresses.
+    /// The relay's volunteer may have to restart it at its new addresses.
     RestartRelay(RelayId),
     /// It has the only copy of a shard, until a rebalance has moved that.
     KeepRunning(RelayId),

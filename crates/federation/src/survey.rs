@@ -183,17 +183,23 @@ impl Survey {
         oldest.filter(|version| *version <= directory.version)
     }
 
-    /// The version from which to close older ones, if one of those has a replica that `next` does not
-    /// list, and the pages are known to have left it behind before `next` takes effect.
+    /// The version from which to close older ones, if one of those has fewer replicas or one that `next`
+    /// does not list, and the pages are known to have left it behind before `next` takes effect.
     pub(crate) fn closable(&self, next: &Directory) -> Option<u32> {
         let is_later = self.newest_round() < Some(next.activation);
         let reached = self.version_of_pages().filter(|_| is_later)?;
         let open = next.oldest_named.unwrap_or(1)..reached;
-        let open = open.filter_map(|version| self.directories.version(version));
-        let mut replicas = open.flat_map(|it| it.shards.iter().flatten());
-        replicas
-            .any(|relay| next.relay(*relay).is_none())
-            .then_some(reached)
+        let is_outgrown = |it: &SignedDirectory| {
+            let mut replicas = it.shards.iter().flatten();
+            it.settings.replicas
+                < next
+                    .settings
+                    .replicas
+                    .min(self.in_force().settings.replicas)
+                || replicas.any(|relay| next.relay(*relay).is_none())
+        };
+        let mut open = open.filter_map(|version| self.directories.version(version));
+        open.any(is_outgrown).then_some(reached)
     }
 
     /// How many relays hold `version` as `directories` has it.

@@ -32,6 +32,8 @@ pub enum Error {
     AlreadyFounded(PathBuf),
     #[error("this federation is past its founding; just run the relay, and it will catch up")]
     PastFounding,
+    #[error("the directory has given this relay other ports")]
+    Moved,
     #[error("cannot listen on {0}: {1}")]
     Listen(String, io::Error),
     #[error("shard {0}: {1}")]

@@ -3,6 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use lantern_protocol::clock::now_ms;
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{
     Directories, DirectoryStore, Identity, PublicKey, RelayEntry, Shard, SignedDirectory, files,
@@ -83,18 +84,18 @@ impl Home {
             .map_err(|error| Error::DirectoriesReadOnly(folder, error.into()))
     }
 
-    /// Creates empty logs for a new federation. This is a step of its own because a relay that starts
-    /// without logs must assume that it lost them.
+    /// Creates empty logs for a new federation, as its first version has them. This is a step of its
+    /// own because a relay that starts without logs must assume that it lost them.
     pub fn found(&self) -> Result<(), Error> {
         let _lock = self.lock()?;
         let (directories, me) = self.listing()?;
         self.check_logs(&directories)?;
-        let directory = directories.latest();
+        let directory = directories.version(1).expect("there is always version 1");
         let mut logs = directory.settings.all_shards().map(|s| self.shard(s));
         if let Some(log) = logs.find(|log| log.exists()) {
             return Err(Error::AlreadyFounded(log));
         }
-        if directory.version != 1 {
+        if directory.relay(me.id).is_none() {
             return Err(Error::PastFounding);
         }
         directory.shards_held_by(me.id).try_for_each(|shard| {
@@ -151,13 +152,13 @@ impl Home {
     }
 }
 
-/// This relay's entry in the newest version that has one.
+/// This relay's entry in the version in force, or else in the next that has one, or else in the last.
 pub(crate) fn listed<'a>(
     directories: &'a Directories,
     identity: &Identity,
 ) -> Result<&'a RelayEntry, Error> {
     let key = identity.public_key();
-    let mut versions = directories.iter().rev();
+    let mut versions = (directories.current_and_coming(now_ms())).chain(directories.iter().rev());
     (versions.find_map(|directory| directory.relay_with_key(&key))).ok_or(Error::NotListed)
 }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lantern_link::{Acceptor, Credentials, Dialler, Meter, bind};
+use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Identity, RelayEntry, RelayId};
 use lantern_serve::{Limits, Server};
 use tokio::net::TcpListener;
@@ -27,6 +29,7 @@ use crate::{Error, Home, home, naps, rounds};
 
 /// Links wait for room, so a flood slows its sender and nothing else.
 const INPUT_QUEUE: usize = 256;
+const MOVE_REVIEW: Duration = Duration::from_secs(1);
 
 /// A volunteer's choices. Addresses are needed only where they differ from the directory.
 #[derive(Clone, Debug, Default)]
@@ -43,6 +46,16 @@ pub struct Options {
     pub peer_addresses: BTreeMap<RelayId, String>,
 }
 
+impl Options {
+    /// Where to listen for the mesh, and for phones.
+    fn addresses(&self, entry: &RelayEntry) -> Result<(SocketAddr, SocketAddr), Error> {
+        Ok((
+            (self.mesh_listen).map_or_else(|| local(&entry.mesh_address), Ok)?,
+            (self.public_listen).map_or_else(|| local(&entry.public_address), Ok)?,
+        ))
+    }
+}
+
 /// The handles that tasks are given their pick of.
 struct Relay {
     entry: RelayEntry,
@@ -57,7 +70,7 @@ struct Relay {
     counters: Arc<Counters>,
 }
 
-/// Runs until SIGINT or SIGTERM, or until a replica's disk fails.
+/// Runs until SIGINT or SIGTERM, or until a replica's disk fails or the relay's ports change.
 pub fn run(home: Home, options: Options) -> Result<(), Error> {
     let _lock = home.lock()?;
     let (following, followed) = Following::new();
@@ -94,9 +107,7 @@ impl Relay {
     }
 
     async fn run_tasks(&self, options: Options, followed: following::Inputs) -> Result<(), Error> {
-        let mesh_at = (options.mesh_listen).map_or_else(|| local(&self.entry.mesh_address), Ok)?;
-        let public_at =
-            (options.public_listen).map_or_else(|| local(&self.entry.public_address), Ok)?;
+        let (mesh_at, public_at) = options.addresses(&self.entry)?;
         let (tcp, public) = (listen(mesh_at)?, listen(public_at)?.into_std()?);
         let udp =
             bind::udp(mesh_at).map_err(|error| Error::Listen(format!("{mesh_at} (UDP)"), error))?;
@@ -127,17 +138,36 @@ impl Relay {
         tasks.spawn(self.sums.clone().keep());
         tasks.spawn(self.contacts.clone().keep_saved());
         tasks.spawn(mesh::listen(mesh.clone(), tcp, acceptor));
-        tasks.spawn(mesh::dial_all(mesh, dialler, options.peer_addresses));
+        tasks.spawn(mesh::dial_all(
+            mesh,
+            dialler,
+            options.peer_addresses.clone(),
+        ));
         if let Some(address) = options.admin_listen {
             let (socket, counters) = (listen(address)?, self.counters.clone());
             tasks.spawn(operate::serve(socket, monitor, counters, server.clone()));
         }
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
-            failed = self.keeper(server, options.runtime_dir).keep() => failed,
+            failed = self.keeper(server, options.runtime_dir.clone()).keep() => failed,
+            () = self.moved(&options, (mesh_at, public_at)) => Err(Error::Moved),
             Some(Err(panicked)) = tasks.join_next() => Err(Error::Io(panicked.into())),
             _ = terminate.recv() => Ok(()),
             _ = tokio::signal::ctrl_c() => Ok(()),
+        }
+    }
+
+    /// Returns once the version in force would have it listen elsewhere.
+    async fn moved(&self, options: &Options, listening: (SocketAddr, SocketAddr)) {
+        let has_moved = || {
+            let directories = self.versions.get();
+            let entry = directories.at_time(now_ms()).relay(self.entry.id);
+            entry.is_some_and(|it| {
+                *it != self.entry && options.addresses(it).is_ok_and(|it| it != listening)
+            })
+        };
+        while !has_moved() {
+            tokio::time::sleep(MOVE_REVIEW).await;
         }
     }
 

@@ -18,6 +18,7 @@ const UPLINK_PERCENT: u64 = 4;
 const REPLY_WAIT_MS: u64 = 500;
 /// The rest before asking again for pages that no peer had.
 const RETRY_MS: u64 = 5_000;
+const RECHECK_MS: u64 = 1_000;
 /// After this many, a page that nobody has no longer keeps a newcomer from voting.
 const MAX_FAILED_PASSES: u32 = 12;
 
@@ -38,6 +39,8 @@ pub(crate) struct Backfill {
     /// When the pages received so far will have been paid for.
     rest_until_us: u64,
     failed_passes: u32,
+    recheck_from: u64,
+    recheck_at_ms: u64,
     filled_any: bool,
     swept: bool,
     pub repaired: u64,
@@ -86,6 +89,21 @@ impl Backfill {
         self.forget(number..number + 1);
         (self.unhelpful, self.reply_due_ms, self.filled_any) = (0, None, true);
         was_damaged
+    }
+
+    /// Reads a few of the missing pages again each second, since a read may fail for a passing cause.
+    pub fn recheck(&mut self, now_ms: u64, is_intact: impl Fn(u64) -> bool) {
+        if now_ms < self.recheck_at_ms {
+            return;
+        }
+        let (from, missing) = (self.recheck_from, self.missing.iter());
+        let later = missing.flat_map(|hole| hole.start.max(from)..hole.end);
+        let numbers = Vec::from_iter(later.take(FETCH_PAGES));
+        self.recheck_at_ms = now_ms + RECHECK_MS;
+        self.recheck_from = numbers.get(FETCH_PAGES - 1).map_or(0, |last| last + 1);
+        for number in numbers.into_iter().filter(|it| is_intact(*it)) {
+            self.forget(number..number + 1);
+        }
     }
 
     /// Puts the next request off until an uplink of this speed has earned these bytes.

@@ -15,9 +15,27 @@ pub(crate) struct Scrub {
     cursor: u64,
     passes: u64,
     next_pass_ms: u64,
+    /// The version of the group for which the first pass was made.
+    audited: u32,
+    has_made_a_pass: bool,
 }
 
 impl Scrub {
+    /// Starts again with a first pass, unless one has begun for this version of the group.
+    pub fn audit(&mut self, version: u32) {
+        if self.audited != version {
+            *self = Self {
+                audited: version,
+                ..Self::default()
+            };
+        }
+    }
+
+    /// Whether every page has been read back since then.
+    pub fn has_audited(&self, version: u32) -> bool {
+        self.audited == version && self.has_made_a_pass
+    }
+
     /// The pages to read at this tick. Each pass goes from the newest of `kept` to the oldest.
     pub fn due(&mut self, kept: Range<u64>, now_ms: u64) -> Range<u64> {
         if self.cursor <= kept.start && now_ms >= self.next_pass_ms {
@@ -31,6 +49,7 @@ impl Scrub {
         };
         let end = self.cursor;
         self.cursor = end.saturating_sub(step).max(kept.start);
+        self.has_made_a_pass |= self.cursor <= kept.start;
         self.cursor..end
     }
 }

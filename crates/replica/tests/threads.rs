@@ -11,7 +11,7 @@ use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Hash, PageNumber, RelayId, Round, Selection, Settings,
     Shard,
 };
-use lantern_replica::{Config, Error, Event, Refusal, Replica, Role, found};
+use lantern_replica::{Config, Error, Event, Refusal, Replica, Role, Witness, found};
 use rand::SeedableRng;
 use tempfile::TempDir;
 
@@ -83,6 +83,18 @@ impl Group {
         self.replicas[usize::from(id.0)] = None;
     }
 
+    /// The relay that has no replica has seen nothing.
+    fn answer_as_witness(&self, from: RelayId, me: RelayId, message: &[u8]) {
+        let directories = Directories::new(self.local.directory.clone()).unwrap();
+        let answers = Witness::default().handle(&directories, Shard(0), from, message);
+        for (to, message) in answers.into_iter().flatten() {
+            self.events
+                .0
+                .send((me, Event::Send { to, message }))
+                .unwrap();
+        }
+    }
+
     fn run_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {
         let deadline = Instant::now() + Duration::from_secs(60);
         while !done(self) {
@@ -93,6 +105,8 @@ impl Group {
                     Event::Send { to, message } => {
                         if let Some(replica) = &self.replicas[usize::from(to.0)] {
                             replica.deliver(from, message);
+                        } else if !self.ids().contains(&to) {
+                            self.answer_as_witness(from, to, &message);
                         }
                     }
                     Event::Fatal(error) => panic!("{error}"),

@@ -24,13 +24,13 @@ pub fn print_clock(survey: &Survey) {
 
 /// Prints what `version` changed when it was signed.
 pub fn print_version(directories: &Directories, version: u32) {
-    let earlier = directories.iter().take(version as usize - 1);
+    let mut earlier = directories.iter().take(version as usize - 1);
     let after = directories.version(version).expect("the version is here");
     let before = earlier
         .clone()
         .rfind(|it| it.activation <= after.activation);
     let mut lines = changes(before.unwrap_or(after), after);
-    lines.extend(keys(earlier.last().unwrap_or(after), after));
+    lines.extend(keys(earlier.next_back().unwrap_or(after), after));
     lines.extend(repairs(after));
     print_lines(&lines);
 }
@@ -57,7 +57,7 @@ fn changes(before: &Directory, after: &Directory) -> Vec<String> {
     });
     let mut lines = ([organizers, relays, settings].map(|part| part(&before, &after))).concat();
     if before.oldest_named < after.oldest_named {
-        lines.push("relays that have left can no longer certify pages".into());
+        lines.push("relays that have left, or are too few now, can no longer certify pages".into());
     }
     lines
 }

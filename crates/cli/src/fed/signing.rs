@@ -66,7 +66,7 @@ fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {
 fn print_remark(remark: &Remark, survey: &Survey) {
     match remark {
         Remark::RestartRelay(relay) => println!(
-            "Relay {relay}'s volunteer must restart it at the new addresses when the change takes effect."
+            "Relay {relay} takes its new ports by itself when the change takes effect. If it moves to another machine, or is told where to listen, its volunteer must restart it then."
         ),
         Remark::KeepRunning(relay) => {
             println!("Keep relay {relay} running until `lantern fed rebalance` has finished.")

@@ -139,6 +139,14 @@ fn examine_shard(
         return Err(Error::NoCommittee(shard));
     }
 
+    // A lone replica that has restarted must hear from another relay, with a repair or without.
+    let others = directory.working_relays().map(|it| it.id);
+    let others = Vec::from_iter(others.filter(|it| !listed.contains(it)));
+    let is_unheard = !others.is_empty() && others.iter().all(|it| survey.is_silent(*it));
+    if listed.len() == 1 && !is_sound(survey, listed[0], shard) && is_unheard {
+        return Err(Error::AwaitsRelays(shard, others));
+    }
+
     let is_forked = finding.fork.is_some() || finding.first_void < finding.end;
     let holds = |it: &&Account| it.held.end >= finding.first_void && !it.held.is_empty();
     let holders = Vec::from_iter(accounts.iter().filter(holds).map(|it| it.relay));

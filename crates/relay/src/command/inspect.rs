@@ -10,8 +10,8 @@ use lantern_protocol::clock::now_ms;
 use tokio::runtime::Runtime;
 
 use super::probe;
-use crate::Home;
 use crate::operate::Vitals;
+use crate::{Error, Home};
 
 pub fn preflight(home: &Home, json: bool) -> anyhow::Result<ExitCode> {
     let (directories, me) = home.listing()?;
@@ -32,6 +32,21 @@ pub fn preflight(home: &Home, json: bool) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(exit_code(findings.iter().all(|finding| finding.ok)))
+}
+
+/// A later version may have been signed before the launch or long after. Only the relays can tell.
+pub fn check_is_new(home: &Home) -> anyhow::Result<()> {
+    let (directories, _) = home.listing()?;
+    if directories.latest().version > 1 {
+        let relays = &directories.at_time(now_ms()).relays;
+        let answers = Runtime::new()?.block_on(join_all(relays.iter().map(probe::status)));
+        let mut replicas = answers.into_iter().flatten().flat_map(|it| it.0.shards);
+        anyhow::ensure!(
+            replicas.all(|it| it.replica.next_page.0 == 0),
+            Error::PastFounding
+        );
+    }
+    Ok(())
 }
 
 pub fn status(home: &Home, address: Option<String>, json: bool) -> anyhow::Result<ExitCode> {

@@ -4,6 +4,7 @@ mod inspect;
 mod probe;
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -120,6 +121,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             );
         }
         Command::Found => {
+            inspect::check_is_new(&home)?;
             home.found()?;
             println!("The logs are ready. Start the relay with `lantern relay run`.");
         }
@@ -156,6 +158,12 @@ fn serve(home: Home, options: Options) -> anyhow::Result<ExitCode> {
         Err(error @ Error::Replica(_, lantern_replica::Error::Disk(..))) => {
             eprintln!("lantern: {error}");
             Ok(EXIT_DISK_FAILED.into())
+        }
+        Err(Error::Moved) => {
+            tracing::info!("the directory has given this relay other ports; starting again");
+            let mut line = std::env::args_os();
+            let program = line.next().context("the program has no name")?;
+            Err(std::process::Command::new(program).args(line).exec().into())
         }
         outcome => Ok(outcome.map(|()| ExitCode::SUCCESS)?),
     }

@@ -2,7 +2,8 @@
 //!
 //! It asks the other relays, which follow its pages, for the first one that its log lacks. It logs
 //! that round again, and as the only signer comes to the same bytes. If they can show a later page
-//! and not that one, it waits: going on would give a used number to another page.
+//! and not that one, it waits: going on would give a used number to another page. So it does
+//! while none answers, until the administrator retires them.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +18,7 @@ use crate::message::RecallRequest;
 use crate::recovery::Trust;
 use crate::store::Store;
 
-/// How long a disk that looks intact waits for a relay that is silent.
+/// How long it waits for the other relays, once one has answered.
 const SILENCE_MS: u64 = 5_000;
 
 /// What the other relays have said since this start.
@@ -42,9 +43,8 @@ impl<S: Store> Node<S> {
     /// Whether the other relays know of nothing that the log lacks.
     pub(super) fn is_borne_out(&self) -> bool {
         let is_level = |relay| self.recall.level.contains(&relay);
-        let has_answers = self.outsiders().all(is_level)
-            || self.has_waited()
-                && (self.gate.trust == Trust::Unproven || !self.recall.level.is_empty());
+        let has_answers =
+            self.outsiders().all(is_level) || self.has_waited() && !self.recall.level.is_empty();
         self.lost_pages() == 0 && self.has_heard_successors() && has_answers
     }
 
@@ -145,12 +145,14 @@ impl<S: Store> Node<S> {
         .then_some((page, head))
     }
 
-    /// Later versions may have given the shard other voters, whom the disk does not remember.
+    /// Later versions may have given the shard other voters, whom the disk does not remember. Those
+    /// of a version that is not in force may have no replica, and so nothing to report.
     fn has_heard_successors(&self) -> bool {
-        let peers = self.peers();
+        let (peers, directories) = (self.peers(), &self.setup.directories);
+        let listed = (directories.at_time(self.now.wall_ms)).replicas(self.setup.shard);
+        let is_excused = |it: &RelayId| self.has_waited() && !listed.contains(it);
         let mut successors = self.outsiders().filter(|it| peers.contains(it));
-        successors.all(|it| self.gate.report_of(it).is_some())
-            || self.has_waited() && self.gate.trust == Trust::Unproven
+        successors.all(|it| self.gate.report_of(it).is_some() || is_excused(&it))
     }
 
     fn has_waited(&self) -> bool {

@@ -27,6 +27,14 @@ impl<S: Store> Node<S> {
         self.backfill.lacking(held.start) + self.certifier.waiting_below(held.end)
     }
 
+    /// Whether no other copy is needed. Where this is to be the only one, a table that names each
+    /// page is not enough: a power cut or a flipped bit may have taken the page itself.
+    pub(super) fn holds_every_page(&self) -> bool {
+        let membership = &self.chain.membership;
+        self.missing_pages() == 0
+            && (membership.voters.len() > 1 || self.scrub.has_audited(membership.version))
+    }
+
     /// The pages that should be in the archive by now.
     fn settled_pages(&self) -> std::ops::Range<u64> {
         self.store.pages().start..self.certifier.oldest().unwrap_or(self.chain.next_page)
@@ -206,6 +214,10 @@ impl<S: Store> Node<S> {
             self.store.absent(numbers)
         });
         self.writes.must_rewrite |= self.backfill.sweep(first, absent);
+        if self.chain.membership.voters == [self.setup.me] {
+            self.scrub.audit(self.chain.membership.version);
+        }
+        (self.backfill).recheck(now_ms, |number| self.store.is_intact(number));
         for number in self.scrub.due(self.settled_pages(), now_ms) {
             if !self.backfill.wants(number) && !self.store.is_intact(number) {
                 self.repair(number);

@@ -165,7 +165,7 @@ impl<S: Store> Node<S> {
             pages_logged: self.pages_logged(),
             pages_archived: self.store.pages().end,
             swept: is_settled && self.backfill.is_swept(),
-            complete: is_settled && self.missing_pages() == 0,
+            complete: is_settled && self.holds_every_page(),
             reluctant: self.is_reluctant(),
             passed_over: self.watch.passed_over().collect(),
             challenge: self.challenge,

@@ -95,18 +95,58 @@ fn a_lone_replica_whose_disk_is_too_old_to_mend_waits_for_a_repair() -> Outcome 
 }
 
 #[test]
-fn a_lone_replica_that_hears_nobody_goes_on_unless_its_disk_is_a_copy() -> Outcome {
-    let mut world = started(1);
-    world.network.isolate(&[0], world.machines.len());
-    world.cut_power(0);
-    world.start(0);
-    world.publish(2, 10_000)?;
-    world.back_up(0);
-    world.damage(0, Damage::Restore);
-    world.start(0);
-    world.run_for(20_000)?;
-    assert_eq!(world.status(0).unwrap().role, Role::Recovering);
+fn a_disk_from_the_days_of_one_replica_certifies_nothing_while_it_is_cut_off() -> Outcome {
+    for damage in [Damage::Rollback, Damage::Restore] {
+        let mut world = started(1);
+        world.back_up(0);
+        let known = world.directories.clone();
+        world.list(&[0, 1, 2], 2);
+        world.settle()?;
+        world.damage(0, damage);
+        world.machines[0].directories = known;
+        world.network.isolate(&[0], world.machines.len());
+        world.start(0);
+        world.run_for(20_000)?;
+        world.network.heal();
+        world.run_for(20_000)?;
+        assert_eq!(world.status(0).unwrap().role, Role::Recovering);
+        world.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_other_copies_stay_until_a_lone_replica_has_read_its_own_back() -> Outcome {
+    let mut world = started(3);
+    world.publish(1_500, 2_000_000)?;
+    world.machines[0]
+        .disk
+        .0
+        .borrow_mut()
+        .contents
+        .pages
+        .remove(&1_490);
+    world.machines[0]
+        .disk
+        .0
+        .borrow_mut()
+        .contents
+        .pages
+        .remove(&2);
+    world.list(&[0], 0);
+    world.run_until(60_000, "the dismissal", |it| it.machines[1].removed)?;
+    assert_eq!(world.hole(0, 1_500), None);
     world.settle()
+}
+
+#[test]
+fn a_page_that_failed_one_read_is_not_missing_for_good() -> Outcome {
+    let mut world = started(1);
+    world.machines[0].node.as_mut().unwrap().repair(1);
+    world.run_for(3_000)?;
+    let status = world.status(0).unwrap();
+    assert_eq!((status.missing_pages, status.repaired_pages), (0, 0));
+    Ok(())
 }
 
 #[test]
@@ -166,5 +206,15 @@ fn a_leader_that_is_voted_out_hands_over_even_to_a_reluctant_voter() -> Outcome 
         world.run_for(1_000)?;
     }
     assert_eq!(world.status(1).unwrap().outgoing, []);
+    world.settle()
+}
+
+#[test]
+fn a_lone_replica_does_not_wait_for_the_report_of_a_successor_that_never_was() -> Outcome {
+    let mut world = started(1);
+    world.machines[1].removed = true;
+    world.list(&[1], 1_000);
+    world.list(&[0], 2);
+    world.cut_power(0);
     world.settle()
 }

@@ -89,8 +89,10 @@ impl Archive {
             return Err(ReadError::NotYet);
         }
         self.read(number).ok_or_else(|| {
+            // Being out of file descriptors says nothing of the page.
+            let can_open = File::open(&self.0.dir).is_ok();
             let mut damaged = self.0.damaged.lock();
-            if damaged.len() < FETCH_PAGES {
+            if can_open && damaged.len() < FETCH_PAGES {
                 damaged.insert(number);
             }
             ReadError::Damaged
