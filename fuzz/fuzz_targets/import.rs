@@ -63,7 +63,14 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     };
     let options = Options {
         skip_bad_rows: kind & 128 > 0,
+        keep_doubtful_rows: kind & 64 > 0,
         ..Options::default()
     };
-    let _ = import::read(file, &options, &[], &mut Report::default());
+    let _ = import::read(
+        file,
+        &options,
+        &[],
+        &Default::default(),
+        &mut Report::default(),
+    );
 });

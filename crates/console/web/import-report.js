@@ -60,6 +60,10 @@ function cutOffs(everyone) {
   return everyone.length ? [make("div", properties, make("strong", {}, title), list)] : [];
 }
 
+/** The rows that an answer to the problem would leave out. @param {Report} report */
+export const describeStops = ({ skipped, skipped_because }) =>
+  warning("Rows that are not read as people", { count: skipped, first: skipped_because });
+
 /** @param {Report} report @param {boolean} keepsGroups */
 export function describe({ changes, sample, updates, missing, ...report }, keepsGroups) {
   const fields = report.columns.filter((it) => it.role === "field").map((it) => it.heading);

@@ -3,7 +3,7 @@
 /** @import {Column, Report} from "./import-report.js" */
 import { Problem, request } from "./api.js";
 import { $, act, coalesced, complain, confirmed, make, names, number, offer, own, people } from "./dom.js";
-import { describe, describeRenamed } from "./import-report.js";
+import { describe, describeRenamed, describeStops } from "./import-report.js";
 
 const MAX_FILE_MIB = 128;
 const ROLES = {
@@ -14,6 +14,7 @@ const ROLES = {
   field: "A detail to keep",
   skip: "Leave out",
 };
+const NAMED_TOGETHER = ["id", "name", "groups"];
 /** Options that change what the columns are. */
 const RESHAPING = ["sheet", "encoding", "separator", "header_row"];
 /** How a problem points to one of the folded options. */
@@ -69,7 +70,7 @@ function showColumns(columns) {
   if (chosen.length > 0) return;
   const tiles = columns.map(({ heading, role, example }) => {
     const menu = make("select", { title: heading });
-    offer(menu, Object.entries(ROLES));
+    offer(menu, [...(role === "undecided" ? [[role, "Choose…"]] : []), ...Object.entries(ROLES)]);
     menu.value = role;
     return make(
       "label",
@@ -104,6 +105,7 @@ const preview = coalesced(form, async () => {
   complain(form, (!isUndecided && problem) || caution);
   $("details", "import-options").open ||= OPTION_WORDS.test(problem ?? "");
   if (!problem || isUndecided) result.append(...describe(report, query().has("keep_groups")));
+  else result.append(...describeStops(report));
   go.disabled = Boolean(problem);
 });
 
@@ -141,7 +143,10 @@ form.addEventListener("input", ({ target }) => {
     for (const menu of menus) {
       if (menu !== target && menu.value === "id" && target.value === "id") menu.value = "field";
     }
-    chosen = menus.map((menu) => [menu.value, menu.title]);
+    target.dataset.chosen = "";
+    // What she chooses is remembered, so a guess goes with it only where the options name a whole set.
+    const hers = menus.filter((it) => "chosen" in it.dataset || NAMED_TOGETHER.includes(it.value));
+    chosen = hers.filter((it) => it.value !== "undecided").map((menu) => [menu.value, menu.title]);
   }
   [go.disabled, caution] = [true, ""];
   changes += 1;

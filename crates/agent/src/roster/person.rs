@@ -217,9 +217,11 @@ impl Default for PeopleQuery {
 impl Listed {
     /// Whether the organizer must say who has this name. Only a bare entry takes its first name unasked.
     pub fn is_renamed_to(&self, name: &str) -> bool {
-        let is_bare =
-            self.person.name.is_empty() && self.stage == Stage::NotInvited && !self.opted_out;
-        !is_bare && look_different(&self.person.name, name)
+        !self.is_bare() && look_different(&self.person.name, name)
+    }
+
+    pub(super) fn is_bare(&self) -> bool {
+        self.person.name.is_empty() && self.stage == Stage::NotInvited && !self.opted_out
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::headings::{NameHeading, name_heading};
 use super::names::{group_key, is_within, look_different};
-use super::person::{Listed, Person, Stage};
+use super::person::{Listed, Person};
 use crate::error::Error;
 use crate::store::{Row, Table};
 
@@ -145,7 +145,7 @@ impl Roles {
             return Some([known.person.name.clone(), after.name.clone()]);
         }
         let (old, new) = self.changed_parts(&known.person, after).next()?;
-        (known.stage != Stage::NotInvited || known.opted_out).then(|| [old.into(), new.into()])
+        (!known.is_bare()).then(|| [old.into(), new.into()])
     }
 
     /// Makes `after` agree with itself, or says why it cannot. A changed part changes the name,
@@ -156,7 +156,7 @@ impl Roles {
         after: &mut Person,
         is_name_given: bool,
     ) -> Result<(), Error> {
-        if !is_name_given && !look_different(&before.name, &after.name) {
+        if !is_name_given && (after.name.is_empty() || !look_different(&before.name, &after.name)) {
             after.name = self.name_from_parts(before, after);
         }
         let is_related = |part: &str, name: &str| {
@@ -201,7 +201,7 @@ impl Roles {
     }
 
     fn name_from_parts(&self, before: &Person, after: &Person) -> String {
-        if after.name.is_empty() && before.fields.is_empty() {
+        if after.name.is_empty() && (before.fields.is_empty() || !before.name.is_empty()) {
             let parts = self.0.iter().filter(|it| it.meaning == Meaning::NamePart);
             let words = parts.flat_map(|it| field(after, &it.key).split_whitespace());
             return Vec::from_iter(words).join(" ");

@@ -21,12 +21,24 @@ pub fn cased(id: &str) -> BTreeSet<String> {
         let mut forms = BTreeSet::from([word.to_owned()]);
         if word.contains(char::is_alphabetic) && cased < CASED_WORDS {
             cased += 1;
-            let mut letters = word.chars();
-            let first = letters.next().into_iter().flat_map(char::to_uppercase);
-            forms.extend([first.chain(letters).collect(), word.to_uppercase()]);
+            forms.extend([capitalized(word), word.to_uppercase()]);
         }
         let longer = |start: &String| Vec::from_iter(forms.iter().map(|it| start.clone() + it));
         found = found.iter().flat_map(longer).collect();
+    }
+    // As in "McDonald" and "NoorKhan".
+    for (at, letter) in key.char_indices().skip(1).filter(|it| it.1.is_alphabetic()) {
+        let (start, rest) = (&key[..at], &key[at + letter.len_utf8()..]);
+        let word = start.trim_end_matches(char::is_alphabetic).len();
+        let end = format!("{}{rest}", letter.to_uppercase());
+        let (before, word) = start.split_at(word);
+        for start in [
+            start.into(),
+            capitalized(start),
+            capitalized(before) + &capitalized(word),
+        ] {
+            found.push(start + &end);
+        }
     }
     let plain = id_key(id);
     if plain.bytes().all(|it| it.is_ascii_digit()) {
@@ -34,6 +46,12 @@ pub fn cased(id: &str) -> BTreeSet<String> {
     }
     found.extend([id.into(), key.to_uppercase(), plain]);
     found.into_iter().collect()
+}
+
+fn capitalized(word: &str) -> String {
+    let mut letters = word.chars();
+    let first = letters.next().into_iter().flat_map(char::to_uppercase);
+    first.chain(letters).collect()
 }
 
 /// In small letters, with spaces put in anywhere.
@@ -52,4 +70,32 @@ pub fn spaced(id: &str) -> BTreeSet<String> {
         found.iter_mut().for_each(|it| it.0.push(letter));
     }
     found.into_iter().map(|it| it.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_spellings_that_people_type_are_tried() {
+        let typed = [
+            "Noor.Khan@Example.org",
+            "NOOR.KHAN@x.org",
+            "Ann.McDonald@x.org",
+            "noorKhan",
+        ];
+        for id in typed {
+            assert!(cased(&id.to_lowercase()).contains(id), "{id}");
+        }
+        assert!(cased("71").contains("00071"));
+        assert!(spaced("+447700900123").contains("+44 7700 900 123"));
+    }
+
+    /// Trying them all doubles the work with each letter.
+    #[test]
+    #[should_panic(expected = "open bug: old-opt-out-in-odd-case")]
+    fn any_mix_of_cases_is_tried() {
+        let is_tried = cased("003xabcdef").contains("003xAbCdEf");
+        assert!(is_tried, "open bug: old-opt-out-in-odd-case");
+    }
 }

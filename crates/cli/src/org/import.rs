@@ -17,6 +17,7 @@ use lantern_console::import::{
 use crate::terminal::{answer, plain};
 
 const SHOWN_GROUPS: usize = 20;
+const CHOOSE: &str = "Name each with --field, --groups, --opt-out or --skip.";
 const DECIDE: &str = "Decide with --same-person ID, which keeps the phone, or --new-person ID, which removes the earlier holder; \
     or for all with --renamed same or --renamed new.";
 
@@ -63,6 +64,7 @@ fn upload(client: &Client, preview: bool, options: &Options, file: Vec<u8>) -> R
     progress.finish_and_clear();
     report.map_err(|error| match error.to_string() {
         text if text.contains("same person") => anyhow!("{}. {DECIDE}", plain(&text)),
+        text if text.contains("each such column") => anyhow!("{}. {CHOOSE}", plain(&text)),
         _ => error.into(),
     })
 }
@@ -70,6 +72,7 @@ fn upload(client: &Client, preview: bool, options: &Options, file: Vec<u8>) -> R
 /// The preview's plan, once she has agreed to anything that it takes from anyone.
 fn confirm(preview: Report) -> Result<String> {
     if let Some(problem) = &preview.problem {
+        eprintln!("{}", lines(preview.skipped_because.clone()));
         eprintln!("{}", lines(describe_renamed(&preview)));
         bail!(plain(problem));
     }
@@ -113,6 +116,8 @@ fn describe(report: &Report, preview: bool) -> String {
                 report.plan
             ));
         }
+    } else {
+        lines.extend(report.skipped_because.iter().map(|it| format!("  {it}")));
     }
     self::lines(lines)
 }
@@ -126,6 +131,7 @@ fn describe_columns(report: &Report) -> Vec<String> {
             Role::Groups => "groups",
             Role::OptOut => "opt-out",
             Role::Field => "field",
+            Role::Undecided => "undecided",
             Role::Skip => {
                 left_out.extend((!column.example.is_empty()).then_some(&*column.heading));
                 continue;

@@ -230,7 +230,7 @@ fn two_tenants_rows_for_one_flat_are_not_joined() {
     for (winner, group, hearing) in [("first", "arrears", true), ("last", "new", false)] {
         let person = &her.preview(&both, &format!("repeats={winner}")).sample[0];
         assert_eq!(person.groups, [group.into()].into());
-        assert_eq!(person.fields["group"], group);
+        assert!(!person.fields.contains_key("group"));
         assert_eq!(person.fields.contains_key("hearing"), hearing);
     }
 }

@@ -1,6 +1,7 @@
 //! What one cell holds: a value, an id, a placeholder, or a spreadsheet's failure to give any.
 
-use super::headings::{is_among, simplify};
+use lantern_agent::headings::{is_among, simplify};
+
 use super::quote;
 
 /// A noncharacter, put before what a workbook gives as an error.
@@ -68,10 +69,14 @@ pub fn id(cell: &str, digits: Option<u8>) -> Result<String, String> {
     let word = simplify(&id);
     match digits {
         _ if is_fault(cell) => Err(format!("its id is {}", fault(cell))),
-        _ if id.contains("E+") && id.replace(',', ".").parse::<f64>().is_ok() => Err(format!(
-            "a spreadsheet has rounded its id to {}, as it does unless the column is text",
-            quote(&id)
-        )),
+        _ if (id.contains("E+") || id.contains("e+"))
+            && id.replace(',', ".").parse::<f64>().is_ok() =>
+        {
+            Err(format!(
+                "a spreadsheet has rounded its id to {}, as it does unless the column is text",
+                quote(&id)
+            ))
+        }
         _ if word.is_empty() || is_among(&word, NO_ID) || is_placeholder(&id) => {
             Err(format!("it has {} in place of an id", quote(&id)))
         }

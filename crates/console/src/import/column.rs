@@ -12,6 +12,8 @@ pub enum Role {
     OptOut,
     Field,
     Skip,
+    /// The organizer must say.
+    Undecided,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

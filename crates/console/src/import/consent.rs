@@ -1,65 +1,56 @@
 //! Whether a cell says that someone has opted out. That costs her the phone's enrolment, so only a
-//! plain yes or a real date counts, and anything else that is not a plain no is a question.
+//! listed word or a real date counts, and any other text is a question.
+
+use lantern_agent::headings::{is_among, simplify};
 
 use super::cell::whole_number;
-use super::headings::{Consent, is_among, simplify};
+use super::dates::{self, Date};
+use super::headings::{Consent, speaks_of_leaving};
 
 // These are as `simplify` leaves a value.
 const YES: &str = "yes y true t 1 x on si sí sim oui ja vrai wahr verdadero";
 const NO: &str = "no n false f 0 off non não nein nee faux falsch falso never";
 const NOTHING: &str = "none na nil null";
 const OUT: &str = "unsubscribed unsubscribe optedout optout donotcontact spamcomplaint";
-const IN: &str = "subscribed optedin optin active";
-const MONTHS: &str = "jan feb mar apr may jun jul aug sep oct nov dec";
-/// Programs count time from these years, so they are what a zero shows as, in any time zone.
-const YEARS_OF_ZERO: [u64; 7] = [1601, 1753, 1899, 1900, 1904, 1969, 1970];
+const IN: &str = "subscribed optedin optin";
 
 /// `None` if the value says neither.
 pub fn has_opted_out(value: &str, consent: Consent) -> Option<bool> {
-    let word = simplify(whole_number(value).as_deref().unwrap_or(value));
-    // As in "no (asked 3 May 2030)".
-    let mut words = value.split(|it: char| !it.is_alphanumeric());
-    let first = words.next().unwrap_or_default().to_lowercase();
-    let says = |words| {
-        let is_remarked = first.len() > 1 && first != "on" && value.contains(char::is_numeric);
-        is_among(&word, words) || (is_remarked && is_among(&first, words))
+    let word = |text: &str| match text.contains('?') {
+        true => None,
+        false => said(
+            &simplify(whole_number(text).as_deref().unwrap_or(text)),
+            consent,
+        ),
     };
-    let is_yes = match consent {
-        _ if is_among(&word, OUT) => return Some(true),
-        _ if value.is_empty() || is_among(&word, IN) || is_among(&word, NOTHING) => {
-            return Some(false);
-        }
-        Consent::Status => return Some(false),
-        _ if says(NO) => false,
-        _ if says(YES) => true,
-        _ if is_zero_time(value) => return Some(false),
-        _ if is_date(value) => true,
-        _ => return None,
+    // As in "Unsubscribed (3 May 2030)".
+    let dated = || {
+        let breaks = value.match_indices([' ', ',', ':', '(']).take(4);
+        let mut splits = breaks.map(|(at, _)| value.split_at(at));
+        splits.find_map(|(start, date)| {
+            let is_dated = dates::read(date) == Some(Date::Real);
+            word(start).filter(|_| is_dated && start.contains(char::is_alphabetic))
+        })
     };
-    Some(is_yes == (consent == Consent::OptOut))
+    let other = || match consent {
+        Consent::Status => (!speaks_of_leaving(value)).then_some(false),
+        _ => dates::read(value).map(|it| it == Date::Real && consent == Consent::OptOut),
+    };
+    let blank = value.is_empty().then_some(false);
+    blank.or_else(|| word(value)).or_else(dated).or_else(other)
 }
 
-fn numbers(value: &str) -> impl Iterator<Item = u64> {
-    let digits = value.split(|it: char| !it.is_ascii_digit());
-    digits.filter_map(|it| it.parse().ok())
+pub fn is_yes_or_no(value: &str) -> bool {
+    said(&simplify(value), Consent::OptOut).is_some()
 }
 
-fn is_zero_time(value: &str) -> bool {
-    let is_zero_year = |it| YEARS_OF_ZERO.contains(&it);
-    numbers(value).max() == Some(0) || numbers(value).take(3).any(is_zero_year)
-}
-
-/// In any order and language, or as a count of days or seconds.
-fn is_date(value: &str) -> bool {
-    let words = value.split(|it: char| !it.is_alphabetic());
-    let words = Vec::from_iter(words.filter(|it| !it.is_empty()));
-    match (&Vec::from_iter(numbers(value))[..], &words[..]) {
-        ([_, _, _, ..], _) | ([_, _] | [2000..=u64::MAX], [] | [_]) => true,
-        ([_] | [_, _], words) => {
-            let is_month = |it: &&str| is_among(&format!("{:.3}", it.to_lowercase()), MONTHS);
-            let is_ordinal = |it: &&str| is_among(it, "st nd rd th of");
-            words.iter().any(is_month) && words.iter().all(|it| is_month(it) || is_ordinal(it))
-        }
-        ([], _) => false,
+fn said(word: &str, consent: Consent) -> Option<bool> {
+    match consent {
+        _ if is_among(word, OUT) => Some(true),
+        _ if is_among(word, IN) || is_among(word, NOTHING) => Some(false),
+        Consent::Status => None,
+        Consent::OptIn if word == "active" => Some(false),
+        _ if is_among(word, YES) => Some(consent == Consent::OptOut),
+        _ => is_among(word, NO).then_some(consent == Consent::OptIn),
     }
 }

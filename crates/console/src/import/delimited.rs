@@ -5,14 +5,16 @@ use std::io::Read;
 
 use encoding_rs::Encoding;
 
+use super::options::Choices;
 use super::table::Table;
-use super::{Error, MAX_COLUMNS, MAX_ROW_BYTES, Options, TOP_ROWS, layout, quote};
+use super::{Error, MAX_COLUMNS, MAX_ROW_BYTES, TOP_ROWS, layout, quote};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 /// Appended to the text. It comes out as a row of its own unless a quote was left open.
 const LAST_LINE: &str = "\n\0";
 
-pub fn read(file: &[u8], options: &Options) -> Result<Table, Error> {
+pub fn read(file: &[u8], choices: Choices) -> Result<Table, Error> {
+    let options = choices.options;
     let label = options.encoding.as_deref().unwrap_or("utf-8");
     let encoding = Encoding::for_label(label.as_bytes())
         .ok_or_else(|| Error::Unreadable(format!("{} is not an encoding", quote(label))))?;
@@ -29,13 +31,13 @@ pub fn read(file: &[u8], options: &Options) -> Result<Table, Error> {
     let separator = match options.separator {
         Some(separator) if separator.is_ascii() => separator,
         Some(_) => return Err(Error::Unreadable("a separator must be ASCII".into())),
-        None => find_separator(&text, options)?,
+        None => find_separator(&text, choices)?,
     };
     parse(&text, separator, usize::MAX)
 }
 
 /// The one that gives the widest row of headings, or else the most rows of one width.
-fn find_separator(text: &str, options: &Options) -> Result<char, Error> {
+fn find_separator(text: &str, choices: Choices) -> Result<char, Error> {
     let mut scores = SEPARATORS.map(|separator| {
         let Ok(top) = parse(text, separator, TOP_ROWS) else {
             // Ranks above a separator that never occurs, so that the fault is what gets reported.
@@ -43,7 +45,7 @@ fn find_separator(text: &str, options: &Options) -> Result<char, Error> {
         };
         let mut rows_of_width = [0; MAX_COLUMNS + 1];
         top.rows().for_each(|row| rows_of_width[row.width()] += 1);
-        let headings = layout::row_with_id(&top, options).map_or(0, |row| row.filled().count());
+        let headings = layout::row_with_id(&top, choices).map_or(0, |row| row.filled().count());
         let alike = rows_of_width.into_iter().skip(2).max().unwrap_or(0);
         ((headings, 2 * alike), separator)
     });

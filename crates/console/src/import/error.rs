@@ -13,6 +13,10 @@ pub enum Error {
     Ambiguous(String),
     #[error("row {0}: {1}; correct it, or choose to skip bad rows")]
     BadRow(u32, String),
+    #[error(
+        "row {0}: {1}; correct it, or choose to skip bad rows or to keep doubtful rows as people"
+    )]
+    DoubtfulRow(u32, String),
     #[error(transparent)]
     Agent(#[from] lantern_agent::Error),
 }

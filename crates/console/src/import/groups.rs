@@ -27,8 +27,37 @@ impl Spellings {
 }
 
 /// The groups that one cell names. A name in quotes may hold a separator, and doubles its own quotes.
-pub fn split(cell: &str) -> impl Iterator<Item = String> {
-    let mut rest = cell;
+pub fn split(cell: &str) -> Vec<String> {
+    // JSON has escapes of its own, and Python's lists are JSON but for their quotes.
+    let json = |text: &str| serde_json::from_str::<Vec<String>>(text).ok();
+    let listed = cell
+        .starts_with('[')
+        .then(|| json(cell).or_else(|| json(&requoted(cell))));
+    let mut names = listed
+        .flatten()
+        .unwrap_or_else(|| separated(cell).collect());
+    names.retain(|it| !group_key(it).is_empty());
+    names
+}
+
+fn requoted(list: &str) -> String {
+    let mut open = None;
+    let requote = |letter: char| match open {
+        None if matches!(letter, '\'' | '"') => {
+            open = Some(letter);
+            '"'
+        }
+        Some(mark) if mark == letter => {
+            open = None;
+            '"'
+        }
+        _ => letter,
+    };
+    list.chars().map(requote).collect()
+}
+
+fn separated(cell: &str) -> impl Iterator<Item = String> {
+    let mut rest = unbracketed(cell);
     let names = std::iter::from_fn(move || {
         rest = rest.trim_start_matches(|it: char| it.is_whitespace() || SEPARATORS.contains(&it));
         let text = Some(rest).filter(|it| !it.is_empty())?;
@@ -44,7 +73,17 @@ pub fn split(cell: &str) -> impl Iterator<Item = String> {
         };
         Some(unquoted(name.trim()))
     });
-    names.flatten().filter(|it| !group_key(it).is_empty())
+    names.flatten()
+}
+
+/// What is inside a list as JSON, Python or PostgreSQL writes it.
+fn unbracketed(cell: &str) -> &str {
+    let inside = |[open, close]: [char; 2]| {
+        let inside = cell.strip_prefix(open)?.strip_suffix(close)?;
+        let mut unquoted = inside.split('"').step_by(2);
+        (!unquoted.any(|it| it.contains([open, close]))).then_some(inside)
+    };
+    inside(['[', ']']).or(inside(['{', '}'])).unwrap_or(cell)
 }
 
 fn unquoted(name: &str) -> Option<String> {

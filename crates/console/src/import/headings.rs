@@ -1,26 +1,26 @@
 //! What a heading says about its column, in lists made by hand and in other programs' exports.
 
-use super::Options;
+use lantern_agent::Meaning;
+use lantern_agent::headings::{NameHeading, after_subject, is_among, name_heading, simplify};
+
+use super::options::Choices;
 
 // Each list is as `simplify` leaves a heading.
-/// May stand before the word for an id or a name, as in "Tenant name".
-const SUBJECTS: &str = "member members membership person tenant resident supporter constituent";
 const IDS_OF_SUBJECTS: &str = "id no nr num number # ref reference";
 const IDS_OF_PROGRAMS: &str = "uuid contactid recordid userid nationbuilderid vanid";
 const EMAILS: &str = "email emailaddress";
-const NAMES: &str = "name fullname displayname contactname nombre nom nome naam الاسم שם 姓名";
-/// What a contact that is not one person is called, where it has no first or last name.
-const COLLECTIVE_NAMES: &str = "householdname household organizationname organisationname \
-    organization organisation companyname company sortname fileas";
-const NAME_PARTS: [&str; 2] = [
-    "firstname givenname forename fname first prénom vorname nombre",
-    "lastname surname familyname lname last nom nachname apellido apellidos",
-];
 const GROUPS: &str = "group groups tag tags taglist usertags can2usertags labels \
     grupo grupos groupe groupes gruppe gruppen";
 const OPT_OUTS: &str =
     "optout optedout isoptout unsubscribed unsubtime unsubscribedat donotcontact";
 const OPT_INS: &str = "subscribed optin optedin";
+/// Parts of headings and values that speak of leaving a list, and of joining one.
+const OUT_STEMS: &str = "optout optedout optsout unsub donot dont nocontact noalert notsub \
+    nonsub notopted noconsent withdr";
+const IN_STEMS: &str = "subscri optin optedin consent";
+/// Parts of headings that speak of a name, which may be a person's.
+const NAME_STEMS: &str = "name naam nombre family household";
+const OTHERS_NAMES: &str = "street road building block group branch campaign city town";
 /// Words in the headings of columns that say where someone was.
 const WHEREABOUTS: &str = "ip ipaddress latitude longitude lat lon lng coordinates geolocation gps";
 
@@ -36,42 +36,57 @@ pub enum Consent {
 }
 
 /// For a heading that could be the ids': the lower, the surer.
-pub fn id_rank(heading: &str, options: &Options) -> Option<u8> {
-    if let Some(id) = &options.id {
+pub fn id_rank(heading: &str, choices: Choices) -> Option<u8> {
+    if let Some(id) = &choices.options.id {
         return same(heading, id).then_some(0);
     }
+    let is_remembered = (choices.roles.find(heading)).is_some_and(|it| it.meaning == Meaning::Id);
+    is_remembered.then_some(0).or(usual_id_rank(heading))
+}
+
+pub fn usual_id_rank(heading: &str) -> Option<u8> {
     let heading = simplify(heading);
     match () {
-        () if heading == "id" || after_subject(&heading, IDS_OF_SUBJECTS) => Some(0),
-        () if is_among(&heading, IDS_OF_PROGRAMS) => Some(1),
-        () => is_among(&heading, EMAILS).then_some(2),
+        () if heading == "id" || after_subject(&heading, IDS_OF_SUBJECTS) => Some(1),
+        () if is_among(&heading, IDS_OF_PROGRAMS) => Some(2),
+        () => is_among(&heading, EMAILS).then_some(3),
     }
 }
 
 /// The columns that make up the name, in the order in which they are joined.
-pub fn names<'a>(headings: impl Iterator<Item = &'a str>) -> Vec<usize> {
-    let headings = Vec::from_iter(headings.map(simplify));
-    let find = |words| {
-        let plain = headings.iter().position(|it| is_among(it, words));
-        plain.or_else(|| headings.iter().position(|it| after_subject(it, words)))
+pub fn names(headings: &[&str]) -> Vec<usize> {
+    let find = |kind| {
+        let all = (0..headings.len()).filter(|it| name_heading(headings[*it]) == Some(kind));
+        all.min_by_key(|it| headings[*it].len())
     };
-    match NAME_PARTS.map(find) {
-        [Some(first), Some(last)] => vec![first, last],
-        parts => Vec::from_iter(find(NAMES).or(parts[0]).or(parts[1])),
+    let (first, last, whole) = (
+        find(NameHeading::First),
+        find(NameHeading::Last),
+        find(NameHeading::Whole),
+    );
+    // In Spanish and French, a name's word is also that for one of its parts.
+    let whole_is = |word| whole.filter(|it| simplify(headings[*it]) == word);
+    match (first.or(whole_is("nombre")), last.or(whole_is("nom"))) {
+        (Some(first), Some(last)) => vec![first, last],
+        _ => Vec::from_iter((whole.or(first).or(last)).or(find(NameHeading::Collective))),
     }
 }
 
 /// For a heading whose column can name someone who has nothing in the usual ones: the lower, the better.
-pub fn spare_name_rank(heading: &str) -> Option<usize> {
-    let heading = simplify(heading);
-    let mut all = NAMES.split(' ').chain(COLLECTIVE_NAMES.split(' '));
-    all.position(|it| it == heading || after_subject(&heading, it))
+pub fn spare_name_rank(heading: &str) -> Option<NameHeading> {
+    name_heading(heading).filter(|it| *it >= NameHeading::Whole)
 }
 
 pub fn is_name_part(heading: &str) -> bool {
-    let heading = simplify(heading);
-    let is_part = |words| is_among(&heading, words) || after_subject(&heading, words);
-    NAME_PARTS.into_iter().any(is_part)
+    name_heading(heading).is_some_and(|it| it <= NameHeading::Last)
+}
+
+pub fn speaks_of_a_name(heading: &str) -> bool {
+    has_stem(heading, NAME_STEMS) && !has_stem(heading, OTHERS_NAMES)
+}
+
+pub fn speaks_of_leaving(text: &str) -> bool {
+    has_stem(text, OUT_STEMS)
 }
 
 pub fn is_groups(heading: &str) -> bool {
@@ -83,11 +98,20 @@ pub fn is_whereabouts(heading: &str) -> bool {
     words.any(|word| is_among(&word.to_lowercase(), WHEREABOUTS))
 }
 
-pub fn consent(heading: &str) -> Option<Consent> {
-    match simplify(heading) {
-        it if is_among(&it, OPT_OUTS) => Some(Consent::OptOut),
-        it if is_among(&it, OPT_INS) => Some(Consent::OptIn),
-        it => it.ends_with("status").then_some(Consent::Status),
+pub fn is_opt_out(heading: &str) -> bool {
+    let heading = simplify(heading);
+    is_among(&heading, OPT_OUTS) || is_among(&heading, OPT_INS)
+}
+
+pub fn is_status(heading: &str) -> bool {
+    simplify(heading).ends_with("status")
+}
+
+/// Which way round a column of opt-outs is, if its heading says.
+pub fn sense(heading: &str) -> Option<Consent> {
+    match () {
+        () if speaks_of_leaving(heading) => Some(Consent::OptOut),
+        () => has_stem(heading, IN_STEMS).then_some(Consent::OptIn),
     }
 }
 
@@ -96,18 +120,7 @@ pub fn same(one: &str, other: &str) -> bool {
     one.split_whitespace().eq(other.split_whitespace())
 }
 
-fn after_subject(heading: &str, words: &str) -> bool {
-    let mut rests = SUBJECTS
-        .split(' ')
-        .filter_map(|it| heading.strip_prefix(it));
-    rests.any(|rest| is_among(rest, words))
-}
-
-pub fn is_among(word: &str, words: &str) -> bool {
-    words.split(' ').any(|it| it == word)
-}
-
-pub fn simplify(heading: &str) -> String {
-    let kept = heading.matches(|it: char| it.is_alphanumeric() || it == '#');
-    kept.collect::<String>().to_lowercase()
+fn has_stem(text: &str, stems: &str) -> bool {
+    let text = simplify(text);
+    stems.split(' ').any(|it| text.contains(it))
 }

@@ -1,15 +1,16 @@
 //! Which row has the headings, and what each column means.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 
-use lantern_agent::{EXPORT_HEADINGS, group_key};
+use lantern_agent::{EXPORT_HEADINGS, Meaning, Roles, group_key};
 
 use super::cell::{self, FAULT_MARK};
+use super::consent::has_opted_out;
 use super::headings::{self, Consent, id_rank, same};
+use super::options::Choices;
 use super::table::{Row, STATUS_HEADING, Table};
 use super::{Column, Role};
-use super::{Error, Options, Report, TOP_ROWS, quote};
+use super::{Error, Report, TOP_ROWS, quote};
 
 /// The roles of the [`EXPORT_HEADINGS`]. An export's other columns are fields, whatever they are called.
 const EXPORTED: [Role; 6] = [
@@ -31,6 +32,8 @@ pub struct Layout {
     pub id: usize,
     /// In the order in which they are joined.
     pub names: Vec<usize>,
+    /// Those columns hold parts of a name, and are kept as fields.
+    pub has_name_parts: bool,
     /// For a row that has nothing in those, such as a household's. The first that is filled counts.
     pub spare_names: Vec<usize>,
     /// The file is the agent's own export, whose headings are exactly the names of fields.
@@ -41,33 +44,71 @@ pub struct Layout {
     pub other_fields: Option<usize>,
     /// The columns that can say that someone has opted out.
     pub consents: Vec<(usize, Consent)>,
+    /// For each column, whether its role is her choice, now or at an earlier import.
+    is_chosen: Vec<bool>,
 }
 
-/// The fullest row near the top that has the id column's heading.
-pub fn row_with_id<'a>(table: &'a Table, options: &Options) -> Option<Row<'a>> {
-    let rank = |row: &Row| row.filled().filter_map(|it| id_rank(it, options)).min();
-    let top = table
-        .rows()
-        .take(TOP_ROWS)
-        .filter(|row| rank(row).is_some());
-    top.min_by_key(|row| (Reverse(row.filled().count()), rank(row)))
+/// The first row near the top that has the id column's heading. A title may be one such word alone.
+pub fn row_with_id<'a>(table: &'a Table, choices: Choices) -> Option<Row<'a>> {
+    let has_id = |row: &Row| row.filled().any(|it| id_rank(it, choices).is_some());
+    let mut top = table.rows().take(TOP_ROWS).filter(has_id);
+    (top.clone().find(|row| row.filled().count() > 1)).or(top.next())
 }
 
 impl Layout {
-    pub fn find(table: &Table, options: &Options, report: &mut Report) -> Result<Self, Error> {
-        let header = header(table, options)?;
+    pub fn find(table: &Table, choices: Choices, report: &mut Report) -> Result<Self, Error> {
+        let header = header(table, choices)?;
         report.header_row = header.map_or(0, |row| row.number);
         let above = |row: &Row| row.number <= report.header_row;
         let first = table.rows().take_while(above).count();
         report.columns = columns(table, header, first);
-        let columns = &mut report.columns;
+        let (columns, options) = (&mut report.columns, choices.options);
+        let given = |column: usize| header.map_or("", |row| row.cell(column));
         let export = header.filter(|row| row.filled().any(|it| it == STATUS_HEADING));
         let mut field_names = Vec::from_iter(columns.iter().map(|it| it.heading.clone()));
         let (names, other_fields) = match export {
             Some(header) => read_export(header, columns, &mut field_names),
-            None => (guess(columns, options), None),
+            None => (guess(columns, choices), None),
         };
-        let names = assign(columns, names, options)?;
+        let mut assigned = Assigned {
+            is_chosen: vec![false; columns.len()],
+            columns,
+            names,
+        };
+        if export.is_none() {
+            assigned.remember(choices);
+        }
+        assigned.choose(choices)?;
+        let (names, mut is_chosen) = (assigned.names, assigned.is_chosen);
+        let headed = header.map_or(columns.len(), Row::filled_width);
+        let mut questions = Vec::new();
+        for (index, column) in columns.iter_mut().enumerate() {
+            let full = table.rows().skip(first).filter(|row| !row.is_lone());
+            let mut cells = full.map(|row| row.cell(index));
+            let is_again = |it: usize| match export {
+                Some(_) => given(it) == given(index) && !EXPORT_HEADINGS.contains(&given(it)),
+                None => group_key(given(it)) == group_key(given(index)),
+            };
+            let question = match headings::sense(given(index)) {
+                _ if is_chosen[index] || column.example.is_empty() => continue,
+                _ if index >= headed && cells.any(|it| !it.is_empty()) => {
+                    "has values and no heading"
+                }
+                _ if !given(index).is_empty() && (0..index).any(is_again) => {
+                    "has the heading of an earlier column"
+                }
+                Some(sense)
+                    if column.role == Role::Field
+                        && export.is_none()
+                        && cells.any(|it| opts_out_by_sense(it, sense, given(index))) =>
+                {
+                    "may say who has opted out"
+                }
+                _ => continue,
+            };
+            column.role = Role::Undecided;
+            questions.push(format!("{} {question}", quote(&column.heading)));
+        }
         let ids = Vec::from_iter((0..columns.len()).filter(|it| columns[*it].role == Role::Id));
         let [id] = ids[..] else {
             return Err(Error::Ambiguous(format!(
@@ -75,31 +116,47 @@ impl Layout {
                 list_headings(columns)
             )));
         };
-        let consent = |(index, column): (usize, &Column)| match (
-            column.role,
-            headings::consent(&column.heading),
-        ) {
-            (Role::OptOut, consent) => Some((index, consent.unwrap_or(Consent::OptOut))),
-            (Role::Field, Some(Consent::Status)) if export.is_none() => {
-                Some((index, Consent::Status))
+        if !questions.is_empty() {
+            return Err(Error::Ambiguous(format!(
+                "{}; choose what is in each such column, or leave it out",
+                questions.join(", and ")
+            )));
+        }
+        let consent = |index: usize| match columns[index].role {
+            Role::OptOut => Some(headings::sense(given(index)).unwrap_or(Consent::OptOut)),
+            Role::Field if export.is_none() && headings::is_status(given(index)) => {
+                Some(Consent::Status)
             }
             _ => None,
         };
         let is_spare = |it: &usize| columns[*it].role == Role::Field && export.is_none();
         let rank = |it: usize| Some((headings::spare_name_rank(&columns[it].heading)?, it));
         let spare_names = BTreeSet::from_iter((0..columns.len()).filter(is_spare).filter_map(rank));
+        let was_part = |heading| {
+            let known = choices.roles.find(heading);
+            options.name.is_empty() && known.is_some_and(|it| it.meaning == Meaning::NamePart)
+        };
+        // A column with no heading is known only by its place, which says nothing of another file.
+        (0..columns.len()).for_each(|it| is_chosen[it] &= !given(it).is_empty());
         Ok(Self {
             first,
             header_row: report.header_row,
             columns: columns.clone(),
-            headed: header.map_or(columns.len(), Row::filled_width),
+            headed,
             id,
+            has_name_parts: match names[..] {
+                [only] if export.is_none() => {
+                    headings::is_name_part(given(only)) || was_part(given(only))
+                }
+                _ => names.len() > 1,
+            },
             names,
             spare_names: spare_names.into_iter().map(|it| it.1).collect(),
             is_export: export.is_some(),
             field_names,
             other_fields: other_fields.filter(|it| columns[*it].role == Role::Field),
-            consents: columns.iter().enumerate().filter_map(consent).collect(),
+            consents: ((0..columns.len()).filter_map(|it| Some((it, consent(it)?)))).collect(),
+            is_chosen,
         })
     }
 
@@ -115,13 +172,37 @@ impl Layout {
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = usize> {
         (0..self.columns.len()).filter(move |it| self.columns[*it].role == role)
     }
+
+    /// Notes this file's roles among those that are remembered. `groups` gives a column's.
+    pub fn note_roles(&self, roles: &mut Roles, groups: impl Fn(usize) -> BTreeSet<String>) {
+        let others = (0..self.columns.len()).filter(|it| !self.names.contains(it));
+        for index in others.chain(self.names.iter().copied()) {
+            let (column, is_chosen) = (&self.columns[index], self.is_chosen[index]);
+            let meaning = match column.role {
+                Role::Id => Some(Meaning::Id),
+                Role::Name if self.has_name_parts => Some(Meaning::NamePart),
+                Role::Name => Some(Meaning::Name),
+                Role::Groups => Some(Meaning::Groups(groups(index))),
+                Role::OptOut => is_chosen.then_some(Meaning::OptOut),
+                Role::Field => is_chosen.then_some(Meaning::Field),
+                Role::Skip | Role::Undecided => is_chosen.then_some(Meaning::Skip),
+            };
+            roles.set(&column.heading, meaning, is_chosen);
+        }
+    }
 }
 
-fn header<'a>(table: &'a Table, options: &Options) -> Result<Option<Row<'a>>, Error> {
+/// Whether the cell would opt someone out if its column were taken at its word, and not as it is.
+fn opts_out_by_sense(cell: &str, sense: Consent, heading: &str) -> bool {
+    let is_out = |sense| has_opted_out(cell::value(cell), sense) == Some(true);
+    is_out(sense) && !(headings::is_status(heading) && is_out(Consent::Status))
+}
+
+fn header<'a>(table: &'a Table, choices: Choices) -> Result<Option<Row<'a>>, Error> {
     let mut top = table.rows().take(TOP_ROWS);
     let fullest = top.clone().map(|row| row.filled().count()).max();
     let fullest = fullest.ok_or(Error::Unreadable("the file is empty".into()))?;
-    match options.header_row {
+    match choices.options.header_row {
         Some(0) => Ok(None),
         Some(number) => match table.rows().find(|row| row.number == number) {
             None => Err(Error::Ambiguous(format!(
@@ -130,7 +211,7 @@ fn header<'a>(table: &'a Table, options: &Options) -> Result<Option<Row<'a>>, Er
             row => Ok(row),
         },
         None => {
-            Ok(row_with_id(table, options).or(top.find(|row| 2 * row.filled().count() > fullest)))
+            Ok(row_with_id(table, choices).or(top.find(|row| 2 * row.filled().count() > fullest)))
         }
     }
 }
@@ -150,14 +231,16 @@ fn columns(table: &Table, header: Option<Row>, first: usize) -> Vec<Column> {
             "" => format!("Column {}", letters(index)),
             given => given[..given.floor_char_boundary(100)].into(),
         };
+        let mut is_first = !given.is_empty();
         while !taken.insert(group_key(&heading)) {
             heading += &format!(" ({})", letters(index));
+            is_first = false;
         }
         let role = match &given {
+            _ if !is_first && example.is_empty() => Role::Skip,
             it if headings::is_groups(it) => Role::Groups,
-            it if headings::consent(it).is_some_and(|it| it != Consent::Status) => Role::OptOut,
+            it if headings::is_opt_out(it) => Role::OptOut,
             it if headings::is_whereabouts(it) => Role::Skip,
-            it if it.is_empty() && example.is_empty() => Role::Skip,
             _ => Role::Field,
         };
         let example = format!("{:.60}", example.trim_start_matches(FAULT_MARK));
@@ -189,56 +272,98 @@ fn read_export(
     (Vec::from_iter(name), other_fields)
 }
 
-/// Marks the likeliest columns for ids, of which she must choose if there are several, and returns
-/// the columns of the name.
-fn guess(columns: &mut [Column], options: &Options) -> Vec<usize> {
-    let rank = |column: &Column| id_rank(&column.heading, options);
+/// Marks the columns of the name, which it returns, and the likeliest for ids. She must choose if
+/// there are several of those.
+fn guess(columns: &mut [Column], choices: Choices) -> Vec<usize> {
+    let names = headings::names(&Vec::from_iter(columns.iter().map(|it| &*it.heading)));
+    names.iter().for_each(|it| columns[*it].role = Role::Name);
+    let rank = |column: &Column| id_rank(&column.heading, choices);
     if let Some(best) = columns.iter().filter_map(rank).min() {
         let likeliest = columns.iter_mut().filter(|it| rank(it) == Some(best));
         likeliest.for_each(|it| it.role = Role::Id);
     }
-    headings::names(columns.iter().map(|it| &*it.heading))
+    names
 }
 
-/// Puts the organizer's choices over the guesses, and returns the columns of the name.
-fn assign(
-    columns: &mut [Column],
-    mut names: Vec<usize>,
-    options: &Options,
-) -> Result<Vec<usize>, Error> {
-    let chosen = [
-        (Role::Field, &options.field[..]),
-        (Role::Skip, &options.skip),
-        (Role::OptOut, &options.opt_out),
-        (Role::Groups, &options.groups),
-        (Role::Name, &options.name),
-        (Role::Id, options.id.as_slice()),
-    ];
-    let guessed = if options.name.is_empty() {
-        Role::Name
-    } else {
-        Role::Field
-    };
-    names.iter().for_each(|it| columns[*it].role = guessed);
-    names.retain(|_| guessed == Role::Name);
-    for (role, wanted) in chosen {
-        if matches!(role, Role::Id | Role::Groups) && !wanted.is_empty() {
-            let guessed = columns.iter_mut().filter(|it| it.role == role);
-            guessed.for_each(|it| it.role = Role::Field);
-        }
-        for heading in wanted {
-            let Some(index) = columns.iter().position(|it| same(&it.heading, heading)) else {
-                let (heading, all) = (quote(heading), list_headings(columns));
-                return Err(Error::Ambiguous(format!(
-                    "no column is headed {heading}; choose from {all}"
-                )));
+/// The organizer's choices, as they are put over the guesses.
+struct Assigned<'a> {
+    columns: &'a mut [Column],
+    names: Vec<usize>,
+    is_chosen: Vec<bool>,
+}
+
+impl Assigned<'_> {
+    fn remember(&mut self, choices: Choices) {
+        let mut has_names = false;
+        for known in choices.roles.all().iter().filter(|it| it.is_chosen) {
+            let is_it = |it: &Column| group_key(&it.heading) == known.key;
+            let Some(index) = self.columns.iter().position(is_it) else {
+                continue;
             };
-            columns[index].role = role;
-            names.retain(|it| *it != index || role == Role::Id);
-            names.extend((role == Role::Name).then_some(index));
+            let role = match known.meaning {
+                _ if self.columns[index].role == Role::Id && known.meaning == Meaning::Id => {
+                    Role::Id
+                }
+                Meaning::Id => continue,
+                Meaning::Name | Meaning::NamePart => Role::Name,
+                Meaning::Groups(_) => Role::Groups,
+                Meaning::OptOut => Role::OptOut,
+                Meaning::Field => Role::Field,
+                Meaning::Skip => Role::Skip,
+            };
+            // A file that has nothing else to tell people apart by needs its guess.
+            if self.columns[index].role == Role::Id && role != Role::Id {
+                continue;
+            }
+            if role == Role::Name && !std::mem::replace(&mut has_names, true) {
+                self.clear(Role::Name);
+            }
+            self.set(index, role);
         }
     }
-    Ok(names)
+
+    fn choose(&mut self, Choices { options, .. }: Choices) -> Result<(), Error> {
+        let chosen = [
+            (Role::Field, &options.field[..]),
+            (Role::Skip, &options.skip),
+            (Role::OptOut, &options.opt_out),
+            (Role::Groups, &options.groups),
+            (Role::Name, &options.name),
+            (Role::Id, options.id.as_slice()),
+        ];
+        for (role, wanted) in chosen.into_iter().filter(|it| !it.1.is_empty()) {
+            if matches!(role, Role::Id | Role::Name | Role::Groups) {
+                self.clear(role);
+            }
+            for heading in wanted {
+                let is_it = |it: &Column| same(&it.heading, heading);
+                let Some(index) = self.columns.iter().position(is_it) else {
+                    let (heading, all) = (quote(heading), list_headings(self.columns));
+                    return Err(Error::Ambiguous(format!(
+                        "no column is headed {heading}; choose from {all}"
+                    )));
+                };
+                self.set(index, role);
+            }
+        }
+        Ok(())
+    }
+
+    /// She has given this role to other columns.
+    fn clear(&mut self, role: Role) {
+        for (column, is_chosen) in self.columns.iter_mut().zip(&mut self.is_chosen) {
+            if column.role == role {
+                (column.role, *is_chosen) = (Role::Field, role == Role::Groups);
+            }
+        }
+        self.names.retain(|_| role != Role::Name);
+    }
+
+    fn set(&mut self, index: usize, role: Role) {
+        (self.columns[index].role, self.is_chosen[index]) = (role, true);
+        self.names.retain(|it| *it != index || role == Role::Id);
+        self.names.extend((role == Role::Name).then_some(index));
+    }
 }
 
 fn list_headings(columns: &[Column]) -> String {

@@ -1,14 +1,15 @@
-//! Rows as people, and what each makes of someone who is on the roster already.
+//! Rows as people.
 
-use std::collections::{BTreeMap, HashMap};
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use lantern_agent::{Group, Person, group_key};
+use lantern_agent::{Group, Meaning, Person, Roles, group_key, id_key};
 use string_interner::{DefaultStringInterner, Symbol};
 
 use super::Role;
 use super::groups::{self, Spellings};
 use super::layout::Layout;
-use super::names::is_part_of_name;
+use super::options::Choices;
 use super::report::LISTED;
 use super::rows::{Kind, Survey};
 use super::table::{Row, Table};
@@ -21,8 +22,10 @@ pub struct List {
     table: Table,
     pub(super) layout: Layout,
     pub(super) options: Options,
-    /// The columns that are kept as merge fields, by [`field_key`].
-    fields: HashMap<String, usize>,
+    /// What headings stand for once this file is imported.
+    pub(super) roles: Roles,
+    /// The columns that replace a field, by [`field_key`]. That of the id, say, leaves none.
+    pub(super) columns: HashMap<String, usize>,
     index: Index,
 }
 
@@ -39,6 +42,10 @@ struct Index {
     bad_row: Option<u32>,
     /// The numbers of rows that were taken for notes, by what each has under the id's heading.
     notes: HashMap<String, u32>,
+    /// The keys of the names of those who opt out, by [`id_key`].
+    opt_outs: HashMap<String, BTreeSet<String>>,
+    /// The keys of the groups that each column gives.
+    groups: HashMap<usize, BTreeSet<String>>,
 }
 
 /// What the file says of one person.
@@ -47,21 +54,22 @@ pub struct Entry {
     pub person: Person,
     pub opted_out: bool,
     /// The columns whose cells hold a spreadsheet's fault, and so say nothing.
-    unread: Vec<usize>,
+    pub(super) unread: Vec<usize>,
     /// The columns of the name, or of what stands in for it, are among them.
-    is_name_unread: bool,
+    pub(super) is_name_unread: bool,
 }
 
 impl List {
     pub(super) fn gather(
         table: Table,
         layout: Layout,
-        options: &Options,
+        Choices { options, roles }: Choices,
         known: &[Group],
         report: &mut Report,
     ) -> Result<Self, Error> {
         let mut list = Self {
-            fields: fields(&layout),
+            columns: columns(&layout),
+            roles: roles.clone(),
             table,
             layout,
             options: options.clone(),
@@ -72,6 +80,19 @@ impl List {
             return Err(Error::Unreadable(
                 "there is nobody below the headings".into(),
             ));
+        }
+        if !list.layout.is_export {
+            let known = BTreeSet::from_iter(known.iter().map(|it| group_key(&it.name)));
+            list.layout.note_roles(&mut list.roles, |column| {
+                let given = list.index.groups.get(&column).cloned().unwrap_or_default();
+                match roles
+                    .find(&list.layout.columns[column].heading)
+                    .map(|it| &it.meaning)
+                {
+                    Some(Meaning::Groups(earlier)) => &(earlier & &known) | &given,
+                    _ => given,
+                }
+            });
         }
         for entry in list.entries() {
             let person = entry?.person;
@@ -102,75 +123,111 @@ impl List {
         self.index.bad_row
     }
 
-    /// What becomes of someone on the roster. What the file does not say is kept.
-    pub fn update(&self, mut known: Person, entry: Entry) -> Person {
-        let (person, unread, layout) = (entry.person, entry.unread, &self.layout);
-        let is_read = |column: usize| !unread.contains(&column);
-        let has_name = !entry.is_name_unread || known.name.is_empty();
-        let is_part = |it: &usize| headings::is_name_part(&layout.columns[*it].heading);
-        let is_shortened = matches!(&layout.names[..], [only] if is_part(only))
-            && is_part_of_name(&person.name, &known.name);
-        if (!layout.names.is_empty() || known.name.is_empty()) && has_name && !is_shortened {
-            known.name = person.name;
-        }
-        let mut added = person.fields.clone();
-        known.fields.retain(|field, value| {
-            let column = self.fields.get(&field_key(layout, field));
-            let Some(name) = column
-                .filter(|it| is_read(**it))
-                .map(|it| &layout.field_names[*it])
-            else {
-                return true;
-            };
-            added.remove(name);
-            let new = person.fields.get(name).cloned().unwrap_or_default();
-            let was_blank = std::mem::replace(value, new).is_empty();
-            was_blank || !value.is_empty()
-        });
-        known.fields.extend(added);
-        let mut groups = layout.with_role(Role::Groups).peekable();
-        if !self.options.keep_groups && groups.peek().is_some() && groups.all(is_read) {
-            known.groups.clear();
-        }
-        known.groups.extend(person.groups);
-        known
+    /// Whether a row opts out under some spelling of this id.
+    pub(super) fn has_opt_out_like(&self, id: &str) -> bool {
+        !self.index.opt_outs.is_empty() && self.index.opt_outs.contains_key(&id_key(id))
     }
 
-    fn index(&self, known: &[Group], report: &mut Report) -> Result<Index, Error> {
-        let (survey, mut index) = (Survey::of(&self.table, &self.layout), Index::default());
-        known.iter().for_each(|it| index.spellings.settle(&it.name));
-        if let Some(header) = self.layout.first.checked_sub(1) {
-            survey.check_quotes(self.table.row(header))?;
+    /// Whether such a row may be hers: it has no other name. An export says it of each by herself.
+    pub(super) fn opts_out(&self, person: &Person) -> bool {
+        if self.layout.is_export || !self.has_opt_out_like(&person.id) {
+            return false;
         }
-        for (at, row) in self.table.rows().enumerate().skip(self.layout.first) {
-            let reason = match survey.kind(row)? {
-                Kind::Aside(reason) => {
-                    let id = cell::id(row.cell(self.layout.id), self.options.id_digits);
-                    index.notes.extend(id.ok().map(|id| (id, row.number)));
-                    reason
+        let (names, name) = (
+            &self.index.opt_outs[&id_key(&person.id)],
+            group_key(&person.name),
+        );
+        name.is_empty() || names.contains(&name) || names.contains("")
+    }
+
+    /// Reads on past a row that stops the import, so that she is shown all that one answer settles.
+    fn index(&self, known: &[Group], report: &mut Report) -> Result<Index, Error> {
+        let (layout, options) = (&self.layout, &self.options);
+        let (survey, mut index) = (Survey::of(&self.table, layout), Index::default());
+        known.iter().for_each(|it| index.spellings.settle(&it.name));
+        let mut stop = None;
+        for (at, row) in self.table.rows().enumerate() {
+            let kind = match (at + 1).cmp(&layout.first) {
+                Ordering::Less => survey.kind_above(row),
+                Ordering::Equal => survey.check_quotes(row).map(|()| None)?,
+                Ordering::Greater => Some(survey.kind(row)?),
+            };
+            let kind = match kind {
+                None => continue,
+                Some(Kind::MayBeNote(_) | Kind::Uneven(_)) if options.keep_doubtful_rows => {
+                    Kind::Person
                 }
-                Kind::Bad(reason) => index.skip(row, reason, &self.options)?,
+                Some(kind) => kind,
+            };
+            let (is_note, is_asked) = (
+                matches!(kind, Kind::Aside(_) | Kind::MayBeNote(_)),
+                !matches!(kind, Kind::Aside(_))
+                    && (at >= layout.first || options.header_row.is_none()),
+            );
+            let question = match kind {
+                Kind::MayBeNote(_) | Kind::Uneven(_) => Error::DoubtfulRow,
+                _ => Error::BadRow,
+            };
+            let mut reason = match kind {
+                Kind::Aside(why) | Kind::MayBeNote(why) | Kind::Uneven(why) | Kind::Bad(why) => why,
                 Kind::Person => match self.describe(row, &index.spellings) {
-                    Err(reason) => index.skip(row, reason, &self.options)?,
+                    Err(why) => why,
                     Ok(entry) => {
-                        for column in &entry.unread {
-                            let heading = quote(&self.layout.columns[*column].heading);
-                            let fault = cell::fault(row.cell(*column));
-                            (report.unread)
-                                .add(|| format!("row {}: {heading} is {fault}", row.number));
-                        }
-                        report.repeats += u64::from(index.ids.get(&entry.person.id).is_some());
+                        self.note_person(row, &entry, &mut index, report);
                         index.add(entry.person, at, known.len() + MAX_GROUPS)?;
                         continue;
                     }
                 },
             };
+            let is_out = |(column, consent): &(usize, _)| {
+                consent::has_opted_out(row.cell(*column), *consent) == Some(true)
+            };
+            if is_asked && layout.consents.iter().any(is_out) {
+                reason += ", and skipping it loses its opt-out";
+            }
+            match is_note {
+                true => {
+                    let id = cell::id(row.cell(layout.id), options.id_digits);
+                    index.notes.extend(id.ok().map(|id| (id, row.number)));
+                }
+                false => drop(index.bad_row.get_or_insert(row.number)),
+            }
             report.skipped += 1;
             if report.skipped_because.len() < LISTED {
                 (report.skipped_because).push(format!("row {}: {reason}", row.number));
             }
+            if is_asked && !options.skip_bad_rows {
+                let (_, _, _, count) = stop.get_or_insert((question, row.number, reason, 0));
+                *count += 1;
+            }
         }
-        Ok(index)
+        match stop {
+            None => Ok(index),
+            Some((question, row, reason, 1)) => Err(question(row, reason)),
+            Some((question, row, reason, count)) => Err(question(
+                row,
+                format!("{reason} (a preview lists all {count} rows that stop the import)"),
+            )),
+        }
+    }
+
+    fn note_person(&self, row: Row, entry: &Entry, index: &mut Index, report: &mut Report) {
+        let person = &entry.person;
+        for column in &entry.unread {
+            let heading = quote(&self.layout.columns[*column].heading);
+            let fault = cell::fault(row.cell(*column));
+            (report.unread).add(|| format!("row {}: {heading} is {fault}", row.number));
+        }
+        report.repeats += u64::from(index.ids.get(&person.id).is_some());
+        if entry.opted_out {
+            let names = index.opt_outs.entry(id_key(&person.id)).or_default();
+            names.insert(group_key(&person.name));
+        }
+        for column in self.layout.with_role(Role::Groups) {
+            let given = groups::split(cell::value(row.cell(column)));
+            let keys = given.iter().map(|it| group_key(it));
+            index.groups.entry(column).or_default().extend(keys);
+        }
     }
 
     fn describe(&self, row: Row, spellings: &Spellings) -> Result<Entry, String> {
@@ -193,14 +250,16 @@ impl List {
             (id, None) if is_exported && !id.is_empty() => id.into(),
             (_, digits) => cell::id(row.cell(layout.id), digits)?,
         };
-        let groups_in = |column| groups::split(value(column)).map(|it| spellings.of(&it));
+        let groups_in = |column| {
+            groups::split(value(column))
+                .into_iter()
+                .map(|it| spellings.of(&it))
+        };
         let field = |column: &usize| {
-            let value = match columns[*column].role {
-                Role::Id => id.clone(),
-                Role::Groups => Vec::from_iter(groups_in(*column)).join(", "),
-                _ => value(*column).into(),
-            };
-            (!value.is_empty()).then(|| (layout.field_names[*column].clone(), value))
+            let is_part = layout.has_name_parts && columns[*column].role == Role::Name;
+            let is_kept =
+                (is_part || columns[*column].role == Role::Field) && !value(*column).is_empty();
+            is_kept.then(|| (layout.field_names[*column].clone(), value(*column).into()))
         };
         let add_to = self.options.add_to.as_deref().map(str::trim);
         let add_to = add_to
@@ -213,7 +272,7 @@ impl List {
             json => serde_json::from_str(json)
                 .map_err(|_| format!("{} is not a JSON object of texts", quote(json)))?,
         };
-        fields.extend(self.fields.values().filter_map(field));
+        fields.extend(self.columns.values().filter_map(field));
         let person = Person {
             name: match names {
                 [only] if is_exported => value(*only).into(),
@@ -252,11 +311,7 @@ impl List {
         };
         let first = row(&self.index.first_rows[id]);
         let mut entry = describe(first)?;
-        let Some(repeats) = self.index.repeats.get(&id) else {
-            return Ok(entry);
-        };
-        let mut joined = BTreeMap::<&String, Vec<String>>::new();
-        for row in [first].into_iter().chain(repeats.iter().map(row)) {
+        for row in self.index.repeats.get(&id).into_iter().flatten().map(row) {
             let mut more = describe(row)?;
             let names = [&entry.person.name, &more.person.name].map(|it| group_key(it));
             if names[0] != names[1] && !names.contains(&String::new()) {
@@ -265,18 +320,9 @@ impl List {
                 (entry.opted_out, more.opted_out) = (opted_out, opted_out);
                 match self.options.repeats {
                     Some(Repeats::First) => continue,
-                    Some(Repeats::Last) => {
-                        entry = describe(row)?;
-                        joined.clear();
-                    }
+                    Some(Repeats::Last) => entry = describe(row)?,
                     None => {}
                 }
-            }
-            for column in self.layout.with_role(Role::Groups) {
-                let heading = &self.layout.field_names[column];
-                let list = joined.entry(heading).or_default();
-                let value = more.person.fields.remove(heading);
-                list.extend(value.filter(|it| list.len() < SAMPLE && !list.contains(it)));
             }
             entry
                 .absorb(more, self.options.repeats)
@@ -292,32 +338,24 @@ impl List {
                     ))
                 })?;
         }
-        let joined = joined.into_iter().filter(|it| !it.1.is_empty());
-        (entry.person.fields)
-            .extend(joined.map(|(heading, list)| (heading.clone(), list.join(", "))));
+        entry.opted_out = entry.opted_out || self.opts_out(&entry.person);
         Ok(entry)
     }
 }
 
-/// Every column that is not left out, unless `{{id}}`, `{{name}}` or `{{groups}}` gives it already.
-fn fields(layout: &Layout) -> HashMap<String, usize> {
-    let keyed = layout
-        .field_names
-        .iter()
-        .map(|it| field_key(layout, it))
-        .zip(0..);
-    let is_field = |(key, index): &(String, usize)| match layout.columns[*index].role {
-        Role::Id => key != "id" && key != "name",
-        Role::Name => key != "name",
-        Role::Groups => key != "groups",
+fn columns(layout: &Layout) -> HashMap<String, usize> {
+    let names = layout.field_names.iter();
+    let keyed = names.map(|it| field_key(layout, it)).zip(0..);
+    let replaces = |(_, index): &(String, usize)| match layout.columns[*index].role {
+        Role::Id | Role::Name | Role::Groups => !layout.is_export,
         Role::Field => layout.other_fields != Some(*index),
-        Role::OptOut | Role::Skip => false,
+        Role::OptOut | Role::Skip | Role::Undecided => false,
     };
-    keyed.filter(is_field).collect()
+    keyed.filter(replaces).collect()
 }
 
 /// A heading that changed case is still the same field, but an export tells such fields apart.
-fn field_key(layout: &Layout, name: &str) -> String {
+pub(super) fn field_key(layout: &Layout, name: &str) -> String {
     match layout.is_export {
         true => name.into(),
         false => group_key(name),
@@ -343,15 +381,6 @@ impl Index {
         }
         Ok(())
     }
-
-    /// Gives the reason back, if bad rows may be skipped.
-    fn skip(&mut self, row: Row, reason: String, options: &Options) -> Result<String, Error> {
-        self.bad_row.get_or_insert(row.number);
-        match options.skip_bad_rows {
-            true => Ok(reason),
-            false => Err(Error::BadRow(row.number, reason)),
-        }
-    }
 }
 
 impl Entry {
@@ -367,8 +396,12 @@ impl Entry {
             Ok(())
         };
         self.opted_out |= more.opted_out;
-        self.is_name_unread &= more.is_name_unread;
-        self.unread.retain(|it| more.unread.contains(it));
+        let is_named = |it: &Self| !it.is_name_unread && !it.person.name.is_empty();
+        self.is_name_unread =
+            (self.is_name_unread || more.is_name_unread) && !is_named(self) && !is_named(&more);
+        self.unread.extend(more.unread);
+        self.unread.sort_unstable();
+        self.unread.dedup();
         self.person.groups.extend(more.person.groups);
         settle(&mut self.person.name, more.person.name)?;
         for (field, value) in more.person.fields {

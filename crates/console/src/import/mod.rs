@@ -2,13 +2,14 @@
 //!
 //! A file becomes a `table` (by `delimited` or `workbook`), its headings become a `layout`, its
 //! `rows` become a `list` of people, and `roster` compares that with the agent's. All that differs
-//! is written, or nothing is. Where a file can be read in two ways, reading stops with the row, the
+//! is written, or nothing is. A guess may only raise a question: reading then stops with the row, the
 //! value and the option that settles it.
 
 mod cell;
 mod column;
 mod consent;
 mod containment;
+mod dates;
 mod delimited;
 mod differences;
 mod error;
@@ -19,14 +20,14 @@ mod identity;
 mod layout;
 mod limits;
 mod list;
-mod names;
-mod notes;
 mod options;
+mod quotes;
 mod report;
 mod roster;
 mod routes;
 mod rows;
 mod table;
+mod update;
 mod workbook;
 
 pub use column::{Column, Role};

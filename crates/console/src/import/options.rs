@@ -1,6 +1,6 @@
 //! The organizer's choices. The defaults read a tidy file.
 
-use lantern_agent::Renamed;
+use lantern_agent::{Renamed, Roles};
 use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
@@ -51,9 +51,12 @@ pub struct Options {
     /// Which row wins when two give one id different details.
     #[arg(long)]
     pub repeats: Option<Repeats>,
-    /// Leave out rows that cannot be read, instead of stopping.
+    /// Leave out rows that cannot be read or are in doubt, instead of stopping.
     #[arg(long)]
     pub skip_bad_rows: bool,
+    /// Read as people the rows that may be notes, or have another number of cells than the headings.
+    #[arg(long)]
+    pub keep_doubtful_rows: bool,
     /// Write numeric ids with this many digits, restoring zeros that a spreadsheet dropped.
     #[arg(long, value_name = "N")]
     pub id_digits: Option<u8>,
@@ -69,6 +72,13 @@ pub struct Options {
     /// The character between a CSV file's cells.
     #[arg(long, value_name = "CHARACTER")]
     pub separator: Option<char>,
+}
+
+/// What she has chosen now, and at earlier imports.
+#[derive(Clone, Copy)]
+pub(super) struct Choices<'a> {
+    pub options: &'a Options,
+    pub roles: &'a Roles,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

@@ -58,6 +58,11 @@ pub async fn import(
         twins: Twins::default(),
         successors: 0,
     };
+    if let Some(import) = &mut it.import
+        && list.roles != agent.roles().await?
+    {
+        import.push(vec![Change::Roles(list.roles.clone())]).await?;
+    }
     if some.total > 0 {
         let found = it.update_known().await?;
         if found < some.total {
@@ -86,8 +91,9 @@ impl Comparison<'_> {
                 found += u64::from(known.is_some());
                 match known {
                     Some(known) => {
-                        let decision = self.ask_about(&known, &entry, index)?;
-                        self.update(known, entry, decision == Renamed::New)?;
+                        let after = self.list.update(&known.person, &entry)?;
+                        let is_new = self.ask_about(&known, &entry, &after) == Renamed::New;
+                        self.update(known, entry, (!is_new).then_some(after))?;
                     }
                     None => self.twins.note(&entry.person.id, index),
                 }
@@ -110,23 +116,39 @@ impl Comparison<'_> {
             let (page, list) = (self.agent.people(query).await?, self.list);
             next = page.next;
             for known in (page.people.into_iter()).filter(|it| !list.has(&it.person.id)) {
-                let Some((index, entry)) = self.twins.take(list, &known.person)? else {
+                if !self.twins.hold(&known.person.id, &known.person.name) {
                     self.miss(known)?;
-                    continue;
-                };
-                self.is_known[index] = true;
-                match self.ask_about(&known, &entry, index)? {
-                    Renamed::Same => self.update(known, entry, false)?,
-                    Renamed::New => {
-                        let is_out = stays_out(&known, &entry.person);
-                        self.miss(known)?;
-                        self.add(entry, Change::Replace, is_out)?;
-                    }
+                }
+            }
+            self.push().await?;
+        }
+        for slice in self.twins.pairs(self.list)?.chunks(SLICE) {
+            let ids = slice.iter().map(|it| it.0.clone()).collect();
+            for (known, (_, index)) in self.agent.details(ids).await?.into_iter().zip(slice) {
+                match (known, index) {
+                    (Some(known), Some(index)) => self.respell(known, *index)?,
+                    (Some(known), None) => self.miss(known)?,
+                    (None, _) => {}
                 }
             }
             self.push().await?;
         }
         Ok(())
+    }
+
+    /// The file's person at `index` has another form of her id.
+    fn respell(&mut self, known: Listed, index: usize) -> Result<(), Error> {
+        self.is_known[index] = true;
+        let entry = self.list.entry(index)?;
+        let after = self.list.update(&known.person, &entry)?;
+        match self.ask_about(&known, &entry, &after) {
+            Renamed::Same => self.update(known, entry, Some(after)),
+            Renamed::New => {
+                let is_out = stays_out(&known, &entry.person);
+                self.miss(known)?;
+                self.add(entry, Change::Replace, is_out)
+            }
+        }
     }
 
     async fn add_the_rest(&mut self) -> Result<(), Error> {
@@ -141,8 +163,16 @@ impl Comparison<'_> {
             };
             let arrivals = self.agent.arrivals(slice.iter().map(named).collect());
             for (arrival, entry) in arrivals.await?.into_iter().zip(slice) {
+                let Person { id, name, .. } = &entry.person;
                 match arrival {
-                    Arrival::Undecided if self.ask(None, &entry.person) == Renamed::New => {
+                    Arrival::Undecided
+                        if self.ask(None, id, [String::new(), name.clone()], true)
+                            == Renamed::New =>
+                    {
+                        self.add(entry, Change::Replace, false)?
+                    }
+                    // She must not be taken for someone else whom this very file opts out.
+                    Arrival::Willing if list.has_opt_out_like(id) && !entry.opted_out => {
                         self.add(entry, Change::Replace, false)?
                     }
                     _ => self.add(entry, Change::Put, arrival != Arrival::Willing)?,
@@ -163,30 +193,29 @@ impl Comparison<'_> {
     }
 
     fn add(&mut self, entry: Entry, how: fn(Person) -> Change, was_out: bool) -> Result<(), Error> {
-        entry.person.check()?;
+        let opts_out = entry.opted_out;
+        let person = self.list.newcomer(&Person::default(), entry)?;
+        person.check()?;
         self.report.changes.added += 1;
-        self.report.opted_out += u64::from(was_out || entry.opted_out);
-        let opt_out = entry.opted_out.then(|| entry.person.id.clone());
-        self.changes.push(how(entry.person));
+        self.report.opted_out += u64::from(was_out || opts_out);
+        let opt_out = opts_out.then(|| person.id.clone());
+        self.changes.push(how(person));
         self.changes.extend(opt_out.map(Change::OptOut));
         Ok(())
     }
 
-    fn update(&mut self, known: Listed, entry: Entry, is_successor: bool) -> Result<(), Error> {
-        let (before, id) = (&known.person, entry.person.id.clone());
+    /// `same` is what becomes of her, unless the row is someone new.
+    fn update(&mut self, known: Listed, entry: Entry, same: Option<Person>) -> Result<(), Error> {
+        let (before, id, is_successor) = (&known.person, entry.person.id.clone(), same.is_none());
         let was_out = match is_successor {
             true => stays_out(&known, &entry.person),
             false => known.opted_out,
         };
         let opts_out = entry.opted_out && !was_out;
         self.report.opted_out += u64::from(was_out || opts_out);
-        let after = match is_successor {
-            // What the file has no column for was the former holder's.
-            true => entry.person,
-            false => Person {
-                id: id.clone(),
-                ..self.list.update(before.clone(), entry)
-            },
+        let after = match same {
+            Some(after) => after,
+            None => self.list.newcomer(before, entry)?,
         };
         after.check()?;
         if after == *before && !opts_out {
@@ -196,7 +225,7 @@ impl Comparison<'_> {
         known.version.hash(&mut self.plan);
         self.report.changes.updated += 1;
         self.report.updates.add(|| Update {
-            differences: differences::between(self.list, before, &after, opts_out),
+            differences: differences::between(before, &after, opts_out),
             name: before.name.clone(),
             id: id.clone(),
         });
@@ -221,6 +250,13 @@ impl Comparison<'_> {
     /// Exports often leave out those who have opted out, so their absence is no news.
     fn miss(&mut self, known: Listed) -> Result<(), Error> {
         if known.opted_out {
+            return Ok(());
+        }
+        if self.list.opts_out(&known.person) {
+            self.report.opted_out += 1;
+            self.cut_off(&known, Cause::OptedOut);
+            known.version.hash(&mut self.plan);
+            self.changes.push(Change::OptOut(known.uid));
             return Ok(());
         }
         if self.list.options.remove_missing {
@@ -255,38 +291,41 @@ impl Comparison<'_> {
     }
 
     /// Whether a row is about `known`. It needs no answer if her id and her name stay.
-    fn ask_about(&mut self, known: &Listed, entry: &Entry, index: usize) -> Result<Renamed, Error> {
-        let before = &known.person;
-        let stays = before.id == entry.person.id
-            && (before.name == entry.person.name
-                || !known.is_renamed_to(
-                    &self
-                        .list
-                        .update(before.clone(), self.list.entry(index)?)
-                        .name,
-                ));
-        Ok(match stays {
-            true => Renamed::Same,
-            false => self.ask(Some(before), &entry.person),
-        })
+    fn ask_about(&mut self, known: &Listed, entry: &Entry, after: &Person) -> Renamed {
+        let (before, doubt) = (&known.person, self.list.doubt(known, entry, after));
+        let (is_moved, is_named) = (before.id != after.id, !before.name.is_empty());
+        if !is_moved && doubt.is_none() {
+            return Renamed::Same;
+        }
+        // With another id and another name, nothing says that they are one person.
+        let may_be_same =
+            !(is_moved && is_named && group_key(&before.name) != group_key(&after.name));
+        let names = doubt.unwrap_or_else(|| [before.name.clone(), after.name.clone()]);
+        self.ask(Some(&before.id), &after.id, names, may_be_same)
     }
 
     /// Notes the question. Until it has an answer nothing is written, and the preview goes on as
-    /// for the same person.
-    fn ask(&mut self, before: Option<&Person>, after: &Person) -> Renamed {
+    /// for the same person. One answer for all makes her so only if she `may_be_same`.
+    fn ask(
+        &mut self,
+        old_id: Option<&String>,
+        id: &String,
+        [old, new]: [String; 2],
+        may_be_same: bool,
+    ) -> Renamed {
         let options = &self.list.options;
         let answers = [&options.same_person, &options.new_person];
-        let decision = match answers.map(|ids| ids.contains(&after.id)) {
+        let decision = match answers.map(|ids| ids.contains(id)) {
             [true, false] => Some(Renamed::Same),
             [false, true] => Some(Renamed::New),
             [true, true] => None,
-            [false, false] => options.renamed,
+            [false, false] => (options.renamed).filter(|it| may_be_same || *it == Renamed::New),
         };
         let rename = Rename {
-            id: after.id.clone(),
-            old_id: before.map(|it| it.id.clone()),
-            old: before.map(|it| it.name.clone()).unwrap_or_default(),
-            new: after.name.clone(),
+            id: id.clone(),
+            old_id: old_id.cloned(),
+            old,
+            new,
             decision,
         };
         let listed = &mut self.report.renamed.first;
@@ -325,9 +364,13 @@ fn check_whole(list: &List, report: &Report) -> Result<(), Error> {
         )));
     }
     if let Some(first) = (report.renamed.first.first()).filter(|it| it.decision.is_none()) {
+        let alone = match list.options.renamed {
+            Some(_) => ", for this id by itself,",
+            None => "",
+        };
         return Err(Error::Ambiguous(format!(
-            "{first}; decide whether this is the same person or a new person ({} in all have \
-             another name)",
+            "{first}; decide{alone} whether this is the same person or a new person ({} in all \
+             have another name)",
             report.renamed.count
         )));
     }

@@ -65,11 +65,11 @@ impl Importer {
         let lock = self.lock.lock_owned().await;
         let file = timeout(LONGEST_UPLOAD, receive(request.into_body()));
         let file = file.await.map_err(stalled)??;
-        let groups = self.agent.groups().await?;
+        let (groups, roles) = (self.agent.groups().await?, self.agent.roles().await?);
         // On a thread of its own, an import also finishes when its caller hangs up.
         let work = tokio::task::spawn_blocking(move || {
             let (_lock, mut report) = (lock, Report::default());
-            let list = super::read(file, &options, &groups, &mut report);
+            let list = super::read(file, &options, &groups, &roles, &mut report);
             let outcome = Handle::current()
                 .block_on(async { roster::import(&self.agent, &list?, write, &mut report).await });
             (report, outcome)

@@ -1,38 +1,56 @@
-//! Which rows are people. Sheets also hold section headings, notes and totals, and in a CSV file
-//! one stray quotation mark can join several rows into one.
+//! Which rows are people.
 //!
-//! A row is judged by the ids of the other rows. Where that leaves doubt, it is a bad row.
+//! The rule looks at one row. It is passed over only if it is blank, a title above the headings, a
+//! note of one cell or the headings again. Otherwise it is a person, or it stops the import. What
+//! the other rows look like can only raise a doubt, which the organizer settles.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
+use lantern_agent::headings::{is_among, name_heading, simplify};
+
+use super::headings::{same, usual_id_rank};
 use super::layout::Layout;
 use super::table::{Row, Table};
-use super::{Error, cell, notes, quote};
+use super::{Error, cell, dates, quote};
 
-/// How rows that sum up a list begin.
-const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "count"];
+/// How totals and notes begin, as `simplify` leaves them.
+const LABELS: &str = "total totals subtotal grandtotal count sum note notes footnote footnotes key \
+    legend remarks comments source sources updated lastupdated printed checked contact";
+/// Words of a sentence, which no name has.
+const PROSE: &str = "is are was were be being by in up all per see please not for from to with \
+    updated printed checked";
+/// Written without a capital in names too.
+const PARTICLES: &str = "and of the de del la las los le y e da do dos di van von der den al el \
+    bin binti bint ibn family household";
 
 pub enum Kind {
     Person,
     /// Describes nobody, and is skipped with this reason.
     Aside(String),
+    /// Reads as a person, and may be a note.
+    MayBeNote(String),
+    /// Reads as a person, whose cells may be under the wrong headings.
+    Uneven(String),
     /// May be a person, and cannot be read as one.
     Bad(String),
 }
 
-/// What the ids of a table look like.
+/// What most of a table's rows look like.
 pub struct Survey<'a> {
-    table: &'a Table,
-    layout: &'a Layout,
-    /// Of the ids that have something beside them.
-    shapes: HashSet<Shape>,
+    pub(super) table: &'a Table,
+    pub(super) layout: &'a Layout,
+    /// How many of the ids that have something beside them have each.
+    pub(super) shapes: HashMap<Shape, usize>,
     /// Most ids are codes, and not words or names.
     is_coded: bool,
-    /// No id has anything beside it.
-    is_bare: bool,
-    /// The number of the first blank row after the last full one.
+    /// Most names read as notes would.
+    has_odd_names: bool,
+    /// How many cells the middle row fills.
+    filled: usize,
+    /// The number of the first row that is set apart below the last full one.
     footer: u32,
-    notes: HashMap<u32, bool>,
+    /// The number of the first row from there on that says "Notes" or the like.
+    notes: u32,
 }
 
 /// Whether a text has digits, letters, spaces, an `@`, and anything else.
@@ -41,197 +59,215 @@ type Shape = [bool; 5];
 impl<'a> Survey<'a> {
     pub fn of(table: &'a Table, layout: &'a Layout) -> Self {
         let body = table.rows().skip(layout.first);
-        let notes = notes::find(table, layout);
         let has_id = |row: &Row| !row.cell(layout.id).is_empty();
-        let with_id = (body.clone()).filter(|row| has_id(row) && !notes.contains_key(&row.number));
-        let is_bare = with_id.clone().all(is_lone);
-        let full = with_id.filter(|row| is_bare || !is_lone(*row));
-        let ids = full.clone().map(|row| cell::value(row.cell(layout.id)));
-        let is_coded = 2 * ids.clone().filter(|id| is_code(id)).count() > ids.clone().count();
-        let people = full.filter(|row| !is_coded || is_code(row.cell(layout.id)));
-        let mut footer = people.last().map_or(u32::MAX, |row| row.number);
-        for row in body {
-            footer = footer.saturating_add(u32::from(row.number == footer));
+        let full =
+            (body.clone()).filter(|row| has_id(row) && (layout.headed == 1 || !row.is_lone()));
+        let (mut shapes, mut counts, mut codes, mut odd) = (HashMap::new(), Vec::new(), 0, 0);
+        for row in full.clone() {
+            let id = cell::value(row.cell(layout.id));
+            *shapes.entry(shape(id)).or_default() += 1;
+            codes += usize::from(is_code(id));
+            odd += usize::from(has_odd_name(layout, row));
+            counts.push(row.filled().count() as u16);
         }
+        counts.sort_unstable();
+        let filled = counts
+            .get(counts.len() / 2)
+            .map_or(0, |it| usize::from(*it));
+        let people = full.filter(|row| row.filled().count() >= filled.max(3));
+        let mut footer = people.last().map_or(layout.header_row, |row| row.number) + 1;
+        for row in body.clone() {
+            let is_next = row.number == footer || footer == layout.header_row + 1;
+            if is_next && !row.is_lone() && row.number >= footer {
+                footer = row.number + 1;
+            }
+        }
+        let mut below = body.filter(|row| row.number >= footer);
+        let notes = below.find(|row| row.filled().next().is_some_and(is_label));
         Self {
+            notes: notes.map_or(u32::MAX, |row| row.number),
             table,
             layout,
-            shapes: ids.map(shape).collect(),
-            is_coded,
-            is_bare,
+            shapes,
+            is_coded: 2 * codes >= counts.len() && codes > 0,
+            has_odd_names: 2 * odd > counts.len(),
+            filled,
             footer,
-            notes,
         }
     }
 
-    pub fn kind(&self, row: Row) -> Result<Kind, Error> {
+    /// For a row above the headings. `None` for a title of one cell.
+    pub fn kind_above(&self, row: Row) -> Option<Kind> {
+        let (layout, label) = (self.layout, row.filled().next().unwrap_or_default());
+        let id = row.cell(layout.id);
+        let is_name = |it: &usize| !row.cell(*it).is_empty() && !has_odd_name(layout, row);
+        let is_named = layout.names.is_empty() || layout.names.iter().any(is_name);
+        let may_be_person = match row.is_lone() {
+            true if layout.headed == 1 && is_code(id) => true,
+            true => return None,
+            false if is_marked(label) || is_label(label) => false,
+            false if id.is_empty() => !layout.names.is_empty() && is_named,
+            false => is_code(id) || (is_named && !self.is_coded) || self.is_usual(id),
+        };
+        Some(match may_be_person {
+            true => Kind::Bad(format!(
+                "{} is above the headings, in row {}",
+                quote(label),
+                layout.header_row
+            )),
+            false => Kind::Aside(format!("{} is a title", quote(label))),
+        })
+    }
+
+    pub fn kind(&self, row: Row<'a>) -> Result<Kind, Error> {
         self.check_quotes(row)?;
         if row.is_exported() {
             return Ok(Kind::Person);
         }
         let label = row.filled().next().unwrap_or_default();
-        if self.is_heading_or_total(row, label) {
-            return Ok(Kind::Aside(format!(
-                "{} is a heading or a total",
-                quote(label)
-            )));
+        if self.repeats_headings(row)? {
+            return Ok(Kind::Aside("it has the headings again".into()));
         }
         if let Some(joined) = self.joined_cells(row) {
-            let reason = format!(
-                "stray quotation marks join several cells in {}",
-                quote(joined)
-            );
+            let joined = quote(joined);
+            let reason = format!("stray quotation marks join several cells in {joined}");
             return Ok(Kind::Bad(reason));
         }
-        Ok(match self.is_note(row, label) {
-            Some(true) => Kind::Aside(format!("{} is a note or a heading", quote(label))),
-            Some(false) => self.misalignment(row).map_or(Kind::Person, Kind::Bad),
-            None if row.cell(self.layout.id).is_empty() => Kind::Bad(format!(
+        let (id, headings) = (row.cell(self.layout.id), &self.layout.columns);
+        let may_be_note = || Kind::MayBeNote(format!("{} may be a note or a person", quote(label)));
+        let is_doubted = match row.is_lone() {
+            true => self.doubts_lone(row, label),
+            false => Some(self.doubts(row, label)),
+        };
+        let Some(is_doubted) = is_doubted else {
+            return Ok(Kind::Aside(format!("{} is a note", quote(label))));
+        };
+        let separator = self.table.separator;
+        let is_uneven = !(self.layout.headed..=headings.len()).contains(&row.width());
+        Ok(match (self.stray_mark(row), separator) {
+            (Some(value), _) => Kind::Bad(format!("{} has a stray quotation mark", quote(value))),
+            (_, Some(separator)) if self.overflows(row) => Kind::Bad(format!(
+                "it has more cells than headings, as when a value with {separator:?} is not in quotes"
+            )),
+            _ if id.is_empty() && (is_marked(label) || is_label(label)) => may_be_note(),
+            _ if id.is_empty() => Kind::Bad(format!(
                 "it has no {} for {}",
-                quote(&self.layout.columns[self.layout.id].heading),
+                quote(&headings[self.layout.id].heading),
                 quote(label)
             )),
-            None => Kind::Bad(format!("{} may be a note or an id", quote(label))),
+            // What is wrong with the id says more.
+            _ if is_doubted && cell::id(id, None).is_ok() => may_be_note(),
+            (_, Some(_)) if is_uneven && self.layout.header_row > 0 => Kind::Uneven(format!(
+                "it has {} cells, and the headings have {}",
+                row.width(),
+                headings.len()
+            )),
+            _ => Kind::Person,
         })
     }
 
-    /// The headings come again where lists were pasted together.
-    fn is_heading_or_total(&self, row: Row, label: &str) -> bool {
-        let id = row.cell(self.layout.id);
-        let header = self
-            .layout
-            .first
-            .checked_sub(1)
-            .map(|it| self.table.row(it));
-        let words = label
-            .split(|it: char| it == ':' || it.is_ascii_digit())
-            .next();
-        let is_total = |total: &&str| words.is_some_and(|it| it.trim().eq_ignore_ascii_case(total));
-        header.is_some_and(|header| !id.is_empty() && header.cell(self.layout.id) == id)
-            || (TOTALS.iter().any(is_total) && (id.is_empty() || id == label))
-    }
-
-    /// `None` if it could be either.
-    fn is_note(&self, row: Row, label: &str) -> Option<bool> {
-        if let Some(is_plain) = self.notes.get(&row.number) {
-            return is_plain.then_some(true);
+    /// The headings come again where lists were pasted together. If they differ, so would the
+    /// meaning of every row below, which no skipping mends.
+    fn repeats_headings(&self, row: Row) -> Result<bool, Error> {
+        let Some(header) = self.layout.first.checked_sub(1) else {
+            return Ok(false);
+        };
+        let (header, id) = (self.table.row(header), row.cell(self.layout.id));
+        // Codes are no headings, which spares most rows the rest.
+        if is_code(id) && id != header.cell(self.layout.id) && self.is_usual(id) {
+            return Ok(false);
         }
-        let id = cell::value(row.cell(self.layout.id));
-        let (in_footer, is_usual) = (row.number > self.footer, self.shapes.contains(&shape(id)));
-        let is_marked =
-            label.ends_with(':') || label.starts_with(['*', '†']) || label.starts_with("# ");
-        if id.is_empty() {
-            let names = self.layout.names_in(row);
-            let is_nameless = names.iter().all(|it| row.cell(*it).is_empty());
-            let is_nobody = match is_lone(row) {
-                true => is_nameless || is_marked || in_footer,
-                false => (is_nameless && !names.is_empty()) || (is_marked && in_footer),
-            };
-            return is_nobody.then_some(true);
+        if (0..row.width().max(header.width())).all(|it| same(row.cell(it), header.cell(it))) {
+            return Ok(true);
         }
-        let is_prose = id.contains(char::is_whitespace) && self.is_coded;
-        if is_lone(row) && !self.is_bare {
-            let is_cut_short = self.table.separator.is_some() && row.width() == 1;
-            return match (is_usual, is_code(id)) {
-                _ if cell::is_fault(id) || is_marked || is_prose && !is_usual => Some(true),
-                (true, true) if !in_footer && !is_cut_short => Some(false),
-                (false, false) => Some(true),
-                (false, true) if in_footer => Some(true),
-                _ => None,
-            };
-        }
-        let has_digit = |text: &str| text.contains(char::is_numeric);
-        // Such as "Flat 12" among plain numbers.
-        let is_near_code = id.split_whitespace().count() <= 2 && has_digit(id) && !in_footer;
-        // Such as "Updated" with a date beside it.
-        let mut names = self.layout.names.iter().map(|it| row.cell(*it));
-        let is_label = self.is_coded && !is_code(id) && (in_footer || names.any(has_digit));
-        let is_full = row.filled().count() >= self.layout.columns.len();
-        match () {
-            () if is_marked && id == label && !is_code(id) => Some(true),
-            () if is_near_code || !(is_prose || is_label) => Some(false),
-            () if self.is_bare || !is_full || (in_footer && is_prose) => Some(true),
-            () => None,
-        }
-    }
-
-    fn misalignment(&self, row: Row) -> Option<String> {
-        let Layout { names, id, .. } = self.layout;
-        let is_stray = |it: &&str| it.matches('"').count() == 1 && it.trim_matches('"') != *it;
-        let mut who = names.iter().chain([id]).map(|it| row.cell(*it));
-        if let Some(value) = who.find(is_stray) {
-            return Some(format!("{} has a stray quotation mark", quote(value)));
-        }
-        let separator = self.table.separator?;
-        self.overflows(row).then(|| {
-            format!("it has more cells than headings, as when a value with {separator:?} is not in quotes")
-        })
-    }
-
-    fn overflows(&self, row: Row) -> bool {
-        (self.layout.columns.len()..row.width()).any(|it| !row.cell(it).is_empty())
-    }
-
-    /// A short row alone is no fault, since some programs leave out blank cells at its end.
-    fn joined_cells(&self, row: Row<'a>) -> Option<&'a str> {
-        let separator = self.table.separator?;
-        let lacking = self
-            .layout
-            .headed
-            .checked_sub(row.width())
-            .filter(|it| *it > 0)?;
-        let is_tight = |it: &str| !it.contains(&format!("{separator} "));
-        (row.filled()).find(|it| it.matches(separator).count() == lacking && is_tight(it))
-    }
-
-    /// Fails, whatever the options, if a cell has swallowed rows. To skip it would lose them all.
-    pub fn check_quotes(&self, row: Row) -> Result<(), Error> {
-        let has_swallowed = |column: &usize| self.has_swallowed(row, *column) == Some(true);
-        match (0..row.width()).find(has_swallowed) {
-            None => Ok(()),
-            Some(column) => Err(Error::Unreadable(format!(
-                "row {}: a stray quotation mark joins several rows at {}; remove it, or save the \
-                 list as xlsx or ods",
-                row.number,
-                quote(row.cell(column))
+        let is_heading = |cell: &&str| {
+            usual_id_rank(cell).is_some()
+                || name_heading(cell).is_some()
+                || header.filled().any(|it| it.eq_ignore_ascii_case(cell))
+        };
+        let is_id = usual_id_rank(id).is_some() || same(id, header.cell(self.layout.id));
+        match !row.is_lone() && (is_id || row.filled().filter(is_heading).count() > 1) {
+            false => Ok(false),
+            true => Err(Error::Ambiguous(format!(
+                "row {} has headings that differ from those in row {}; make them the same, or \
+                 import each list from a file of its own",
+                row.number, header.number
             ))),
         }
     }
 
-    /// Tells a cell of several lines, such as an address, from rows between two stray marks.
-    fn has_swallowed(&self, row: Row, column: usize) -> Option<bool> {
-        let Layout {
-            names, id, headed, ..
-        } = self.layout;
-        let (separator, text) = (self.table.separator?, row.cell(column));
-        let (_, rest) = text.split_once(['\n', '\r'])?;
-        let mut lines = rest.split(['\n', '\r']).filter(|it| !it.is_empty());
-        let (count, next) = (lines.clone().count(), lines.next()?);
-        let separators = text.matches(separator).count();
-        let (in_row, in_one_row) = (separators + row.width() - 1, headed - 1);
-        let is_who = column == *id || names.contains(&column);
-        Some(match next.split(separator).nth(*id) {
-            _ if self.overflows(row) => true,
-            _ if *headed == 1 => row.number != self.layout.header_row,
-            _ if separators == 0 => false,
-            _ if is_who || (count > 1 && in_row == (count + 1) * in_one_row) => true,
-            Some(cell) => {
-                let is_id = self.shapes.contains(&shape(cell::value(cell.trim())));
-                is_id
-                    && (in_row >= 2 * in_one_row
-                        || (row.width() < *headed && next.contains(separator)))
-            }
-            // The second mark came before the next row's id.
-            None => {
-                let before = next.matches(separator).count();
-                count == 1 && in_row == 2 * in_one_row && before + row.width() == headed + column
-            }
-        })
+    /// For a row of one cell: `None` for a note, or else whether it may be one.
+    fn doubts_lone(&self, row: Row, text: &str) -> Option<bool> {
+        let Layout { names, id, .. } = self.layout;
+        let words = text.split_whitespace().count();
+        if is_marked(text) || (words > 2 && is_prose(text)) {
+            return None;
+        }
+        if row.cell(*id).is_empty() {
+            let is_name = self
+                .layout
+                .names_in(row)
+                .iter()
+                .any(|it| row.cell(*it) == text);
+            return is_name.then_some(true);
+        }
+        let id = cell::value(text);
+        match (is_code(id), self.is_usual(id)) {
+            (true, true) if names.is_empty() || id.contains('@') => Some(false),
+            _ if self.layout.headed == 1 => Some(is_label(id) || self.is_coded && !is_code(id)),
+            (true, _) if self.shapes.is_empty() => Some(false),
+            (true, true) if self.layout.headed == 2 => Some(row.number > self.footer),
+            (_, true) => Some(true),
+            (true, false) if dates::read(id).is_none() => Some(true),
+            _ => self.shapes.is_empty().then_some(true),
+        }
+    }
+
+    fn doubts(&self, row: Row, label: &str) -> bool {
+        let (id, filled) = (cell::value(row.cell(self.layout.id)), row.filled().count());
+        let (is_sparse, is_short) = (filled < self.filled, filled <= 3);
+        let (is_apart, is_odd) = (row.number >= self.footer, has_odd_name(self.layout, row));
+        let is_rare = self.shapes.get(&shape(id)) == Some(&1) && self.shapes.len() > 1;
+        let mut names = self.layout.names_in(row).iter().map(|it| row.cell(*it));
+        let is_near_code = id.split_whitespace().count() <= 2 && id.contains(char::is_numeric);
+        let is_wordy = self.is_coded && !is_code(id) && !is_near_code;
+        (is_marked(label) && !is_code(id))
+            || is_label(id)
+            || (is_wordy && (id.contains(' ') || is_apart || is_odd))
+            || (is_rare && is_short && is_apart && !id.contains('@'))
+            || (is_rare && is_sparse && filled == 2 && dates::read(id).is_some())
+            || (is_short && names.any(is_prose))
+            || (is_short && is_odd && !self.has_odd_names && (is_sparse || !self.is_coded))
+            || (filled == 2 && is_apart && (is_sparse || is_odd || !self.is_coded))
+            || (filled == 2 && row.number > self.notes)
+            || (filled == 2 && is_sparse && row.filled().any(is_prose))
+    }
+
+    fn is_usual(&self, id: &str) -> bool {
+        self.shapes.contains_key(&shape(id))
     }
 }
 
-fn is_lone(row: Row) -> bool {
-    row.filled().nth(1).is_none()
+fn is_marked(text: &str) -> bool {
+    text.ends_with(':') || text.starts_with(['*', '†']) || text.starts_with("# ")
+}
+
+fn is_label(text: &str) -> bool {
+    let mut words = text.split(|it: char| it == ':' || it.is_ascii_digit());
+    let start = words.next().unwrap_or_default();
+    start.len() < 20 && is_among(&simplify(start), LABELS) && !is_code(text)
+}
+
+fn is_prose(text: &str) -> bool {
+    text.contains(' ') && text.split_whitespace().any(|it| is_among(it, PROSE))
+}
+
+/// It has a digit, or a small word that names do not have.
+fn has_odd_name(layout: &Layout, row: Row) -> bool {
+    let is_small = |it: &str| it.chars().all(char::is_lowercase) && !is_among(it, PARTICLES);
+    let names = layout.names.iter().map(|it| row.cell(*it));
+    let mut names = names.filter(|it| !cell::is_fault(it));
+    names.any(|it| it.contains(char::is_numeric) || it.split_whitespace().any(is_small))
 }
 
 /// One word, with a digit or an `@`.
@@ -240,7 +276,7 @@ fn is_code(id: &str) -> bool {
     !space && (digit || at)
 }
 
-fn shape(id: &str) -> Shape {
+pub fn shape(id: &str) -> Shape {
     let mut shape = Shape::default();
     for character in id.chars() {
         shape[match character {

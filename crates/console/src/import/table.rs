@@ -131,6 +131,10 @@ impl<'a> Row<'a> {
         last.map_or(0, |it| it + 1)
     }
 
+    pub fn is_lone(self) -> bool {
+        self.filled().nth(1).is_none()
+    }
+
     /// The agent wrote this row, so it is a person, and its cells mean just what they say.
     pub fn is_exported(self) -> bool {
         self.status.is_some_and(|it| is_status(self.cell(it)))

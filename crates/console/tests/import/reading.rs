@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 
 use lantern_console::import::{MAX_COLUMNS, MAX_FILE_BYTES, MAX_GROUPS, MAX_ROWS};
 
-use crate::support::{assert_stops, people, read, report};
+use crate::support::{KEEP, SKIP, assert_stops, people, read, report};
 
 const TIDY: &str = "Member ID,Name,Flat,Groups\n007,Inés Muñoz,3B,north\n012,Chen Wei,,north\n";
 const TIDY_PEOPLE: [&str; 2] = ["007/Inés Muñoz/Flat=3B/north", "012/Chen Wei/north"];
@@ -48,7 +48,10 @@ fn columns_are_mapped_by_heading() {
     let file = "Nr,Surname,First name,Tel,Tel,Block\n1.0,Ruiz,Ana,5,6,A\n";
     assert_stops(file, "", "choose the id column");
     assert_stops(file, "id=Number", "no column is headed “Number”");
-    let mapped = people(file, "id=nr&groups=Block&skip=Tel&add_to=new&id_digits=3");
+    let mapped = people(
+        file,
+        "id=nr&groups=Block&skip=Tel&field=Tel+(E)&add_to=new&id_digits=3",
+    );
     assert_eq!(mapped, ["001/Ana Ruiz/Tel (E)=6/A/new"]);
     let bare = "header_row=0&id=Column+A&name=Column+B";
     assert_eq!(people("1;Ana\n2;Bo\n", bare), ["1/Ana", "2/Bo"]);
@@ -89,7 +92,7 @@ fn a_bad_row_is_named_or_skipped_by_choice() {
             "=A3+1,Bo,,",
             "its id is a formula that was never calculated",
         ),
-        ("01", "“01” may be a note or an id"),
+        ("01", "“01” may be a note or a person"),
         ("8\",Al,1A,", "“8\"” has a stray quotation mark"),
         (
             "8,\"Al,1A\",north",
@@ -133,22 +136,28 @@ fn notes_and_section_headings_are_named_and_are_not_people() {
         "South Block",
         "Stewards,,,",
         "Block 2,,,",
+        "\"* Rent is per month, before charges\",,,",
+        ",,see the second sheet,",
+        "#REF!,,,",
+        "5/1/2030,,,",
+    ];
+    let doubted = [
         "South Block,12 flats,,",
         "Updated,3 January,,",
         "Notes:,ask Maria first,,",
         "Last updated 3 January, by Maria,,",
-        "\"* Rent is per month, before charges\",,,",
-        ",,see the second sheet,",
-        "#REF!,,,",
+        "Total,,2,",
     ];
-    for note in notes {
+    let answers = notes.map(|it| (it, "")).into_iter();
+    for (note, answer) in answers.chain(doubted.map(|it| (it, SKIP))) {
         let (top, bottom) = TIDY.split_at(TIDY.find("012").unwrap());
         for (file, row) in [
             (format!("{top}{note}\n{bottom}"), 3),
             (format!("{TIDY}\n{note}\n"), 5),
         ] {
-            assert_eq!(people(&file, ""), TIDY_PEOPLE, "{file}");
-            let reasons = report(&file, "").skipped_because;
+            assert_eq!(read(&file, "").is_ok(), answer.is_empty(), "{file}");
+            assert_eq!(people(&file, answer), TIDY_PEOPLE, "{file}");
+            let reasons = report(&file, answer).skipped_because;
             assert!(
                 reasons.len() == 1 && reasons[0].starts_with(&format!("row {row}: ")),
                 "{reasons:?}"
@@ -164,7 +173,11 @@ fn notes_and_section_headings_are_named_and_are_not_people() {
         people(format!("{TIDY}\n,Printed by Maria,,\n"), ""),
         TIDY_PEOPLE
     );
-    assert_stops(format!("{TIDY}\n2,,,\n"), "", "“2” may be a note or an id");
+    assert_stops(
+        format!("{TIDY}\n2,,,\n"),
+        "",
+        "“2” may be a note or a person",
+    );
     assert_stops(
         "id,name\nada,Ada\nNotes,\nbo,Bo\n",
         "",
@@ -175,8 +188,9 @@ fn notes_and_section_headings_are_named_and_are_not_people() {
 #[test]
 fn a_person_with_an_odd_row_is_not_taken_for_a_note() {
     let file = format!("{TIDY}013,,,\nFlat 9,Bo,,\nada,Ada,,\n#14,Cy,,\n\n015,Di,,\n");
+    assert_stops(&file, "", "may be a note or a person");
     assert_eq!(
-        people(file, "")[2..],
+        people(file, KEEP)[2..],
         ["013/", "Flat 9/Bo", "ada/Ada", "#14/Cy", "015/Di"]
     );
     let by_name = "Name,Flat\nAna Ruiz,3B\nMaria de la Cruz,1A\nCher,2\n";
@@ -263,7 +277,7 @@ fn an_error_cell_is_named_and_leaves_the_rosters_value() {
         let file = format!("Member ID,Name,Flat,Groups\n007,{fault},{fault},{fault}\n");
         let (list, report) = read(file, "").unwrap();
         let entry = list.entries().next().unwrap().unwrap();
-        assert_eq!(list.update(ines.clone(), entry), ines, "{fault}");
+        assert_eq!(list.update(&ines, &entry).unwrap(), ines, "{fault}");
         assert_eq!(report.unread.count, 3);
     }
     assert_eq!(
@@ -315,19 +329,14 @@ fn a_column_can_say_who_has_opted_out() {
 }
 
 #[test]
-fn the_columns_of_the_id_the_name_and_the_groups_are_merge_fields_too() {
+fn only_the_parts_of_a_name_are_kept_as_fields_too() {
     let (list, _) = read(
         "Member no,First name,Surname,Group\n'07,Ana,Ruiz,a;STEWARDS\n",
         "",
     )
     .unwrap();
     let fields = list.entries().next().unwrap().unwrap().person.fields;
-    let expected = [
-        ("First name", "Ana"),
-        ("Group", "a, Stewards"),
-        ("Member no", "07"),
-        ("Surname", "Ruiz"),
-    ];
+    let expected = [("First name", "Ana"), ("Surname", "Ruiz")];
     assert_eq!(
         fields,
         expected
@@ -345,5 +354,5 @@ fn a_column_of_surnames_does_not_shorten_a_name() {
     };
     let ines = first(TIDY).1.person;
     let (list, entry) = first("Member ID,Surname\n007,Muñoz\n");
-    assert_eq!(list.update(ines, entry).name, "Inés Muñoz");
+    assert_eq!(list.update(&ines, &entry).unwrap().name, "Inés Muñoz");
 }

@@ -2,6 +2,7 @@
 //! The screens are tested in a browser, by crates/console/browser.
 
 mod exports;
+mod identity;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -86,7 +87,7 @@ fn importing_again_updates_and_keeps_what_the_file_does_not_mention() {
     her.import("id\n007\n", "--add-to stewards").unwrap();
     let Listed { person, stage, .. } = her.person("007");
     assert_eq!((&*person.name, stage), ("Ana", Stage::Invited));
-    let fields = [("floor", "3"), ("group", "south")];
+    let fields = [("floor", "3")];
     assert_eq!(
         person.fields,
         fields
@@ -209,7 +210,8 @@ fn an_export_imports_again_unchanged() {
 fn a_guessed_id_column_does_not_add_everyone_again() {
     let her = Organizer::start();
     let list = "Nr,Name,Email\n1,Ana,a@example.org\n2,Bo,b@example.org\n";
-    her.import(list, "--id Nr").unwrap();
+    her.run("add 1 --name Ana");
+    her.run("add 2 --name Bo");
     let complaint = her.import(list, "").unwrap_err();
     assert!(complaint.contains("ids are under “Nr”"), "{complaint}");
 }

@@ -7,44 +7,49 @@ mod number;
 mod ods;
 mod xlsx;
 
-use super::headings::id_rank;
-use super::table::Table;
-use super::{Error, Options, contain_panics, layout, quote};
+use lantern_agent::headings::name_heading;
+
+use super::options::Choices;
+use super::table::{Row, Table};
+use super::{Error, contain_panics, layout, quote};
 use archive::Archive;
 use book::{Book, MAX_SHEETS, Wanted, damaged};
 
-pub fn read(file: &[u8], options: &Options, sheets: &mut Vec<String>) -> Result<Table, Error> {
-    refuse_on_panic(|| read_list(file, options, sheets))
+pub fn read(file: &[u8], choices: Choices, sheets: &mut Vec<String>) -> Result<Table, Error> {
+    refuse_on_panic(|| read_list(file, choices, sheets))
 }
 
 fn refuse_on_panic(read: impl FnOnce() -> Result<Table, Error>) -> Result<Table, Error> {
     contain_panics(read).unwrap_or_else(|| Err(damaged("the parser panicked")))
 }
 
-fn read_list(file: &[u8], options: &Options, sheets: &mut Vec<String>) -> Result<Table, Error> {
+fn read_list(file: &[u8], choices: Choices, sheets: &mut Vec<String>) -> Result<Table, Error> {
     let archive = Archive::open(file)?;
     let mut book: Box<dyn Book> = match archive.has(ods::CONTENT) {
         true => Box::new(ods::Ods(archive)),
         false => Box::new(xlsx::Xlsx::open(archive)?),
     };
-    // Each sheet that has anything on it, with how sure its heading for ids is.
-    let mut filled = Vec::new();
+    // The sheets that have anything on them, and those that may list people.
+    let (options, mut filled, mut lists) = (choices.options, Vec::new(), Vec::new());
     let survey = (options.sheet.as_ref()).map_or(Wanted::Tops, |_| Wanted::Names);
     book.visit(survey, &mut |name, top| {
         sheets.push(name.into());
-        let headings = layout::row_with_id(&top, options);
-        let rank =
-            headings.and_then(|row| row.filled().filter_map(|it| id_rank(it, options)).min());
-        filled.extend(top.rows().next().map(|_| (rank, name.to_owned())));
+        filled.extend(top.rows().next().map(|_| name.to_owned()));
+        lists.extend(may_list_people(&top, choices).then(|| name.to_owned()));
         match sheets.len() > MAX_SHEETS {
             true => Err(Error::TooLarge(format!("{MAX_SHEETS} sheets"))),
             false => Ok(()),
         }
     })?;
-    let best = filled.iter().filter_map(|it| it.0).min();
-    filled.retain(|it| it.0 == best);
-    let sheet = match (&options.sheet, &filled[..]) {
-        (Some(sheet), _) | (None, [(_, sheet)]) => sheet,
+    let sheet = match (
+        &options.sheet,
+        if lists.is_empty() {
+            &filled[..]
+        } else {
+            &lists
+        },
+    ) {
+        (Some(sheet), _) | (None, [sheet]) => sheet,
         (None, []) => return Err(Error::Unreadable("the workbook is empty".into())),
         (None, _) => return Err(choose("more than one sheet could be the list", sheets)),
     };
@@ -54,6 +59,17 @@ fn read_list(file: &[u8], options: &Options, sheets: &mut Vec<String>) -> Result
         Ok(())
     })?;
     list.ok_or_else(|| choose(&format!("no sheet is called {}", quote(sheet)), sheets))
+}
+
+/// A list that goes on from another sheet has no headings.
+fn may_list_people(top: &Table, choices: Choices) -> bool {
+    let is_name = |it: &str| name_heading(it).is_some();
+    let is_entry =
+        |row: Row| !row.is_lone() && row.filled().any(|it| it.contains(char::is_alphabetic));
+    layout::row_with_id(top, choices).is_some()
+        || top
+            .rows()
+            .any(|row| is_entry(row) || row.filled().any(is_name))
 }
 
 fn choose(trouble: &str, sheets: &[String]) -> Error {

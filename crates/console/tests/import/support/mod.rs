@@ -1,7 +1,10 @@
 //! Reading a file with no agent, onto a roster that has the group "Stewards".
 
-use lantern_agent::Group;
+use lantern_agent::{Group, Roles};
 use lantern_console::import::{self, Entry, List, Options, Report, Role};
+
+pub const SKIP: &str = "skip_bad_rows=true";
+pub const KEEP: &str = "keep_doubtful_rows=true";
 
 pub fn read(file: impl AsRef<[u8]>, query: &str) -> Result<(List, Report), String> {
     let options: Options = serde_html_form::from_str(query).unwrap();
@@ -11,7 +14,13 @@ pub fn read(file: impl AsRef<[u8]>, query: &str) -> Result<(List, Report), Strin
         enrolled: 0,
     };
     let mut report = Report::default();
-    let list = import::read(file.as_ref(), &options, &[known], &mut report);
+    let list = import::read(
+        file.as_ref(),
+        &options,
+        &[known],
+        &Roles::default(),
+        &mut report,
+    );
     Ok((list.map_err(|error| error.to_string())?, report))
 }
 

@@ -1,0 +1,182 @@
+//! Who keeps a phone or an opt-out when a list changes.
+
+use std::path::Path;
+
+use lantern_agent::Stage;
+use serde_json::{Value, json};
+
+use crate::support::organizer::{Organizer, org};
+
+impl Organizer {
+    #[track_caller]
+    fn assert_asks(&self, list: &str, options: &str) {
+        let complaint = self.import(list, options).unwrap_err();
+        assert!(complaint.contains("same person"), "{complaint}");
+    }
+
+    fn fails(&self, line: &str) -> bool {
+        !org(&self.root, line).output().unwrap().status.success()
+    }
+
+    fn previewed(&self, draft: Value) -> Value {
+        self.client.post("previews", &draft).unwrap()
+    }
+}
+
+#[test]
+fn roles_that_she_chose_are_remembered() {
+    let her = Organizer::start();
+    let list = |name, block, out| format!("Flat,Resident,Block,Quiet\n1A,{name},{block},{out}\n");
+    let chosen = "--id Flat --name Resident --groups Block --opt-out Quiet";
+    her.import(&list("Ruth Old", "Elm", "no"), chosen).unwrap();
+    her.assert_asks(&list("Noah New", "Elm", "no"), "");
+    her.import(&list("Ruth Old", "Oak", "yes"), "").unwrap();
+    let ruth = her.person("1A");
+    assert!(ruth.opted_out && ruth.person.fields.is_empty());
+    assert_eq!(ruth.person.groups, ["Oak".into()].into());
+}
+
+#[test]
+fn a_phone_is_never_inherited_unasked_whatever_the_headings() {
+    let her = Organizer::start();
+    let cases = [
+        [
+            "Name,Surname",
+            "Maria,Garcia",
+            "Name,Surname",
+            "Maria,Lopez",
+        ],
+        ["Household name", "Garcias", "Household name", "Okafors"],
+        ["Occupant", "Ruth Old", "Occupant", "Noah New"],
+        ["Name", "Ruth Old", "Lessee", "Noah New"],
+        [
+            "Name,Middle name",
+            "Jo Li,Ann",
+            "Name,Middle name",
+            "Jo Li,Bo",
+        ],
+        ["First name,Surname", "Jo,Li", "Surname", "Wu"],
+        ["Name,Owes", "Jo Li,0", "Name,Owes", "#N/A,900"],
+    ];
+    for (id, [headings, row, later_headings, later_row]) in cases.into_iter().enumerate() {
+        let first = format!("ID,{headings}\n{id},{row}\n");
+        her.import(&first, "").unwrap();
+        her.enrol(&id.to_string());
+        her.import(&first, "").unwrap();
+        her.import(&format!("ID,Arrears\n{id},12.50\n"), "")
+            .unwrap();
+        let later = format!("ID,{later_headings}\n{id},{later_row}\n");
+        her.assert_asks(&later, "");
+        her.import(&later, "--renamed new").unwrap();
+        assert_eq!(her.person(&id.to_string()).stage, Stage::NotInvited);
+    }
+}
+
+#[test]
+fn headings_for_the_id_the_name_and_groups_follow_every_edit() {
+    let her = Organizer::start();
+    let list = "Member no,First name,Surname,Group\n1,Ana,Ruiz,North\n2,Bo,Li,\"North, South\"\n";
+    her.import(list, "").unwrap();
+    her.enrol("1");
+    her.enrol("2");
+    her.run("add 1 --group South --leave North --new-id 9");
+    let under =
+        |value| json!({"mix": {"everyone": true, "only": [{"field": "Group", "values": [value]}]}});
+    let count =
+        |value| her.previewed(json!({"to": under(value), "text": "x"}))["recipients"].clone();
+    assert_eq!([count("North"), count("South")], [1, 2]);
+    assert!(her.fails("add 9 --field Group=North"));
+    assert!(her.fails("add 9 --field Surname=Vega"));
+    let mut ana = json!(her.person("9").person);
+    (ana["fields"]["Surname"], ana["renamed"]) = ("Vega".into(), "same".into());
+    her.client.post::<Value>("people", &[ana]).unwrap();
+    let text = "{{Member no}}/{{name}}/{{Surname}}/{{Group}}";
+    let preview = her.previewed(json!({"to": {"people": ["9"]}, "text": text, "merge": true}));
+    assert!(
+        preview.to_string().contains("9/Ana Vega/Vega/South"),
+        "{preview}"
+    );
+    her.run("add 9 --name Nora --renamed same");
+    assert!(her.person("9").person.fields.is_empty());
+}
+
+#[test]
+fn a_name_that_is_edited_in_an_export_is_asked_about() {
+    let her = Organizer::start();
+    her.import("ID,First name,Surname\n1,Bo,Li\n", "").unwrap();
+    her.enrol("1");
+    let head = "id,name,groups,opted out,Lantern status,First name,Surname";
+    let edited = format!("{head}\n1,Bo Li,,no,enrolled,Di,Wu\n");
+    her.assert_asks(&edited, "");
+    her.import(&edited, "--renamed new").unwrap();
+    let di = her.person("1");
+    assert_eq!((&*di.person.name, di.stage), ("Di Wu", Stage::NotInvited));
+}
+
+#[test]
+fn respelt_ids_are_paired_by_their_names() {
+    let her = Organizer::start();
+    let list = "ID,Name\n1_12,Ana Ruiz\n11_2,Bo Li\nk7,Cy Dale\n";
+    her.import(list, "").unwrap();
+    her.enrol("1_12");
+    her.enrol("k7");
+    let respelt = list.replace('_', "-");
+    her.assert_asks(&respelt.replace("k7,Cy", "K7,Di"), "--renamed same");
+    her.import(&respelt, "--renamed same").unwrap();
+    let stages = ["1-12", "11-2"].map(|id| her.person(id).stage);
+    assert_eq!(stages, [Stage::Enrolled, Stage::NotInvited]);
+    her.import("ID,Name\n112,Ed Marsh\n", "--renamed same")
+        .unwrap();
+    assert_eq!(her.person("112").stage, Stage::NotInvited);
+}
+
+#[test]
+fn one_list_cannot_give_an_id_to_two_people() {
+    let her = Organizer::start();
+    her.run("add 1 --name Ana");
+    let ana = json!({"uid": her.person("1").uid, "id": "7", "name": "Ana"});
+    for id in ["7", "1"] {
+        let list = json!([ana, {"id": id, "name": "Bo"}]);
+        let complaint = her.client.post::<Value>("people", &list).unwrap_err();
+        assert!(complaint.to_string().contains("twice"), "{complaint}");
+    }
+}
+
+#[test]
+fn an_opt_out_follows_her_and_nobody_else() {
+    let her = Organizer::start();
+    let is_out = |id: &str| her.person(id).opted_out;
+    let list = |rows| {
+        her.import(&format!("ID,Name,Opted out\n{rows}\n"), "")
+            .unwrap()
+    };
+    list("3xAb1,Ana,no\nbo@x.org,Bo,no\n077 900,Cy,yes\nd1,Di,no");
+    list("3xAb1,Ana,yes\n3xAB1,Ed,no\nbo@x.org,Bo,\nBo@x.org,Bo,yes");
+    assert_eq!(
+        ["3xAb1", "3xAB1", "bo@x.org"].map(is_out),
+        [true, false, true]
+    );
+    her.client.delete::<Value>("people", &["077 900"]).unwrap();
+    her.run("add d1 --new-id d2");
+    her.run("opt-out d2");
+    list("077900,Cy,no\nd1,Di,no");
+    assert_eq!(["077900", "d1"].map(is_out), [true, true]);
+}
+
+/// The backup is from `stores/make-imported`.
+#[test]
+fn copies_that_0_4_0_stored_give_way_to_what_they_copied() {
+    let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/imported.backup");
+    let her = Organizer::restore(&backup);
+    let fields = |id| json!(her.person(id).person.fields);
+    assert_eq!(fields("9"), json!({"First name": "Ana", "Flat": "3B"}));
+    let whole = json!({"First name": "Bo", "Last name": "Li", "Flat": "1A"});
+    assert_eq!(fields("2"), whole);
+    let values: Value = her.client.get("fields/Group", &()).unwrap();
+    let one = |value| json!({"value": value, "people": 1});
+    assert_eq!(values, json!([one("North"), one("South")]));
+    let list = "Member number,First name,Last name,Group\n2,Bo,Li,North\n07700900123,Di,Wu,\n";
+    let said = her.import(list, "").unwrap();
+    assert!(said.contains("1 new, 0 updated, 1 unchanged"), "{said}");
+    assert!(her.person("07700900123").opted_out);
+}

@@ -1,0 +1,77 @@
+//! In a CSV file one stray quotation mark can join several cells, or several rows, into one.
+
+use super::layout::Layout;
+use super::rows::{Survey, shape};
+use super::table::Row;
+use super::{Error, cell, quote};
+
+impl<'a> Survey<'a> {
+    /// An id or a name that has one mark.
+    pub fn stray_mark(&self, row: Row<'a>) -> Option<&'a str> {
+        let Layout { names, id, .. } = self.layout;
+        let is_stray = |it: &&str| it.matches('"').count() == 1 && it.trim_matches('"') != *it;
+        let mut who = names.iter().chain([id]).map(|it| row.cell(*it));
+        who.find(is_stray)
+    }
+
+    pub fn overflows(&self, row: Row) -> bool {
+        (self.layout.columns.len()..row.width()).any(|it| !row.cell(it).is_empty())
+    }
+
+    /// The cell that holds what a short row lacks.
+    pub fn joined_cells(&self, row: Row<'a>) -> Option<&'a str> {
+        let separator = self.table.separator?;
+        let lacking = self
+            .layout
+            .headed
+            .checked_sub(row.width())
+            .filter(|it| *it > 0)?;
+        let is_tight = |it: &str| !it.contains(&format!("{separator} "));
+        (row.filled()).find(|it| it.matches(separator).count() == lacking && is_tight(it))
+    }
+
+    /// Fails, whatever the options, if a cell has swallowed rows. To skip it would lose them all.
+    pub fn check_quotes(&self, row: Row) -> Result<(), Error> {
+        let has_swallowed = |column: &usize| self.has_swallowed(row, *column) == Some(true);
+        match (0..row.width()).find(has_swallowed) {
+            None => Ok(()),
+            Some(column) => Err(Error::Unreadable(format!(
+                "row {}: a stray quotation mark joins several rows at {}; remove it, or save the \
+                 list as xlsx or ods",
+                row.number,
+                quote(row.cell(column))
+            ))),
+        }
+    }
+
+    /// Tells a cell of several lines, such as an address, from rows between two stray marks.
+    fn has_swallowed(&self, row: Row, column: usize) -> Option<bool> {
+        let Layout {
+            names, id, headed, ..
+        } = self.layout;
+        let (separator, text) = (self.table.separator?, row.cell(column));
+        let (_, rest) = text.split_once(['\n', '\r'])?;
+        let mut lines = rest.split(['\n', '\r']).filter(|it| !it.is_empty());
+        let (count, next) = (lines.clone().count(), lines.next()?);
+        let separators = text.matches(separator).count();
+        let (in_row, in_one_row) = (separators + row.width() - 1, headed - 1);
+        let is_who = column == *id || names.contains(&column);
+        Some(match next.split(separator).nth(*id) {
+            _ if self.overflows(row) => true,
+            _ if *headed == 1 => row.number != self.layout.header_row,
+            _ if separators == 0 => false,
+            _ if is_who || (count > 1 && in_row == (count + 1) * in_one_row) => true,
+            Some(cell) => {
+                let is_id = self.shapes.contains_key(&shape(cell::value(cell.trim())));
+                is_id
+                    && (in_row >= 2 * in_one_row
+                        || (row.width() < *headed && next.contains(separator)))
+            }
+            // The second mark came before the next row's id.
+            None => {
+                let before = next.matches(separator).count();
+                count == 1 && in_row == 2 * in_one_row && before + row.width() == headed + column
+            }
+        })
+    }
+}

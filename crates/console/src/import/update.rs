@@ -1,0 +1,110 @@
+//! What a row makes of someone who is on the roster already, and whether it may be another's.
+
+use lantern_agent::{Listed, Person, Stage, group_key, is_within};
+
+use super::list::field_key;
+use super::{Entry, Error, List, Role, consent, headings};
+
+impl List {
+    /// What becomes of her. What the file does not say is kept.
+    pub fn update(&self, before: &Person, entry: &Entry) -> Result<Person, Error> {
+        let (person, layout) = (&entry.person, &self.layout);
+        let is_read = |column: usize| !entry.unread.contains(&column);
+        let mut after = Person {
+            id: person.id.clone(),
+            ..before.clone()
+        };
+        // One part alone changes the name as an edit of that part does, if the roster has it.
+        let is_kept = match layout.names[..] {
+            _ if before.name.is_empty() => false,
+            _ if entry.is_name_unread => true,
+            [] => person.name.is_empty(),
+            [only] if layout.has_name_parts => {
+                let key = group_key(&layout.field_names[only]);
+                person.name.is_empty()
+                    || is_within(&person.name, &before.name)
+                    || before.fields.keys().any(|it| group_key(it) == key)
+            }
+            _ => false,
+        };
+        if !is_kept {
+            after.name.clone_from(&person.name);
+        }
+        let mut added = person.fields.clone();
+        after.fields.retain(|field, value| {
+            let Some(column) = self.columns.get(&field_key(layout, field)) else {
+                return true;
+            };
+            let new = added.remove(&layout.field_names[*column]);
+            let new = new.or_else(|| person.fields.get(&layout.field_names[*column]).cloned());
+            if new.is_none() && !is_read(*column) {
+                return true;
+            }
+            let was_blank = std::mem::replace(value, new.unwrap_or_default()).is_empty();
+            was_blank || !value.is_empty()
+        });
+        after.fields.extend(added);
+        let mut groups = layout.with_role(Role::Groups).peekable();
+        if !self.options.keep_groups && groups.peek().is_some() && groups.all(is_read) {
+            after.groups.clear();
+        }
+        after.groups.extend(person.groups.iter().cloned());
+        if after != *before {
+            let is_name_given = !is_kept && !layout.is_export;
+            self.roles.settle(before, &mut after, is_name_given)?;
+        }
+        Ok(after)
+    }
+
+    /// The row as someone new. What the file has no column for was `before`'s.
+    pub(super) fn newcomer(&self, before: &Person, entry: Entry) -> Result<Person, Error> {
+        let mut person = entry.person;
+        if self.layout.is_export {
+            self.roles.settle(before, &mut person, false)?;
+        }
+        Ok(person)
+    }
+
+    /// What the roster and the row call her, if they may mean two people.
+    pub(super) fn doubt(
+        &self,
+        known: &Listed,
+        entry: &Entry,
+        after: &Person,
+    ) -> Option<[String; 2]> {
+        let (before, layout) = (&known.person, &self.layout);
+        let renaming = self.roles.renaming(known, after);
+        if renaming.is_some() || known.stage == Stage::NotInvited || before.fields == after.fields {
+            return renaming;
+        }
+        if entry.is_name_unread {
+            return Some([before.name.clone(), "a name that cannot be read".into()]);
+        }
+        // With no name to compare, any column of words may be the one that says who she is.
+        let is_her_name = |it: &String| group_key(it) == group_key(&before.name);
+        let is_partial = layout.has_name_parts && layout.names.len() == 1;
+        let is_compared = (!entry.person.name.is_empty() && !is_partial)
+            || entry.person.fields.values().any(is_her_name);
+        after.fields.iter().find_map(|(heading, new)| {
+            let old = before.fields.get(heading).filter(|it| !it.is_empty());
+            let was_known = is_within(new, &before.name)
+                || old.map_or(before.fields.values().any(|it| it == new), |it| it == new);
+            let is_telling = !is_compared || (old.is_some() && headings::speaks_of_a_name(heading));
+            (!was_known && is_telling && may_be_a_name(new)).then(|| {
+                let old = old.map_or(before.name.clone(), |it| format!("{heading}: {it}"));
+                [old, format!("{heading}: {new}")]
+            })
+        })
+    }
+}
+
+fn may_be_a_name(value: &str) -> bool {
+    let words = value.split(|it: char| !it.is_alphanumeric());
+    let is_word = |it: &&str| it.chars().count() > 1 && it.chars().all(char::is_alphabetic);
+    let least = if value.contains(char::is_numeric) {
+        2
+    } else {
+        1
+    };
+    words.filter(is_word).count() >= least && !consent::is_yes_or_no(value)
+}

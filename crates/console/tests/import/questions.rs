@@ -1,0 +1,149 @@
+//! Where a sheet can be read in two ways, the import asks.
+
+use rust_xlsxwriter::Workbook;
+
+use crate::support::{KEEP, SKIP, assert_stops, people, report};
+
+const TOP: &str = "Member no,First name,Last name,Group,Flat,Rent\n\
+    007,Ana,Ruiz,North,3B,612\n012,Bo,Li,South,1A,700\n045,Cy,Dale,,2C,540\n";
+
+#[test]
+fn a_row_of_another_width_is_a_question() {
+    let head = "id,name,arrears,hearing,notes\n1,Ana,950,3 May,a key\n";
+    for row in [
+        "2,Bo,1,250.00,4 May,",
+        "2,Bo,4 May,",
+        "2, \"Li, Bo\", 5, 4 May,",
+    ] {
+        assert_stops(format!("{head}{row}\n"), "", "row 3: ");
+    }
+    let short = format!("{head}2,Bo,80,4 May\n");
+    assert_eq!(people(short, KEEP)[1], "2/Bo/arrears=80/hearing=4 May");
+    let saved_again = "id,name,arrears,\n1,Ana,950,\n2,Bo,1,250.00\n";
+    assert_stops(saved_again, "", "“Column D” has values and no heading");
+}
+
+#[test]
+fn nobody_above_a_row_of_headings_is_dropped() {
+    let pasted = "id,name,\n1,Ana,\n,,\nid,name,notes\n2,Bo,a key\n";
+    assert_stops(pasted, "skip=Column+C", "row 4 has headings that differ");
+    let sorted = "101,Ana Ruiz,\n102,Bo Li,\nMember no,Name,Flat\nX1,Cy Dale,3B\n";
+    assert_stops(sorted, "", "row 1: “101” is above the headings");
+    assert_eq!(report(sorted, "header_row=3").skipped, 2);
+    let idaho = "Email,Name,State\na@example.org,Ana,ID\nb@example.org,Bo,OR\n";
+    assert_eq!(people(idaho, "").len(), 2);
+    let titled = format!("Our members,,,,,5 May\nPrinted:,by Maria,,,,\n{TOP}");
+    assert_eq!(people(titled, ""), people(TOP, ""));
+}
+
+#[test]
+fn headings_that_come_again_must_be_the_same() {
+    let list = |again| format!("id,name,rent,arrears\n1,Ana,600,0\n{again}\n2,Bo,0,620\n");
+    for other in [
+        "id,name,arrears,rent",
+        "name,id,rent,arrears",
+        "Nr,name,arrears,rent",
+    ] {
+        assert_stops(list(other), SKIP, "row 3 has headings that differ");
+    }
+    assert_eq!(people(list("ID,Name,Rent,Arrears"), "").len(), 2);
+}
+
+#[test]
+fn a_heading_that_comes_twice_is_a_question_and_keeps_its_sense() {
+    let twice = "id,Subscribed,Subscribed\n1,yes,yes\n2,yes,no\n";
+    assert_stops(twice, "", "“Subscribed (C)” has the heading of an earlier");
+    let chosen = people(twice, "opt_out=Subscribed+(C)");
+    assert_eq!(chosen, ["1/", "2//opted out"]);
+    let beside = "id,name,group,,id,name,group\n1,Ana,North,,2,Di,South\n";
+    assert_stops(beside, "skip=id+(E)", "“name (F)” has the heading");
+    let statuses = "id,Status,Status\n1,active,unsubscribed\n";
+    assert!(people(statuses, "field=Status+(C)")[0].ends_with("opted out"));
+}
+
+#[test]
+fn a_column_that_may_hold_opt_outs_is_never_ignored() {
+    for heading in ["Opt-out status", "Email opt out", "Unsubscribe date"] {
+        let file = format!("id,{heading}\n1,Yes\n2,No\n3,3 May 2030\n");
+        assert_stops(&file, "", "may say who has opted out");
+        let chosen = people(&file, &format!("opt_out={heading}"));
+        assert_eq!(chosen, ["1//opted out", "2/", "3//opted out"]);
+    }
+    let joined = "id,Opt-in status\n1,Yes\n2,No\n";
+    assert_eq!(
+        people(joined, "opt_out=Opt-in status"),
+        ["1/", "2//opted out"]
+    );
+    let skipped = report("id,name,opted out\n1,Ana,no\nTBC,Bo,yes\n", SKIP);
+    assert!(skipped.skipped_because[0].contains("loses its opt-out"));
+}
+
+#[test]
+fn a_note_of_two_cells_is_no_person_and_a_person_is_no_note() {
+    let notes = [
+        "10,members in all",
+        "05/01/2027,Updated by Maria",
+        "3B,boiler is being replaced",
+        "2027,Rents go up in April",
+        "10,Members",
+    ];
+    for note in notes {
+        let file = format!("{TOP},,,,,\n{note},,,,\n");
+        assert_stops(&file, "", "row 6: ");
+        assert_eq!(people(&file, SKIP), people(TOP, ""));
+    }
+    let late =
+        format!("{TOP},,,,,\nNotes:,,,,,\nRent is per month,,,,,\n504,Siti,binti Ali,North,,\n");
+    assert_eq!(people(late, "")[3], "504/Siti binti Ali/North");
+    for note in [
+        "Revised,3 January",
+        "\nSecretary,Maria",
+        "Rent,goes up soon",
+    ] {
+        assert_stops(
+            format!("id,name\nada,Ada\nbo,Bo\n{note}\n"),
+            "",
+            "may be a note",
+        );
+    }
+}
+
+#[test]
+fn an_error_in_one_of_her_rows_takes_nothing_away() {
+    let read = |file| crate::support::read(file, "").unwrap().0;
+    let first = read("id,name,group,rent\n1,Bo,North,600\n");
+    let before = first.entries().next().unwrap().unwrap().person;
+    let list = read("id,name,group,rent\n1,Bo,#N/A,#N/A\n1,Bo,Marshals,\n");
+    let after = list.update(&before, &list.entries().next().unwrap().unwrap());
+    let after = after.unwrap();
+    assert_eq!(after.groups, ["Marshals".into(), "North".into()].into());
+    assert_eq!(after.fields, before.fields);
+}
+
+#[test]
+fn tags_in_brackets_are_groups() {
+    let lists = [
+        r#"["North", "Strike, caf\u00e9"]"#,
+        r#"{North,"Strike, café"}"#,
+        "['North', 'Strike, café']",
+    ];
+    for list in lists {
+        let file = format!("id,tags\n1,\"{}\"\n2,[]\n", list.replace('"', "\"\""));
+        assert_eq!(people(file, ""), ["1//North/Strike, café", "2/"], "{list}");
+    }
+    assert_eq!(people("id,tags\n1,[a] x; y [b]\n", ""), ["1//[a] x/y [b]"]);
+}
+
+#[test]
+fn a_second_sheet_of_people_is_a_question() {
+    for second in [["Member no", "Name"], ["Nr", "Tenant"], ["7", "Ed Marsh"]] {
+        let mut book = Workbook::new();
+        let rows = [["Email", "Name"], ["a@example.org", "Ana"]];
+        book.add_worksheet().write_row_matrix(0, 0, rows).unwrap();
+        let rows = [second, ["8", "Di Wu"]];
+        book.add_worksheet().write_row_matrix(0, 0, rows).unwrap();
+        let file = book.save_to_buffer().unwrap();
+        assert_stops(&file, "", "choose the sheet");
+        assert_eq!(people(&file, "sheet=Sheet1"), ["a@example.org/Ana"]);
+    }
+}
