@@ -1,0 +1,113 @@
+// A list is imported again, and each phone still gets only what is meant for its owner.
+
+import assert from "node:assert/strict";
+import {
+  answer,
+  button,
+  chooseList,
+  demo,
+  go,
+  inspect,
+  logIn,
+  org,
+  page,
+  reaches,
+  see,
+  step,
+} from "./session.js";
+
+const HEADINGS = "Member number,Resident,Block,Quiet,Hearing";
+const NAMED = "Member number,First name,Last name,Group,Flat\n501,Ann,Lee,North,1A\n502,Bob,Ray,North,1B\n";
+const phones = ["ruth", "ray", "olga"];
+let sent = 0;
+
+/** @param {string} phone @param {string} id */
+const enrol = (phone, id) => org("accept", demo.join(phone, org("invite", id)));
+/** @param {string} heading @param {string} role */
+const assign = (heading, role) =>
+  page.locator(`#import-columns select[title="${heading}"]`).selectOption(role);
+
+async function finish(confirmation = "") {
+  await button("Import").click();
+  if (confirmation) await answer(confirmation);
+  await page.locator("#import").waitFor({ state: "hidden" });
+}
+
+/** Those of these phones that show the alert, once they have read all that is saved.
+ * @param {string[]} among @param {string} text @param {string[]} to */
+function shownOn(among, text, ...to) {
+  const mark = `(alert ${++sent})`;
+  org("send", ...to, "--wait", `${text} ${mark}`);
+  return among.filter((phone) => {
+    demo.lantern("member", "run", "--once", "--dir", phone);
+    return demo.lantern("member", "inbox", "--dir", phone).includes(mark);
+  });
+}
+
+step("the roles that she chose hold at the next import", async () => {
+  await logIn();
+  await chooseList(`${HEADINGS}\nR1,Ruth Old,Elm,no,\nR2,Ray Stay,Elm,no,\nR3,Olga Out,Oak,no,\n`);
+  await assign("Resident", "name");
+  await assign("Block", "groups");
+  await assign("Quiet", "opt_out");
+  await finish();
+  for (const [index, phone] of phones.entries()) enrol(phone, `R${index + 1}`);
+  assert.deepEqual(shownOn(phones, "Elm meets", "--group", "Elm"), ["ruth", "ray"]);
+
+  await chooseList(`${HEADINGS}\nR1,Noah New,Oak,no,5 May\nR2,Ray Stay,Oak,no,\nR3,Olga Out,Oak,yes,\n`);
+  await see(/was .Ruth Old., and is now .Noah New/);
+  await page.getByRole("radio", { name: "Someone new" }).check();
+  await finish("Import and cut off");
+  assert.deepEqual(shownOn(phones, "Oak meets", "--group", "Oak"), ["ray"]);
+});
+
+step("an opt-out holds when a file brings back her earlier id", async () => {
+  org("add", "R3", "--new-id", "R30");
+  await chooseList(`${HEADINGS}\nR3,Olga Out,Oak,no,\n`);
+  await see("Opted out, and neither invited nor sent to: 1 person");
+  await finish();
+  assert.throws(() => org("invite", "R3"), /opted out/);
+  assert.deepEqual(shownOn(phones, "All meet", "--all"), ["ray"]);
+});
+
+step("a note that begins with a number is a question, and a member below it is a person", async () => {
+  await chooseList(`${NAMED},,,,\nNotes:,,,,\n2027,Rents go up in April,,,\n504,Siti,binti Ali,North,1D\n`);
+  await see("“2027” may be a note or a person");
+  assert.ok(await button("Import").isDisabled());
+  await inspect("doubtful-row");
+  await page.getByLabel("Skip bad rows").check();
+  await finish();
+  assert.doesNotMatch(org("people"), /Rents go up/);
+  enrol("siti", "504");
+  assert.deepEqual(shownOn(["siti"], "North meets", "--group", "North"), ["siti"]);
+});
+
+step("a heading that comes twice waits for her choice", async () => {
+  await chooseList("Member number,Subscribed,Subscribed\n504,yes,yes\n");
+  await see("has the heading of an earlier column");
+  await assign("Subscribed (C)", "opt_out");
+  await finish();
+  assert.deepEqual(shownOn(["siti"], "North meets again", "--group", "North"), ["siti"]);
+});
+
+step("the form has one id, one name and one list of groups", async () => {
+  enrol("ann", "501");
+  demo.run("ann");
+  await go("People");
+  await button("Edit: Ann Lee").click();
+  const box = (/** @type {string} */ field) => page.locator(`#person-fields textarea[title="${field}"]`);
+  await box("Last name").fill("Newby");
+  assert.equal((await box("Group").count()) + (await box("Member number").count()), 0);
+  await page.getByLabel("Groups, with").fill("South");
+  await button("Save").click();
+  await answer("The same person");
+  await button("Edit: Ann Newby").waitFor();
+  org(
+    "send",
+    "--to",
+    "501",
+    "--merge",
+    "{{name}} is {{First name}} {{Last name}}, {{Member number}}, {{Group}}.",
+  );
+  await reaches("ann", "Ann Newby is Ann Newby, 501, South.");
+});
