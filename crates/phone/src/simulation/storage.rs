@@ -365,9 +365,11 @@ fn no_deleted_alert_is_left_in_the_files_of_an_inbox_that_has_many_pages() {
     }
     let folder = stored_phone(&world);
     read(folder.path(), &world, 0..40, |_| {});
-    let copies = |id: &_| copies_of(folder.path(), &world.sent[id].text.as_bytes()[..16]);
-    let gone = Vec::from_iter(ids.into_iter().step_by(2));
-    assert!(gone.iter().all(|id| copies(id) >= 2));
-    Phone::open(folder.path()).unwrap().delete(&gone).unwrap();
-    assert_eq!(gone.iter().map(copies).sum::<usize>(), 0);
+    let start = |id: &_| &world.sent[id].text.as_bytes()[..16];
+    let file = fs::read(folder.path().join(COPIES[0])).unwrap();
+    // SQLite has moved these between pages.
+    ids.retain(|id| file.windows(16).filter(|it| *it == start(id)).count() > 1);
+    assert!(!ids.is_empty());
+    Phone::open(folder.path()).unwrap().delete(&ids).unwrap();
+    assert!(ids.iter().all(|id| copies_of(folder.path(), start(id)) == 0));
 }
