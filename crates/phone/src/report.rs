@@ -17,6 +17,8 @@ pub(crate) struct Start {
     pub cursor: Option<Cursor>,
     /// Whether the keeper has the pages before the cursor, in which a record's text may lie.
     pub has_lookback: bool,
+    /// Whether pages have borne its wall clock out since it was last restarted.
+    pub trusts_clock: bool,
     /// How long ago the phone was set up, as far as its clocks can tell.
     pub age_ms: RangeInclusive<u64>,
     /// When that was, by its wall clock.
@@ -38,7 +40,7 @@ pub(crate) enum Track {
 
 /// What the reader tells the keeper, in order.
 pub(crate) enum Report {
-    /// Where a new phone starts.
+    /// Where a new phone starts, or one whose branch of a fork was given up.
     Placed(PageNumber),
     /// The time, as certified pages bear it out.
     Time {

@@ -26,7 +26,8 @@ pub struct SimulatedPhone {
 }
 
 impl SimulatedPhone {
-    /// It will read from page `first`, or else all that is saved from `now_ms` on. It is offline.
+    /// It will read from page `first`, or else all that is saved from `now_ms` on. It is offline,
+    /// and trusts its clock as a phone does that has run since it was last restarted.
     pub fn new(
         directories: Directories,
         member: Member,
@@ -34,7 +35,8 @@ impl SimulatedPhone {
         pool: Pool,
         now_ms: u64,
     ) -> Self {
-        let record = Record::new(first.map(Cursor::starting_at), moment(now_ms));
+        let mut record = Record::new(first.map(Cursor::starting_at), moment(now_ms));
+        record.time = Some((now_ms, moment(now_ms)));
         Self {
             state: State::new(directories, member, record),
             pool,

@@ -71,6 +71,7 @@ impl State {
             cursor: self.progress.cursor,
             has_lookback: is_whole && self.has_lookback(),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
+            trusts_clock: self.trusts_clock(now),
             created_ms: created.wall_ms,
             first_day_ms: self.member.first_day_ms(),
             wanted: self.run.wanted.clone(),
@@ -109,7 +110,8 @@ impl State {
         match report {
             Report::Placed(first) => {
                 self.progress.cursor = Some(Cursor::starting_at(first));
-                self.checkpoint();
+                (self.progress.as_of_ms, self.progress.last_page) = (None, None);
+                self.forget_pages_from(first);
             }
             Report::Time { federation_ms } => {
                 (self.record.time, self.unsaved) = (Some((federation_ms, now)), true);
@@ -182,7 +184,6 @@ impl State {
         let Some(repaired) = Cursor::repaired(&self.directories, self.bucket(), versions) else {
             return;
         };
-        self.forks.retain(|fork| fork.page < repaired.next);
         if self
             .progress
             .cursor
@@ -196,11 +197,17 @@ impl State {
             .settings
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
-        self.record.overflow = self.record.overflow.map(|page| page.min(repaired.next));
+        self.forget_pages_from(repaired.next);
+    }
+
+    /// For when other pages may come under the same numbers.
+    fn forget_pages_from(&mut self, first: PageNumber) {
+        self.forks.retain(|fork| fork.page < first);
+        self.record.overflow = self.record.overflow.map(|page| page.min(first));
         (self.window, self.run.preview) = Default::default();
         self.member.forget_ahead();
         self.run.digests[Track::Preview as usize] = Digests::default();
-        self.run.digests[Track::InOrder as usize].go_back_to(repaired.next);
+        self.run.digests[Track::InOrder as usize].go_back_to(first);
         self.checkpoint();
     }
 

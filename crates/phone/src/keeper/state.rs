@@ -24,6 +24,9 @@ use crate::report::Wanted;
 /// A clock that is out by less than this is taken to be right.
 const CLOCK_TOLERANCE_MS: u64 = 10_000;
 
+/// A clock that is slower than this could hide a relay that lags by enough to matter.
+const TRUSTED_SLOW_MS: u64 = 2000;
+
 pub(crate) struct State {
     pub directories: Directories,
     pub member: Member,
@@ -220,6 +223,10 @@ impl State {
     pub fn time_ms(&self, now: Moment) -> u64 {
         let is_far_off = |ms: &u64| ms.abs_diff(now.wall_ms) >= CLOCK_TOLERANCE_MS;
         (self.known_time_ms(now).filter(is_far_off)).unwrap_or(now.wall_ms)
+    }
+
+    pub(super) fn trusts_clock(&self, now: Moment) -> bool {
+        (self.known_time_ms(now)).is_some_and(|ms| ms <= now.wall_ms + TRUSTED_SLOW_MS)
     }
 
     pub fn clock_ahead_ms(&self, now: Moment) -> Option<i64> {

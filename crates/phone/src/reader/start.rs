@@ -21,7 +21,7 @@ const UNSET_CLOCK_MS: u64 = 30 * 86_400_000;
 
 impl Reading {
     /// Once in a run, compares the phone's clock with the source's newest page. If they disagree,
-    /// either may be wrong, and the newest page of a majority decides.
+    /// either may be wrong, and the newest page of a majority decides. So it does if both may be.
     pub(super) async fn check_clock(&mut self, head: Head) -> Result<(), Trouble> {
         if self.must_check_clock() && head.next > head.first {
             let newest = self.newest_page(head).await?;
@@ -41,7 +41,7 @@ impl Reading {
         let (visited, replicas) = (self.source, self.replicas());
         let mut opinions = usize::from(replicas.contains(&visited));
         let mut others = replicas.iter().copied();
-        while !self.schedule(&best.0).fits(best.1)
+        while !(self.trusts_clock && self.schedule(&best.0).fits(best.1))
             && !is_link_full
             && opinions <= replicas.len() / 2
             && let Some(other) = others.find(|other| *other != visited)
@@ -56,7 +56,7 @@ impl Reading {
             }
             self.visit_began_ms = self.now_ms();
         }
-        self.source = visited;
+        (self.source, self.trusts_clock) = (visited, true);
         let (page, seen_ms) = best;
         self.alive_from = Some(page.number.next());
         let (now_ms, fits) = (self.now_ms(), self.schedule(&page).fits(seen_ms));

@@ -1,6 +1,6 @@
 //! What every way of reading shares: whom to visit, how long to wait, and new directories.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
@@ -71,6 +71,8 @@ pub(super) struct Reading {
     pub(super) timetable: Timetable,
     /// The first page that shows the shard to be alive. `None` until the clock has been checked.
     pub(super) alive_from: Option<PageNumber>,
+    /// If not, a relay that lags by as much as the clock is slow would seem to be on time.
+    pub(super) trusts_clock: bool,
     pub(super) recheck_ms: Option<u64>,
     pub(super) congestion: Congestion,
     /// Where the pages of the source being visited ended, and when it said so.
@@ -82,6 +84,8 @@ pub(super) struct Reading {
     directory_failures: u32,
     /// The newest version whose repairs the cursor has followed.
     repaired: u32,
+    /// The page that did not extend the cursor, until another does.
+    forked_at: Cell<Option<PageNumber>>,
 }
 
 impl Reading {
@@ -110,12 +114,14 @@ impl Reading {
             cursor,
             anchor: start.cursor,
             newest: None,
+            forked_at: Cell::default(),
             directory_failures: 0,
             edge_pages: 0,
             has_been_level: false,
             order: Order::default(),
             timetable: Timetable::default(),
             alive_from: None,
+            trusts_clock: start.trusts_clock,
             recheck_ms: None,
             congestion: Congestion::default(),
             announced: None,
@@ -273,31 +279,40 @@ impl Reading {
     /// Ends the visit if a new version has repaired the shard, since the cursor may have to go back.
     pub(super) fn heed_repair(&self) -> Result<(), Trouble> {
         match self.directories.repairs(self.shard).next_back() {
-            Some((by, _)) if by.version > self.repaired => Err(Trouble::NeedsDirectory(by.version)),
+            Some((by, _)) if by.version > self.repaired || self.is_stranded() => {
+                Err(Trouble::NeedsDirectory(by.version))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Whether the phone has met a fork in pages that the last repair has kept. No repair will then
+    /// take it back, and its own branch goes no further.
+    fn is_stranded(&self) -> bool {
+        let repair = self.directories.repairs(self.shard).next_back();
+        (self.forked_at.get().zip(repair)).is_some_and(|(page, (_, repair))| page < repair.page)
     }
 
     /// Goes back as the keeper does, and returns whether there was a new repair.
     pub(super) fn follow_repair(&mut self) -> bool {
         let versions = self.repaired + 1..=self.directories.latest().version;
         self.repaired = *versions.end();
-        let Some(repaired) = Cursor::repaired(&self.directories, self.bucket, versions) else {
+        if let Some(repaired) = Cursor::repaired(&self.directories, self.bucket, versions) {
+            let read = self.cursor.into_iter().chain(self.anchor);
+            self.anchor =
+                read.max_by_key(|it| it.next)
+                    .map(|read| match read.next < repaired.next {
+                        true => read,
+                        false => repaired,
+                    });
+        } else if self.is_stranded() {
+            // Nothing says where the branches parted, so it starts on the first day of its keys.
+            (self.anchor, self.age_ms, self.created_ms) = (None, 0..=u64::MAX, 0);
+        } else {
             return false;
-        };
-        let read = self
-            .cursor
-            .into_iter()
-            .chain(self.anchor)
-            .max_by_key(|it| it.next);
-        self.anchor = read.map(|read| {
-            if read.next < repaired.next {
-                read
-            } else {
-                repaired
-            }
-        });
+        }
         self.cursor = self.anchor.map(with_lookback);
+        self.forked_at.set(None);
         (self.newest, self.alive_from) = (None, None);
         self.connections.hang_up(None);
         true
@@ -377,8 +392,11 @@ impl Reading {
     /// Moves `cursor` across `link`, which must also agree with where the keeper's stood.
     pub(super) fn extend(&self, cursor: &mut Cursor, link: &Link) -> Result<(), Trouble> {
         let anchor = self.anchor.filter(|it| it.next == link.header.number);
-        anchor.map_or(Ok(()), |mut anchor| anchor.advance(link))?;
-        cursor.advance(link)
+        let agrees = anchor.map_or(Ok(()), |mut anchor| anchor.advance(link));
+        let extended = agrees.and_then(|()| cursor.advance(link));
+        let is_forked = matches!(extended, Err(Trouble::Forked));
+        self.forked_at.set(is_forked.then_some(link.header.number));
+        extended
     }
 
     /// Call it when the cursor has reached a source's newest page. Returns whether that is recent.

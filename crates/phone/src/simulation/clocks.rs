@@ -164,3 +164,24 @@ fn a_slow_clock_does_not_hide_replicas_that_lag() {
         assert!(trial.shown()[0].0 < world.pages[60].saved_ms + 1000);
     }
 }
+
+#[test]
+fn nor_does_one_that_is_slow_by_just_as_much_as_they_lag() {
+    let mut world = World::new(1, |_| {});
+    world.publish(60);
+    let alert = world.send(100);
+    world.publish(10);
+    for (seed, reads) in (0..20).zip(every_way().into_iter().cycle()) {
+        let mut trial = Trial::new(&world, seed);
+        (trial.phone_ahead_ms, trial.reads) = (-40_000, reads);
+        let late = |relay: &_| FaultPeriod {
+            relay: *relay,
+            during: 0..u64::MAX,
+            fault: Fault::Late { ms: 40_000 },
+        };
+        trial.periods = Vec::from_iter(world.local.directory.replicas(SHARD)[..2].iter().map(late));
+        let saved_ms = world.pages[60].saved_ms;
+        trial.run(&world, saved_ms..saved_ms + 10_000, 0);
+        assert_eq!(trial.shown_ids(), [alert], "seed {seed}");
+    }
+}

@@ -105,6 +105,13 @@ impl Trial {
         }
     }
 
+    /// It has run since it was last restarted, so it asks no majority for the time.
+    fn with_trusted_clock(world: &World, seed: u64) -> Self {
+        let mut trial = Self::new(world, seed);
+        trial.state.record.time = Some((BEGINS_MS, at(BEGINS_MS)));
+        trial
+    }
+
     /// Runs the phone until it crashes, which loses the last `unstored_ms` of what it had read.
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
         let (mut true_ms, ahead_ms) = (online.start, self.phone_ahead_ms);

@@ -30,7 +30,7 @@ fn all_relays() -> impl Iterator<Item = RelayId> {
 
 /// The relay that a phone with this seed tries first.
 fn first_choice(world: &World, seed: u64) -> RelayId {
-    let mut trial = Trial::new(world, seed);
+    let mut trial = Trial::with_trusted_clock(world, seed);
     trial.run(world, BEGINS_MS..BEGINS_MS + 1, 0);
     trial.link.dials[0].1
 }
@@ -42,7 +42,7 @@ fn trial_with(
     relays: impl IntoIterator<Item = RelayId>,
     (fault, during): (Fault, Range<u64>),
 ) -> Trial {
-    let mut trial = Trial::new(world, seed);
+    let mut trial = Trial::with_trusted_clock(world, seed);
     let during = BEGINS_MS + during.start..BEGINS_MS.saturating_add(during.end);
     let period = |relay| FaultPeriod {
         relay,
@@ -78,7 +78,7 @@ fn phones_spread_over_all_relays_and_stay_on_one_connection() {
     let world = city(60);
     let firsts: HashSet<_> = (0..400).map(|seed| first_choice(&world, seed)).collect();
     assert_eq!(firsts.len(), usize::from(RELAYS));
-    let mut trial = Trial::new(&world, 0);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
     run_to_the_end(&mut trial, &world);
     assert_eq!((trial.link.dials.len(), trial.link.page_count), (1, 60));
 }
@@ -87,7 +87,10 @@ fn phones_spread_over_all_relays_and_stay_on_one_connection() {
 fn with_five_relays_silent_a_page_is_seconds_late_and_costs_one_handshake() {
     let (world, mut waits_ms, mut dials) = (city(20), Vec::new(), 0);
     for seed in 0..300 {
-        let (own, mut timetable_key) = (first_choice(&world, seed), Trial::new(&world, !seed).rng);
+        let (own, mut timetable_key) = (
+            first_choice(&world, seed),
+            Trial::with_trusted_clock(&world, !seed).rng,
+        );
         let mut others = Vec::from_iter(all_relays().filter(|relay| *relay != own));
         others.shuffle(&mut timetable_key);
         let silent = others.into_iter().take(4).chain([own]);
@@ -110,7 +113,7 @@ fn a_lost_round_makes_no_phone_dial() {
         world.publish(1);
     }
     for reads in [Reads::Stream, Reads::Poll] {
-        let mut trial = Trial::new(&world, 0);
+        let mut trial = Trial::with_trusted_clock(&world, 0);
         trial.reads = reads;
         run_to_the_end(&mut trial, &world);
         assert_eq!((trial.link.dials.len(), trial.read_ms.len()), (1, 20));
@@ -139,7 +142,7 @@ fn a_stalled_shard_costs_each_phone_three_handshakes_and_no_page_twice() {
     world.round.0 += 28;
     world.publish(5);
     for seed in 0..10 {
-        let mut trial = Trial::new(&world, seed);
+        let mut trial = Trial::with_trusted_clock(&world, seed);
         run_to_the_end(&mut trial, &world);
         assert_eq!((trial.link.dials.len(), trial.link.page_count), (4, 15));
         assert!(longest_wait_ms(&world, &trial) < 100);
@@ -203,7 +206,7 @@ fn a_phone_moves_when_asked_without_a_late_page_and_does_not_drift_back() {
 fn a_change_of_network_draws_a_new_order() {
     let world = city(10);
     let stays = |seed: &u64| {
-        let mut trial = Trial::new(&world, *seed);
+        let mut trial = Trial::with_trusted_clock(&world, *seed);
         trial.moves_ms = Some(BEGINS_MS + 9000);
         run_to_the_end(&mut trial, &world);
         assert_eq!((trial.link.dials.len(), trial.read_ms.len()), (2, 10));
@@ -224,7 +227,7 @@ fn a_backlog_comes_newest_part_first_and_no_page_twice() {
         let back_ms = world.now_ms();
         world.publish(5);
         for reads in [Reads::Stream, Reads::Poll, DOZE] {
-            let mut trial = Trial::new(&world, 0);
+            let mut trial = Trial::with_trusted_clock(&world, 0);
             trial.reads = reads;
             trial.run(&world, back_ms..world.now_ms(), 0);
             let shown = Vec::from_iter(trial.shown_ids().into_iter().rev());
@@ -326,7 +329,7 @@ fn lag_that_builds_up_on_every_relay_makes_no_phone_dial() {
 #[test]
 fn a_phone_that_moves_in_the_middle_of_a_backlog_goes_on_with_it_and_accuses_nobody() {
     let world = city(60);
-    let mut trial = Trial::new(&world, 0);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
     (trial.link.bytes_per_s, trial.moves_ms) = (Some(20_000), Some(BEGINS_MS + 61_000));
     trial.run(&world, BEGINS_MS + 60_300..world.now_ms(), 0);
     assert_eq!((trial.link.dials.len(), trial.link.page_count), (2, 60));

@@ -345,3 +345,37 @@ fn pages_that_an_earlier_shorter_retention_let_go_are_skipped_and_no_others() {
         }
     }
 }
+
+#[test]
+fn a_repair_that_keeps_the_other_branch_of_an_earlier_fork_takes_the_phone_over_to_it() {
+    for reads in [Reads::Stream, Reads::Poll, Reads::Light(Light::default())] {
+        let (mut ours, mut theirs) = (world(), world());
+        ours.publish(200);
+        theirs.publish(160);
+        let early = theirs.send(100);
+        theirs.publish(60);
+        let mut trial = Trial::new(&ours, 0);
+        trial.reads = reads;
+        trial.run(&ours, BEGINS_MS..ours.now_ms(), 0);
+        trial.run(&theirs, ours.now_ms()..theirs.now_ms(), 0);
+        assert!(trial.shown().is_empty() && trial.state.status(at(theirs.now_ms())).cut_off);
+
+        let repair = Repair {
+            shard: SHARD,
+            page: PageNumber(220),
+            last_round: Some(Round(theirs.round.0 - 1)),
+            heads: vec![theirs.pages[219].head],
+        };
+        let repaired_ms = theirs.now_ms();
+        theirs.amend(|directory| directory.repairs.push(repair));
+        let late = theirs.send(100);
+        theirs.publish(30);
+        trial.run(&theirs, repaired_ms..theirs.now_ms(), 0);
+        let shown = trial.shown_ids();
+        assert!(
+            shown == [early, late] || shown == [late, early],
+            "{reads:?}"
+        );
+        assert!(trial.state.status(at(theirs.now_ms())).is_healthy());
+    }
+}

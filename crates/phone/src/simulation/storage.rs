@@ -371,5 +371,8 @@ fn no_deleted_alert_is_left_in_the_files_of_an_inbox_that_has_many_pages() {
     ids.retain(|id| file.windows(16).filter(|it| *it == start(id)).count() > 1);
     assert!(!ids.is_empty());
     Phone::open(folder.path()).unwrap().delete(&ids).unwrap();
-    assert!(ids.iter().all(|id| copies_of(folder.path(), start(id)) == 0));
+    assert!(
+        ids.iter()
+            .all(|id| copies_of(folder.path(), start(id)) == 0)
+    );
 }

@@ -269,6 +269,10 @@ impl Whole<'_> {
             // Nearly always there is no newer version.
             let _ = Box::pin(reading.fetch_directory(source)).await;
             reading.connections.hang_up(None);
+            // A fork ends only by a repair, and no alert comes until the phone has heard of that.
+            if self.held.is_contradicted {
+                self.looks.reset();
+            }
             self.looks.note_try(reading);
         }
     }
