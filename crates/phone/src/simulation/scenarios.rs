@@ -350,10 +350,10 @@ fn pages_that_an_earlier_shorter_retention_let_go_are_skipped_and_no_others() {
 fn a_repair_that_keeps_the_other_branch_of_an_earlier_fork_takes_the_phone_over_to_it() {
     for reads in [Reads::Stream, Reads::Poll, Reads::Light(Light::default())] {
         let (mut ours, mut theirs) = (world(), world());
-        ours.publish(200);
+        ours.publish(400);
         theirs.publish(160);
         let early = theirs.send(100);
-        theirs.publish(60);
+        theirs.publish(260);
         let mut trial = Trial::new(&ours, 0);
         trial.reads = reads;
         trial.run(&ours, BEGINS_MS..ours.now_ms(), 0);
@@ -362,9 +362,9 @@ fn a_repair_that_keeps_the_other_branch_of_an_earlier_fork_takes_the_phone_over_
 
         let repair = Repair {
             shard: SHARD,
-            page: PageNumber(220),
+            page: PageNumber(420),
             last_round: Some(Round(theirs.round.0 - 1)),
-            heads: vec![theirs.pages[219].head],
+            heads: vec![theirs.pages[419].head],
         };
         let repaired_ms = theirs.now_ms();
         theirs.amend(|directory| directory.repairs.push(repair));

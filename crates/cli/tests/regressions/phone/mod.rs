@@ -1,1 +1,3 @@
 //! What a phone shows and says.
+
+mod held_up;
