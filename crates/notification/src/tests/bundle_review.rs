@@ -104,6 +104,30 @@ fn a_true_voucher_ends_all_that_false_bundles_can_make_a_reader_hold_or_fetch() 
     assert_eq!(reader.member.inbox, [sent]);
 }
 
+/// Only a fetch tells his mark from the voucher's, and none comes after a cancel.
+#[test]
+#[should_panic(expected = "open bug: forged-marks")]
+fn a_fellow_recipient_cannot_spend_a_light_readers_fetches_on_an_alert_that_never_ends() {
+    let (world, _, bundle, _) = packed_pair(2);
+    let key = bundle::open(&day_key(&world, 0), &bundle.column, 0)
+        .unwrap()
+        .key;
+    let mut reader = Reader::new(&world, 1);
+    reader.read(0, &bundle.column);
+    assert_eq!(reader.member.contact.pending(), 1);
+    let is_fetched = |page: &u64| {
+        let mut marked = vec![*page as u8; world.layout.column_bytes];
+        seal::tag(&mut marked, &[*page as u8; 8], &key, 0);
+        let is_wanted = reader.wants(*page, &marked);
+        reader.read(*page, &marked);
+        is_wanted
+    };
+    assert!(
+        (1..=100).filter(is_fetched).count() < 100,
+        "open bug: forged-marks"
+    );
+}
+
 /// A phone that comes back reads the newest pages between those of its backlog.
 #[test]
 fn false_bundles_in_the_newest_pages_push_out_no_true_one_of_the_backlog() {

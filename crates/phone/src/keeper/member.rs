@@ -237,10 +237,14 @@ impl Member {
                 Pass::Ahead => enrolment.contact.ahead(wants),
                 Pass::InOrder | Pass::Back => wants(&mut enrolment.contact),
             };
-            // Her notices matter, but an organizer who is blocked must not hold up the others' alerts.
+            // Of a blocked organizer only notices matter, which no cohort gets. They let others' alerts pass.
             if enrolment.blocks.hide(digest.time_ms()) {
-                wants.retain(|(_, want)| !matches!(want, Want::Cohort { .. }));
-                (wants.iter_mut()).for_each(|(_, want)| *want = Want::Cohort { likely: false });
+                wants.retain_mut(|(_, want)| {
+                    if let Want::Record { likely } = want {
+                        *likely = false;
+                    }
+                    !matches!(want, Want::Cohort { .. })
+                });
             }
             wanted.extend(wants);
         }

@@ -41,8 +41,7 @@ impl Reading {
         let (visited, replicas) = (self.source, self.replicas());
         let mut opinions = usize::from(replicas.contains(&visited));
         let mut others = replicas.iter().copied();
-        while !(self.trusts_clock && self.schedule(&best.0).fits(best.1))
-            && !is_link_full
+        while !(is_link_full || (self.trusts_clock && self.schedule(&best.0).fits(best.1)))
             && opinions <= replicas.len() / 2
             && let Some(other) = others.find(|other| *other != visited)
         {
