@@ -57,12 +57,14 @@ impl Agent {
             started = Self::start_once(dir, lock, options.clone()).await;
         }
         match started {
-            Err(damage @ (Error::Damaged(_) | Error::Unreadable)) => {
+            Err(damage @ (Error::Damaged(_) | Error::Unreadable | Error::UnknownFormat(_))) => {
                 let (folder, key) = (dir.to_owned(), lock.clone());
                 aside(move || salvage::salvage(&folder, &key))
                     .await
                     .or(Err(damage))?;
-                Self::start_once(dir, lock, options).await
+                let agent = Self::start_once(dir, lock, options).await?;
+                let _stopped = agent.call(Worker::note_rebuilt).await;
+                Ok(agent)
             }
             outcome => outcome,
         }

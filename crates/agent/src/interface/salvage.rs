@@ -1,18 +1,32 @@
 //! Rebuilding a store that is too damaged to open.
 
+use std::ops::ControlFlow;
 use std::path::Path;
 
 use crate::device::{directories, identity};
+use crate::outbox::Stored;
 use crate::profile::Profile;
 use crate::store::Store;
 use crate::{Error, Lock};
 
 /// Rebuilds a damaged store, unless that would lose the keys or what the organizer has set.
 pub(crate) fn salvage(dir: &Path, lock: &Lock) -> Result<(), Error> {
-    Store::salvage(dir, lock, |store| {
+    Store::salvage(dir, lock, |store, is_whole| {
         identity(store)?;
         directories(store)?;
         let mut profile: Profile = store.get(0)?;
-        profile.change(store, |it| it.salvaged = true)
+        profile.change(store, |it| it.salvaged |= !is_whole)?;
+        index_alerts(store)
     })
+}
+
+/// The index has no second copy, and is made again from the alerts.
+pub(crate) fn index_alerts(store: &Store) -> Result<(), Error> {
+    let mut ids = Vec::new();
+    store.scan(0, |number, alert: Option<Stored>| {
+        let alert = alert.filter(|it| !it.is_notice);
+        ids.extend(alert.iter().flat_map(Stored::ids).map(|id| (id, number)));
+        ControlFlow::Continue(())
+    })?;
+    (ids.iter()).try_for_each(|(id, number)| store.index_alert(id.0, *number))
 }

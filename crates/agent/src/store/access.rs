@@ -107,6 +107,10 @@ impl Store {
         Ok(self.counter()? & !1)
     }
 
+    pub(super) fn set_commits(&self, commits: i32) -> Result<(), Error> {
+        Ok(self.db.pragma_update(None, COUNTER, commits)?)
+    }
+
     /// The next commit must be witnessed through a power cut too.
     pub(super) fn sync_witness_next(&self) {
         self.access.syncs_witness.set(true);

@@ -17,6 +17,7 @@ struct Plan {
     failing: Range<u32>,
     error: Errno,
     calls: u32,
+    freed: Vec<u8>,
 }
 
 /// While it lives, the reads, writes, truncations and syncs in a folder are numbered, and some fail.
@@ -30,8 +31,20 @@ impl BadDisk {
             failing,
             error,
             calls: 0,
+            freed: Vec::new(),
         });
         Self(dir)
+    }
+
+    /// The bytes that truncations have given back to the file system.
+    pub fn freed(&self) -> Vec<u8> {
+        let plans = PLANS.lock();
+        plans
+            .iter()
+            .find(|it| it.dir == self.0)
+            .unwrap()
+            .freed
+            .clone()
     }
 
     pub fn has_failed(&self) -> bool {
@@ -46,21 +59,25 @@ impl Drop for BadDisk {
     }
 }
 
-fn failure(fd: c_int) -> Option<Errno> {
+fn failure(fd: c_int, cut_to: Option<usize>) -> Option<Errno> {
     let mut plans = Some(PLANS.lock()).filter(|it| !it.is_empty())?;
     let path = std::fs::read_link(format!("/proc/self/fd/{fd}")).ok()?;
     let plan = plans.iter_mut().find(|it| path.starts_with(&it.dir))?;
+    if let Some(length) = cut_to {
+        plan.freed
+            .extend(std::fs::read(&path).ok()?.iter().skip(length));
+    }
     plan.calls += 1;
     (plan.failing.contains(&(plan.calls - 1))).then_some(plan.error)
 }
 
 macro_rules! stand_in {
-    ($($name:ident($($arg:ident: $kind:ty),*) -> $result:ty = $call:ident;)*) => {$(
+    ($($name:ident($($arg:ident: $kind:ty),*) -> $result:ty = $call:ident, $cut_to:expr;)*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(fd: c_int, $($arg: $kind),*) -> $result {
             // SAFETY: the arguments are the caller's own, and `errno` is this thread's.
             unsafe {
-                let Some(error) = failure(fd) else {
+                let Some(error) = failure(fd, $cut_to) else {
                     return libc::syscall(libc::$call, c_long::from(fd), $($arg),*) as $result;
                 };
                 *libc::__errno_location() = error.raw_os_error();
@@ -71,9 +88,9 @@ macro_rules! stand_in {
 }
 
 stand_in! {
-    pread64(bytes: *mut c_void, length: usize, offset: i64) -> isize = SYS_pread64;
-    pwrite64(bytes: *const c_void, length: usize, offset: i64) -> isize = SYS_pwrite64;
-    ftruncate64(length: i64) -> c_int = SYS_ftruncate;
-    fsync() -> c_int = SYS_fsync;
-    fdatasync() -> c_int = SYS_fdatasync;
+    pread64(bytes: *mut c_void, length: usize, offset: i64) -> isize = SYS_pread64, None;
+    pwrite64(bytes: *const c_void, length: usize, offset: i64) -> isize = SYS_pwrite64, None;
+    ftruncate64(length: i64) -> c_int = SYS_ftruncate, Some(length as usize);
+    fsync() -> c_int = SYS_fsync, None;
+    fdatasync() -> c_int = SYS_fdatasync, None;
 }

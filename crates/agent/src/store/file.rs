@@ -5,11 +5,10 @@ use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension};
-use zeroize::Zeroizing;
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 
-use super::staging;
 use super::vault::Vault;
+use super::{spares, staging};
 use crate::error::Error;
 
 const NAME: &str = "agent.db";
@@ -60,13 +59,18 @@ pub fn connect(path: &Path) -> Result<Connection, Error> {
     )
     .map_err(|error| match error.sqlite_error_code() {
         Some(ErrorCode::DatabaseBusy) => Error::AlreadyRunning,
+        // A header or a schema that makes no sense, or that forbids writing.
+        Some(ErrorCode::Unknown) => Error::Unreadable,
+        Some(ErrorCode::ReadOnly) if db.is_readonly("main") == Ok(false) => Error::Unreadable,
         _ => error.into(),
     })?;
     Ok(db)
 }
 
-pub fn check_structure(db: &Connection) -> Result<(), Error> {
-    let verdict: String = db.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+/// `what` is a table's name, or for the whole file the number of faults to stop at.
+pub fn check_integrity(db: &Connection, what: &str) -> Result<(), Error> {
+    let sql = format!("PRAGMA integrity_check({what})");
+    let verdict: String = db.query_row(&sql, [], |row| row.get(0))?;
     (verdict == "ok").then_some(()).ok_or(Error::Unreadable)
 }
 
@@ -77,25 +81,20 @@ pub fn unreadable_places(db: &Connection, vault: &Vault) -> Result<Vec<i64>, Err
     while let Some(row) = rows.next()? {
         let place: i64 = row.get(0)?;
         let sealed = row.get_ref(1)?.as_blob().unwrap_or_default();
-        if vault.open_or_mend(&place.to_be_bytes(), sealed).is_none() {
+        if vault.open(&place.to_be_bytes(), sealed).is_none()
+            && spares::best(db, vault, place)?.is_none()
+        {
             places.push(place);
         }
     }
     Ok(places)
 }
 
-/// `None` if it is not there, or neither opens nor can be mended.
-pub(super) fn open_row(
-    db: &Connection,
-    vault: &Vault,
-    place: i64,
-) -> rusqlite::Result<Option<Zeroizing<Vec<u8>>>> {
-    let mut statement = db.prepare_cached("SELECT sealed FROM rows WHERE place = ?")?;
-    let open = |row: &rusqlite::Row| {
-        let sealed = row.get_ref(0)?.as_blob().unwrap_or_default();
-        Ok(vault.open_or_mend(&place.to_be_bytes(), sealed))
-    };
-    Ok(statement.query_row([place], open).optional()?.flatten())
+pub(super) fn delete_row(db: &Connection, place: i64) -> rusqlite::Result<()> {
+    (spares::ROW_TABLES.iter()).try_for_each(|table| {
+        db.execute(&format!("DELETE FROM {table} WHERE place = ?"), [place])
+            .map(drop)
+    })
 }
 
 pub(super) fn write_row(db: &Connection, place: i64, sealed: &[u8]) -> rusqlite::Result<()> {

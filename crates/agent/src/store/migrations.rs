@@ -17,7 +17,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-const LATEST: u32 = 7;
+pub(super) const LATEST: u32 = 7;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);

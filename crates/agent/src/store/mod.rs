@@ -1,8 +1,8 @@
 //! The agent's one database: numbered rows, each sealed by itself.
 //!
 //! Without the passphrase the file shows how many rows there are, and their lengths. Everything
-//! else, times included, is inside the seals. A row that does not open is damage: it is mended if
-//! one bit is wrong, and otherwise noted, so that the caller can go on without it.
+//! else, times included, is inside the seals. A row that does not open is damage: it is mended from
+//! its second copy or if one bit is wrong, and otherwise noted, so that the caller can go on without it.
 
 mod access;
 pub mod backup;
@@ -14,6 +14,7 @@ mod mark;
 mod migrations;
 mod rekey;
 mod salvage;
+mod spares;
 pub mod staging;
 mod stamp;
 mod vault;
@@ -110,13 +111,21 @@ impl Store {
         fill: impl FnOnce(&Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
         file::install(dir, |path| {
-            let store = Self::migrated(file::connect(path)?, path, Vault::generate().into())?;
-            store.transaction(|| {
-                let wrapped = [store.vault.wrap(lock)];
-                store.db.execute("INSERT INTO vault VALUES (?)", wrapped)?;
-                fill(&store)
-            })
+            let vault = Vault::generate();
+            let wrapped = vault.wrap(lock);
+            let store = Self::new_file(path, vault.into(), &wrapped)?;
+            store.transaction(|| fill(&store))
         })
+    }
+
+    fn new_file(path: &Path, vault: Arc<Vault>, wrapped: &[u8]) -> Result<Self, Error> {
+        let store = Self::migrated(file::connect(path)?, path, vault)?;
+        store.write(&|db| {
+            db.execute("INSERT INTO vault VALUES (?)", [wrapped])
+                .map(drop)
+        })?;
+        spares::complete(&store.db)?;
+        Ok(store)
     }
 
     pub fn open(dir: &Path, lock: &Lock) -> Result<Self, Error> {
@@ -127,14 +136,19 @@ impl Store {
 
     /// Whether `dir` has a store that no other process has open.
     pub fn check_free(dir: &Path) -> Result<(), Error> {
-        file::connect(&file::find(dir)?).map(drop)
+        match file::connect(&file::find(dir)?) {
+            // A start may be able to mend it.
+            Ok(_) | Err(Error::Unreadable) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     fn open_file(path: &Path, lock: &Lock) -> Result<Self, Error> {
         let db = file::connect(path)?;
-        migrations::check_format(&db)?;
+        salvage::check_first_page(&db)?;
         let vault = Vault::unwrap(&wrapped_key(&db)?, lock)?;
         let mut store = Self::migrated(db, path, vault.into())?;
+        spares::complete(&store.db)?;
         store.lineage = store.find(rekey::LINEAGE)?.unwrap_or_default();
         Ok(store)
     }
@@ -178,11 +192,13 @@ impl Store {
     }
 
     pub fn find<R: Row>(&self, number: u32) -> Result<Option<R>, Error> {
-        let sql = "SELECT place, sealed FROM rows WHERE place = ?";
+        let place = R::TABLE.place(number);
         let found = self.read(|db| {
-            let mut statement = db.prepare_cached(sql)?;
-            let mut rows = statement.query([R::TABLE.place(number)])?;
-            rows.next()?.map(|row| self.unseal(row)).transpose()
+            let sealed = match spares::copy(db, "rows", place)? {
+                None => spares::copy(db, "spare_rows", place)?,
+                first => first,
+            };
+            sealed.map(|it| self.unseal(place, &it)).transpose()
         })?;
         found.map(|row| row.ok_or(R::TABLE.damage())).transpose()
     }
@@ -204,7 +220,9 @@ impl Store {
             let mut statement = db.prepare_cached(sql)?;
             let mut rows = statement.query(places::<R>(from..=u32::MAX))?;
             while let Some(row) = rows.next()? {
-                if visit(row.get::<_, i64>(0)? as u32, self.unseal(row)?).is_break() {
+                let (place, sealed): (i64, _) = (row.get(0)?, row.get_ref(1)?);
+                let row = self.unseal(place, sealed.as_blob().unwrap_or_default())?;
+                if visit(place as u32, row).is_break() {
                     break;
                 }
             }
@@ -238,24 +256,27 @@ impl Store {
         Ok(self.number_before::<R>(u32::MAX)?.map_or(0, |it| it + 1))
     }
 
-    fn unseal<R: Row>(&self, row: &rusqlite::Row) -> Result<Option<R>, Error> {
-        let place: i64 = row.get(0)?;
-        let sealed = row.get_ref(1)?.as_blob().unwrap_or_default();
-        let open = |sealed: &[u8]| self.vault.open(&place.to_be_bytes(), sealed);
-        let plain = open(sealed).or_else(|| {
-            let (sound, plain) = vault::mend(sealed, open)?;
-            self.mended.set(self.mended.get() + 1);
+    fn unseal<R: Row>(&self, place: i64, sealed: &[u8]) -> Result<Option<R>, Error> {
+        let mut plain = self.vault.open(&place.to_be_bytes(), sealed);
+        if plain.is_none()
+            && let Some(sound) = spares::best(&self.db, &self.vault, place)?
+        {
+            self.note_mended();
             // Otherwise, or if this fails, the next read mends it again.
             if !self.is_in_transaction() {
-                let _unwritten = self.write(&|db| file::write_row(db, place, &sound));
+                let _unwritten = self.write(&|db| file::write_row(db, place, &sound.sealed));
             }
-            Some(plain)
-        });
+            plain = Some(sound.plain);
+        }
         let row = plain.and_then(|plain| postcard::from_bytes(&plain).ok());
         if row.is_none() {
             self.damaged.borrow_mut().insert(place);
         }
         Ok(row)
+    }
+
+    pub fn note_mended(&self) {
+        self.mended.set(self.mended.get() + 1);
     }
 
     pub fn note_damage<R: Row>(&self, number: u32) -> Error {
@@ -285,10 +306,7 @@ impl Store {
     /// Deletes the rows that are known to be damaged.
     pub fn erase_damaged(&self) -> Result<(), Error> {
         for place in self.damaged.borrow().iter() {
-            self.write(&|db| {
-                db.execute("DELETE FROM rows WHERE place = ?", [place])
-                    .map(drop)
-            })?;
+            self.write(&|db| file::delete_row(db, *place))?;
         }
         Ok(())
     }
@@ -307,7 +325,7 @@ impl Store {
 
     /// Checks SQLite's own trees, in which damage could hide sound rows. It reads the whole file.
     pub fn check_structure(&self) -> Result<(), Error> {
-        self.read(file::check_structure)
+        self.read(|db| file::check_integrity(db, "1"))
     }
 
     /// Indexes an alert by an id, which recipients know and so is not stored as it is.
@@ -355,7 +373,8 @@ fn places<R: Row>(numbers: RangeInclusive<u32>) -> [i64; 2] {
 }
 
 fn wrapped_key(db: &Connection) -> Result<Vec<u8>, Error> {
-    Ok(db.query_row("SELECT * FROM vault", [], |row| row.get(0))?)
+    let wrapped = db.query_row("SELECT * FROM vault", [], |row| row.get(0));
+    wrapped.or(Err(Error::Unreadable))
 }
 
 #[cfg(test)]
@@ -384,7 +403,7 @@ impl Store {
         rows.map(Result::unwrap).collect()
     }
 
-    /// Flips the bits of `mask` in a row's first byte.
+    /// Flips the bits of `mask` in the first byte of both copies of a row.
     pub fn spoil(&self, table: Table, number: u32, mask: u8) {
         let (sql, place) = (
             "SELECT sealed FROM rows WHERE place = ?",

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::vault::{self, Vault};
-use super::{Lock, Row, Store, Table, file};
+use super::{Lock, Row, Store, Table, file, spares};
 use crate::error::Error;
 
 /// Row 0 of its table is the device's key.
@@ -43,6 +43,7 @@ impl Store {
     /// Seals every row under a new key, and that under `lock`, in one transaction.
     pub fn rekey(mut self, lock: &Lock) -> Result<Self, Error> {
         self.check_structure()?;
+        self.reconcile()?;
         let (new, index_key) = (Vault::generate(), vault::random_key());
         let mut lineage = std::mem::take(&mut self.lineage);
         (lineage.tag_key).get_or_insert_with(|| self.vault.tag_key().clone());
@@ -68,8 +69,12 @@ fn reseal(db: &rusqlite::Connection, old: &Vault, new: &Vault) -> rusqlite::Resu
     let mut places = db.prepare("SELECT place FROM rows")?;
     let places = places.query_map([], |row| row.get(0))?;
     for place in places.collect::<Result<Vec<i64>, _>>()? {
-        if let Some(plain) = file::open_row(db, old, place)? {
-            file::write_row(db, place, &new.seal(&place.to_be_bytes(), plain.to_vec()))?;
+        if let Some(sound) = spares::best(db, old, place)? {
+            file::write_row(
+                db,
+                place,
+                &new.seal(&place.to_be_bytes(), sound.plain.to_vec()),
+            )?;
         }
     }
     Ok(())

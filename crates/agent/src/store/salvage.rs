@@ -1,55 +1,150 @@
-//! Rebuilding a file whose own structure is damaged, from every row that can still be reached.
+//! Rebuilding a file whose own structure is damaged.
+//!
+//! If either copy of the rows is sound, nothing is lost. Otherwise the new file has every row that
+//! can still be reached.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rusqlite::Connection;
+use tempfile::NamedTempFile;
 
-use super::{Lock, Store, file, staging};
+use super::spares::{self, ROW_TABLES};
+use super::vault::Vault;
+use super::{Lock, Store, file, migrations, rekey, staging};
 use crate::error::Error;
 
 /// More rows than a page of the file holds.
 const PAGE_ROWS: i64 = 256;
 
 impl Store {
-    /// The rebuilt store takes the old one's place only if `adjust` accepts it.
+    /// The rebuilt store takes the old one's place only if `adjust` accepts it, which is told
+    /// whether it has every row.
     pub fn salvage(
         dir: &Path,
         lock: &Lock,
+        adjust: impl FnOnce(&Self, bool) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (path, _grafted);
+        path = file::find(dir)?;
+        let db = match file::connect(&path).and_then(|db| check_first_page(&db).map(|()| db)) {
+            Ok(db) => db,
+            Err(error @ Error::AlreadyRunning) => return Err(error),
+            Err(error) => {
+                _grafted = with_new_first_page(&path)?;
+                let db = file::connect(_grafted.path())?;
+                let is_ours = spares::format(&db) == Some(migrations::LATEST);
+                is_ours.then_some(db).ok_or(error)?
+            }
+        };
+        let unwrap = |wrapped: Vec<u8>| Vault::unwrap(&wrapped, lock);
+        let vault = wrapped_keys(&db).map(unwrap).find(Result::is_ok);
+        let vault = vault.unwrap_or(Err(Error::Unreadable))?;
+        let wrapped = vault.wrap(lock);
+        Self::migrated(db, &path, vault.into())?.replace_file(&wrapped, adjust)
+    }
+
+    /// For a running agent that keeps failing to read part of its file. It refuses to lose a row.
+    pub fn rebuild(
+        &mut self,
         adjust: impl FnOnce(&Self) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (old, copy) = (Self::open(dir, lock)?, staging::stage(dir)?);
-        let new = Self::migrated(file::connect(copy.path())?, copy.path(), old.vault.clone())?;
+        self.reconnect()?;
+        self.clear_fault();
+        if self.check_structure().is_ok() {
+            return Ok(());
+        }
+        if self.sound_table().is_none() {
+            return Err(Error::Unreadable);
+        }
+        let wrapped = wrapped_keys(&self.db).find(|it| Vault::is_whole(it));
+        let replaced = self.replace_file(&wrapped.ok_or(Error::Unreadable)?, |new, is_whole| {
+            is_whole.then_some(()).ok_or(Error::Unreadable)?;
+            adjust(new)
+        });
+        self.reconnect()?;
+        replaced.map(|()| self.note_mended())
+    }
+
+    /// If it fails, so does every read and write, which must not go to a file that has lost its name.
+    fn reconnect(&mut self) -> Result<(), Error> {
+        self.db = Connection::open_in_memory()?;
+        self.db = file::connect(&self.path)?;
+        Ok(())
+    }
+
+    fn sound_table(&self) -> Option<&'static str> {
+        let is_sound = |table: &&str| file::check_integrity(&self.db, table).is_ok();
+        ROW_TABLES.into_iter().find(is_sound)
+    }
+
+    fn replace_file(
+        &self,
+        wrapped: &[u8],
+        adjust: impl FnOnce(&Self, bool) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let dir = self.path.with_file_name(".");
+        let copy = staging::stage(&dir)?;
+        let mut new = Self::new_file(copy.path(), self.vault.clone(), wrapped)?;
+        self.clear_fault();
+        new.set_commits(self.commits()?)?;
+        let sound = self.sound_table();
         new.transaction(|| {
-            (new.db).execute("INSERT INTO vault VALUES (?)", [old.wrapped_key()?])?;
-            // A scan ends at the damage, so come at it from both sides, and then row by row.
-            for order in ["ASC", "DESC"] {
-                let last = old.copy_rows(&new, &format!("ORDER BY place {order}"))?;
-                for place in last
-                    .into_iter()
-                    .flat_map(|it| it - PAGE_ROWS..it + PAGE_ROWS)
-                {
-                    old.copy_rows(&new, &format!("WHERE place = {place}"))?;
-                }
-                copy_tags(&old.db, &new.db, order)?;
+            match sound {
+                Some(table) => self.copy_whole(&new, table)?,
+                None => (ROW_TABLES.iter()).try_for_each(|it| self.copy_reachable(&new, it))?,
             }
-            adjust(&new)
+            (["ASC", "DESC"].iter()).try_for_each(|order| copy_tags(&self.db, &new.db, order))
         })?;
+        new.lineage = new.find(rekey::LINEAGE)?.unwrap_or_default();
+        new.transaction(|| adjust(&new, sound.is_some()))?;
         drop(new);
-        copy.persist(file::find(dir)?).map_err(|it| it.error)?;
-        Ok(std::fs::File::open(dir)?.sync_all()?)
+        copy.persist(&self.path).map_err(|it| it.error)?;
+        Ok(File::open(dir)?.sync_all()?)
+    }
+
+    /// A row that opens in neither copy is kept, so that it is reported.
+    fn copy_whole(&self, to: &Self, table: &str) -> Result<(), Error> {
+        let mut statement = (self.db).prepare(&format!("SELECT place, sealed FROM {table}"))?;
+        let mut rows = statement.query([])?;
+        while let Some(row) = rows.next()? {
+            let place: i64 = row.get(0)?;
+            let mut sealed = row.get_ref(1)?.as_bytes().unwrap_or_default().to_vec();
+            if self.vault.open(&place.to_be_bytes(), &sealed).is_none() {
+                let copies = ROW_TABLES.map(|it| spares::copy(&self.db, it, place).ok().flatten());
+                sealed = spares::choose(&self.vault, place, &copies).map_or(sealed, |it| it.sealed);
+            }
+            file::write_row(&to.db, place, &sealed)?;
+        }
+        Ok(())
+    }
+
+    /// A scan ends at the damage, so come at it from both sides, and then row by row.
+    fn copy_reachable(&self, to: &Self, table: &str) -> Result<(), Error> {
+        for order in ["ASC", "DESC"] {
+            let last = self.copy_rows(to, &format!("{table} ORDER BY place {order}"))?;
+            for place in last
+                .into_iter()
+                .flat_map(|it| it - PAGE_ROWS..it + PAGE_ROWS)
+            {
+                self.copy_rows(to, &format!("{table} WHERE place = {place}"))?;
+            }
+        }
+        Ok(())
     }
 
     /// Copies the rows that open, as far as they can be read. Returns the last one's place.
     fn copy_rows(&self, to: &Self, which: &str) -> Result<Option<i64>, Error> {
-        let mut statement = self
-            .db
-            .prepare(&format!("SELECT place, sealed FROM rows {which}"))?;
+        let Ok(mut statement) = (self.db).prepare(&format!("SELECT place, sealed FROM {which}"))
+        else {
+            return Ok(None);
+        };
         let (mut rows, mut last) = (statement.query([])?, None);
         while let Ok(Some(row)) = rows.next() {
             let place: i64 = row.get(0)?;
             let sealed = row.get_ref(1)?.as_bytes().unwrap_or_default();
-            if self
-                .vault
+            if (self.vault)
                 .open_or_mend(&place.to_be_bytes(), sealed)
                 .is_some()
             {
@@ -59,6 +154,55 @@ impl Store {
         }
         Ok(last)
     }
+}
+
+/// The page of the header and the schema, of which the file has no second copy.
+pub(super) fn check_first_page(db: &Connection) -> Result<(), Error> {
+    let format: u32 = db.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    if spares::format(db).is_some_and(|it| it > format) {
+        return Err(Error::Unreadable);
+    }
+    migrations::check_format(db)?;
+    let schema = |db: &Connection| {
+        let sql =
+            "SELECT group_concat(type || name || tbl_name || sql ORDER BY name) FROM sqlite_schema";
+        db.query_row(sql, [], |row| row.get::<_, String>(0)).ok()
+    };
+    if format == migrations::LATEST && spares::exist(db)? {
+        let mut model = Connection::open_in_memory()?;
+        migrations::apply(&mut model, &Vault::generate().into())?;
+        spares::complete(&model)?;
+        if schema(db) != schema(&model) {
+            return Err(Error::Unreadable);
+        }
+    }
+    Ok(())
+}
+
+/// A copy of the file with the first page of an empty store. Every store's tables begin on the same
+/// pages, once it has been compacted.
+fn with_new_first_page(path: &Path) -> Result<NamedTempFile, Error> {
+    let copy = staging::stage(&path.with_file_name("."))?;
+    Store::new_file(copy.path(), Vault::generate().into(), &[])?.compact()?;
+    let (old, mut page) = (File::open(path)?, [0; 4096]);
+    copy.as_file().read_exact_at(&mut page, 0)?;
+    // sqlite.org/fileformat2.html: with no count of pages the file's length is used.
+    page[28..32].fill(0);
+    let _counter_lost = old.read_exact_at(&mut page[68..72], 68);
+    copy.as_file().write_all_at(&page, 0)?;
+    for at in (4096..old.metadata()?.len()).step_by(page.len()) {
+        if old.read_exact_at(&mut page, at).is_err() {
+            page.fill(0);
+        }
+        copy.as_file().write_all_at(&page, at)?;
+    }
+    Ok(copy)
+}
+
+fn wrapped_keys(db: &Connection) -> impl Iterator<Item = Vec<u8>> {
+    ["vault", "spare_vault"].into_iter().filter_map(|table| {
+        (db.query_row(&format!("SELECT * FROM {table}"), [], |row| row.get(0))).ok()
+    })
 }
 
 fn copy_tags(from: &Connection, to: &Connection, order: &str) -> Result<(), Error> {

@@ -143,6 +143,10 @@ impl Vault {
         with_checksum([&salt, &lock.vault(&salt).seal(&salt, self.key.to_vec())[..]].concat())
     }
 
+    pub fn is_whole(wrapped: &[u8]) -> bool {
+        (wrapped.get(..WRAPPED_BYTES)).is_some_and(|body| with_checksum(body.into()) == wrapped)
+    }
+
     pub fn unwrap(wrapped: &[u8], lock: &Lock) -> Result<Self, Error> {
         const DAMAGED: Error = Error::Damaged("the key that the passphrase opens");
         let checked = |bytes: &[u8]| {

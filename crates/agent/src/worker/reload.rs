@@ -5,6 +5,7 @@
 
 use super::Worker;
 use super::keys::Keys;
+use crate::interface::salvage::index_alerts;
 use crate::outbox::Outbox;
 use crate::roster::{Ratchet, Roster};
 use crate::{Error, device};
@@ -34,7 +35,13 @@ impl Worker {
             let _gone = waiter.send(Err(Error::Storage(reason)));
         }
         self.store.clear_fault();
-        let reloaded = self.reload().and_then(|()| self.check_sound());
+        let mut reloaded = self.reload();
+        // A second failure in a row is no passing one.
+        if self.health.reload_at.is_some() && self.check_sound().is_err() {
+            let rebuilt = self.store.rebuild(index_alerts);
+            reloaded = rebuilt.and_then(|()| self.reload());
+        }
+        let reloaded = reloaded.and_then(|()| self.check_sound());
         if let Err(error) = &reloaded {
             self.store.set_fault(error.clone());
             self.forget();
@@ -54,13 +61,18 @@ impl Worker {
 
     fn reload(&mut self) -> Result<(), Error> {
         self.forget();
+        self.load_roster()?;
+        self.health.troubled = false;
+        self.begin()
+    }
+
+    /// All that [`begin`](Self::begin) does not read.
+    pub(super) fn load_roster(&mut self) -> Result<(), Error> {
         let (store, listing) = (&self.store, &self.listing);
         self.profile = device::profile(store, &listing.directories, &listing.key)?;
         self.roster = Roster::load(store, &listing.directories.latest().settings)?;
         self.keys = Keys::load(store, self.clock.instant())?;
         self.ratchet = Ratchet::default();
-        self.health.troubled = false;
-        self.begin()?;
         (self.health.after_reload.iter()).for_each(|hook| hook(self));
         Ok(())
     }

@@ -61,6 +61,11 @@ impl Worker {
         self.store.key_for("console", login.as_bytes())
     }
 
+    pub fn note_rebuilt(&mut self) -> Result<(), Error> {
+        self.store.note_mended();
+        Ok(())
+    }
+
     pub fn wrapped_key(&self) -> Result<Vec<u8>, Error> {
         self.store.wrapped_key()
     }

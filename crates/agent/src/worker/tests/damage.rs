@@ -90,7 +90,7 @@ fn the_one_file_holds_every_accepted_alert_at_any_moment() {
 
 /// `LANTERN_FLIPS=3000 cargo test -p lantern-agent any_flipped -- --nocapture` prints the fractions.
 #[test]
-fn any_flipped_bit_in_the_file_is_harmless_or_reported() {
+fn any_flipped_bit_in_the_file_loses_nothing() {
     let mut bench = Bench::new(200);
     for nth in 0..20 {
         bench.send(to("0", &nth.to_string())).unwrap();
@@ -100,28 +100,41 @@ fn any_flipped_bit_in_the_file_is_harmless_or_reported() {
     let sound = std::fs::read(&path).unwrap();
     let flips = std::env::var("LANTERN_FLIPS").map_or(150, |it| it.parse().unwrap());
     let mut outcomes = BTreeMap::<String, u32>::new();
-    for _ in 0..flips {
+    for nth in 0..flips {
         let mut damaged = sound.clone();
-        damaged[bench.rng.random_range(0..sound.len())] ^= 1 << bench.rng.random_range(0..8);
+        // A third go to the header and the schema, which have no second copy.
+        let place = [0..sound.len(), 0..sound.len(), 0..4096][nth % 3].clone();
+        let (at, bit) = (bench.rng.random_range(place), bench.rng.random_range(0..8));
+        damaged[at] ^= 1 << bit;
         std::fs::write(&path, damaged).unwrap();
         let restarted = bench.try_restart().or_else(|damage| {
             bench.worker = None;
+            let is_tried = matches!(
+                damage,
+                Error::Damaged(_) | Error::Unreadable | Error::UnknownFormat(_)
+            );
+            assert!(is_tried, "bit {bit} of byte {at}: {damage}");
             crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK))
                 .or(Err(damage))?;
             bench.try_restart()
         });
         let outcome = match restarted {
-            Err(error) => error.to_string(),
+            Err(error) => panic!("bit {bit} of byte {at}: {error}"),
             Ok(()) => {
                 let (status, worker) = (bench.status(), bench.worker.as_ref().unwrap());
                 for number in worker.roster.enrolled() {
                     let phone = &bench.phones[worker.roster.id(number).unwrap()];
                     let pair = unless_damaged(crate::roster::rows::pair(&worker.store, number));
-                    assert!(pair.unwrap().is_none_or(|it| it == *phone.contact.pair()));
+                    assert!(pair.unwrap().is_some_and(|it| it == *phone.contact.pair()));
                 }
                 let is_whole = (status.enrolled, status.queued) == (200, 20);
                 let is_reported = bench.warning(Concern::Damage).is_some();
-                assert!(is_whole || is_reported);
+                assert!(is_whole && bench.backup().is_ok(), "bit {bit} of byte {at}");
+                bench
+                    .worker()
+                    .accept(vec![to_all("hall")])
+                    .remove(0)
+                    .unwrap();
                 format!("whole: {is_whole}, reported: {is_reported}")
             }
         };
@@ -130,4 +143,28 @@ fn any_flipped_bit_in_the_file_is_harmless_or_reported() {
     }
     println!("{outcomes:#?}");
     assert!(outcomes.contains_key("whole: true, reported: true"));
+}
+
+#[test]
+fn a_page_that_is_ruined_under_a_running_agent_is_rebuilt_from_the_other_copy() {
+    use std::os::unix::fs::FileExt;
+
+    let mut bench = Bench::new(200);
+    bench.drain();
+    bench.send(to_all("hall")).unwrap();
+    // The third page is the root of the first copy.
+    let path = bench.dir.path().join("agent.db");
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[0xff; 4096], 2 * 4096).unwrap();
+    bench.worker().store.drop_cache();
+    assert!(bench.worker().person("7").is_err());
+    bench.worker().step(Vec::new());
+    assert_eq!(bench.status().problems[0].kind, Concern::Store);
+    bench.worker().health.reload_at = Some(std::time::Instant::now());
+    bench.drain();
+    assert_eq!(bench.phones_with("hall"), 200);
+    bench.send(to_all("park")).unwrap();
+    bench.restart();
+    bench.drain();
+    assert_eq!(bench.phones_with("park"), 200);
 }

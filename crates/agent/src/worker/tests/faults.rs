@@ -147,3 +147,17 @@ fn a_used_up_quota_is_a_full_disk() {
     let refusal = bench.send(to_all("hall"));
     assert!(matches!(refusal, Err(Error::Refused(Refusal::DiskFull))));
 }
+
+#[test]
+#[should_panic(expected = "open bug: freed-blocks")]
+fn an_erased_row_is_overwritten_before_its_blocks_are_freed() {
+    let mut bench = Bench::new(1);
+    bench.drain();
+    let [row] = (bench.worker().store.sealed_rows(Table::People).try_into()).unwrap();
+    let disk = BadDisk::new(bench.dir.path(), 0..0, Errno::IO);
+    bench.worker().remove(vec!["0".into()]).unwrap();
+    bench.drain();
+    let holds_it = |bytes: &[u8]| bytes.windows(row.len()).any(|it| it == row);
+    assert!(!holds_it(&bench.disk()));
+    assert!(!holds_it(&disk.freed()), "open bug: freed-blocks");
+}

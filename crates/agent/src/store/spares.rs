@@ -1,0 +1,112 @@
+//! A second copy of every row and of the wrapped key, in tables of their own.
+//!
+//! It shares no page with the first but the file's header, and triggers write it in the same commit.
+//! Seals tell which of two copies is right. See journal/bug-flipped-bit.md.
+
+use rusqlite::{Connection, OptionalExtension};
+use zeroize::Zeroizing;
+
+use super::vault::{self, Vault};
+use super::{Store, file};
+use crate::error::Error;
+
+pub(super) const ROW_TABLES: [&str; 2] = ["rows", "spare_rows"];
+
+const SCHEMA: &str = "
+    CREATE TABLE spare_rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
+    CREATE TABLE spare_vault (wrapped_key BLOB NOT NULL, format INTEGER NOT NULL);
+    CREATE TRIGGER row_added AFTER INSERT ON rows BEGIN
+        INSERT INTO spare_rows VALUES (new.place, new.sealed) ON CONFLICT DO UPDATE SET sealed = new.sealed; END;
+    CREATE TRIGGER row_changed AFTER UPDATE ON rows BEGIN
+        INSERT INTO spare_rows VALUES (new.place, new.sealed) ON CONFLICT DO UPDATE SET sealed = new.sealed; END;
+    CREATE TRIGGER row_deleted AFTER DELETE ON rows BEGIN
+        DELETE FROM spare_rows WHERE place = old.place; END;
+    CREATE TRIGGER key_added AFTER INSERT ON vault BEGIN
+        INSERT INTO spare_vault VALUES (new.wrapped_key, 0); END;
+    CREATE TRIGGER key_changed AFTER UPDATE ON vault BEGIN
+        UPDATE spare_vault SET wrapped_key = new.wrapped_key; END;
+    INSERT INTO spare_rows SELECT * FROM rows;
+    INSERT INTO spare_vault SELECT wrapped_key, 0 FROM vault;";
+
+/// A row that opens, as it should be stored.
+pub(super) struct Sound {
+    pub sealed: Vec<u8>,
+    pub plain: Zeroizing<Vec<u8>>,
+}
+
+pub(super) fn exist(db: &Connection) -> rusqlite::Result<bool> {
+    let sql = "SELECT count(*) > 0 FROM sqlite_schema WHERE type = 'trigger'";
+    db.query_row(sql, [], |row| row.get(0))
+}
+
+/// Makes them if the store has none yet, and notes its format there.
+pub(super) fn complete(db: &Connection) -> rusqlite::Result<()> {
+    let transaction = db.unchecked_transaction()?;
+    if !exist(db)? {
+        db.execute_batch(SCHEMA)?;
+    }
+    let format: u32 = db.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    db.execute(
+        "UPDATE spare_vault SET format = ?1 WHERE format != ?1",
+        [format],
+    )?;
+    transaction.commit()
+}
+
+/// The second copy of the format's number.
+pub(super) fn format(db: &Connection) -> Option<u32> {
+    (db.query_row("SELECT format FROM spare_vault", [], |row| row.get(0))).ok()
+}
+
+/// As one of the [`ROW_TABLES`] holds it.
+pub(super) fn copy(db: &Connection, table: &str, place: i64) -> rusqlite::Result<Option<Vec<u8>>> {
+    let mut statement =
+        db.prepare_cached(&format!("SELECT sealed FROM {table} WHERE place = ?"))?;
+    let bytes = |row: &rusqlite::Row| Ok(row.get_ref(0)?.as_bytes().unwrap_or_default().to_vec());
+    statement.query_row([place], bytes).optional()
+}
+
+/// The first of these that opens, or else the first that can be mended.
+pub(super) fn choose(vault: &Vault, place: i64, copies: &[Option<Vec<u8>>]) -> Option<Sound> {
+    let open = |sealed: &[u8]| vault.open(&place.to_be_bytes(), sealed);
+    let whole = (copies.iter().flatten()).find_map(|it| Some((it.clone(), open(it)?)));
+    let mended = || copies.iter().flatten().find_map(|it| vault::mend(it, open));
+    let (sealed, plain) = whole.or_else(mended)?;
+    Some(Sound { sealed, plain })
+}
+
+pub(super) fn best(db: &Connection, vault: &Vault, place: i64) -> rusqlite::Result<Option<Sound>> {
+    let [first, second] = ROW_TABLES.map(|table| copy(db, table, place));
+    Ok(choose(vault, place, &[first?, second?]))
+}
+
+impl Store {
+    /// Makes the two copies agree, and says whether that changed anything. It reads the whole file.
+    pub fn reconcile(&self) -> Result<bool, Error> {
+        let sql = "
+            SELECT place, other.place IS NULL FROM rows LEFT JOIN spare_rows AS other USING (place)
+                WHERE rows.sealed IS NOT other.sealed
+            UNION ALL SELECT place, true FROM spare_rows WHERE place NOT IN (SELECT place FROM rows)";
+        let differing: Vec<(i64, bool)> = self.read(|db| {
+            let mut statement = db.prepare(sql)?;
+            let rows = statement.query_map([], |row| row.try_into())?;
+            Ok(rows.collect::<Result<_, _>>()?)
+        })?;
+        let mut is_changed = false;
+        for (place, is_alone) in differing {
+            let written = match self.read(|db| Ok(best(db, &self.vault, place)?))? {
+                Some(sound) => self.write(&|db| file::write_row(db, place, &sound.sealed)),
+                // Its place is what was damaged, and the row is mended where it belongs.
+                None if is_alone => self.write(&|db| file::delete_row(db, place)),
+                None => continue,
+            };
+            // On a full disk each read falls back on the other copy.
+            is_changed |= written.is_ok();
+        }
+        if is_changed {
+            self.damaged.take();
+            self.note_mended();
+        }
+        Ok(is_changed)
+    }
+}

@@ -1,0 +1,26 @@
+# K9: one flipped bit lost alerts or people, or stopped the agent
+
+**Found by** the model that wrote [the first defences](agent-damage.md): 123 of 3,000 flips lost rows, and 10 stopped the agent.
+
+**Cause.** A seal can mend a row, but not SQLite's own page headers and cell pointers, and there was one copy of everything.
+
+**Fix.** Every row, and the wrapped key, has a second copy in another table of the same file, which triggers write in the same commit (`store/spares.rs`).
+A second file, as the phone has, was set aside on paper: it doubles the syncs, and a crash can fall between the two.
+
+| Damage | Cure |
+| --- | --- |
+| A row, or its number | The other copy. A start compares the two tables |
+| One table's structure, or an unreadable page | The file is rebuilt from the other table: at a start, or by a running agent whose second reload fails |
+| The header or the schema | The first page of an empty store is put on a copy of the file, if the second copy of the format's number agrees |
+| The index of ids | Made again from the alerts in a rebuild |
+
+Of 4,500 flips in a store of 200 people and 20 open alerts, a third of them in the first page, none lost a row or stopped the agent
+(`LANTERN_FLIPS=4500`).
+
+A flip inside the index of ids that leaves its order whole is still not noticed. An open alert is indexed again at each start. One that has ended stays
+listed, but is not found by its id, and its idempotency key can be used again.
+
+**Cost.** The store and its backups are twice as large, each row is written twice, and a start reads the file once more. There are no more syncs.
+
+**Tests.** `any_flipped_bit_in_the_file_loses_nothing`, which used to allow a loss that was reported, and
+`a_page_that_is_ruined_under_a_running_agent_is_rebuilt_from_the_other_copy`.
