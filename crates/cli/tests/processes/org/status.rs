@@ -69,8 +69,8 @@ fn two_copies_with_one_key_both_say_so() {
     copies.into_iter().for_each(|(agent, _)| kill(agent));
 }
 
-#[test]
-fn a_store_with_a_ruined_page_goes_on_with_the_rest_and_says_so() {
+/// A thousand people, and a ruined page in so many of the copies of one's row.
+fn with_ruined_pages(copies: usize) -> World {
     let world = World::new();
     let (agent, client) = world.start("first", &[]);
     let people = Vec::from_iter((0..1000).map(|id| json!({"id": id.to_string()})));
@@ -78,10 +78,30 @@ fn a_store_with_a_ruined_page_goes_on_with_the_rest_and_says_so() {
     kill(agent);
     let path = world.path("first/agent.db");
     let mut bytes = std::fs::read(&path).unwrap();
-    let page = bytes.len() / 4096 - 4;
-    bytes[page * 4096..][..512].fill(0);
+    // A leaf of SQLite's begins with 13, and ends with the end of a row.
+    let mut later = bytes.chunks(4096).skip(bytes.len() / 4096 * 3 / 4);
+    let row = later.find(|page| page[0] == 13).unwrap()[4080..].to_vec();
+    let pages = bytes.chunks_mut(4096);
+    let holders = pages.filter(|page| page[0] == 13 && page.windows(16).any(|it| it == row));
+    holders.take(copies).for_each(|page| page[..512].fill(0));
     std::fs::write(path, bytes).unwrap();
+    world
+}
 
+#[test]
+fn a_store_with_a_ruined_page_loses_nothing_and_says_so() {
+    let world = with_ruined_pages(1);
+    let (agent, client) = world.start("first", &[]);
+    let status = status(&client);
+    assert_eq!((status.people, status.needs_review), (1000, false));
+    assert!(status.warnings[0].text.contains("nothing lost"));
+    world.run("org --dir first backup first.backup", &[]);
+    kill(agent);
+}
+
+#[test]
+fn a_store_with_both_copies_of_a_page_ruined_goes_on_with_the_rest_and_says_so() {
+    let world = with_ruined_pages(2);
     let (agent, client) = world.start("first", &[]);
     let status = status(&client);
     assert!((850..1000).contains(&status.people), "{status:?}");
