@@ -13,6 +13,7 @@ import {
   openBug,
   org,
   page,
+  printSlips,
   reaches,
   see,
   step,
@@ -147,6 +148,31 @@ step("where drafts cannot be kept, an alert that is typed again after a reload g
   await see("had already taken that alert");
   await settle();
   assert.deepEqual([copies("The lift is out"), inbox("ada").split("The lift is out").length - 1], [1, 1]);
+});
+
+openBug("unprinted-counts-as-invited", "a print that is cancelled invites nobody", async () => {
+  org("add", "dee", "--name", "Dee");
+  await go("People");
+  await page.locator("#people-enrolled").selectOption("Not invited yet");
+  await button("Print invitations").click();
+  // A page hears the same of a print that is cancelled as of one that is made.
+  await printSlips();
+  await button("Close").click();
+  return !JSON.parse(org("people", "--json", "--search", "Dee")).has_invitation;
+});
+
+openBug("expiry-unannounced", "an alert that expires unsent gives a warning", async () => {
+  const relays = demo.relayPids();
+  for (const pid of relays) process.kill(pid, "SIGSTOP");
+  await page.waitForTimeout(4000);
+  const alert = send("--to", "ada", "--expires", "5s", "Too late for this.");
+  await page.waitForTimeout(8000);
+  for (const pid of relays) process.kill(pid, "SIGCONT");
+  await go("Sent");
+  await card("Too late for this").getByText("Expired").waitFor();
+  assert.equal(JSON.parse(org("sent", alert, "--json")).saved, 0);
+  await settle();
+  return (await page.getByText("An alert was not sent").count()) > 0;
 });
 
 openBug("sent-hides-alert", "a scheduled alert is on the first page of Sent once it has gone", async () => {
