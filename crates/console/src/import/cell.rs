@@ -8,6 +8,8 @@ use super::quote;
 pub const FAULT_MARK: char = '\u{fdd0}';
 /// Stands for a formula that has no result in the file.
 pub const UNCALCULATED: &str = "\u{fdd0}#UNCALCULATED!";
+/// Stands for a value whose format cannot be followed exactly.
+pub const UNSHOWN: &str = "\u{fdd0}#FORMAT!";
 
 /// The errors, in the usual languages, that end in neither `!` nor `?`.
 const BARE_ERRORS: &str = "#N/A #N/D #N/B #NV #N/V #Н/Д #SAKNAS #YOK #GETTING_DATA";

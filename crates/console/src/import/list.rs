@@ -239,6 +239,13 @@ impl List {
         };
         let is_unread = |it: &usize| columns[*it].role != Role::Skip && is_fault(row.cell(*it));
         let unread = Vec::from_iter((0..columns.len()).filter(is_unread));
+        if let Some(column) = unread.iter().find(|it| row.cell(**it) == cell::UNSHOWN) {
+            return Err(format!(
+                "its {} has a format that cannot be read exactly as the sheet shows it, unless the \
+                 file is saved as ods or CSV",
+                quote(&columns[*column].heading)
+            ));
+        }
         let value = |column: usize| match cell::value(row.cell(column)) {
             _ if unread.binary_search(&column).is_ok() => "",
             _ if is_exported => row.cell(column),

@@ -208,14 +208,27 @@ fn numbers_are_read_as_their_format_shows_them() {
         ),
         (1.005, "0.00", "1.01"),
         (1.5, "# ?/?", "1 1/2"),
-        (123_456.5, "0/00000", "123456.5"),
-        (0.5, "ss.000000000000000", "0.5"),
         (0.125, "0.0%", "12.5%"),
         (43528.0, r"d\ mmmm\ yyyy", "4 March 2019"),
         (43528.75, "h:mm AM/PM", "6:00 PM"),
         (43528.0, r"[$-40C]d\ mmmm\ yyyy", "2019-03-04"),
-        (-5.0, "dd/mm/yyyy", "-5"),
-        (3.0, ";;;", "3"),
+        (47515.42014, "hh:mm dd/mm/yyyy", "10:05 01/02/2030"),
+        (47515.604167, "h:mm AM/PM mmm d", "2:30 PM Feb 1"),
+        (0.604167, "hh.mm", "14.30"),
+        (47514.9999999998, "dd/mm/yyyy hh:mm", "01/02/2030 00:00"),
+        (47515.0, "[$-409]ddd, d.m.yy;@", "Fri, 1.2.30"),
+        (1.5, "[h]:mm", "36:00"),
+        (0.000_712, "mm:ss.0", "01:01.5"),
+        (250.0, r#""£"General"#, "£250"),
+        (-250.5, r#"General" due""#, "-250.5 due"),
+        (-42.25, "General;-General;", "-42.25"),
+        (-42.25, "[<1000]0.00;#,##0", "-42.25"),
+        (-42.25, "#,##0.00_);[Red](#,##0.00)", "(42.25)"),
+        (-1250.0, r#"#,##0.00\ "€""#, "-1,250.00 €"),
+        (1_500.0, r#"0,"k""#, "2k"),
+        (3.0, r#""Flat "@"#, "Flat 3"),
+        (12.0, r#""No. "000"#, "No. 012"),
+        (12_345.0, "0.00E+00", "1.23E+04"),
     ];
     let short_date = (
         43528.0,
@@ -238,6 +251,56 @@ fn numbers_are_read_as_their_format_shows_them() {
     }
     let long = edited("sheet2.xml", "447700900123", "4477009001234567890");
     assert_stops(long, "", "rounded its id");
+}
+
+#[test]
+fn a_format_that_cannot_be_followed_makes_a_bad_row() {
+    let cases = [
+        (123_456.5, "0/00000"),
+        (0.5, "ss.000000000000000"),
+        (-5.0, "dd/mm/yyyy"),
+        (3.0, ";;;"),
+        (-42.25, "0.00;[Red]0.00"),
+        (47515.0, "[$-1070000]d/m/yyyy"),
+        (47515.0, "[$-411]ge.m.d"),
+        (47515.0, "TT.MM.JJJJ"),
+        (47515.5, "h AM/PM mm/dd"),
+    ];
+    for (number, code) in cases {
+        let mut book = Workbook::new();
+        let sheet = book.add_worksheet().write_row(0, 0, ["id", "x"]).unwrap();
+        let format = Format::new().set_num_format(code);
+        sheet.write(1, 0, 1).unwrap();
+        sheet.write_with_format(1, 1, number, &format).unwrap();
+        let file = book.save_to_buffer().unwrap();
+        assert_stops(&file, "", "row 2: its “x” has a format");
+        assert_eq!(people(&file, "skip=x"), ["1/"], "{code}");
+    }
+}
+
+#[test]
+fn what_a_merge_hides_is_not_read_and_a_text_has_its_format() {
+    let mut book = Workbook::new();
+    let (sheet, plain) = (book.add_worksheet(), Format::new());
+    sheet.merge_range(1, 1, 3, 1, "", &plain).unwrap();
+    sheet.merge_range(2, 2, 2, 3, "", &plain).unwrap();
+    let rows = [
+        ["id", "group", "hearing", "room"],
+        ["1", "North", "May", "2"],
+        ["2", "South", "Postponed", "Court 4"],
+        ["3", "", "June", "B"],
+        ["4", "West", "", ""],
+    ];
+    sheet.write_row_matrix(0, 0, rows).unwrap();
+    let court = Format::new().set_num_format(r#""Court "@"#);
+    sheet.write_with_format(3, 3, "B", &court).unwrap();
+    let expected = [
+        "1//hearing=May/room=2/North",
+        "2//hearing=Postponed/North",
+        "3//hearing=June/room=Court B/North",
+        "4//West",
+    ];
+    assert_eq!(people(book.save_to_buffer().unwrap(), ""), expected);
 }
 
 #[test]

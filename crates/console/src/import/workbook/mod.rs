@@ -2,6 +2,7 @@
 
 mod archive;
 mod book;
+mod code;
 mod grid;
 mod number;
 mod ods;

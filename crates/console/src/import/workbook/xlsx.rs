@@ -1,17 +1,18 @@
 //! Excel's workbooks (ECMA-376, part 1, section 18).
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
+use jiff::civil;
 use ssfmt::DateSystem;
 
 use super::archive::{Archive, Next, Node, Tag, append};
 use super::book::{Book, MAX_SHEETS, Visitor, Wanted, damaged};
 use super::grid::Grid;
 use super::number::Format;
-use crate::import::cell::{FAULT_MARK, UNCALCULATED};
+use crate::import::cell::{FAULT_MARK, UNCALCULATED, UNSHOWN};
 use crate::import::table::{Table, Texts};
-use crate::import::{Error, MAX_FILE_BYTES, MAX_ROWS};
+use crate::import::{Error, MAX_COLUMNS, MAX_FILE_BYTES, MAX_ROWS};
 
 const MAX_SHARED_TEXTS: usize = 8_000_000;
 /// Several times what Excel allows of each.
@@ -47,8 +48,8 @@ struct Relationship {
 
 /// A row and a column, from 0.
 type Place = (u32, u32);
-/// The last row of each cell that is merged downwards.
-type Merges = HashMap<Place, u32>;
+/// The last place of each merged cell, by its first.
+type Merges = BTreeMap<Place, Place>;
 
 #[derive(Default)]
 struct Cell {
@@ -113,11 +114,13 @@ impl<'a> Xlsx<'a> {
         &mut self,
         part: &str,
         most_rows: usize,
-        tall: &Merges,
+        merged: &Merges,
     ) -> Result<(Table, Merges), Error> {
         let (mut grid, mut cell, mut merges) =
             (Grid::new(most_rows), Cell::default(), Merges::new());
-        let mut next: Place = (0, 0);
+        let (mut next, mut ahead) = ((0, 0), merged.iter().peekable());
+        // For each column, the last row that a merge has covered so far.
+        let mut covered = [None; MAX_COLUMNS];
         self.archive.walk(part, |node| {
             match &node {
                 Node::Open(tag) => match tag.name() {
@@ -131,8 +134,18 @@ impl<'a> Xlsx<'a> {
                 },
                 Node::Close("c") => {
                     let (row, column) = cell.place;
-                    let last_row = tall.get(&cell.place).copied().unwrap_or(row);
-                    grid.put(row, column, &self.shared.show(&cell)?, last_row)?;
+                    while let Some((first, last)) = ahead.next_if(|it| *it.0 < cell.place) {
+                        let columns = covered.iter_mut().take(last.1 as usize + 1);
+                        (columns.skip(first.1 as usize)).for_each(|it| *it = Some(last.0));
+                    }
+                    // What a merge hides may still have its old text.
+                    if covered
+                        .get(column as usize)
+                        .is_none_or(|it| *it < Some(row))
+                    {
+                        let last_row = merged.get(&cell.place).map_or(row, |it| it.0);
+                        grid.put(row, column, &self.shared.show(&cell)?, last_row)?;
+                    }
                     next.1 = column.saturating_add(1);
                 }
                 Node::Close("row") if grid.rows() >= most_rows => return Ok(Next::Stop),
@@ -217,30 +230,36 @@ impl Shared {
             true => matches!(value, "" | "0"),
             false => value.is_empty() && cell.kind != "str",
         };
+        let format = self.styles.get(cell.style).map(|id| &self.formats[id]);
+        let format = format.unwrap_or(&Format::General);
+        let text = |text: Cow<'a, str>| format.show_text(&text).map_or(text, Cow::from);
         Ok(match &*cell.kind {
             _ if cell.has_formula && has_no_result => UNCALCULATED.into(),
-            "inlineStr" => unescape(&cell.value.text),
+            "inlineStr" => text(unescape(&cell.value.text)),
             _ if value.is_empty() => "".into(),
             "s" => {
-                let text = value.parse().ok().and_then(|it| self.texts.get(it));
-                text.ok_or_else(|| damaged("a cell's text is missing"))?
-                    .into()
+                let shared = value.parse().ok().and_then(|it| self.texts.get(it));
+                text(
+                    shared
+                        .ok_or_else(|| damaged("a cell's text is missing"))?
+                        .into(),
+                )
             }
             "e" => format!("{FAULT_MARK}{value}").into(),
             "b" if matches!(value, "0" | "false") => "FALSE".into(),
             "b" => "TRUE".into(),
+            "d" if format.is_date() => match serial(value) {
+                Some(serial) => format.show(serial, DateSystem::Date1900).into(),
+                None => UNSHOWN.into(),
+            },
             "d" => value
                 .trim_end_matches('Z')
                 .trim_end_matches("T00:00:00")
                 .into(),
             "n" | "" if let Ok(number) = value.parse() => {
-                let format = self.styles.get(cell.style).map(|id| &self.formats[id]);
-                (format
-                    .unwrap_or(&Format::default())
-                    .show(number, self.date_system))
-                .into()
+                format.show(number, self.date_system).into()
             }
-            _ => unescape(value),
+            _ => text(unescape(value)),
         })
     }
 }
@@ -293,11 +312,19 @@ fn relationships(archive: &mut Archive, part: &str) -> Result<Vec<Relationship>,
 fn note_merge(merges: &mut Merges, range: &str) -> Result<(), Error> {
     let (first, last) = range.split_once(':').unwrap_or((range, range));
     let (first, last) = (place(first)?, place(last)?);
-    merges.extend((first.0 < last.0).then_some((first, last.0)));
+    merges.extend((first < last).then_some((first, last)));
     match merges.len() > MAX_ROWS {
         true => Err(Error::TooLarge(format!("{MAX_ROWS} merged cells"))),
         false => Ok(()),
     }
+}
+
+/// The days since 1900 of a date or a time in the form of ISO 8601.
+fn serial(text: &str) -> Option<f64> {
+    let (text, start) = (text.trim_end_matches('Z'), civil::date(1899, 12, 30));
+    let moment = (text.parse()).or_else(|_| text.parse().map(|time| start.to_datetime(time)));
+    let moment: civil::DateTime = moment.ok()?;
+    Some(moment.duration_since(start.into()).as_secs_f64() / 86_400.0)
 }
 
 /// Of a reference such as `AB12`.
@@ -318,6 +345,7 @@ fn unescape(text: &str) -> Cow<'_, str> {
     let (mut plain, mut rest) = (String::new(), text);
     while let Some((before, after)) = rest.split_once("_x") {
         let digits = after.get(..5).and_then(|it| it.strip_suffix('_'));
+        let digits = digits.filter(|it| !it.starts_with('+'));
         let code = digits.and_then(|it| u32::from_str_radix(it, 16).ok());
         plain += before;
         rest = match code.and_then(char::from_u32) {
