@@ -420,10 +420,13 @@ fn records_that_were_published_before_their_head_was_salted_afresh_may_have_been
     world.publish(head.column);
     let mut tokens = Vec::from_iter(world.save(copy).into_iter().map(|it| it.1));
     assert!(tokens.len() < 12);
+    // Those in the head find both of its copies, which a phone shows as one.
+    for (token, member) in (0..).zip(&world.members) {
+        assert_eq!(member.inbox.len(), 1 + usize::from(tokens.contains(&token)));
+    }
     tokens.extend(world.packer.take_unsure());
     tokens.sort();
     tokens.dedup();
-    assert!(world.members.iter().all(|it| !it.inbox.is_empty()));
     assert_eq!(tokens, Vec::from_iter(0..12));
 }
 

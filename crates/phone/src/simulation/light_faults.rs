@@ -65,6 +65,19 @@ fn so_is_one_to_a_list_long_enough_for_bundles() {
     assert_in_time_under_every_fault(&world, 9000);
 }
 
+/// Lists of these lengths end with a bundle. Its key matches a tag in the look-back for two in five.
+#[test]
+fn so_is_one_whose_bundle_has_false_vouchers_in_earlier_pages() {
+    let mut world = bundled_world();
+    world.publish(130);
+    for others in 40..80 {
+        world.send_after(others, 100);
+        let pages = world.rng.random_range(10..20);
+        world.publish(pages);
+    }
+    assert_in_time_under_every_fault(&world, 9000);
+}
+
 /// After a whole look-back of pages, so that a bundle's key matches some tag there for three in ten.
 fn bundles(matches_by_chance: bool) -> World {
     let mut world = bundled_world();

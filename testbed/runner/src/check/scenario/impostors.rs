@@ -264,7 +264,7 @@ impl Impostors {
         self.note("a column that comes back after its page was lost", is_fresh);
         self.note(
             "a leader that gives no receipts",
-            tries.windows(2).all(|pair| pair[1] >= pair[0] + 3),
+            tries.len() >= 2 && tries.windows(2).all(|pair| pair[1] >= pair[0] + 3),
         );
         Ok(())
     }
