@@ -172,7 +172,7 @@ fn explain(cause: lantern_replica::Refusal) -> Refusal {
         Cause::NotLeader | Cause::NoMajority => Refusal::NoMajority,
         Cause::Recovering => Refusal::CatchingUp,
         Cause::DiskFull => Refusal::DiskFull,
-        Cause::Overloaded => Refusal::Overloaded,
+        Cause::Overloaded | Cause::Stuck => Refusal::Overloaded,
         Cause::StaleRound | Cause::FutureRound | Cause::Malformed | Cause::Unattested => {
             Refusal::Aborted
         }

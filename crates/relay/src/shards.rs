@@ -274,6 +274,7 @@ fn trouble(status: &Status) -> Option<Refusal> {
     match status.role {
         _ if status.current => None,
         _ if status.refusal == Some(lantern_replica::Refusal::DiskFull) => Some(Refusal::DiskFull),
+        _ if status.refusal == Some(lantern_replica::Refusal::Stuck) => Some(Refusal::CatchingUp),
         Role::Recovering | Role::Learner => Some(Refusal::CatchingUp),
         _ if status.leader.is_some() => Some(Refusal::CatchingUp),
         _ => Some(Refusal::NoMajority),

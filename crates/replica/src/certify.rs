@@ -184,16 +184,18 @@ impl Certifier {
         identity: &Identity,
         now_ms: u64,
     ) -> Vec<(u64, Vec<Signature>)> {
-        let mut all = Vec::new();
+        let (mut all, mut is_first) = (Vec::new(), true);
         let due =
             |(_, it): &(_, &mut Waiting)| it.is_released && !it.is_done && it.fetched.is_none();
         for (&number, waiting) in self.waiting.iter_mut().filter(due) {
             let is_unopposed = waiting.agreement.is_unopposed(&waiting.directory, now_ms);
             if waiting.agreement.is_certain() {
-                self.alone_since_ms = None;
+                // Pages are served in order, so a later one is no news for one that still waits.
+                self.alone_since_ms.take_if(|_| is_first);
             } else if !is_unopposed
                 || now_ms - *self.alone_since_ms.get_or_insert(now_ms) < ALONE_MS
             {
+                is_first = false;
                 continue;
             }
             waiting.is_done = true;

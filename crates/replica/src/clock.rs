@@ -33,6 +33,8 @@ pub(crate) struct ShardClock {
     off_since_ms: Option<u64>,
     /// The latest time that two clocks have ever reached together.
     seconded: Option<Now>,
+    /// The latest time that a committed round has shown. One that is committed late shows less.
+    logged: Option<Now>,
 }
 
 impl ShardClock {
@@ -61,7 +63,24 @@ impl ShardClock {
         now.wall_ms.max(self.seconded_ms(now))
     }
 
-    fn seconded_ms(&self, now: Now) -> u64 {
+    pub fn inherit(&mut self, wall_ms: u64, now: Now) {
+        self.logged = Some(Now { wall_ms, ..now });
+        self.seconded = self.logged;
+    }
+
+    pub fn note_logged(&mut self, wall_ms: u64, now: Now) {
+        if wall_ms > self.logged_ms(now) {
+            self.logged = Some(Now { wall_ms, ..now });
+        }
+    }
+
+    /// It runs a thousandth slow, so that a steady clock which runs fast never takes it ahead.
+    pub fn logged_ms(&self, now: Now) -> u64 {
+        let aged = |then: Now| then.wall_ms_at(now) - (now.steady_ms - then.steady_ms) / 1_000;
+        self.logged.map_or(0, aged)
+    }
+
+    pub fn seconded_ms(&self, now: Now) -> u64 {
         let earlier = self.seconded.map_or(0, |then| then.wall_ms_at(now));
         earlier.max(self.reached_ms(2, now))
     }

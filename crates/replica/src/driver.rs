@@ -1,6 +1,6 @@
 //! The thread that runs one shard's [`Node`] on a real disk and real clocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,13 +11,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::committee::Attestation;
-use lantern_protocol::{Directories, Identity, RelayId, Round, Shard, SignedDirectory};
+use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Round, Shard, SignedDirectory};
 use parking_lot::Mutex;
 
 use crate::chain::{Chain, Proposal};
 use crate::clock::Now;
+use crate::clock_note::ClockNote;
 use crate::error::Error;
-use crate::node::{COMPACT_EVERY, Node, Setup, TICK_MS};
+use crate::node::{COMPACT_EVERY, LEADERLESS_MS, Node, Setup, TICK_MS};
 use crate::recovery::Trust;
 use crate::status::{Event, Refusal, Role, Status};
 use crate::store::{Archive, DiskStore, Image, Store, StoreError};
@@ -26,6 +27,8 @@ use crate::store::{Archive, DiskStore, Image, Store, StoreError};
 /// dropped, so a peer that floods loses only its own.
 const QUEUED_INPUTS: usize = 512;
 const QUEUED_FROM_PEER: usize = 64;
+/// How often the status is checked for its age, and the shard's time is noted.
+const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct Config {
     /// The shard's own folder. If it is missing, the replica recovers everything from its peers.
@@ -57,6 +60,8 @@ enum Input {
 
 struct Shared {
     status: Status,
+    refreshed: Instant,
+    agents: Arc<BTreeSet<PublicKey>>,
     /// Kept out of the queue, which may drop things.
     directories: Directories,
     queued: BTreeMap<RelayId, usize>,
@@ -82,7 +87,7 @@ pub fn found(dir: &Path, directory: &SignedDirectory, shard: Shard) -> Result<()
 }
 
 impl Replica {
-    /// `on_event` runs on the replica's thread, and must neither block nor drop the replica.
+    /// `on_event` runs on one of the replica's threads, and must neither block nor drop the replica.
     pub fn start(
         config: Config,
         on_event: impl FnMut(Event) + Send + 'static,
@@ -96,7 +101,7 @@ impl Replica {
     pub fn start_after(
         stopped: Option<&Self>,
         config: Config,
-        mut on_event: impl FnMut(Event) + Send + 'static,
+        on_event: impl FnMut(Event) + Send + 'static,
     ) -> Result<Self, Error> {
         let Config {
             dir,
@@ -123,9 +128,21 @@ impl Replica {
             compact_every: COMPACT_EVERY,
         };
         let started = Instant::now();
-        let node = Node::new(setup, store, image, rand::make_rng(), now(started));
+        // A repair may be the end of a time that was wrong.
+        let is_restart = stopped.is_none() && image.promises.trust == Trust::Sound;
+        let mut node = Node::new(setup, store, image, rand::make_rng(), now(started));
+        let note = bookmark.as_deref().map(ClockNote::beside);
+        if let Some(wall_ms) = note
+            .as_ref()
+            .filter(|_| is_restart)
+            .and_then(ClockNote::read)
+        {
+            node.inherit_time(wall_ms);
+        }
         let shared = Arc::new(Mutex::new(Shared {
             status: node.status(),
+            refreshed: started,
+            agents: Arc::default(),
             queued: BTreeMap::new(),
             directories,
         }));
@@ -135,11 +152,16 @@ impl Replica {
             queue,
             shared: shared.clone(),
             started,
+            note,
         };
-        let run = move || match catch_unwind(AssertUnwindSafe(|| worker.run(&mut on_event))) {
+        let outlet = Outlet {
+            shared: shared.clone(),
+            on_event: Mutex::new(on_event),
+        };
+        let run = move || match catch_unwind(AssertUnwindSafe(|| worker.run_watched(&outlet))) {
             Ok(Ok(())) => {}
-            Ok(Err(error)) => on_event(Event::Fatal(Error::Disk(dir, error))),
-            Err(_) => on_event(Event::Fatal(Error::Panicked)),
+            Ok(Err(error)) => outlet.emit(Event::Fatal(Error::Disk(dir, error))),
+            Err(_) => outlet.emit(Event::Fatal(Error::Panicked)),
         };
         let thread = thread::Builder::new()
             .name(format!("shard-{shard}"))
@@ -200,6 +222,12 @@ impl Replica {
         self.shared.lock().directories = directories;
     }
 
+    /// The agents that are linked to this relay.
+    pub fn set_agents(&self, linked: Arc<BTreeSet<PublicKey>>) {
+        self.shared.lock().agents = linked;
+    }
+
+    /// It goes stale by itself if the replica stands still.
     pub fn status(&self) -> Status {
         self.shared.lock().status.clone()
     }
@@ -230,15 +258,57 @@ impl Drop for Replica {
     }
 }
 
+/// Where events leave, from the worker and from the thread that watches it.
+struct Outlet<F> {
+    shared: Arc<Mutex<Shared>>,
+    on_event: Mutex<F>,
+}
+
+impl<F: FnMut(Event)> Outlet<F> {
+    fn emit(&self, event: Event) {
+        self.on_event.lock()(event);
+    }
+
+    /// Changes are announced in the order in which they are made.
+    fn update_status(&self, update: impl FnOnce(&mut Shared) -> Option<Status>) {
+        let (mut on_event, mut shared) = (self.on_event.lock(), self.shared.lock());
+        if let Some(status) = update(&mut shared).filter(|it| *it != shared.status) {
+            shared.status = status.clone();
+            drop(shared);
+            on_event(Event::Status(status));
+        }
+    }
+
+    /// A sync may never return, and the worker cannot say so.
+    fn watch(&self, worker: Receiver<()>) {
+        while worker.recv_timeout(REVIEW_PERIOD) == Err(RecvTimeoutError::Timeout) {
+            self.update_status(|shared| {
+                let is_stale = shared.refreshed.elapsed() >= Duration::from_millis(LEADERLESS_MS);
+                is_stale.then(|| shared.status.clone().stuck())
+            });
+        }
+    }
+}
+
 struct Worker {
     node: Node<DiskStore>,
     queue: Receiver<Input>,
     shared: Arc<Mutex<Shared>>,
     started: Instant,
+    note: Option<ClockNote>,
 }
 
 impl Worker {
-    fn run(mut self, on_event: &mut impl FnMut(Event)) -> std::io::Result<()> {
+    fn run_watched(self, outlet: &Outlet<impl FnMut(Event) + Send>) -> std::io::Result<()> {
+        thread::scope(|scope| {
+            let (_running, worker) = mpsc::channel();
+            thread::Builder::new().spawn_scoped(scope, || outlet.watch(worker))?;
+            self.run(outlet)
+        })
+    }
+
+    fn run(mut self, outlet: &Outlet<impl FnMut(Event)>) -> std::io::Result<()> {
+        let mut note_due = Instant::now();
         let tick = Duration::from_millis(TICK_MS);
         let mut tick_due = Instant::now();
         let mut directory_version = 0;
@@ -255,6 +325,7 @@ impl Worker {
                 directory_version = shared.directories.latest().version;
                 self.node.set_directories(shared.directories.clone());
             }
+            self.node.set_agents(shared.agents.clone());
             drop(shared);
             for input in first
                 .into_iter()
@@ -277,13 +348,18 @@ impl Worker {
                 }
                 self.node.tick(now(self.started));
             }
-            self.node.flush(now(self.started), on_event)?;
+            (self.node).flush(now(self.started), &mut |event| outlet.emit(event))?;
             let status = self.node.status();
-            if std::mem::replace(&mut self.shared.lock().status, status.clone()) != status {
-                on_event(Event::Status(status));
+            outlet.update_status(|shared| {
+                shared.refreshed = Instant::now();
+                Some(status)
+            });
+            if let Some(note) = self.note.as_ref().filter(|_| Instant::now() >= note_due) {
+                note_due = Instant::now() + REVIEW_PERIOD;
+                note.write(self.node.known_time_ms());
             }
         }
-        on_event(Event::Removed);
+        outlet.emit(Event::Removed);
         Ok(())
     }
 }

@@ -13,6 +13,7 @@ mod certified;
 mod certify;
 mod chain;
 mod clock;
+mod clock_note;
 mod driver;
 mod encoding;
 mod error;
@@ -23,6 +24,7 @@ mod membership;
 mod memory;
 mod message;
 mod node;
+mod patience;
 #[cfg(test)]
 mod planted;
 mod position;

@@ -74,6 +74,11 @@ pub(crate) enum Body {
         directory: u32,
         pages: Vec<Bytes>,
     },
+    /// On a rota: a bit for each of that version's organizers, set if her agent is linked to the sender.
+    Agents {
+        directory: u32,
+        linked: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,6 +183,7 @@ impl Body {
             Self::Fetch(numbers) => numbers.len() <= FETCH_PAGES,
             Self::Pages(rounds) => rounds.len() <= FETCH_PAGES,
             Self::Recalled { pages, .. } => pages.len() <= usize::from(u16::MAX),
+            Self::Agents { linked, .. } => linked.len() <= usize::from(u16::MAX),
             Self::Confirm { .. } | Self::Vouch { .. } | Self::Signatures { .. } => true,
         }
     }

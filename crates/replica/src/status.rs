@@ -47,6 +47,8 @@ pub enum Refusal {
     NoMajority,
     #[error("the disk is full")]
     DiskFull,
+    #[error("the replica has stood still for seconds, most likely in a write to a disk that hangs")]
+    Stuck,
     #[error("earlier rounds are still waiting")]
     Overloaded,
     #[error("the shard already has this round or a later one")]
@@ -83,12 +85,32 @@ pub struct Status {
     pub voters: Vec<RelayId>,
     /// The previous voters, while a swap is under way.
     pub outgoing: Vec<RelayId>,
+    /// Voters that this relay must stay linked to, even if the directory no longer lists them.
+    #[serde(skip)]
+    pub needed: Vec<RelayId>,
     /// On the leader, the voters that are recovered, in touch and level with it.
     pub caught_up: Vec<RelayId>,
     /// Voters that have committed other pages than this replica has. Without a lie there are none.
     pub dissenters: Vec<RelayId>,
     /// The first page on which they differ.
     pub dispute: Option<Dispute>,
+}
+
+impl Status {
+    /// What is left of it when the replica no longer runs to keep it true.
+    pub(crate) fn stuck(self) -> Self {
+        Self {
+            role: match self.role {
+                Role::Leader => Role::Follower,
+                role => role,
+            },
+            leader: None,
+            refusal: Some(Refusal::Stuck),
+            current: false,
+            caught_up: Vec::new(),
+            ..self
+        }
+    }
 }
 
 /// One replica's side of a disagreement.

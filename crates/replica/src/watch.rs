@@ -19,7 +19,13 @@ pub(crate) struct Watch {
     idle_ms: BTreeMap<RelayId, u64>,
     leaderless_ms: u64,
     /// Oldest first, each with the time at which it may lead again.
-    passed_over: VecDeque<(RelayId, u64)>,
+    failed: VecDeque<(RelayId, u64)>,
+    /// How many of the last of those are passed over. A majority must stay free to lead.
+    minority: usize,
+    /// The leader, if it has failed since it took the lead and since the last page.
+    failing: Option<RelayId>,
+    /// When each replica last led, or was asked to.
+    turns_ms: BTreeMap<RelayId, u64>,
 }
 
 impl Watch {
@@ -31,18 +37,22 @@ impl Watch {
         settings: &Settings,
         (now_ms, step_ms): (u64, u64),
     ) -> bool {
-        self.passed_over.retain(|(_, until_ms)| now_ms < *until_ms);
+        self.failed.retain(|(_, until_ms)| now_ms < *until_ms);
+        self.minority = usize::from(settings.replicas) - settings.majority();
+        self.failing = self.failing.filter(|it| Some(*it) == leader);
         if std::mem::replace(&mut self.pages, pages) != pages {
             self.idle_ms.clear();
+            self.failing = None;
         }
         let Some(leader) = leader else {
             self.leaderless_ms += step_ms;
             if self.leaderless_ms >= LEADERLESS_MS {
-                self.passed_over.clear();
+                self.failed.clear();
             }
             return false;
         };
         self.leaderless_ms = 0;
+        self.note_turn(leader, now_ms);
         // If other leaders did no better the cause lies elsewhere, and elections only add to it.
         let others = self.passed_over().filter(|it| *it != leader).count() as u64;
         let idle_ms = self.idle_ms.entry(leader).or_default();
@@ -51,18 +61,32 @@ impl Watch {
             return false;
         }
         *idle_ms = 0;
-        self.passed_over.retain(|(relay, _)| *relay != leader);
-        self.passed_over
-            .push_back((leader, now_ms + PASSED_OVER_MS));
-        // A majority must stay free to lead.
-        while self.passed_over.len() > usize::from(settings.replicas) - settings.majority() {
-            self.passed_over.pop_front();
-        }
+        self.failed.retain(|(relay, _)| *relay != leader);
+        self.failed.push_back((leader, now_ms + PASSED_OVER_MS));
+        self.failing = Some(leader);
         true
     }
 
     pub fn passed_over(&self) -> impl Iterator<Item = RelayId> {
-        self.passed_over.iter().map(|(relay, _)| *relay)
+        let earlier = self.failed.len().saturating_sub(self.minority);
+        self.failed.iter().skip(earlier).map(|(relay, _)| *relay)
+    }
+
+    /// Whether it has lately published nothing, even if later failures mean that it is passed over no more.
+    pub fn has_failed(&self, relay: RelayId) -> bool {
+        self.failed.iter().any(|(it, _)| *it == relay)
+    }
+
+    pub fn is_failing(&self, leader: RelayId) -> bool {
+        self.failing == Some(leader)
+    }
+
+    pub fn note_turn(&mut self, relay: RelayId, now_ms: u64) {
+        self.turns_ms.insert(relay, now_ms);
+    }
+
+    pub fn last_turn_ms(&self, relay: RelayId) -> Option<u64> {
+        self.turns_ms.get(&relay).copied()
     }
 }
 

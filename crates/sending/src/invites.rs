@@ -55,6 +55,8 @@ struct ShardState {
     answered: Round,
     /// That of the newest receipt.
     leader: Option<RelayId>,
+    /// The version under which a relay that it lists for the task last invited her.
+    invited_under: u32,
     credit: Credit,
 }
 
@@ -87,6 +89,7 @@ impl Invites {
         let state = ShardState {
             answered,
             leader: None,
+            invited_under: 0,
             credit: Credit::default(),
         };
         Self {
@@ -142,7 +145,14 @@ impl Invites {
             return Err(Rejection::Repeated);
         }
         let known = rivals.iter().position(|it| it.task == task);
-        check_role(directory, &task, from)?;
+        let is_caretaker = matches!(task, Task::Rota { .. })
+            && state
+                .caretakers(directories, shard, directory)
+                .contains(&from);
+        if !is_caretaker {
+            check_role(directory, &task, from)?;
+            self.shards[usize::from(shard.0)].invited_under = directory.version;
+        }
         if known.is_none() {
             check_task(directory, &task, &self.key)?;
         }
@@ -244,6 +254,30 @@ impl Invites {
 }
 
 impl ShardState {
+    /// When a rota's shard moves to replicas that are all new, the old ones lead until those have copied
+    /// the archive. Their invites count until one of the new has invited her.
+    fn caretakers<'a>(
+        &self,
+        directories: &'a Directories,
+        shard: Shard,
+        directory: &Directory,
+    ) -> &'a [RelayId] {
+        let listed = directory.replicas(shard);
+        let earlier = directories
+            .iter()
+            .rev()
+            .skip_while(|it| it.version >= directory.version);
+        let in_force = |it: &&SignedDirectory| directories.at(it.activation).version == it.version;
+        (earlier
+            .take_while(|it| it.version >= self.invited_under)
+            .filter(in_force))
+        .map(|it| it.replicas(shard))
+        .find(|before| *before != listed)
+        .filter(|before| before.iter().all(|it| !listed.contains(it)))
+        .filter(|_| directory.selection() == Selection::Rota)
+        .unwrap_or_default()
+    }
+
     /// A round that is far past this one was taken while her clock and a relay's were both ahead. To
     /// wait for it would silence her for as long as they were wrong by.
     fn has_answered(&self, round: Round, directory: &Directory) -> bool {

@@ -27,7 +27,8 @@ struct Target {
     key: PublicKey,
 }
 
-/// Keeps a link to every relay that is listed now or soon will be. `addresses` overrides the directory.
+/// Keeps a link to every relay that is listed now or soon will be, or whose vote is still needed.
+/// `addresses` overrides the directory.
 pub async fn dial_all(mesh: Arc<Mesh>, dialler: Dialler, addresses: BTreeMap<RelayId, String>) {
     let mut tasks = JoinSet::new();
     let mut dialling: BTreeMap<Target, AbortHandle> = BTreeMap::new();
@@ -39,6 +40,7 @@ pub async fn dial_all(mesh: Arc<Mesh>, dialler: Dialler, addresses: BTreeMap<Rel
         for relay in directories
             .current_and_coming(now_ms())
             .flat_map(|version| &version.relays)
+            .chain(mesh.departing_voters(&directories))
         {
             wanted.entry(relay.id).or_insert_with(|| Target {
                 id: relay.id,

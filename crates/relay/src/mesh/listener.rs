@@ -98,7 +98,7 @@ impl Listener {
 
     async fn admit(&mut self, link: Link) {
         let key = link.peer;
-        let Some(caller) = identify(&self.mesh.versions.get(), &key) else {
+        let Some(caller) = identify(&self.mesh, &self.mesh.versions.get(), &key) else {
             self.see_off(link);
             return tracing::debug!(%key, "refused a key that is not in the directory");
         };
@@ -167,7 +167,7 @@ impl Listener {
             return;
         }
         let revoked: Vec<(Id, PublicKey)> = (self.admitted.iter())
-            .filter(|(key, it)| identify(&directories, key) != Some(it.caller))
+            .filter(|(key, it)| identify(&self.mesh, &directories, key) != Some(it.caller))
             .map(|(key, it)| (it.session.id(), *key))
             .collect();
         for (task, key) in revoked {
@@ -177,7 +177,7 @@ impl Listener {
 }
 
 /// A newcomer may link before its version takes effect, so that it is ready when that happens.
-fn identify(directories: &Directories, key: &PublicKey) -> Option<Caller> {
+fn identify(mesh: &Mesh, directories: &Directories, key: &PublicKey) -> Option<Caller> {
     directories
         .current_and_coming(now_ms())
         .find_map(|directory| {
@@ -186,5 +186,9 @@ fn identify(directories: &Directories, key: &PublicKey) -> Option<Caller> {
             relay
                 .map(|relay| Caller::Relay(relay.id))
                 .or_else(organizer)
+        })
+        .or_else(|| {
+            let mut voters = mesh.departing_voters(directories).into_iter();
+            Some(Caller::Relay(voters.find(|it| it.card.signing == *key)?.id))
         })
 }

@@ -11,7 +11,8 @@ mod receipts;
 
 use std::sync::Arc;
 
-use lantern_protocol::RelayId;
+use lantern_protocol::clock::now_ms;
+use lantern_protocol::{Directories, RelayEntry, RelayId};
 use lantern_relay_core::Input;
 use lantern_serve::Server;
 use tokio::sync::mpsc;
@@ -38,6 +39,17 @@ pub struct Mesh {
 }
 
 impl Mesh {
+    /// The relays that the directory has dropped, and without whose votes a shard here cannot go on.
+    fn departing_voters<'a>(&self, directories: &'a Directories) -> Vec<&'a RelayEntry> {
+        let held = self.shards.all().into_values();
+        let needed = held.flat_map(|it| it.replica.status().needed);
+        let is_dropped = |id: &RelayId| {
+            (directories.current_and_coming(now_ms())).all(|it| it.relay(*id).is_none())
+        };
+        let last_entry = |id| directories.iter().rev().find_map(|it| it.relay(id));
+        needed.filter(is_dropped).filter_map(last_entry).collect()
+    }
+
     /// Waits for room, so a flood slows its sender and nothing else.
     async fn pass_on(&self, input: Input) {
         self.rounds.send(Arrival::Input(input)).await.ok();

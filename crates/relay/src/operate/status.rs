@@ -161,8 +161,16 @@ fn uplink_problem(load: &Load) -> Option<String> {
 fn shard_problems(held: &Held, is_listed: bool) -> Vec<String> {
     let status = held.replica.status();
     let mut problems = Vec::new();
+    let stuck = status
+        .refusal
+        .filter(|it| *it == lantern_replica::Refusal::Stuck);
+    problems.extend(stuck.map(|it| it.to_string()));
     if is_listed {
-        problems.extend(held.problem().map(|problem| problem.to_string()));
+        problems.extend(
+            held.problem()
+                .filter(|_| stuck.is_none())
+                .map(|it| it.to_string()),
+        );
         if let missing @ 1.. = status.missing_pages {
             problems.push(format!(
                 "{missing} pages are missing here, and are being fetched from the other replicas"

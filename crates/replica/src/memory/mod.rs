@@ -2,11 +2,12 @@
 
 pub(crate) mod disk;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_protocol::committee::Attestation;
-use lantern_protocol::{Directories, Identity, PageNumber, RelayId, Round, Shard};
+use lantern_protocol::{Directories, Identity, PageNumber, PublicKey, RelayId, Round, Shard};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -74,6 +75,10 @@ impl MemoryReplica {
         now_ms: u64,
     ) -> Result<(), Refusal> {
         (self.node).propose(round, columns, attestation.map(Box::new), at(now_ms))
+    }
+
+    pub fn set_agents(&mut self, linked: Arc<BTreeSet<PublicKey>>) {
+        self.node.set_agents(linked);
     }
 
     pub fn peer_down(&mut self, peer: RelayId) {

@@ -4,14 +4,17 @@ use lantern_protocol::{RelayId, Round};
 use rand::RngExt;
 
 use super::state::Node;
-use super::timing::{ELECTION_TICKS, RANK_TICKS, RELUCTANT_RANKS};
+use super::timing::{ELECTION_TICKS, RANK_TICKS, RELUCTANT_RANKS, TICK_MS};
 use crate::chain::{Chain, Command, Proposal};
 use crate::log::Entry;
-use crate::membership::{majority, raft_id};
+use crate::membership::{majority, raft_id, relay_id};
 use crate::message::RaftMessage;
 use crate::position::Position;
 use crate::recovery::Trust;
 use crate::store::Store;
+
+/// Waits are shortened again only after this long, and at least two pages.
+const CALM_MS: u64 = 5_000;
 
 impl<S: Store> Node<S> {
     /// Tells the replica that the link to `peer` has closed, which is quicker than silence.
@@ -32,10 +35,34 @@ impl<S: Store> Node<S> {
         // Raft draws its own timeout from the thread's generator, which no seed could replay.
         let ticks = ELECTION_TICKS + 1 + rank * RANK_TICKS;
         self.raft.raft.set_randomized_election_timeout(ticks);
+        let calm_ticks = CALM_MS.max(2 * self.settings().page_gap_ms()) / TICK_MS;
+        let (progress, silence) = ((self.raft.raft.term, self.chain.next_page), self.silence());
+        let counts = (self.patience).tick(progress, silence, (ELECTION_TICKS as u64, calm_ticks));
+        let elapsed = self.raft.raft.election_elapsed;
+        if !counts {
+            // A leader's heartbeats keep their pace.
+            if self.leads() {
+                self.raft.raft.election_elapsed = 0;
+                self.raft.tick();
+                self.raft.raft.election_elapsed = elapsed;
+            }
+            return;
+        }
         // A recovering replica ticks only until the lease runs out, so it votes and never stands.
-        if self.gate.trust == Trust::Sound || self.raft.raft.election_elapsed < ELECTION_TICKS {
+        // Nor does one that would step down at once, and whose longer log would win every election.
+        let may_stand = || self.gate.trust == Trust::Sound && !self.is_blocked_by_held_round();
+        if elapsed < ELECTION_TICKS || may_stand() {
             self.raft.tick();
         }
+    }
+
+    /// For how many ticks we have waited for our leader, or as leader for a majority.
+    pub(super) fn silence(&self) -> Option<u64> {
+        let (me, leader) = (self.setup.me, relay_id(self.raft.raft.leader_id)?);
+        Some(match leader == me {
+            true => (self.patience).silence_of_majority(me, &self.chain.membership.voters),
+            false => self.patience.silence_of(leader),
+        })
     }
 
     pub(super) fn handle_raft(&mut self, from: RelayId, term: u64, mut message: RaftMessage) {
@@ -88,8 +115,12 @@ impl<S: Store> Node<S> {
             node.raft.raft.raft_log.match_term(index, term)
         };
         let new = Vec::from_iter(offered.into_iter().filter(|entry| !holds(self, entry)));
+        let is_candidacy = matches!(message, RaftMessage::Canvass { .. });
         // Raft's only complaint is a reply from a relay that has left the group.
         _ = self.raft.step(message.into_raft(term, from, self.setup.me));
+        if !is_candidacy && term == self.raft.raft.term {
+            self.patience.note_heard(from);
+        }
         for entry in new {
             if holds(self, &entry) {
                 self.senders.insert(entry.0, from);
@@ -164,13 +195,28 @@ impl<S: Store> Node<S> {
                 .is_some_and(|directory| self.chain.admits(proposal, directory, self.setup.shard))
     }
 
-    /// How late it must at least be, by the last committed round and our steady clock. It lets a
+    /// How late it must at least be, by the committed rounds and our steady clock. It lets a
     /// replica whose wall clock is behind keep working.
     pub(super) fn log_time_ms(&self) -> u64 {
+        self.last_round_time_ms()
+            .max(self.clock.logged_ms(self.now))
+    }
+
+    pub(super) fn last_round_time_ms(&self) -> u64 {
         let committed_ms = self
             .settings()
             .round_start_ms(self.chain.last_round.unwrap_or_default());
         committed_ms.saturating_add(self.now.steady_ms - self.last_commit_ms)
+    }
+
+    /// How late it must at least be, without our own wall clock, for [`Self::inherit_time`].
+    pub fn known_time_ms(&self) -> u64 {
+        self.log_time_ms().min(self.clock.seconded_ms(self.now))
+    }
+
+    /// Takes what an earlier process on this machine knew, so that a restart is no more than a pause.
+    pub fn inherit_time(&mut self, wall_ms: u64) {
+        self.clock.inherit(wall_ms, self.now);
     }
 
     /// Whether `round` is too far in the future. Committing it would block all rounds before it.

@@ -65,6 +65,7 @@ impl<S: Store> Node<S> {
             Body::Signatures { number, signatures } => {
                 self.handle_signatures(from, number, signatures)
             }
+            Body::Agents { directory, linked } => self.handle_agents(from, directory, linked),
             Body::Fetch(numbers) => self.handle_fetch(from, &numbers),
             Body::Pages(rounds) => self.handle_pages(rounds),
         }
@@ -86,7 +87,9 @@ impl<S: Store> Node<S> {
             return;
         }
         self.clock.tick(now, self.clock_tolerance_ms());
+        self.clock.note_logged(self.last_round_time_ms(), now);
         self.tick_gate();
+        self.tick_reach();
         self.tick_watch();
         self.tick_elections();
         self.tick_leadership();

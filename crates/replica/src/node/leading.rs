@@ -5,7 +5,7 @@ use lantern_protocol::committee::Attestation;
 use lantern_protocol::{RelayId, Round};
 
 use super::state::Node;
-use super::timing::{LEVEL_WITHIN, TICK_MS};
+use super::timing::{ELECTION_TICKS, LEVEL_WITHIN, TICK_MS};
 use crate::chain::{Command, Proposal};
 use crate::clock::Now;
 use crate::log::Entry;
@@ -57,7 +57,7 @@ impl<S: Store> Node<S> {
         if !proposal.fits(&directory.settings, self.setup.shard) {
             Err(Refusal::Malformed)
         } else if Some(round) <= newest
-            || self.has_expired(&proposal, 1)
+            || self.has_expired(&proposal, 1, self.clock.wall_ms(now))
             || !self.chain.admits(&proposal, directory, self.setup.shard)
         {
             Err(Refusal::StaleRound)
@@ -86,7 +86,8 @@ impl<S: Store> Node<S> {
             self.setup.directories.latest().version < self.chain.membership.version;
         lacks_directory
             || self.clock.is_off(self.now)
-            || self.watch.passed_over().any(|it| it == self.setup.me)
+            || self.watch.has_failed(self.setup.me)
+            || self.lacks_an_agent()
             || self.now.steady_ms < self.leadership.resigned_until_ms
     }
 
@@ -147,6 +148,7 @@ impl<S: Store> Node<S> {
             if let Some(successor) = self.successor() {
                 (self.leadership.since_ms, self.leadership.meant_to_stay) =
                     (self.now.steady_ms, false);
+                self.watch.note_turn(successor, self.now.steady_ms);
                 self.raft.transfer_leader(raft_id(successor));
             }
         }
@@ -160,38 +162,54 @@ impl<S: Store> Node<S> {
         uncommitted.any(|proposal| self.is_ahead(proposal.round, 2, now_ms))
     }
 
+    /// A leader that would rather not lead waits for a replica that is fit. One that does its shard no
+    /// good tries any, and first the one whose turn is longest ago, so that each is tried in the end.
     fn successor(&self) -> Option<RelayId> {
         let (me, voters) = (self.setup.me, &self.chain.membership.voters);
         let preferred = self.preferred_leaders();
-        let fit = |id: &RelayId| {
-            voters.contains(id)
-                && self.is_caught_up(*id)
-                && self.watch.passed_over().all(|it| it != *id)
-                && !self
-                    .clock
-                    .looks_off(*id, self.now, self.clock_tolerance_ms())
-                && self
-                    .gate
-                    .report_of(*id)
-                    .is_some_and(|report| !report.reluctant)
-        };
         let held_ms = self.now.steady_ms - self.leadership.since_ms;
-        if self.is_reluctant() || !preferred.contains(&me) || !voters.contains(&me) {
-            let mut candidates = preferred.iter().chain(voters).copied();
-            // Only a new voter can finish a swap, so any of them is better than an outgoing leader.
-            let is_heir = |id: &RelayId| !voters.contains(&me) && self.is_caught_up(*id);
-            return (candidates.find(fit))
-                .or_else(|| voters.iter().copied().find(is_heir))
-                .filter(|_| held_ms >= HANDOVER_RETRY_MS);
-        }
         // Just after a commit no round is half done, so the handover costs no round.
         let quiet_ms = self.now.steady_ms - self.last_commit_ms;
-        let between_rounds =
-            quiet_ms <= 2 * TICK_MS || quiet_ms > 2 * self.settings().page_gap_ms();
-        preferred
-            .first()
-            .copied()
-            .filter(|first| held_ms >= TENURE_MS && between_rounds && fit(first))
+        let gap_ms = self.settings().page_gap_ms();
+        let has_served = held_ms >= TENURE_MS && (quiet_ms <= 2 * TICK_MS || quiet_ms > 2 * gap_ms);
+        let (is_listed, votes) = (preferred.contains(&me), voters.contains(&me));
+        if !self.is_reluctant() && is_listed && votes {
+            let first = preferred.first().copied();
+            return first.filter(|it| has_served && self.may_succeed(*it) && self.is_fit(*it));
+        }
+        (held_ms >= HANDOVER_RETRY_MS).then_some(())?;
+        // Only a new voter can finish a swap.
+        let must_go = !votes
+            || self.watch.is_failing(me)
+            || self.lacks_an_agent() && has_served && held_ms >= 4 * gap_ms;
+        // A majority would ignore the candidacy of one that is passed over.
+        let is_free = |id| !votes || self.watch.passed_over().all(|it| it != id);
+        let is_better = |id| match preferred.contains(&id) {
+            true => self.is_fit(id) || !is_listed,
+            false => self.is_fit(id) && self.is_reluctant(),
+        };
+        let turn_ms = |id| {
+            self.watch
+                .last_turn_ms(id)
+                .filter(|_| must_go || !self.is_fit(id))
+        };
+        (preferred.iter().chain(voters).copied())
+            .filter(|&id| self.may_succeed(id) && is_free(id) && (must_go || is_better(id)))
+            .min_by_key(|&id| (!self.is_fit(id), !preferred.contains(&id), turn_ms(id)))
+    }
+
+    /// Its reports are not enough: they still come when it no longer hears us.
+    fn may_succeed(&self, relay: RelayId) -> bool {
+        relay != self.setup.me
+            && self.chain.membership.voters.contains(&relay)
+            && self.is_caught_up(relay)
+            && self.patience.silence_of(relay) < ELECTION_TICKS as u64 * self.patience.factor()
+    }
+
+    fn is_fit(&self, relay: RelayId) -> bool {
+        !self.watch.has_failed(relay)
+            && !(self.clock).looks_off(relay, self.now, self.clock_tolerance_ms())
+            && (self.gate.report_of(relay)).is_some_and(|report| !report.reluctant)
     }
 
     fn follow_directory(&mut self) {

@@ -11,6 +11,7 @@ mod inputs;
 mod leading;
 mod pages;
 mod parts;
+mod reach;
 mod reports;
 mod screen;
 mod signing;
@@ -20,4 +21,5 @@ mod status;
 mod timing;
 
 pub(crate) use state::{Node, Setup};
+pub(crate) use status::LEADERLESS_MS;
 pub(crate) use timing::{COMPACT_EVERY, TICK_MS};

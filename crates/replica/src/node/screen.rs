@@ -14,6 +14,7 @@ use crate::chain::{Chain, Command};
 use crate::membership::{Change, Membership};
 use crate::message::Body;
 use crate::position::MAX_COUNTER;
+use crate::recovery::Trust;
 use crate::store::Store;
 
 /// The wait before another peer is asked for a snapshot's last page.
@@ -55,7 +56,12 @@ impl<S: Store> Node<S> {
     /// Asks for the snapshot's last page if only that is missing. The leader sends the snapshot again.
     pub(super) fn is_plausible_snapshot(&mut self, leader: RelayId, snapshot: &Chain) -> bool {
         let own = &self.chain;
-        let kept = self.shortest_retention();
+        // A repair gives an empty disk a log that does not know what earlier versions have pruned.
+        let knows_nothing = self.gate.trust != Trust::Sound && own.applied.term <= 1;
+        let kept = match knows_nothing {
+            true => self.shortest_retention_since(0),
+            false => self.shortest_retention(),
+        };
         let may_prune_before = own.first_page.max(snapshot.next_page.saturating_sub(kept));
         let plausible = snapshot.is_well_formed(self.settings(), self.setup.shard)
             && snapshot.applied.index <= self.counter_limit()
@@ -142,8 +148,12 @@ impl<S: Store> Node<S> {
 
     /// Of the versions under which a round may still be published.
     pub(super) fn shortest_retention(&self) -> u64 {
+        self.shortest_retention_since(self.chain.membership.version)
+    }
+
+    fn shortest_retention_since(&self, version: u32) -> u64 {
         let retentions = (self.setup.directories.iter())
-            .filter(|directory| directory.version >= self.chain.membership.version)
+            .filter(|directory| directory.version >= version)
             .filter_map(|directory| directory.settings.retention_rounds);
         retentions.min().unwrap_or(u64::MAX)
     }

@@ -34,6 +34,11 @@ impl<S: Store> Node<S> {
         }
     }
 
+    #[cfg(test)]
+    pub fn has_seen_fail(&self, relay: RelayId) -> bool {
+        self.watch.has_failed(relay)
+    }
+
     /// Whether `relay` is passed over by a majority, and this would let it lead or unseat another.
     pub(super) fn shuns(&self, relay: RelayId, term: u64, message: &RaftMessage) -> bool {
         use RaftMessage::{Append, Canvass, Heartbeat, Snapshot};
@@ -54,14 +59,18 @@ impl<S: Store> Node<S> {
             })
     }
 
-    /// Whether the round ended over `half_allowances` ago, by the shard's time.
-    pub(super) fn has_expired(&self, proposal: &Proposal, half_allowances: u64) -> bool {
+    /// Whether the round ended over `half_allowances` before `now_ms`.
+    pub(super) fn has_expired(
+        &self,
+        proposal: &Proposal,
+        half_allowances: u64,
+        now_ms: u64,
+    ) -> bool {
         let directory = self.setup.directories.latest();
         let round_ms = u64::from(directory.settings.round_ms);
         let grace_ms = EXPIRY_ROUNDS * round_ms + half_allowances * round_ms.max(2_000) / 2;
         let offer_ms = directory.offer_time_ms(self.setup.shard, proposal.round);
-        self.clock.wall_ms(self.now) > offer_ms.saturating_add(grace_ms)
-            && !Flaw::TakesHeldRounds.is_planted()
+        now_ms > offer_ms.saturating_add(grace_ms) && !Flaw::TakesHeldRounds.is_planted()
     }
 
     /// Whether the round comes too late, or under a directory that had been replaced, to a majority
@@ -71,13 +80,16 @@ impl<S: Store> Node<S> {
             && !Flaw::TakesHeldRounds.is_planted();
         let lacks =
             |trust, last: Position| trust == Trust::Sound && (last < at || last.index < at.index);
-        (hides || self.has_expired(proposal, 2))
+        // With a bare majority the shard's time may be our own, and wrong.
+        let clocks = majority(self.chain.membership.voters.len());
+        let now_ms = (self.clock.wall_ms(self.now)).min(self.clock.reached_ms(clocks, self.now));
+        (hides || self.has_expired(proposal, 2, now_ms))
             && self.is_majority(lacks(self.gate.trust, self.log().last()), |_, it| {
                 lacks(it.trust, it.last)
             })
     }
 
-    /// Whether this leader's log has a round that its followers will never take.
+    /// Whether this log has a round that a majority will never take.
     pub(super) fn is_blocked_by_held_round(&self) -> bool {
         let committed = self.raft.raft.raft_log.committed;
         let mut uncommitted = self.log().after(committed).iter().zip(committed + 1..);
@@ -87,12 +99,16 @@ impl<S: Store> Node<S> {
         })
     }
 
+    /// Whether those that agree could elect a leader, which in a swap takes a majority of each set.
     fn is_majority(&self, own: bool, agrees: impl Fn(RelayId, &Report) -> bool) -> bool {
-        let voters = &self.chain.membership.voters;
+        let membership = &self.chain.membership;
         let counts = |voter: &&RelayId| match self.gate.report_of(**voter) {
             _ if **voter == self.setup.me => own,
             report => report.is_some_and(|it| agrees(**voter, it)),
         };
-        voters.iter().filter(counts).count() >= majority(voters.len())
+        let has_majority =
+            |set: &[RelayId]| set.iter().filter(counts).count() >= majority(set.len());
+        has_majority(&membership.voters)
+            && (membership.outgoing.is_empty() || has_majority(&membership.outgoing))
     }
 }

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::alone::Recall;
 use super::parts::{Leadership, Proof, Writes};
+use super::reach::Reach;
 use super::timing::{APPENDS_IN_FLIGHT, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_TICKS};
 use crate::backfill::Backfill;
 use crate::certify::Certifier;
@@ -21,6 +22,7 @@ use crate::gate::Gate;
 use crate::log::Log;
 use crate::membership::{raft_id, relay_id};
 use crate::message::{Body, CATCH_UP_BYTES};
+use crate::patience::Patience;
 use crate::position::Position;
 use crate::repair;
 use crate::scrub::Scrub;
@@ -61,6 +63,8 @@ pub(crate) struct Node<S> {
     pub(super) proof: Proof,
     pub(super) leadership: Leadership,
     pub(super) watch: Watch,
+    pub(super) patience: Patience,
+    pub(super) reach: Reach,
     /// When `chain.last_round` became known here.
     pub(super) last_commit_ms: u64,
     /// When this replica was last following a leader, or leading.
@@ -135,6 +139,8 @@ impl<S: Store> Node<S> {
             proof: Proof::default(),
             leadership: Leadership::default(),
             watch: Watch::default(),
+            patience: Patience::default(),
+            reach: Reach::default(),
             last_commit_ms: now.steady_ms,
             following_ms: None,
             challenge: rng.random(),

@@ -4,14 +4,14 @@ use lantern_protocol::{PageNumber, RelayId};
 use rand::RngExt;
 
 use super::state::Node;
-use super::timing::LEVEL_WITHIN;
+use super::timing::{ELECTION_TICKS, LEVEL_WITHIN};
 use crate::membership::majority;
 use crate::recovery::Trust;
 use crate::status::{Refusal, Role, Status};
 use crate::store::Store;
 
 /// A replica stays current for this long without a leader, so that an election moves no phones.
-const LEADERLESS_MS: u64 = 3_000;
+pub(crate) const LEADERLESS_MS: u64 = 3_000;
 
 impl<S: Store> Node<S> {
     pub fn status(&self) -> Status {
@@ -40,6 +40,7 @@ impl<S: Store> Node<S> {
             missing_pages: self.missing_pages(),
             lost_pages: self.lost_pages(),
             repaired_pages: self.backfill.repaired,
+            needed: self.reach.needed.iter().copied().collect(),
             outgoing: membership.outgoing.clone(),
             last_round: self.chain.last_round,
             voters: membership.voters.clone(),
@@ -76,8 +77,9 @@ impl<S: Store> Node<S> {
         if self.following_ms.is_some() && !self.is_following() {
             (self.following_ms, self.challenge) = (None, self.rng.random());
         }
-        if self
-            .leader()
+        // However long Raft waits on slow disks, readers are told as soon as ever.
+        let is_heard = |_: &_| self.silence() <= Some(ELECTION_TICKS as u64);
+        if (self.leader().filter(is_heard))
             .is_some_and(|leader| self.is_following() || self.has_caught_up_with(leader))
         {
             self.following_ms = Some(self.now.steady_ms);

@@ -51,6 +51,7 @@ impl Damage {
 impl World {
     pub fn damage(&mut self, index: usize, damage: Damage) {
         self.kill(index);
+        self.machines[index].known_time = None;
         let machine = &self.machines[index];
         let contents = &mut machine.disk.0.borrow_mut().contents;
         match damage {
@@ -71,6 +72,7 @@ impl World {
 
     pub fn cut_power(&mut self, index: usize) {
         self.kill(index);
+        self.machines[index].known_time = None;
         let contents = &mut self.machines[index].disk.0.borrow_mut().contents;
         // The bookmark goes with the power.
         contents.image.trust_at_most(Trust::Unproven);
@@ -105,7 +107,7 @@ impl World {
             let mut nodes = self.machines.iter().filter_map(|it| it.node.as_ref());
             let id = lantern_protocol::RelayId(first as u16);
             self.first_waited = matches!(violation, Violation::Stuck(_))
-                && nodes.any(|node| node.report().passed_over.contains(&id))
+                && nodes.any(|node| node.has_seen_fail(id))
                 && self.leader().is_some_and(|it| self.is_whole_under(it));
             self.first_waited.then_some(()).ok_or(violation)?;
         }

@@ -7,6 +7,7 @@ use super::faults::{self, Clocks};
 use super::scenarios::running;
 use super::world::{DAY_MS, ROUND_MS, World};
 use crate::Role;
+use crate::store::Store;
 
 /// Fails in the name of a bug if the shard got stuck, and in other words if anything else went wrong.
 #[track_caller]
@@ -41,69 +42,63 @@ impl World {
 }
 
 #[test]
-#[should_panic(expected = "open bug: handover-to-unreachable")]
 fn a_leader_that_cannot_send_to_the_next_two_hands_over_to_another() {
     let mut world = running(1);
     world.network.cut.extend([(0, 1), (0, 2)]);
     // It reaches too few relays for a committee.
     world.idle.insert(0);
-    stuck_by("handover-to-unreachable", world.publish(4, 10_000));
+    world.publish(4, 10_000).unwrap();
     world.settle().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "open bug: same-leaders-in-turn")]
 fn every_replica_gets_its_turn_and_the_one_that_publishes_stays() {
     for able in 1..5 {
         let mut world = running(1);
         world.idle.extend((0..5).filter(|it| *it != able));
-        stuck_by("same-leaders-in-turn", world.publish(4, 60_000));
-        stuck_by("same-leaders-in-turn", world.publish(120, 122 * ROUND_MS));
-        world.settle().unwrap();
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug: endless-elections")]
-fn a_slow_disk_that_a_bare_majority_needs_elects_a_leader() {
-    for (sync_ms, dead) in [(1_000, 0), (1_500, 0), (3_000, 0), (1_500, 1), (3_000, 1)] {
-        let mut world = small(3, None);
-        world.machines[2].disk.0.borrow_mut().sync_ms = sync_ms;
-        world.publish(8, 10_000).unwrap();
-        world.kill(dead);
-        stuck_by("endless-elections", world.publish(10, 60 * sync_ms));
-        world.settle().unwrap();
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug: endless-elections")]
-fn replicas_whose_disks_are_all_slow_elect_a_leader() {
-    for sync_ms in [800, 1_000, 2_000] {
-        let mut world = running(1);
-        (world.machines.iter()).for_each(|it| it.disk.0.borrow_mut().sync_ms = sync_ms);
-        world.kill(0);
-        stuck_by("endless-elections", world.publish(10, 60 * sync_ms));
-        world.settle().unwrap();
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug: wrong-clock-keeps-lead")]
-fn a_leader_whose_clock_goes_wrong_hands_over_to_the_only_other_replica() {
-    for error_ms in [30_000, -30_000, DAY_MS, -DAY_MS] {
-        let mut world = small(3, None);
-        world.kill(2);
-        world.publish(16, 12_000).unwrap();
-        world.machines[0].clock_error_ms = error_ms;
-        stuck_by("wrong-clock-keeps-lead", world.publish(4, 10_000));
+        world.publish(4, 60_000).unwrap();
         world.publish(120, 122 * ROUND_MS).unwrap();
         world.settle().unwrap();
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: clock-behind-after-restart")]
+fn a_slow_disk_that_a_bare_majority_needs_elects_a_leader() {
+    for (sync_ms, dead) in [(1_000, 0), (1_500, 0), (3_000, 0), (1_500, 1), (3_000, 1)] {
+        let mut world = small(3, None);
+        world.machines[2].disk.0.borrow_mut().sync_ms = sync_ms;
+        world.publish(8, 10_000).unwrap();
+        world.kill(dead);
+        world.publish(10, 60 * sync_ms).unwrap();
+        world.settle().unwrap();
+    }
+}
+
+#[test]
+fn replicas_whose_disks_are_all_slow_elect_a_leader() {
+    for sync_ms in [800, 1_000, 2_000] {
+        let mut world = running(1);
+        (world.machines.iter()).for_each(|it| it.disk.0.borrow_mut().sync_ms = sync_ms);
+        world.kill(0);
+        world.publish(10, 60 * sync_ms).unwrap();
+        world.settle().unwrap();
+    }
+}
+
+#[test]
+fn a_leader_whose_clock_goes_wrong_hands_over_to_the_only_other_replica() {
+    for error_ms in [30_000, -30_000, DAY_MS, -DAY_MS] {
+        let mut world = small(3, None);
+        world.kill(2);
+        world.publish(16, 12_000).unwrap();
+        world.machines[0].clock_error_ms = error_ms;
+        world.publish(4, 10_000).unwrap();
+        world.publish(120, 122 * ROUND_MS).unwrap();
+        world.settle().unwrap();
+    }
+}
+
+#[test]
 fn a_follower_whose_clock_is_behind_goes_on_after_a_restart() {
     for down_ms in [0, 20_000] {
         let mut world = small(3, None);
@@ -113,13 +108,12 @@ fn a_follower_whose_clock_is_behind_goes_on_after_a_restart() {
         world.kill(1);
         world.run_for(down_ms).unwrap();
         world.start(1);
-        stuck_by("clock-behind-after-restart", world.publish(8, 15_000));
+        world.publish(8, 15_000).unwrap();
         world.settle().unwrap();
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: replacement-stalls-pages")]
 fn pages_go_on_when_a_replaced_relay_is_cut_off_at_once() {
     let mut world = small(3, None);
     world.replace(2, 10);
@@ -127,12 +121,11 @@ fn pages_go_on_when_a_replaced_relay_is_cut_off_at_once() {
     world.start(3);
     world.run_for(10 * ROUND_MS).unwrap();
     world.kill(2);
-    stuck_by("replacement-stalls-pages", world.publish(4, 5_000));
+    world.publish(4, 5_000).unwrap();
     world.settle().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "open bug: pause-in-a-swap")]
 fn a_pause_of_the_only_new_voter_does_not_stop_a_swap() {
     let mut world = small(3, None);
     world.amend(|next| (next.settings.replicas, next.shards) = (1, vec![vec![RelayId(2)]]));
@@ -146,12 +139,11 @@ fn a_pause_of_the_only_new_voter_does_not_stop_a_swap() {
     world.machines[0].clock_error_ms = 0;
     world.run_for(8_000).unwrap();
     world.network.heal();
-    stuck_by("pause-in-a-swap", world.publish(8, 15_000));
+    world.publish(8, 15_000).unwrap();
     world.settle().unwrap();
 }
 
 #[test]
-#[should_panic(expected = "open bug: repair-strands-replica")]
 fn an_empty_disk_recovers_after_a_longer_retention_and_a_repair() {
     let mut world = small(3, Some(12));
     world.publish(30, 20_000).unwrap();
@@ -162,11 +154,14 @@ fn an_empty_disk_recovers_after_a_longer_retention_and_a_repair() {
     world.publish(80, 60_000).unwrap();
     world.start(4);
     let is_back = |world: &World| world.status(4).unwrap().role != Role::Recovering;
-    stuck_by(
-        "repair-strands-replica",
-        world.run_until(30_000, "it", is_back),
+    world.run_until(30_000, "it", is_back).unwrap();
+    world.publish(20, 15_000).unwrap();
+    assert!(world.status(4).unwrap().current);
+    assert_eq!(
+        world.machines[4].disk.pages().start,
+        world.machines[0].disk.pages().start
     );
-    world.settle().unwrap();
+    assert_eq!(world.status(4).unwrap().missing_pages, 0);
 }
 
 #[test]
@@ -197,12 +192,26 @@ fn a_shard_goes_on_once_clocks_that_were_all_ahead_are_mended() {
     stuck_by("clocks-ahead-together", world.publish(4, 120_000));
 }
 
-/// The other tests of these schedules ask for a whole shard in the same time, under any leader.
 #[test]
-#[should_panic(expected = "open bug: first-replica-waits")]
-fn the_first_replica_leads_within_a_minute_of_the_last_fault() {
+fn the_first_replica_leads_within_a_minute_of_a_schedules_last_fault() {
     for seed in super::QUICK_SEEDS {
         let world = faults::run(seed, Clocks::Minority).unwrap();
-        assert!(!world.first_waited, "open bug: first-replica-waits: {seed}");
+        assert!(!world.first_waited, "{seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "open bug: first-replica-waits")]
+fn a_first_replica_that_was_passed_over_leads_within_a_minute_of_being_mended() {
+    let mut world = running(1);
+    world.idle.insert(0);
+    world.publish(4, 10_000).unwrap();
+    world.settle().unwrap();
+    assert!(!world.first_waited, "open bug: first-replica-waits");
+}
+
+/// Two replicas hold a round that the other three will never take, and the best of those three is slow to stand.
+#[test]
+fn replicas_whose_last_round_has_expired_do_not_stand() {
+    faults::run(3129, Clocks::Minority).unwrap();
 }

@@ -39,6 +39,8 @@ pub struct Machine {
     /// Paused, or waiting for its disk, until then.
     pub busy_until_ms: u64,
     pub removed: bool,
+    /// What its last process noted beside the bookmark.
+    pub known_time: Option<Now>,
     /// Pages that had been served somewhere when the replica started.
     pages_at_start: u64,
     inbox: Vec<Packet>,
@@ -104,6 +106,7 @@ impl World {
                 clock_error_ms: 0,
                 busy_until_ms: 0,
                 removed: false,
+                known_time: None,
                 pages_at_start: 0,
                 inbox: Vec::new(),
                 tick_due_ms: 0,
@@ -168,7 +171,10 @@ impl World {
         };
         let image = machine.disk.0.borrow().contents.image.clone();
         let rng = ChaCha8Rng::from_rng(&mut self.rng);
-        machine.node = Some(Node::new(setup, machine.disk.clone(), image, rng, now));
+        let node = (machine.node).insert(Node::new(setup, machine.disk.clone(), image, rng, now));
+        if let Some(then) = machine.known_time {
+            node.inherit_time(then.wall_ms + now.steady_ms - then.steady_ms);
+        }
         machine.pages_at_start = self.checker.pages();
         machine.tick_due_ms = self.now_ms + self.rng.random_range(0..TICK_MS);
     }
@@ -222,6 +228,7 @@ impl World {
         node.set_directories(self.directories.clone());
         if last_repair(&old, SHARD) != last_repair(&self.directories, SHARD) {
             self.kill(index);
+            self.machines[index].known_time = None;
             self.start(index);
         }
     }
@@ -394,6 +401,8 @@ impl World {
         });
         machine.busy_until_ms =
             self.now_ms + std::mem::take(&mut machine.disk.0.borrow_mut().busy_ms);
+        let wall_ms = node.known_time_ms();
+        machine.known_time = Some(Now { wall_ms, ..now });
         machine.removed = flushed.is_ok() && node.is_removed();
         let is_void =
             last_repair(&machine.directories, SHARD) != last_repair(&self.directories, SHARD);

@@ -13,12 +13,20 @@ use super::file::header;
 use crate::recovery::Trust;
 
 const HEADER: &[u8; 8] = &header(b"LNTEND", 1);
+/// After the header and the end of the log comes that of a log which is about to replace it.
+const NEXT_AT: u64 = 24;
 
 /// The end of a log file. Each rewrite draws a new generation at random.
 #[derive(Clone, Copy)]
 pub(super) struct LogEnd {
     pub generation: u64,
     pub length: u64,
+}
+
+impl LogEnd {
+    fn words(self) -> [[u8; 8]; 2] {
+        [self.generation, self.length].map(u64::to_le_bytes)
+    }
 }
 
 pub(super) struct Bookmark(File);
@@ -37,24 +45,26 @@ impl Bookmark {
 
     /// Call after each sync, before anything that depends on it is sent.
     pub fn set(&self, end: LogEnd) -> io::Result<()> {
-        let words = [
-            *HEADER,
-            end.generation.to_le_bytes(),
-            end.length.to_le_bytes(),
-        ];
+        let [generation, length] = end.words();
+        let words = [*HEADER, generation, length, [0; 8], [0; 8]];
         self.0.write_all_at(words.as_flattened(), 0)
+    }
+
+    /// Call before a new log takes the place of the old. The process may die with either in place.
+    pub fn announce(&self, next: LogEnd) -> io::Result<()> {
+        self.0.write_all_at(next.words().as_flattened(), NEXT_AT)
     }
 
     /// The most that can be said for a log that ends at `end`.
     pub fn judge(&self, end: LogEnd) -> Trust {
-        let mut words = [[0; 8]; 3];
-        let read = self.0.read_exact_at(words.as_flattened_mut(), 0);
-        if read.is_err() || words[..2] != [*HEADER, end.generation.to_le_bytes()] {
-            Trust::Unproven
-        } else if end.length < u64::from_le_bytes(words[2]) {
-            Trust::Lost
-        } else {
-            Trust::Sound
+        let mut words = [[0; 8]; 5];
+        let read = self.0.read_at(words.as_flattened_mut(), 0).unwrap_or(0);
+        let (header, ends) = words.split_first().expect("five words");
+        let mut ends = ends.chunks(2).take(read.saturating_sub(8) / 16);
+        match ends.find(|it| header == HEADER && it[0] == end.words()[0]) {
+            None => Trust::Unproven,
+            Some(known) if end.length < u64::from_le_bytes(known[1]) => Trust::Lost,
+            Some(_) => Trust::Sound,
         }
     }
 }

@@ -114,15 +114,14 @@ impl Wal {
             return Err(error.into());
         }
         file.sync_data().map_err(StoreError::Failed)?;
+        let length = bytes.len() as u64;
+        let end = LogEnd { generation, length };
+        if let Some(bookmark) = &self.bookmark {
+            bookmark.announce(end).map_err(StoreError::Failed)?;
+        }
         fs::rename(&next, self.dir.join(LOG))?;
         sync(&self.dir)?;
-        self.tail = Some((
-            file,
-            LogEnd {
-                generation,
-                length: bytes.len() as u64,
-            },
-        ));
+        self.tail = Some((file, end));
         self.set_bookmark()
     }
 

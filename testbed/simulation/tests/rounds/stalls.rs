@@ -26,12 +26,11 @@ fn pages_in(world: &mut World, rounds: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "open bug: leader-cut-from-agent")]
 fn an_agent_that_cannot_reach_a_rotas_leader_gets_another() {
     let mut world = one_shard(3, Selection::Rota);
     world.sever(0, first_leader(&world));
     let wait_ms = lone_wait_ms(&mut world, 0);
-    assert!(wait_ms <= 10 * ROUND_MS, "open bug: leader-cut-from-agent");
+    assert!(wait_ms <= 10 * ROUND_MS);
     for _ in 0..20 {
         assert!(lone_wait_ms(&mut world, 0) <= 3 * ROUND_MS);
         world.run(ROUND_MS);
@@ -39,18 +38,16 @@ fn an_agent_that_cannot_reach_a_rotas_leader_gets_another() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: leader-cut-from-agent")]
 fn replicas_that_each_lack_an_agent_take_turns() {
     let mut world = one_shard(3, Selection::Rota);
     (0..3).for_each(|it| world.sever(it, RelayId(it as u16)));
     for agent in [0, 1, 2, 2, 1, 0] {
         let wait_ms = lone_wait_ms(&mut world, agent);
-        assert!(wait_ms <= 20 * ROUND_MS, "open bug: leader-cut-from-agent");
+        assert!(wait_ms <= 20 * ROUND_MS);
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: unlisted-leader-publishes-filler")]
 fn alerts_are_saved_while_a_lone_replicas_successor_copies_the_archive() {
     /// Never gets the oldest page.
     struct Copying(Vec<u8>);
@@ -71,10 +68,7 @@ fn alerts_are_saved_while_a_lone_replicas_successor_copies_the_archive() {
     world.run(6 * ROUND_MS);
     assert!(pages_in(&mut world, 3) >= 2 && world.leader(Shard(0)) == Some(old));
     let wait_ms = lone_wait_ms(&mut world, 0);
-    assert!(
-        wait_ms <= 3 * ROUND_MS,
-        "open bug: unlisted-leader-publishes-filler"
-    );
+    assert!(wait_ms <= 3 * ROUND_MS);
 }
 
 #[test]

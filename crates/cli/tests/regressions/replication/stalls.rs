@@ -87,7 +87,6 @@ impl Trio {
 
 /// A relay runs a shard's rounds, and so takes offers, for as long as its replica names no refusal.
 #[test]
-#[should_panic(expected = "open bug: hung-disk-says-current")]
 fn a_leader_whose_disk_hangs_is_neither_current_nor_healthy_and_runs_no_rounds() {
     let trio = Trio::new();
     let [hung, other, _] = trio.relays();
@@ -101,12 +100,11 @@ fn a_leader_whose_disk_hangs_is_neither_current_nor_healthy_and_runs_no_rounds()
             && head["current"] == false
             && shard["role"] != "leader"
             && shard["refusal"].is_string(),
-        "open bug: hung-disk-says-current: {shard}"
+        "{shard}"
     );
 }
 
 #[test]
-#[should_panic(expected = "open bug: crash-in-compaction")]
 fn a_process_that_is_killed_just_after_its_log_was_replaced_counts_again_at_once() {
     let mut trio = Trio::new();
     let [leader, victim, dead] = trio.relays();
@@ -122,12 +120,11 @@ fn a_process_that_is_killed_just_after_its_log_was_replaced_counts_again_at_once
     trio.cluster.kill(victim).unwrap();
     trio.shims[victim].set(Control::SyncDelayMs, 0).unwrap();
     trio.start(victim);
-    assert!(trio.publishes(leader, 6), "open bug: crash-in-compaction");
+    assert!(trio.publishes(leader, 6));
 }
 
 /// Relays here have no runtime folder, so a restart is a reboot.
 #[test]
-#[should_panic(expected = "open bug: reboot-during-replacement")]
 fn a_reboot_before_a_newcomer_has_its_vote_does_not_stop_the_shard() {
     let mut world = World::founded_with(3, "--buckets 1");
     world.init_relay(3);
@@ -141,7 +138,22 @@ fn a_reboot_before_a_newcomer_has_its_vote_does_not_stop_the_shard() {
     let pages = || world.pages(RelayId(0)).len();
     let goal = pages() + 6;
     let went_on = within(LIMIT, || (pages() >= goal).then_some(()));
-    assert!(went_on.is_some(), "open bug: reboot-during-replacement");
+    assert!(went_on.is_some());
     world.wait_until_clean();
     world.deliver("ana", "replaced");
+}
+
+#[test]
+fn a_follower_whose_clock_is_behind_goes_on_after_its_process_was_down() {
+    let mut trio = Trio::new();
+    let [leader, behind, dead] = trio.relays();
+    trio.cluster.kill(dead).unwrap();
+    trio.shims[behind]
+        .set(Control::ClockOffsetS, -3_600)
+        .unwrap();
+    assert!(trio.publishes(leader, 16));
+    trio.cluster.kill(behind).unwrap();
+    std::thread::sleep(Duration::from_secs(8));
+    trio.start(behind);
+    assert!(trio.publishes(leader, 8));
 }
