@@ -79,6 +79,58 @@ step("a correction's question quotes the last of several", async () => {
   await reaches("ada", "Room four.");
 });
 
+step("a correction that a colleague makes after her last look is not replaced", async () => {
+  const alert = send("--to", "ada", "--wait", "Gate one.");
+  await press("Gate one", "Correct");
+  await message().fill("Gate three.");
+  const overtake = (/** @type {import("playwright-core").Route} */ route) => {
+    send("--corrects", alert, "--wait", "Gate two.");
+    return route.continue();
+  };
+  await page.route("**/console/alerts", overtake, { times: 1 });
+  await button("Send").click();
+  await see("has since been corrected");
+  await settle();
+  assert.doesNotMatch(inbox("ada"), /Gate three/);
+  await button("Send").click();
+  await answer("Yes, use mine");
+  await reaches("ada", "Gate three.");
+});
+
+step("correcting a correction that was cancelled reaches those who have only the original", async () => {
+  const alert = send("--to", "ada", "--to", "chen", "--wait", "Stairs one.");
+  org("add", "ada", "--field", "Stairs=two");
+  org("add", "chen", "--field", "Stairs=two");
+  const second = send("--corrects", alert, "--merge", "--at", "3s", "Stairs {{Stairs}}.");
+  org("add", "chen", "--field", "Stairs=");
+  await reaches("ada", "Stairs two.");
+  org("cancel", second);
+  await go("Sent");
+  await card("Stairs {{Stairs}}").getByText("Cancelled").waitFor();
+  await press("Stairs {{Stairs}}", "Correct");
+  await message().fill("Stairs three.");
+  await see("Goes to 2 people");
+  await button("Send").click();
+  await reaches("chen", "Stairs three.");
+  assert.match(inbox("chen"), /CORRECTED LATER[^|]*\| Stairs one/);
+});
+
+step("a correction in the original's place is a plain alert, with no expiry if she cleared it", async () => {
+  org("add", "chen", "--field", "Door=one");
+  const alert = send("--to", "chen", "--merge", "--at", "3s", "--expires", "2h", "Door {{Door}}.");
+  org("add", "chen", "--field", "Door=");
+  await go("Sent");
+  await card("Door {{Door}}").getByText("Queued").waitFor();
+  await press("Door {{Door}}", "Correct");
+  await message().fill("Door two.");
+  await page.getByLabel("Stops mattering at").fill("");
+  await button("Send").click();
+  await reaches("chen", "Door two.");
+  const sent = (/** @type {string} */ id) => JSON.parse(org("sent", id, "--json"));
+  assert.equal(sent(sent(alert).corrected_by).expires_ms, null);
+  assert.doesNotMatch(inbox("chen"), /ORIGINAL MISSING/);
+});
+
 step("Cancel shows a colleague's change before it cancels that", async () => {
   const alert = send("--to", "ada", "--at", "2h", "Bring chairs.");
   await press("Bring chairs", "Cancel");

@@ -18,7 +18,7 @@
  *   send_ms: number | null, expires_ms: number | null, corrects: string | null, texts: Texts | null}} Draft
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
- *   corrected_by: string | null, expected_ms: number | null, slowed: boolean,
+ *   corrected_by: string | null, latest: string | null, expected_ms: number | null, slowed: boolean,
  *   sent_by: string | null, held: Affected | null, readers: number[], missing: string[],
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble

@@ -23,7 +23,7 @@ import { choicesOf, mix, offerMix, showMix } from "./mix.js";
 import { labelled, offerTexts, showTexts, texts } from "./texts.js";
 import { duration, moments, time, typed, zone } from "./time.js";
 import { allCounted } from "./values.js";
-import { hasSameAudience, lastWord, news } from "./versions.js";
+import { hasSameAudience, lastWord, newest, news } from "./versions.js";
 
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
@@ -94,7 +94,7 @@ function moment(box, label, before) {
 
 /** @param {Written} written @returns {Draft} */
 function draft(written) {
-  const { purpose, original } = written;
+  const { purpose, original, seen = original } = written;
   const to = audience(written);
   if (!text.value.trim()) throw new Unfinished("Write your message.");
   const all = labelled({ text: text.value, texts: texts() });
@@ -122,6 +122,7 @@ function draft(written) {
     send_ms,
     expires_ms,
     corrects: corrects ?? null,
+    ...(corrects && { seen: seen?.alert, never_expires: expires_ms === null }),
     ...now,
   };
 }
@@ -136,9 +137,9 @@ function preview({ purpose, original }, wanted) {
 async function catchUp({ purpose, original, seen = original }) {
   const now = original && (await findAlert(original.alert));
   if (!now || !seen) return { original };
-  const last = await lastWord(now);
+  const last = await newest(now);
   const isNews = last.alert !== seen.alert;
-  const about = purpose === "correct" && isNews ? last : now;
+  const about = purpose === "correct" && isNews ? await lastWord(now) : now;
   return { original: about, last, unseen: isNews ? await news(seen, last) : undefined };
 }
 
@@ -190,10 +191,10 @@ function timing({ send_ms, estimated_ms, delayed, recipients }) {
 const showPreview = coalesced(form, async () => {
   try {
     const begun = drafts.active();
-    const { original, unseen } = await catchUp(begun);
+    const { original, last, unseen } = await catchUp(begun);
     const isAtRest = begun === drafts.active() && !begun.tried && !form.ariaBusy;
     if (isAtRest && (await hasMissedItsTime(begun, original))) return;
-    const written = { ...begun, original };
+    const written = { ...begun, original, seen: last };
     const wanted = draft(written);
     const it = await preview(written, wanted);
     if (begun !== drafts.active()) return;
@@ -389,7 +390,7 @@ export async function rewrite(purpose, alert) {
   const mixed = mixOf(alert.to);
   drafts.turnTo(
     purpose,
-    { original: alert, seen: await lastWord(alert) },
+    { original: alert, seen: await newest(alert) },
     {
       text: alert.text,
       ...(alert.texts && { texts: JSON.stringify(alert.texts) }),

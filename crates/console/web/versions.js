@@ -27,6 +27,9 @@ export async function lastWord(alert) {
   return next ? lastWord(next) : alert;
 }
 
+/** The newest version in its series, whomever that is for. @param {Alert} alert */
+export const newest = async (alert) => (alert.latest && (await findAlert(alert.latest))) || alert;
+
 /** Who changed it, and everything in which `now` differs from what she saw, a line each.
  * @param {Alert} seen @param {Alert} now */
 export async function news(seen, now) {

@@ -34,7 +34,13 @@ pub struct Draft {
     pub send_in_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_in_ms: Option<u64>,
+    /// A correction otherwise takes over the expiry of an open alert.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub never_expires: bool,
     pub corrects: Option<AlertId>,
+    /// The newest version of that alert that its author has seen. A later one refuses it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seen: Option<AlertId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +104,8 @@ pub struct AlertStatus {
     pub ended_ms: Option<u64>,
     pub corrects: Option<AlertId>,
     pub corrected_by: Option<AlertId>,
+    /// The newest version in its series of corrections, if it is in one.
+    pub latest: Option<AlertId>,
     /// The login that sent it, unless that was the agent's own passphrase or its token.
     pub sent_by: Option<String>,
 }
@@ -203,7 +211,9 @@ impl Default for Draft {
             expires_ms: None,
             send_in_ms: None,
             expires_in_ms: None,
+            never_expires: false,
             corrects: None,
+            seen: None,
         }
     }
 }

@@ -39,8 +39,8 @@ pub struct Checked {
     pub alert: Stored,
     /// The alert that it corrects or edits, and that one's number.
     pub original: Option<(u32, Stored)>,
-    /// The latest correction of the original, if this one goes to all who got or await that.
-    pub outdated: Option<(u32, Stored)>,
+    /// The versions that a correction stops or corrects, its original among them.
+    pub outdated: Vec<(u32, Stored)>,
     pub not_enrolled: RoaringBitmap,
     /// Of each text, by number.
     pub examples: Vec<Example>,
@@ -116,15 +116,17 @@ impl Checker<'_> {
             .and_then(|bytes| {
                 (it.texts.iter()).try_fold(bytes, |to, it| postcard::to_extend(&(u8::MAX, it), to))
             });
-        let tag = (self.store).tag("draft", &bytes.expect("a draft is plain data"));
+        let mut bytes = bytes.expect("a draft is plain data");
+        bytes.extend(it.never_expires.then_some(u8::MAX - 1));
+        let tag = (self.store).tag("draft", &bytes);
         tag.as_chunks().0[0]
     }
 
     pub fn check(&self, submission: Submission) -> Result<Checked, Error> {
-        let (mut alert, mut original, mut audience) = self.plan(&submission)?;
-        let outdated = match (&mut original, submission.edits) {
-            (Some((_, original)), None) => self.join_series(&mut alert, original, &mut audience)?,
-            _ => None,
+        let (mut alert, original, audience) = self.plan(&submission)?;
+        let outdated = match (&original, submission.edits) {
+            (Some((number, it)), None) => self.outdated((*number, it), &audience)?,
+            _ => Vec::new(),
         };
         check_limits(&alert)?;
         alert.address(&audience & self.roster.enrolled());
@@ -190,7 +192,9 @@ impl Checker<'_> {
         let send_ms = self.time("send", draft.send_ms, draft.send_in_ms)?;
         let fingerprint = self.fingerprint(draft);
         let original = submission.edits.or(draft.corrects);
-        let original = original.map(|id| self.find_unchanged(id)).transpose()?;
+        let original = original
+            .map(|id| self.find_original(id, submission))
+            .transpose()?;
         let inherited = original.as_ref().filter(|_| draft.kind.is_none());
         let mut alert = Stored {
             // An id may become another's.
@@ -217,7 +221,7 @@ impl Checker<'_> {
             Some((_, earlier)) if submission.edits.is_some() => {
                 self.edit(&mut alert, earlier, draft)?
             }
-            Some((_, earlier)) => self.correct(&mut alert, earlier, draft)?,
+            Some((number, it)) => self.correct(&mut alert, (*number, it), submission)?,
             None => self.audience(&draft.to)?,
         };
         let kept = original.as_ref().filter(|it| it.1.to == alert.to);
@@ -236,20 +240,6 @@ impl Checker<'_> {
         let own_ms = alert.waits.send.map(|_| self.now_ms);
         let is_proved = self.basis.is_none() && alert.send_ms <= self.now_ms;
         is_proved || Some(alert.send_ms) <= own_ms.max(self.reached_ms)
-    }
-
-    /// Each edit gives a new id, so whoever names an earlier one has not seen what she would replace.
-    fn find_unchanged(&self, id: AlertId) -> Result<(u32, Stored), Error> {
-        let (number, alert) = self.outbox.find(self.store, id)?;
-        if alert.id != id && alert.state == State::Scheduled {
-            let by = alert.sent_by.as_ref().map(|it| format!(" by {it}"));
-            return Err(Error::Conflict(format!(
-                "that alert has since been changed{}, and is now {}; look at it again first",
-                by.unwrap_or_default(),
-                alert.id
-            )));
-        }
-        Ok((number, alert))
     }
 
     fn time(
@@ -282,10 +272,11 @@ impl Checker<'_> {
         if draft.expires_ms.is_some() && draft.expires_ms == old.expires_ms {
             alert.waits.expires = old.waits.expires;
         }
-        (alert.corrects, alert.instead_of) = (old.corrects, old.instead_of);
-        (alert.first, alert.after_ms) = (old.first, old.after_ms);
+        (alert.corrects, alert.after_ms) = (old.corrects, old.after_ms);
+        alert.place = old.place.clone();
         alert.urgent |= old.urgent && old.corrects.is_some();
         if draft.to != Draft::default().to && draft.to != self.worded(old) {
+            alert.place.follows = false;
             return self.audience(&draft.to);
         }
         alert.to = old.to.clone();

@@ -1,19 +1,20 @@
-//! Whom a correction is for, and what it outdates.
+//! Making a draft the newest version of a [series](super::series), and what that outdates.
 //!
-//! It goes to those who may have the original. If that is still open it stops, and those who were due
-//! get the correction in its place, at its time. An alert and its corrections are a *series*, of which
-//! phones keep the latest as the right one.
+//! If the version that it names is still open, that stops, and those who were due get the correction in
+//! its place, at its time. So does any other open version that is for nobody else.
 
 use lantern_notification::AlertId;
 use roaring::RoaringBitmap;
 
-use super::alert::{Draft, State};
+use super::alert::State;
 use super::audience::Audience;
 use super::check::Checker;
+use super::series::{Place, Series};
 use super::stored::Stored;
+use super::submission::Submission;
 use crate::error::Error;
 
-/// A restore can bring a keyed id back, so the links of a series are not trusted to end.
+/// Every version is read for each correction.
 const LONGEST_SERIES: usize = 1_000;
 
 impl Checker<'_> {
@@ -21,94 +22,188 @@ impl Checker<'_> {
     pub(super) fn correct(
         &self,
         alert: &mut Stored,
-        original: &Stored,
-        draft: &Draft,
+        (number, original): (u32, &Stored),
+        submission: &Submission,
     ) -> Result<RoaringBitmap, Error> {
-        // If what took its place was stopped in turn, some may have the original alone.
-        let latest = self.corrections(original.corrected_by).last().transpose()?;
-        let stands = |it: &(u32, Stored)| it.1.state.is_open() || it.1.state == State::Saved;
-        if let (State::Replaced, Some((_, later))) = (original.state, latest.filter(stands)) {
-            let reason = format!(
-                "the correction {} took that alert's place; correct that",
-                later.id
-            );
-            return Err(Error::Conflict(reason));
-        }
-        alert.corrects = Some(original.id);
-        alert.first = original.first.or(original.corrects);
-        alert.after_ms = original.started_ms.unwrap_or(original.after_ms);
-        // Quiet hours that let the original through must not silence what puts it right.
-        alert.urgent |= original.urgent;
+        let series = self.outbox.series(self.store, number, original)?;
+        check_correctable(&series, original, submission)?;
+        let draft = &submission.draft;
         let is_original = |id: &AlertId| original.ids().any(|known| known == *id);
         let follows = matches!(&draft.to, Audience::RecipientsOf(id) if is_original(id));
-        if follows {
-            alert.to = Audience::RecipientsOf(original.id);
+        let line = Some(original.place.line.unwrap_or(number));
+        alert.corrects = Some(original.id);
+        // Quiet hours that let a wrong text through must not silence what puts it right.
+        alert.urgent |= original.urgent || series.after(original.id).any(|it| it.urgent);
+        alert.place.series = Some(series.number);
+        if original.state.is_open() && alert.expires_ms.is_none() && !draft.never_expires {
+            (alert.expires_ms, alert.waits.expires) = (original.expires_ms, original.waits.expires);
         }
-        if !original.state.is_open() {
-            return match follows {
-                true => Ok(original.reached() & self.roster.present()),
-                false => self.audience(&draft.to),
+        if original.state == State::Scheduled {
+            (alert.send_ms, alert.waits.send) = (original.send_ms, original.waits.send);
+            alert.place = Place {
+                series: Some(series.number),
+                line,
+                follows: follows && original.place.follows,
+                due: original.place.due.clone(),
             };
+            if follows {
+                alert.to = original.to.clone();
+            }
+        } else if follows {
+            alert.to = Audience::RecipientsOf(original.id);
+            (alert.place.line, alert.place.follows) = (line, true);
         }
-        let due = self.audience_now(original)?;
-        let audience = match follows {
-            true => due.clone(),
-            false => self.audience(&draft.to)?,
-        };
-        if !(due & self.roster.enrolled()).is_subset(&audience) {
+        if alert.follows() {
+            alert.place.due = self.still_due(&series)? & series.meant(line);
+            return Ok(series.owed(&alert.place) & self.roster.present());
+        }
+        if follows {
+            return self.audience_now(original);
+        }
+        let audience = self.audience(&draft.to)?;
+        if original.state.is_open() && !self.covers(&audience, original)? {
             return Err(Error::Conflict(
                 "that alert is still to go to others; correct it for all of its recipients, or \
                  cancel it first"
                     .into(),
             ));
         }
-        alert.expires_ms = alert.expires_ms.or(original.expires_ms);
-        if original.state == State::Scheduled {
-            (alert.instead_of, alert.corrects) = (Some(original.id), original.corrects);
-            (alert.send_ms, alert.waits.send) = (original.send_ms, original.waits.send);
-            if follows {
-                alert.to = original.to.clone();
-            }
+        if original.state == State::Queued {
+            alert.place.due = original.recipients.clone();
         }
         Ok(audience)
     }
 
-    /// Puts a correction after the others of its original. One for whoever may have the original is also
-    /// for those who have only one of them. Returns the latest, if it goes to all who have or await that.
-    pub(super) fn join_series(
-        &self,
-        alert: &mut Stored,
-        original: &mut Stored,
-        audience: &mut RoaringBitmap,
-    ) -> Result<Option<(u32, Stored)>, Error> {
-        let (mut theirs, mut latest) = (RoaringBitmap::new(), None);
-        for found in self.corrections(original.corrected_by) {
-            let (number, later) = found?;
-            alert.urgent |= later.urgent;
-            alert.after_ms = alert.after_ms.max(later.started_ms.unwrap_or(0));
-            theirs = match later.state.is_open() {
-                true => self.audience_now(&later)?,
-                false => later.reached(),
+    /// Those to whom a version is still to go, whatever they have.
+    fn still_due(&self, series: &Series) -> Result<RoaringBitmap, Error> {
+        let mut due = RoaringBitmap::new();
+        for version in series.versions.iter().flat_map(|it| &it.row) {
+            due |= match version.state {
+                State::Scheduled if version.place.follows => version.place.due.clone(),
+                State::Scheduled | State::Queued => self.audience_now(version)?,
+                _ => continue,
             };
-            if alert.follows() {
-                // On the original's row, since a scheduled correction looks there when it starts.
-                original.unsure |= &theirs & &original.unsaved;
-                *audience |= original.reached() & self.roster.present();
-            }
-            latest = Some((number, later));
         }
-        Ok(latest.filter(|_| (theirs & self.roster.enrolled()).is_subset(audience)))
+        Ok(due)
     }
 
-    /// The alert `next`, what corrects it, and so on, as far as they can be read.
-    fn corrections(
-        &self,
-        mut next: Option<AlertId>,
-    ) -> impl Iterator<Item = Result<(u32, Stored), Error>> {
-        let step = move || match self.outbox.find(self.store, next.take()?) {
-            Err(Error::UnknownAlert | Error::Damaged(_)) => None,
-            found => Some(found.inspect(|it| next = it.1.corrected_by)),
+    /// Whether `audience` has all who are due a version, or may have one that has ended.
+    fn covers(&self, audience: &RoaringBitmap, version: &Stored) -> Result<bool, Error> {
+        let theirs = match version.state.is_open() {
+            true => self.audience_now(version)?,
+            false => version.reached(),
         };
-        std::iter::from_fn(step).take(LONGEST_SERIES)
+        Ok((theirs & self.roster.enrolled()).is_subset(audience))
     }
+
+    /// The versions that a correction stops or is now the correction of, with their numbers.
+    pub(super) fn outdated(
+        &self,
+        (number, original): (u32, &Stored),
+        audience: &RoaringBitmap,
+    ) -> Result<Vec<(u32, Stored)>, Error> {
+        let (series, mut outdated) = (
+            self.outbox.series(self.store, number, original)?,
+            Vec::new(),
+        );
+        for version in &series.versions {
+            let Some(row) = &version.row else {
+                continue;
+            };
+            let is_standing = row.state.is_open() || corrector(&series, row).is_none();
+            if version.number == number || (is_standing && self.covers(audience, row)?) {
+                outdated.push((version.number, row.clone()));
+            }
+        }
+        Ok(outdated)
+    }
+
+    /// Each edit gives a new id, so whoever names an earlier one may not have seen what she would act on.
+    /// Once the alert has gone, the edit's own author may still correct it by that.
+    pub(super) fn find_original(
+        &self,
+        id: AlertId,
+        by: &Submission,
+    ) -> Result<(u32, Stored), Error> {
+        let (number, alert) = self.outbox.find(self.store, id)?;
+        let is_hers = alert.state != State::Scheduled && alert.sent_by == by.sent_by;
+        match alert.id == id || is_hers {
+            true => Ok((number, alert)),
+            false => Err(unseen("changed", alert.id, &alert.sent_by)),
+        }
+    }
+
+    /// Fails if an edit or a correction is still to go in its place.
+    pub fn find_cancellable(&self, id: AlertId) -> Result<(u32, Stored), Error> {
+        let (number, alert) = self.outbox.find(self.store, id)?;
+        if alert.id != id && alert.state.is_open() {
+            return Err(unseen("changed", alert.id, &alert.sent_by));
+        }
+        let series = self.outbox.series_of(self.store, &alert)?;
+        match replacement(&series, &alert).filter(|it| it.state.is_open()) {
+            Some(it) => Err(unseen("corrected", it.id, &it.sent_by)),
+            None => Ok((number, alert)),
+        }
+    }
+}
+
+/// The id of what corrects a version, unless that was given up unsent.
+pub(super) fn corrector(series: &Series, version: &Stored) -> Option<AlertId> {
+    match series.find(version.corrected_by?) {
+        Some(it) if it.trace.is_void() && version.state != State::Replaced => None,
+        found => found.map(|it| it.trace.id).or(version.corrected_by),
+    }
+}
+
+/// The last of the corrections that have taken a version's place, or have corrected those.
+fn replacement<'a>(series: &'a Series, version: &'a Stored) -> Option<&'a Stored> {
+    let next = |it: &&Stored| series.find(corrector(series, it)?)?.row.as_ref();
+    let first = Some(version).filter(|it| it.state == State::Replaced);
+    // A restore can bring a keyed id back, so the links are not trusted to end.
+    (std::iter::successors(first, next)
+        .take(LONGEST_SERIES)
+        .skip(1))
+    .last()
+}
+
+fn check_correctable(
+    series: &Series,
+    original: &Stored,
+    submission: &Submission,
+) -> Result<(), Error> {
+    // If what took its place was stopped in turn, some may have the original alone.
+    let stands = |it: &&Stored| it.state.is_open() || it.state == State::Saved;
+    if let Some(later) = replacement(series, original).filter(stands) {
+        let reason = format!(
+            "the correction {} took that alert's place; correct that",
+            later.id
+        );
+        return Err(Error::Conflict(reason));
+    }
+    if series.versions.len() >= LONGEST_SERIES {
+        let reason = format!("a series can have {LONGEST_SERIES} versions; send a new alert");
+        return Err(Error::Invalid(reason));
+    }
+    let Some((latest, row)) = series
+        .latest()
+        .and_then(|it| Some((it.trace.id, it.row.as_ref()?)))
+    else {
+        return Ok(());
+    };
+    // She knows what she wrote herself, unless she says how far she has seen.
+    let seen = submission.draft.seen;
+    let is_hers = seen.is_none() && row.sent_by == submission.sent_by;
+    let is_seen = |id: AlertId| id == latest || series.after(latest).any(|it| it.id == id);
+    match is_hers || is_seen(original.id) || seen.is_some_and(is_seen) {
+        true => Ok(()),
+        false => Err(unseen("corrected", latest, &row.sent_by)),
+    }
+}
+
+fn unseen(what: &str, now: AlertId, by: &Option<String>) -> Error {
+    let by = by.as_ref().map(|it| format!(" by {it}"));
+    Error::Conflict(format!(
+        "that alert has since been {what}{}, and is now {now}; look at it again first",
+        by.unwrap_or_default()
+    ))
 }

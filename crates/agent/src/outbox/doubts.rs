@@ -49,6 +49,14 @@ impl Doubts {
         }
     }
 
+    /// Those of `people` of whom no receipt will say that they lack it.
+    pub fn lasting_among(&self, number: u32, people: RoaringBitmap) -> RoaringBitmap {
+        match self.wholly_lasting.contains(number) {
+            true => people,
+            false => people & self.lasting.get(&number).unwrap_or(&RoaringBitmap::new()),
+        }
+    }
+
     pub fn handle_cohorts(&mut self, number: u32, members: RoaringBitmap) {
         if !members.is_empty() {
             *self.keyed.entry(number).or_default() |= members;
@@ -92,7 +100,7 @@ impl Doubts {
         self.waiting.clear();
     }
 
-    pub(super) fn forget(&mut self, number: u32) {
+    pub fn forget(&mut self, number: u32) {
         self.settling.remove(&number);
         self.lasting.remove(&number);
         self.keyed.remove(&number);

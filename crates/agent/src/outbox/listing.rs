@@ -3,6 +3,7 @@
 use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
 use super::audience::Audience;
 use super::check::Checker;
+use super::correction::corrector;
 use super::merge::Template;
 use super::stored::Stored;
 use crate::error::{Affected, Error};
@@ -19,6 +20,9 @@ impl Checker<'_> {
             _ => alert.status(),
         };
         status.to = self.worded(alert);
+        let series = self.outbox.series_of(self.store, alert)?;
+        status.corrected_by = corrector(&series, alert);
+        status.latest = series.latest().map(|it| it.trace.id);
         status.held = self.held(number, alert)?;
         Ok(status)
     }

@@ -5,6 +5,7 @@
 
 pub mod alert;
 pub mod audience;
+mod behind;
 pub mod booked;
 pub mod check;
 mod correction;
@@ -14,11 +15,13 @@ mod heirs;
 mod listing;
 pub mod merge;
 mod recipients;
+pub mod series;
 pub mod source;
 mod stored;
 pub mod submission;
 mod table;
 pub mod texts;
+mod threads;
 pub mod waits;
 mod write_ahead;
 

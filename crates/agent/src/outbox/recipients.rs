@@ -37,27 +37,28 @@ impl Checker<'_> {
 
     /// Whom an open alert is for, enrolled or not. That is decided when it starts.
     pub fn audience_now(&self, alert: &Stored) -> Result<RoaringBitmap, Error> {
+        if alert.state != State::Scheduled {
+            return Ok(&alert.recipients & self.roster.present());
+        }
+        let series = self.outbox.series_of(self.store, alert)?;
         let audience = match &alert.to {
-            _ if alert.state != State::Scheduled => Ok(alert.recipients.clone()),
+            _ if alert.follows() && !series.versions.is_empty() => Ok(series.owed(&alert.place)),
+            _ if alert.follows() => Ok(alert.recipients.clone()),
             Audience::People(_) => Ok(alert.recipients.clone()),
-            Audience::RecipientsOf(id) if alert.corrects == Some(*id) => {
-                let original = self.outbox.find(self.store, *id);
-                original.map(|(_, original)| match original.state {
-                    State::Replaced => original.recipients,
-                    _ => original.reached(),
-                })
-            }
             // It was looked up before the list began.
             _ if self.roster.summary.importing => Ok(alert.recipients.clone()),
             Audience::Mix(mix) => self.mixed(mix, Some(alert)),
             to => self.audience(to),
         };
-        Ok(match audience {
+        let audience = match audience {
             Err(Error::UnknownGroup(_)) => RoaringBitmap::new(),
             // The earlier alert has been erased.
             Err(Error::UnknownAlert | Error::Damaged(_)) => alert.recipients.clone(),
             audience => audience?,
-        } & self.roster.present())
+        };
+        // Going after a newer version, it would pass for the last word.
+        let newer = series.after(alert.id);
+        Ok(newer.fold(audience, |rest, it| rest - &it.holders) & self.roster.present())
     }
 
     /// A scheduled alert as it would start now.
@@ -68,6 +69,7 @@ impl Checker<'_> {
             now.readers = self.readers(alert.texts.as_ref(), &now.recipients)?;
             now.missing = self.missing(alert)?;
         }
+        self.outbox.series_of(self.store, alert)?.thread(&mut now);
         Ok(now)
     }
 

@@ -22,7 +22,7 @@ const LEAST_MERGED: usize = 3;
 /// How many recipients' values decide the length of a merged alert's fields.
 const SAMPLED: u64 = 128;
 
-/// An alert's number, and that of one of its texts.
+/// An alert's number, and that of one of its [parts](super::Stored::part_of).
 type TextNumber = (u32, usize);
 
 /// Shared by several signers at once. Compressing takes longer than signing, so the lock is let go for it.
@@ -59,11 +59,9 @@ impl lantern_sending::Source for Source<'_> {
         if stored.state != State::Queued {
             return Ok(Vec::new());
         }
-        let hers = |it: &Notification| stored.readers.text_of(it.person);
+        let hers = |it: &Notification| stored.part_of(it.person);
         let parts = (run.chunk_by(|a, b| hers(a) == hers(b))).map(|run| (run, hers(&run[0])));
-        let parts = Vec::from_iter(
-            parts.map(|(run, it)| (run, it, stored.content(stored.text(it).into()))),
-        );
+        let parts = Vec::from_iter(parts.map(|(run, it)| (run, it, stored.content_of(it))));
         let (is_notice, merge) = (stored.is_notice, stored.merge);
         let is_shared = stored.recipients.len() > 1;
         drop(rows);
@@ -214,7 +212,7 @@ impl<'a> Source<'a> {
         let mut rows = self.rows.lock();
         let (store, outbox) = &mut *rows;
         let alert = outbox.get(store, number)?;
-        let all = &alert.readers.split(&alert.recipients)[text];
+        let all = &alert.parts(&alert.recipients)[text];
         let places = (0..all.len()).step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
         let sampled = places.filter_map(|it| all.select(it as u32));
         let mut sample: Vec<Fields> = Vec::new();

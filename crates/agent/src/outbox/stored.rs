@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::alert::{AlertStatus, State};
 use super::audience::Audience;
 use super::heirs::FormerGroups;
+use super::series::Place;
 use super::texts::{self, Readers, Texts};
+use super::threads::Threads;
 use super::waits::Waits;
 use crate::store::{Row, Table};
 
@@ -27,7 +29,7 @@ pub struct Stored {
     pub merge: bool,
     pub send_ms: u64,
     pub expires_ms: Option<u64>,
-    /// The alert that it corrects, if phones may have that.
+    /// The version that the organizer named.
     pub corrects: Option<AlertId>,
     pub state: State,
     pub express: bool,
@@ -39,8 +41,6 @@ pub struct Stored {
     pub aliases: Vec<AlertId>,
     /// It is no alert, and tells each recipient's phone of its own enrolment.
     pub is_notice: bool,
-    /// The scheduled alert that it corrected before any phone had it.
-    pub instead_of: Option<AlertId>,
     pub corrected_by: Option<AlertId>,
     pub started_ms: Option<u64>,
     pub first_saved_ms: Option<u64>,
@@ -49,9 +49,6 @@ pub struct Stored {
     /// Those in `unsaved` who may have it all the same.
     pub unsure: RoaringBitmap,
     pub sent_by: Option<String>,
-    /// If it corrects a correction, the alert that began the series. Phones know a series by that,
-    /// since they may lack any other part of it.
-    pub first: Option<AlertId>,
     /// When the last of its series started. Phones order a series by time, and clocks can go back.
     pub after_ms: u64,
     pub texts: Option<Texts>,
@@ -64,6 +61,11 @@ pub struct Stored {
     pub waits: Waits,
     /// Only while it is scheduled.
     pub former_groups: FormerGroups,
+    pub place: Place,
+    /// While it is scheduled, only a forecast.
+    pub threads: Threads,
+    /// Those who are no longer among its recipients, and may have it.
+    pub former: RoaringBitmap,
 }
 
 impl Row for Stored {
@@ -91,14 +93,12 @@ impl Stored {
             unsaved: RoaringBitmap::new(),
             aliases: Vec::new(),
             is_notice: false,
-            instead_of: None,
             corrected_by: None,
             started_ms: None,
             first_saved_ms: None,
             dropped: 0,
             unsure: RoaringBitmap::new(),
             sent_by: None,
-            first: None,
             after_ms: 0,
             texts: None,
             readers: Readers::default(),
@@ -106,10 +106,14 @@ impl Stored {
             missing: Vec::new(),
             waits: Waits::default(),
             former_groups: FormerGroups::default(),
+            place: Place::default(),
+            threads: Threads::default(),
+            former: RoaringBitmap::new(),
         }
     }
 
     pub fn address(&mut self, recipients: RoaringBitmap) {
+        self.former |= &self.unsure - &recipients;
         self.unsure &= &recipients;
         (self.unsaved, self.recipients) = (recipients.clone(), recipients);
     }
@@ -120,6 +124,10 @@ impl Stored {
         if self.recipients.len() <= FEW_PEOPLE {
             self.unsure = self.recipients.clone();
         }
+    }
+
+    pub fn mark_corrected_by(&mut self, correction: &Self) {
+        (self.corrected_by, self.place.series) = (Some(correction.id), correction.place.series);
     }
 
     pub fn ids(&self) -> impl Iterator<Item = AlertId> {
@@ -136,12 +144,12 @@ impl Stored {
 
     /// Those whose phones may show it.
     pub fn reached(&self) -> RoaringBitmap {
-        (&self.recipients - &self.unsaved) | &self.unsure
+        (&self.recipients - &self.unsaved) | &self.unsure | &self.former
     }
 
-    /// Whether it is a correction for whoever may have its original.
+    /// Whether it is a correction for whoever may have a wrong text.
     pub fn follows(&self) -> bool {
-        (self.corrects).is_some_and(|id| self.to == Audience::RecipientsOf(id))
+        self.place.follows
     }
 
     pub fn all_texts(&self) -> impl Iterator<Item = &str> {
@@ -152,18 +160,41 @@ impl Stored {
         self.all_texts().nth(number).unwrap_or(&self.text)
     }
 
+    /// Those who get the same bytes are a *part*: one for each text, in each thread.
+    pub fn part_of(&self, person: u32) -> usize {
+        self.threads.number_of(person) * self.all_texts().count() + self.readers.text_of(person)
+    }
+
+    /// Those of `people` who are in each part.
+    pub fn parts(&self, people: &RoaringBitmap) -> Vec<RoaringBitmap> {
+        let by_text = |(_, people): (_, RoaringBitmap)| {
+            let mut parts = self.readers.split(&people);
+            parts.resize(self.all_texts().count(), RoaringBitmap::new());
+            parts
+        };
+        self.threads.split(people).flat_map(by_text).collect()
+    }
+
+    pub fn content_of(&self, part: usize) -> Content {
+        let texts = self.all_texts().count();
+        Content {
+            corrects: self.threads.get(part / texts),
+            ..self.content(self.text(part % texts).into())
+        }
+    }
+
     pub fn content(&self, text: String) -> Content {
         let sent_ms = self.started_ms.unwrap_or(self.send_ms);
         Content {
             urgent: self.urgent,
             expires_ms: self.expires_ms,
-            corrects: self.first.or(self.corrects),
+            corrects: self.threads.usual(),
             ..Content::new(self.id, self.kind, sent_ms, text)
         }
     }
 
     pub fn status(&self) -> AlertStatus {
-        let unsure = self.unsure.len() * u64::from(!self.state.is_open());
+        let unsure = self.unsure.union_len(&self.former) * u64::from(!self.state.is_open());
         AlertStatus {
             alert: self.id,
             state: self.state,
@@ -192,8 +223,9 @@ impl Stored {
             slowed: false,
             first_saved_ms: self.first_saved_ms,
             ended_ms: self.ended_ms,
-            corrects: self.instead_of.or(self.corrects),
+            corrects: self.corrects,
             corrected_by: self.corrected_by,
+            latest: None,
             sent_by: self.sent_by.clone(),
         }
     }

@@ -112,6 +112,10 @@ impl Draft {
     /// Those that bound the work of looking it up.
     pub(super) fn check_limits(&self) -> Result<(), Error> {
         self.to.check_limits()?;
+        if self.never_expires && self.expires_ms.or(self.expires_in_ms).is_some() {
+            let reason = "give never_expires or an expiry, and not both";
+            return Err(Error::Invalid(reason.into()));
+        }
         self.texts.iter().try_for_each(Texts::check_limits)
     }
 

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::alert::State;
+use super::behind::Behind;
 use super::booked::{self, Booked, ClockSetting};
 use super::doubts::Doubts;
 use super::stored::Stored;
@@ -61,6 +62,7 @@ pub struct Outbox {
     /// outbox is next queued.
     pub held: BTreeMap<u32, RoaringBitmap>,
     pub doubts: Doubts,
+    pub behind: Behind,
     pub booked: Booked,
     /// The latest alert that had nobody left to go to, and when it ended.
     pub unaddressed: Option<(u32, u64)>,
@@ -79,6 +81,7 @@ impl Outbox {
         })?;
         Ok(Self {
             open,
+            behind: Behind::load(store),
             booked: Booked::load(store, now_ms)?,
             ..Self::default()
         })
@@ -197,6 +200,7 @@ impl Outbox {
                 // The first id of a keyed alert is its key's, which stays used.
                 let mut ids = alert.ids().skip((alert.fingerprint != [0; 16]).into());
                 ids.try_for_each(|id| store.unindex_alert(id.0))?;
+                super::series::keep_trace(store, number, &alert)?;
                 delete(store, number).map(|()| erased + 1)
             })
         })
@@ -222,6 +226,7 @@ impl Outbox {
             })?;
         }
         self.booked.handle_stored();
+        self.behind.handle_flush(store);
         self.changed.clear();
         self.cache = HashMap::new();
         Ok(())

@@ -1,4 +1,4 @@
-//! Keeping [`Stored::unsure`] ahead of what is offered, and narrowing it when receipts allow.
+//! Keeping [`Stored::unsure`](super::Stored::unsure) ahead of what is offered, and narrowing it when receipts allow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -7,7 +7,6 @@ use lantern_protocol::Bucket;
 use lantern_sending::Exposure;
 use roaring::RoaringBitmap;
 
-use super::stored::Stored;
 use super::table::Outbox;
 use crate::error::Error;
 use crate::roster::Roster;
@@ -53,9 +52,10 @@ impl Outbox {
             self.doubts.written_ahead.insert(number);
             is_wider = true;
         }
-        // A full disk must not stop an alert. The next flush tries again, and reports it.
-        let _unwritten = is_wider.then(|| self.flush(store));
-        Ok(())
+        match is_wider {
+            true => self.flush_ahead(store),
+            false => Ok(()),
+        }
     }
 
     /// No receipt will say that these lack their alerts.
@@ -145,13 +145,12 @@ impl Outbox {
                 .get(&number)
                 .filter(|_| !cohorts.is_empty()))
             .cloned();
-            let Stored {
-                unsaved, readers, ..
-            } = self.get(store, number)?;
-            let places = cohorts.iter().map(|it| (it.0, readers.text_of(it.1)));
-            let places = BTreeSet::from_iter(places);
+            let alert = self.get(store, number)?;
+            let places = cohorts.iter().map(|it| (it.0, alert.part_of(it.1)));
+            let (places, unsaved) = (BTreeSet::from_iter(places), &alert.unsaved);
+            // The bucket of a phone that has just been cut off is no longer known.
             let is_there = |it: &u32| {
-                (roster.bucket(*it)).is_some_and(|at| places.contains(&(at, readers.text_of(*it))))
+                (roster.bucket(*it)).is_none_or(|at| places.contains(&(at, alert.part_of(*it))))
             };
             let keyed = keyed.map(|it| it & unsaved);
             let all = keyed

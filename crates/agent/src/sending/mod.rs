@@ -46,7 +46,7 @@ impl Columns {
     }
 }
 
-/// In each bucket, by the number of their text, those whom an alert is unsaved for.
+/// In each bucket, by the number of their part, those whom an alert is unsaved for.
 pub type Buckets = BTreeMap<Bucket, BTreeMap<usize, Recipients>>;
 
 /// Those who make up whole cohorts see it by their cohort's record, unless it is merged.
@@ -62,7 +62,7 @@ pub fn recipients(
         person,
     };
     let mut buckets = Buckets::new();
-    for (text, mut rest) in alert.readers.split(&alert.unsaved).into_iter().enumerate() {
+    for (text, mut rest) in alert.parts(&alert.unsaved).into_iter().enumerate() {
         if !(alert.merge || alert.is_notice || alert.express) && rest.len() > 1 {
             for (bucket, _) in (roster.by_bucket(&rest)).filter(|(_, people)| people.len() > 1) {
                 let recipients = buckets.entry(bucket).or_default().entry(text).or_default();
@@ -88,7 +88,9 @@ pub fn needs(alert: &Stored, buckets: &Buckets, settings: &Settings) -> Result<V
     let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
     let in_bucket = |(bucket, texts): (&Bucket, &BTreeMap<usize, Recipients>)| {
         let each = texts.iter().map(|(text, it)| {
-            it.needs(*bucket, alert.priority(), |n| columns[*text].of_records(n))
+            it.needs(*bucket, alert.priority(), |n| {
+                columns[text % columns.len()].of_records(n)
+            })
         });
         each.reduce(|mut all, more| {
             (all.iter_mut().zip(more)).for_each(|(all, more)| all.columns += more.columns);

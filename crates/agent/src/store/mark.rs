@@ -23,6 +23,10 @@ impl Row for Mark {
 }
 
 impl Store {
+    pub fn folder(&self) -> std::path::PathBuf {
+        self.path.with_file_name(".")
+    }
+
     /// From now on the store is in doubt until relays have been heard.
     pub fn begin_stamps(&mut self) -> Result<Arc<Stamps>, Error> {
         let found = super::unless_damaged(self.find::<Mark>(0))?;

@@ -6,6 +6,7 @@ mod alerts;
 mod people;
 mod roles;
 mod rows;
+mod series;
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-pub(super) const LATEST: u32 = 7;
+pub(super) const LATEST: u32 = 8;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -45,6 +46,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up_with_hook("", hook(to_format_5)),
         M::up_with_hook("", hook(roles::drop_copies)),
         M::up_with_hook("", hook(alerts::give_waits)),
+        M::up_with_hook("", hook(series::gather)),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {

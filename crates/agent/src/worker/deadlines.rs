@@ -48,9 +48,10 @@ impl Worker {
                 self.start(number, &alert, now)?;
             }
         }
-        // A start is on disk before its offers, if the disk allows. The next flush reports a failure.
-        let _unwritten = due.first().map(|_| self.outbox.flush(&self.store));
-        Ok(())
+        match due.is_empty() {
+            true => Ok(()),
+            false => self.outbox.flush_ahead(&self.store),
+        }
     }
 
     /// The alerts that the sender has although the clock says that they have expired, or, if the clock

@@ -1,9 +1,8 @@
 //! Accepting or refusing drafts.
 
-use roaring::RoaringBitmap;
-
 use super::Worker;
 use crate::outbox::check::{Checked, Checker};
+use crate::outbox::series::{self, Series, Version};
 use crate::outbox::submission::Submission;
 use crate::outbox::{Counts, Stored};
 use crate::{Accepted, Audience, Error, Refusal, State};
@@ -12,8 +11,8 @@ use crate::{Accepted, Audience, Error, Refusal, State};
 struct Written {
     number: u32,
     alert: Stored,
-    /// The numbers of the alerts that it corrects, and who else is now taken to have each.
-    corrected: Vec<(u32, RoaringBitmap)>,
+    /// The numbers of the alerts that it corrects.
+    corrected: Vec<u32>,
 }
 
 impl Worker {
@@ -98,22 +97,27 @@ impl Worker {
         if !original.as_ref().is_some_and(|it| it.1.state.is_open()) {
             self.take_room(&alert, counts)?;
         }
-        let mut number = self.outbox.open.next_number + written.len() as u32;
+        let number = match &original {
+            Some((old, _)) if is_edit => *old,
+            _ => self.outbox.open.next_number + written.len() as u32,
+        };
+        if let (Some(series), Some((old, _))) = (alert.place.series, &original) {
+            series::append(&self.store, series, *old, number)?;
+        }
+        // Once the rows are committed, `admit` needs those from before.
+        if is_edit {
+            self.outbox.get(&self.store, number)?;
+        }
         let mut corrected = Vec::new();
-        for (old, mut original) in original.into_iter().chain(checked.outdated) {
-            // Once the rows are committed, `admit` needs the one from before.
-            let others = &original.unsure - &self.outbox.get(&self.store, old)?.unsure;
-            if is_edit {
-                number = old;
-            } else {
-                if original.state.is_open() {
-                    (original.state, original.ended_ms) =
-                        (State::Replaced, Some(self.ended_ms(&original)));
-                }
-                original.corrected_by = Some(alert.id);
-                self.store.put(old, &original)?;
-                corrected.push((old, others));
+        for (old, mut version) in checked.outdated {
+            self.outbox.get(&self.store, old)?;
+            if version.state.is_open() {
+                version.ended_ms = Some(self.ended_ms(&version));
+                version.state = State::Replaced;
             }
+            version.mark_corrected_by(&alert);
+            self.store.put(old, &version)?;
+            corrected.push(old);
         }
         self.store.put(number, &alert)?;
         (alert.ids()).try_for_each(|id| self.store.index_alert(id.0, number))?;
@@ -142,28 +146,41 @@ impl Worker {
 
     /// Brings memory up to what has been committed.
     fn admit(&mut self, written: Written) -> Result<(), Error> {
-        let Written { number, alert, .. } = &written;
-        if *number < self.outbox.open.next_number {
-            (self.outbox).change(&self.store, *number, |old| *old = alert.clone())?;
+        let (number, mut alert) = (written.number, written.alert);
+        if number < self.outbox.open.next_number {
+            (self.outbox).change(&self.store, number, |old| *old = alert.clone())?;
         } else {
-            self.outbox.count(*number, alert);
+            self.outbox.count(number, &alert);
         }
-        (written.corrected.iter()).try_for_each(|old| self.release(old.0))?;
+        for &old in written.corrected.iter().rev() {
+            self.release(old)?;
+            (self.outbox).change(&self.store, old, |it| it.mark_corrected_by(&alert))?;
+            self.end(old, State::Replaced)?;
+        }
         if alert.state == State::Queued {
-            self.dispatch.claims.note(alert);
+            if !alert.place.due.is_empty() {
+                alert = self.thread_again(number, alert)?;
+            }
+            self.dispatch.claims.note(&alert);
             if !self.dispatch.paused {
-                self.enqueue(*number, alert)?;
+                self.enqueue(number, &alert)?;
             }
         }
-        for (old, others) in &written.corrected {
-            self.outbox.change(&self.store, *old, |it| {
-                it.corrected_by = Some(alert.id);
-                it.unsure |= others;
-            })?;
-            self.outbox.doubts.handle_lasting(*old, others);
-            self.end(*old, State::Replaced)?;
-        }
         Ok(())
+    }
+
+    /// Only once a version has been stopped is it known whom no offer can have shown it.
+    fn thread_again(&mut self, number: u32, alert: Stored) -> Result<Stored, Error> {
+        self.settle_doubts()?;
+        let mut narrowed = alert.clone();
+        (self.outbox.series_of(&self.store, &alert)?).thread(&mut narrowed);
+        // Later versions go by what is on disk.
+        self.outbox.get(&self.store, number)?;
+        if narrowed.threads == alert.threads || self.store.put(number, &narrowed).is_err() {
+            return Ok(alert);
+        }
+        (self.outbox).change(&self.store, number, |it| *it = narrowed.clone())?;
+        Ok(narrowed)
     }
 
     /// The alert is started if it is due.
@@ -174,7 +191,12 @@ impl Worker {
         let checker = self.checker();
         let mut checked = checker.check(submission)?;
         let alert = &mut checked.alert;
-        let must_wait = self.awaits_original(alert)?;
+        let series = match &checked.original {
+            Some((number, it)) => self.outbox.series(&self.store, *number, it)?,
+            None => Series::default(),
+        };
+        series.thread(alert);
+        let must_wait = self.awaits_original(alert, &series);
         if alert.recipients.is_empty() && !must_wait {
             return Err(Error::Invalid(match alert.follows() {
                 true => "nobody who is enrolled got that alert, so it needs no correction".into(),
@@ -187,18 +209,14 @@ impl Worker {
         Ok(checked)
     }
 
-    /// Whether it corrects an alert that has only just ended, so that receipts have yet to say who
-    /// got that.
-    pub(super) fn awaits_original(&self, alert: &Stored) -> Result<bool, Error> {
-        let Some(original) = alert.corrects.filter(|_| alert.follows()) else {
-            return Ok(false);
+    /// Whether a version of its series has only just ended, so that receipts have yet to say who got that.
+    pub(super) fn awaits_original(&self, alert: &Stored, series: &Series) -> bool {
+        let is_settling = |number| (self.outbox.doubts).is_settling(number, self.settings().shards);
+        let is_in_doubt = |it: &Version| {
+            let unsure = it.row.as_ref().map(|it| &it.unsure & &alert.recipients);
+            is_settling(it.number) && unsure.is_some_and(|it| !it.is_subset(&alert.place.due))
         };
-        let number = self.store.alert_number(original.0)?;
-        Ok(number.is_some_and(|number| {
-            self.outbox
-                .doubts
-                .is_settling(number, self.settings().shards)
-        }))
+        alert.follows() && series.versions.iter().any(is_in_doubt)
     }
 }
 

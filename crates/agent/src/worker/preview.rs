@@ -27,7 +27,7 @@ impl Worker {
             None => self.check(submission)?,
             Some(alert) => Checked {
                 original: None,
-                outdated: None,
+                outdated: Vec::new(),
                 not_enrolled: RoaringBitmap::new(),
                 examples: alert.all_texts().map(Example::from).collect(),
                 alert,

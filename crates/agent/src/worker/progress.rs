@@ -27,7 +27,7 @@ impl Worker {
 
     /// Stops what is unsent. Columns that are already offered may still be saved.
     pub fn cancel(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
-        let (number, alert) = self.outbox.find(&self.store, id)?;
+        let (number, alert) = self.checker().find_cancellable(id)?;
         // On disk first, so that what is listed as cancelled never goes after a restart.
         if alert.state.is_open() {
             let cancelled = Stored {
@@ -112,11 +112,11 @@ impl Worker {
         now: Certified,
     ) -> Result<(), Error> {
         let now_ms = now.reached_ms();
-        if self.awaits_original(alert)? {
+        let found = self.checker().looked_up(alert)?;
+        if self.awaits_original(&found, &self.outbox.series_of(&self.store, alert)?) {
             self.outbox.doubts.waiting.insert(number);
             return Ok(());
         }
-        let found = self.checker().looked_up(alert)?;
         let (is_empty, per_minute) = (
             found.recipients.is_empty(),
             self.settings().express_per_minute,
@@ -218,14 +218,27 @@ impl Worker {
             }
         }
         self.health.troubled = false;
+        if std::mem::take(&mut self.outbox.behind.at_start) {
+            self.outbox.flush_ahead(&self.store)?;
+        }
         Ok(())
     }
 
-    /// An older copy of the store cannot know whom an alert has reached since.
+    /// An older copy of the store cannot know whom an alert has reached since, nor can one that
+    /// took no writes. Nor can a new device while the old one is still listed, since that sends what is due.
     fn doubt_if_restored(&mut self, number: u32, alert: Stored) -> Result<Stored, Error> {
-        if self.check_reviewed().is_ok()
-            || (alert.state == State::Scheduled && alert.send_ms > self.clock.wall_ms())
-        {
+        let now_ms = self.clock.wall_ms();
+        let is_to_come = alert.state == State::Scheduled && alert.send_ms > now_ms;
+        let is_hers_alone = is_to_come && self.listing.joined_ms(now_ms).is_some();
+        if is_hers_alone && !alert.unsure.is_empty() {
+            self.outbox.doubts.forget(number);
+            return self.outbox.change(&self.store, number, |alert| {
+                alert.unsure.clear();
+                alert.clone()
+            });
+        }
+        let is_behind = self.outbox.behind.at_start && !is_to_come;
+        if !is_behind && (self.check_reviewed().is_ok() || is_hers_alone) {
             return Ok(alert);
         }
         let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
@@ -243,7 +256,9 @@ impl Worker {
     pub(super) fn resume(&mut self, number: u32, mut alert: Stored) -> Result<(), Error> {
         let gone = self.roster.unreachable(&alert.unsaved);
         if !gone.is_empty() {
+            let shown = (self.outbox.doubts).lasting_among(number, &gone & &alert.unsure);
             alert = self.outbox.change(&self.store, number, |alert| {
+                alert.former |= shown;
                 alert.recipients -= &gone;
                 alert.unsaved -= &gone;
                 alert.unsure -= &gone;

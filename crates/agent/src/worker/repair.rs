@@ -32,7 +32,8 @@ impl Worker {
         (self.profile).change(&self.store, |it| it.repaired_through = latest)
     }
 
-    /// An alert that was cancelled, has expired or has been corrected stays as it is.
+    /// An alert that was cancelled, replaced or has expired stays as it is. Nobody is sent again what
+    /// a newer version has put right for her.
     fn reopen(&mut self, repair: &Repair) -> Result<(), Error> {
         let settings = self.settings();
         let since_ms = repair
@@ -47,7 +48,6 @@ impl Worker {
         let reached_ms = self.clock.certified().map(|it| it.reached_ms());
         let is_wanted = |it: &Stored| {
             matches!(it.state, State::Queued | State::Saved)
-                && it.corrected_by.is_none()
                 && it
                     .ended_ms
                     .is_none_or(|ended_ms| ended_ms + CLOCK_SLACK_MS >= since_ms)
@@ -60,7 +60,13 @@ impl Worker {
             void.extend((!people.is_empty()).then_some((number, people)));
             ControlFlow::Continue(())
         })?;
-        for (number, people) in void {
+        for (number, mut people) in void {
+            let alert = self.outbox.read(&self.store, number)?;
+            let series = self.outbox.series_of(&self.store, &alert)?;
+            (series.after(alert.id).filter(|it| it.stands())).for_each(|it| people -= &it.holders);
+            if people.is_empty() {
+                continue;
+            }
             let alert = self.outbox.change(&self.store, number, |alert| {
                 alert.unsure |= &people;
                 alert.unsaved |= people;

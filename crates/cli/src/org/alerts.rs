@@ -50,6 +50,9 @@ pub struct Send {
     /// The alert that this corrects. Those who may have it get this one, and so do those still due it, in its place.
     #[arg(long, value_name = "ALERT")]
     corrects: Option<AlertId>,
+    /// The newest correction of that alert that you have seen. Needed if someone else wrote it.
+    #[arg(long, value_name = "ALERT", requires = "corrects")]
+    seen: Option<AlertId>,
     /// vote, eviction or safety [default: that of the corrected alert, or else safety].
     #[arg(long, value_parser = super::word::parse::<Kind>)]
     kind: Option<Kind>,
@@ -65,6 +68,9 @@ pub struct Send {
     /// When the alert stops mattering, written as for --at.
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     expires: Option<When>,
+    /// Do not take over the expiry of the alert that this corrects.
+    #[arg(long, conflicts_with = "expires")]
+    never_expires: bool,
     /// Sending twice with one key sends once.
     #[arg(long)]
     key: Option<String>,
@@ -237,7 +243,7 @@ impl Send {
                 "Warning: the original has several texts. Without --text-for, everyone gets this one."
             );
         }
-        let corrects = original.map(|it| it.alert);
+        let corrects = self.corrects;
         let to = self.whom.audience()?;
         let to = to.or(corrects.map(Audience::RecipientsOf));
         let (send_ms, send_in_ms) = When::split(self.at);
@@ -254,7 +260,9 @@ impl Send {
             expires_ms,
             send_in_ms,
             expires_in_ms,
+            never_expires: self.never_expires,
             corrects,
+            seen: self.seen,
         })
     }
 }
@@ -284,7 +292,7 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
     };
     ensure!(!has_passed(&draft), "that time has passed");
     warn_of_fields(&draft);
-    let accepted: Accepted = client.put(&format!("alerts/{}", old.alert), &draft)?;
+    let accepted: Accepted = client.put(&format!("alerts/{}", args.alert), &draft)?;
     answer(&status(client, accepted.alert)?, json, show::alert)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,7 +1,10 @@
 //! A correction goes to those who may have the original, and the wrong text goes no further.
 
+use rustix::io::Errno;
+
 use super::steps::*;
 use super::*;
+use crate::store::bad_disk::BadDisk;
 use crate::{AlertId, State};
 
 /// Lets the receipts that have come settle who has an alert that has ended.
@@ -233,4 +236,143 @@ fn a_second_correction_reaches_those_who_have_only_the_first() {
         (bench.phones_with("right"), bench.alert(worse).corrected_by),
         (1200, Some(right))
     );
+}
+
+#[test]
+fn correcting_a_cancelled_correction_reaches_all_who_have_any_wrong_text() {
+    let mut bench = Bench::new(1200);
+    let wrong = bench.sent(to_all("wrong"));
+    bench.drain();
+    let unsent = bench.sent(correction(wrong, "unsent"));
+    bench.worker().cancel(unsent).unwrap();
+    assert_eq!(bench.alert(wrong).corrected_by, None);
+    let worse = bench.sent(correction(wrong, "worse"));
+    bench.round(|_| true);
+    bench.worker().cancel(worse).unwrap();
+    bench.worker().erase(&[wrong]).unwrap();
+    let preview = bench.preview(correction(worse, "right")).unwrap();
+    bench.sent(correction(worse, "right"));
+    bench.drain();
+    assert_eq!(
+        (preview.recipients, bench.phones_with("right")),
+        (1200, 1200)
+    );
+}
+
+#[test]
+fn a_correction_is_a_plain_alert_for_those_who_get_it_in_the_originals_place() {
+    for (people, rounds) in [(3, 0), (1200, 1)] {
+        let mut bench = Bench::new(people);
+        let wrong = bench.sent(to_all("wrong"));
+        (0..rounds).for_each(|_| bench.round(|_| true));
+        bench.work();
+        let worse = bench.sent(correction(wrong, "worse"));
+        bench.restart();
+        bench.drain();
+        bench.sent(correction(worse, "right"));
+        bench.drain();
+        for phone in bench.phones.values() {
+            let (first, rest) = phone.inbox.split_first().unwrap();
+            assert!(first.corrects.is_none() && rest.last().unwrap().text == "right");
+            assert!(rest.iter().all(|it| it.corrects == Some(first.id)));
+        }
+    }
+}
+
+#[test]
+fn a_correction_can_do_without_the_expiry_of_what_it_stops() {
+    for never_expires in [false, true] {
+        let mut bench = Bench::new(1);
+        let wrong = bench.sent(Draft {
+            expires_in_ms: Some(60_000),
+            ..to_all("wrong")
+        });
+        let right = bench.sent(Draft {
+            never_expires,
+            ..correction(wrong, "right")
+        });
+        assert_eq!(bench.alert(right).expires_ms.is_none(), never_expires);
+    }
+}
+
+#[test]
+fn nobody_cancels_or_corrects_a_version_that_she_has_not_seen() {
+    let mut bench = Bench::new(2);
+    let is_stale = |outcome: Result<(), Error>| matches!(outcome, Err(Error::Conflict(_)));
+    let by_colleague = |bench: &mut Bench, mut submission: Submission| {
+        submission.sent_by = Some("Bo".into());
+        let accepted = bench.worker().accept(vec![submission]).remove(0);
+        accepted.unwrap().alert
+    };
+    let first = bench.sent(later(to_all("first"), 3_600_000));
+    let edited = by_colleague(&mut bench, Submission::edit(first, to_all("edited")));
+    assert!(is_stale(bench.worker().cancel(first).map(drop)));
+    let second = by_colleague(&mut bench, correction(edited, "second").into());
+    assert!(is_stale(bench.worker().cancel(edited).map(drop)));
+    bench.bring_forward(second);
+    bench.drain_after(second);
+    let third = by_colleague(&mut bench, correction(second, "third").into());
+    let mine = |seen| Draft {
+        seen,
+        ..correction(second, "mine")
+    };
+    assert!(is_stale(bench.send(mine(None)).map(drop)));
+    assert!(is_stale(bench.send(mine(Some(second))).map(drop)));
+    assert_eq!(bench.alert(second).latest, Some(third));
+    bench.sent(mine(Some(third)));
+    assert!(is_stale(bench.send(mine(Some(third))).map(drop)));
+}
+
+#[test]
+fn after_a_repair_an_alert_goes_again_to_those_for_whom_it_was_not_corrected() {
+    let mut bench = Bench::new(2);
+    let original = bench.sent(to_all("hall"));
+    bench.drain();
+    bench.sent(Draft {
+        corrects: Some(original),
+        ..to("0", "yard")
+    });
+    bench.drain();
+    bench.phones.values_mut().for_each(|it| it.inbox.clear());
+    bench.void_all_pages();
+    bench.drain();
+    assert_eq!([bench.texts("0"), bench.texts("1")], [["yard"], ["hall"]]);
+}
+
+#[test]
+fn a_new_device_corrects_what_the_old_one_may_have_sent_before_the_handover() {
+    let mut bench = Bench::new(2);
+    let id = bench.sent(later(to_all("Monday"), 3_600_000));
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    (bench.worker, bench.dir) = (None, restore::restored(&backup, Some(&device)).unwrap());
+    bench.restart();
+    let decisions = crate::Decisions {
+        other_alerts: Some(crate::AlertDecision::Cancel),
+        ..Default::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    settle(&mut bench);
+    let preview = bench.preview(correction(id, "Tuesday")).unwrap();
+    assert_eq!((bench.alert(id).may_have, preview.recipients), (2, 2));
+}
+
+#[test]
+fn a_correction_misses_nobody_who_was_sent_the_original_while_the_disk_was_full() {
+    for is_scheduled in [false, true] {
+        let mut bench = Bench::new(400);
+        bench.round(|_| true);
+        let wrong = bench.sent(later(to_all("wrong"), SOON_MS * u64::from(is_scheduled)));
+        let full = BadDisk::new(bench.dir.path(), 0..u32::MAX, Errno::NOSPC);
+        while bench.phones_with("wrong") == 0 {
+            bench.round(|_| true);
+        }
+        bench.worker = None;
+        drop(full);
+        bench.restart();
+        bench.restart();
+        bench.worker().cancel(wrong).unwrap();
+        bench.sent(correction(wrong, "right"));
+        bench.drain();
+        assert!((bench.phones.keys()).all(|id| bench.texts(id).last() != Some(&"wrong")));
+    }
 }

@@ -240,6 +240,7 @@ fn alerts_start_and_expire_at_their_times() {
 fn a_correction_reaches_the_first_alerts_recipients_alone() {
     let mut bench = Bench::new(2);
     let first = bench.send(to_all("at 6")).unwrap().alert;
+    bench.drain();
     let newcomer = bench.pair("new".into());
     bench.worker().enrol(vec![newcomer]).unwrap();
     let correction = Draft {

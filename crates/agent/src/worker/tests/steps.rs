@@ -46,6 +46,31 @@ impl Bench {
         self.drain();
     }
 
+    /// Stands for the clock reaching its time.
+    pub fn bring_forward(&mut self, id: AlertId) {
+        let worker = self.worker();
+        let (number, _) = worker.outbox.find(&worker.store, id).unwrap();
+        // The bench counts its rounds, so on a crowded machine their time falls behind the wall's.
+        let now_ms = worker.clock.now_ms();
+        let now = |it: &mut crate::outbox::Stored| it.send_ms = now_ms - 1;
+        worker.outbox.change(&worker.store, number, now).unwrap();
+        worker.flush();
+    }
+
+    /// The administrator repairs every shard, back to before the test began.
+    pub fn void_all_pages(&mut self) {
+        let first = self.local.directory.clone();
+        let mut next = first.successor(Round(self.round.0 + 100_000));
+        let repair = |shard| lantern_protocol::Repair {
+            shard,
+            page: PageNumber(1_000),
+            last_round: Some(first.settings.round_at(self.enrolled_ms - 10_000)),
+            heads: vec![Default::default(); 2],
+        };
+        next.repairs = first.settings.all_shards().map(repair).collect();
+        self.publish_directory(next);
+    }
+
     pub fn publish_directory(&mut self, next: lantern_protocol::Directory) {
         let next = next.sign(&self.local.federation).unwrap();
         self.worker().hear(Notice::Directory(next));

@@ -43,6 +43,7 @@ impl Life {
             urgent,
             phase: Phase::Scheduled,
             first: text.into(),
+            is_in_place: false,
             allowed: Humans::new(),
             owed: Humans::new(),
             languages,
@@ -113,7 +114,7 @@ impl Life {
             "an alert for nobody had no warning",
         );
         self.facts.due.insert(text.clone());
-        self.bring_forward(alert.id);
+        self.bench.bring_forward(alert.id);
         self.bench.work();
         self.model.start(&text, &self.facts);
         let state = self.bench.alert(alert.id).state;
@@ -121,17 +122,6 @@ impl Life {
             state != State::Cancelled,
             "an alert that nobody cancelled reads cancelled",
         );
-    }
-
-    /// Stands for the clock reaching its time.
-    pub(super) fn bring_forward(&mut self, id: AlertId) {
-        let worker = self.bench.worker();
-        let (number, _) = worker.outbox.find(&worker.store, id).unwrap();
-        // The bench counts its rounds, so on a crowded machine their time falls behind the wall's.
-        let now_ms = worker.clock.now_ms();
-        let now = |it: &mut crate::outbox::Stored| it.send_ms = now_ms - 1;
-        worker.outbox.change(&worker.store, number, now).unwrap();
-        worker.flush();
     }
 
     pub(super) fn cancel(&mut self) {
@@ -181,6 +171,8 @@ impl Life {
             return;
         }
         let is_going = before.state == State::Queued;
+        let mut series = (self.model.alerts.values()).filter(|it| it.first == original.first);
+        let stops_any = series.any(|it| self.bench.alert(it.id).state.is_open());
         self.tell(format!(
             "{text:.5} corrects {wrong:.5}, which is {:?}",
             before.state
@@ -201,6 +193,7 @@ impl Life {
         self.model.start(&text, &self.facts);
         let alert = self.model.alerts.get_mut(&text).unwrap();
         alert.first = original.first.clone();
+        alert.is_in_place = stops_any;
         if let Err(refusal) = outcome {
             let owed = self.model.alerts.remove(&text).unwrap().owed;
             let is_redirected = refusal.to_string().contains("took that alert's place");

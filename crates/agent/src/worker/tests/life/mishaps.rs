@@ -114,7 +114,7 @@ impl Life {
         self.bench.restart();
         for (text, alert) in self.model.alerts.clone() {
             if alert.phase == Phase::Scheduled && self.facts.due.contains(&text) {
-                self.bring_forward(alert.id);
+                self.bench.bring_forward(alert.id);
             }
         }
         self.start_agent();

@@ -8,6 +8,7 @@ mod audiences;
 mod mishaps;
 mod model;
 mod people;
+mod series;
 
 use std::collections::BTreeSet;
 
@@ -216,9 +217,25 @@ impl Life {
                 "a correction reached someone who cannot have the original",
             );
         }
-        let first = (alert.first != *text).then(|| self.model.alerts[&alert.first].id);
+        self.judge_thread(phone, content, text, &alert);
+    }
+
+    /// A phone knows a series by its first alert, or by a correction that it got in that one's place.
+    fn judge_thread(&mut self, phone: &str, content: &Content, text: &str, alert: &model::Alert) {
+        let series = || {
+            self.model
+                .alerts
+                .values()
+                .filter(|it| it.first == alert.first)
+        };
+        let inbox = self.bench.phones[phone].inbox.iter();
+        let mut theirs = inbox.filter(|it| series().any(|version| version.id == it.id));
+        let thread = |it: &Content| it.corrects.unwrap_or(it.id);
+        let is_one_thread = theirs.all(|it| thread(it) == thread(content));
+        let first = (alert.first != text).then(|| self.model.alerts[&alert.first].id);
+        let in_place = series().any(|it| it.is_in_place && it.id == thread(content));
         self.require(
-            content.corrects == first,
+            is_one_thread && (content.corrects == first || in_place),
             "a correction did not name its series",
         );
     }
@@ -264,11 +281,15 @@ impl Life {
     }
 }
 
+fn seeds(usual: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or(usual.into());
+    let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is A..B");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn in_any_life_each_text_reaches_those_whom_it_is_for_and_nobody_else() {
-    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..12".into());
-    let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is A..B");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in seeds("0..12") {
         println!("seed {seed}");
         let life = Life::play(seed);
         assert!(

@@ -62,6 +62,8 @@ pub struct Alert {
     pub urgent: bool,
     /// The text of the alert that began its series of corrections.
     pub first: String,
+    /// It stopped an alert that was going out.
+    pub is_in_place: bool,
     /// Once it goes: whom it may reach, and whom it must.
     pub allowed: Humans,
     pub owed: Humans,
