@@ -15,7 +15,8 @@ A second file, as the phone has, was set aside on paper: it doubles the syncs, a
 | The index of ids | Made again from the alerts in a rebuild |
 
 Of 4,500 flips in a store of 200 people and 20 open alerts, a third of them in the first page, none lost a row or stopped the agent
-(`LANTERN_FLIPS=4500`).
+(`LANTERN_FLIPS=4500`). Trying every bit of the header then found two more kinds: one makes the file read-only, and one makes every page seem broken. Both are now mended, and the test
+aims a quarter of its flips there.
 
 A flip inside the index of ids that leaves its order whole is still not noticed. An open alert is indexed again at each start. One that has ended stays
 listed, but is not found by its id, and its idempotency key can be used again.

@@ -6,6 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rustix::fs::Access;
 
 use super::vault::Vault;
 use super::{spares, staging};
@@ -59,12 +60,15 @@ pub fn connect(path: &Path) -> Result<Connection, Error> {
     )
     .map_err(|error| match error.sqlite_error_code() {
         Some(ErrorCode::DatabaseBusy) => Error::AlreadyRunning,
-        // A header or a schema that makes no sense, or that forbids writing.
+        // A header or a schema that makes no sense.
         Some(ErrorCode::Unknown) => Error::Unreadable,
-        Some(ErrorCode::ReadOnly) if db.is_readonly("main") == Ok(false) => Error::Unreadable,
         _ => error.into(),
     })?;
-    Ok(db)
+    // One bit of the header can forbid writing.
+    match db.is_readonly("main")? && rustix::fs::access(path, Access::WRITE_OK).is_ok() {
+        true => Err(Error::Unreadable),
+        false => Ok(db),
+    }
 }
 
 /// `what` is a table's name, or for the whole file the number of faults to stop at.

@@ -26,18 +26,8 @@ impl Store {
         lock: &Lock,
         adjust: impl FnOnce(&Self, bool) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (path, _grafted);
-        path = file::find(dir)?;
-        let db = match file::connect(&path).and_then(|db| check_first_page(&db).map(|()| db)) {
-            Ok(db) => db,
-            Err(error @ Error::AlreadyRunning) => return Err(error),
-            Err(error) => {
-                _grafted = with_new_first_page(&path)?;
-                let db = file::connect(_grafted.path())?;
-                let is_ours = spares::format(&db) == Some(migrations::LATEST);
-                is_ours.then_some(db).ok_or(error)?
-            }
-        };
+        let path = file::find(dir)?;
+        let (db, _copy) = most_readable(&path)?;
         let unwrap = |wrapped: Vec<u8>| Vault::unwrap(&wrapped, lock);
         let vault = wrapped_keys(&db).map(unwrap).find(Result::is_ok);
         let vault = vault.unwrap_or(Err(Error::Unreadable))?;
@@ -55,7 +45,7 @@ impl Store {
         if self.check_structure().is_ok() {
             return Ok(());
         }
-        if self.sound_table().is_none() {
+        if sound_table(&self.db).is_none() {
             return Err(Error::Unreadable);
         }
         let wrapped = wrapped_keys(&self.db).find(|it| Vault::is_whole(it));
@@ -74,11 +64,6 @@ impl Store {
         Ok(())
     }
 
-    fn sound_table(&self) -> Option<&'static str> {
-        let is_sound = |table: &&str| file::check_integrity(&self.db, table).is_ok();
-        ROW_TABLES.into_iter().find(is_sound)
-    }
-
     fn replace_file(
         &self,
         wrapped: &[u8],
@@ -89,7 +74,7 @@ impl Store {
         let mut new = Self::new_file(copy.path(), self.vault.clone(), wrapped)?;
         self.clear_fault();
         new.set_commits(self.commits()?)?;
-        let sound = self.sound_table();
+        let sound = sound_table(&self.db);
         new.transaction(|| {
             match sound {
                 Some(table) => self.copy_whole(&new, table)?,
@@ -153,6 +138,26 @@ impl Store {
             }
         }
         Ok(last)
+    }
+}
+
+fn sound_table(db: &Connection) -> Option<&'static str> {
+    (ROW_TABLES.into_iter()).find(|table| file::check_integrity(db, table).is_ok())
+}
+
+/// The file as it is, or a copy with a new first page. A wrong header can make all others seem broken.
+fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>), Error> {
+    let as_it_is = match file::connect(path).and_then(|db| check_first_page(&db).map(|()| db)) {
+        Ok(db) if sound_table(&db).is_some() => return Ok((db, None)),
+        Err(error @ Error::AlreadyRunning) => return Err(error),
+        doubtful => doubtful,
+    };
+    let copy = with_new_first_page(path)?;
+    let db = file::connect(copy.path())?;
+    let is_better = as_it_is.is_err() || sound_table(&db).is_some();
+    match is_better && spares::format(&db) == Some(migrations::LATEST) {
+        true => Ok((db, Some(copy))),
+        false => Ok((as_it_is?, None)),
     }
 }
 

@@ -102,8 +102,8 @@ fn any_flipped_bit_in_the_file_loses_nothing() {
     let mut outcomes = BTreeMap::<String, u32>::new();
     for nth in 0..flips {
         let mut damaged = sound.clone();
-        // A third go to the header and the schema, which have no second copy.
-        let place = [0..sound.len(), 0..sound.len(), 0..4096][nth % 3].clone();
+        // Half go to the header and the schema, which have no second copy.
+        let place = [0..sound.len(), 0..sound.len(), 0..4096, 0..100][nth % 4].clone();
         let (at, bit) = (bench.rng.random_range(place), bench.rng.random_range(0..8));
         damaged[at] ^= 1 << bit;
         std::fs::write(&path, damaged).unwrap();
