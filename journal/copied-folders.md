@@ -1,5 +1,7 @@
 # Noticing a folder that was copied back
 
+A [local witness](bug-copied-folder.md) has since been added, and [backups no longer wait](bug-backup-offline.md).
+
 ## The problem
 
 A restore asks for a review, since a backup knows nothing of later cut-offs. But any backup program puts back the whole folder,

@@ -163,7 +163,8 @@ fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>), Err
 
 /// The page of the header and the schema, of which the file has no second copy.
 pub(super) fn check_first_page(db: &Connection) -> Result<(), Error> {
-    let format: u32 = db.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    let format = db.pragma_query_value(None, "user_version", |row| row.get(0));
+    let format: u32 = format.or(Err(Error::Unreadable))?;
     if spares::format(db).is_some_and(|it| it > format) {
         return Err(Error::Unreadable);
     }
