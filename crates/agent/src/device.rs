@@ -43,7 +43,16 @@ pub(crate) fn identity(store: &Store) -> Result<Identity, Error> {
 }
 
 pub(crate) fn save_directories(store: &Store, directories: &Directories) -> Result<(), Error> {
-    let saved = store.next_number::<DirectoryFile>()?;
+    save_directories_from(store, directories, u32::MAX)
+}
+
+/// The same, and writes over the versions from `first` on.
+pub(crate) fn save_directories_from(
+    store: &Store,
+    directories: &Directories,
+    first: u32,
+) -> Result<(), Error> {
+    let saved = store.next_number::<DirectoryFile>()?.min(first);
     let mut new = directories
         .iter()
         .filter(|directory| directory.version >= saved);

@@ -357,6 +357,16 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_whose_last_round_is_in_the_future_has_stopped() {
+        let mut survey = sound(6);
+        for relay in 0..3 {
+            let last = &mut replica(&mut survey, relay).last_round;
+            *last = last.map(|round| Round(round.0 + 1800));
+        }
+        assert_eq!(verdict(&survey), (3, -1));
+    }
+
+    #[test]
     fn a_follower_that_has_seen_a_fork_is_a_problem() {
         let mut survey = sound(6);
         let follower = survey.answers.get_mut(&RelayId(5)).unwrap();

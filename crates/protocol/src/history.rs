@@ -86,6 +86,24 @@ impl Directories {
         Ok(true)
     }
 
+    /// Takes the versions of a folder that the administrator has handed over. If it is a longer rival,
+    /// ours were set aside and their changes made again, so they give way, unless one changed a key:
+    /// an old key can sign a rival to that. Returns the first version that is new.
+    pub fn take_handed(&mut self, given: &Self) -> Result<u32, DirectoryError> {
+        let pairs = self.iter().zip(given.iter());
+        let shared = pairs.take_while(|(a, b)| a.id() == b.id()).count();
+        let keys = |it: &SignedDirectory| (it.keys().signing, it.keys().recovery);
+        if shared > 0
+            && given.0.len() > self.0.len()
+            && (self.0[shared..].iter()).all(|it| keys(it) == keys(&self.0[shared - 1]))
+        {
+            self.0.truncate(shared);
+        }
+        let first = self.latest().version + 1;
+        (given.iter()).try_for_each(|version| self.add(version.clone()).map(drop))?;
+        Ok(first)
+    }
+
     fn check_next(&self, next: &Directory) -> Result<(), DirectoryError> {
         let (before, keys) = (self.latest().keys(), next.keys());
         let recovers = Some(keys.signed_by) == before.recovery;

@@ -7,7 +7,7 @@ use lantern_protocol::{Directories, Identity, OrganizerId};
 
 use super::Agent;
 use crate::cohorts::Cohort;
-use crate::device::{directories, identity, profile, save_directories, save_identity};
+use crate::device::{directories, identity, profile, save_directories_from, save_identity};
 use crate::profile::{BackupMark, Profile, Route, Unreviewed};
 use crate::roster::Roster;
 use crate::roster::rows::Summary;
@@ -44,11 +44,8 @@ impl Agent {
             Err(Error::NoDirectory) => given.clone(),
             known => known?,
         };
-        for version in given.iter() {
-            known
-                .add(version.clone())
-                .map_err(|error| Error::Invalid(error.to_string()))?;
-        }
+        let first_new =
+            (known.take_handed(given)).map_err(|error| Error::Invalid(error.to_string()))?;
         let identity = identity(&store)?;
         if known
             .iter()
@@ -56,7 +53,11 @@ impl Agent {
         {
             return Err(Error::Refused(crate::Refusal::NotInDirectory));
         }
-        save_directories(&store, &known)
+        let mut profile = Profile::load(&store)?;
+        if profile.repaired_through >= first_new {
+            profile.change(&store, |it| it.repaired_through = first_new - 1)?;
+        }
+        save_directories_from(&store, &known, first_new)
     }
 
     /// The device's keys, for signing a request to the administrator.

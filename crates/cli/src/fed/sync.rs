@@ -72,6 +72,11 @@ pub fn print_fetched(held: &Directories, fetched: &Directories) {
         );
         describe::print_version(held, version);
     }
+    if parted <= held.latest().version {
+        println!(
+            "An organizer who was given those needs the folder again then, for `lantern org join`."
+        );
+    }
     for version in parted..=fetched.latest().version {
         println!("Fetched version {version} from the relays:");
         describe::print_version(fetched, version);

@@ -70,6 +70,12 @@ impl Followed {
         self.replicas.values().filter(confirms).count()
     }
 
+    /// The clock has been set back, so what was heard would stay fresh, and no wait would end.
+    pub fn forget_times(&mut self) {
+        self.replicas.clear();
+        (self.behind_since_ms, self.asked, self.advanced_at_ms) = (None, None, 0);
+    }
+
     pub fn handle_has(&mut self, from: RelayId, next: u64, now_ms: u64) {
         let replica = self.replicas.entry(from).or_default();
         (replica.next, replica.heard_at_ms) = (Some(next), now_ms);

@@ -28,6 +28,8 @@ use words::Words;
 
 /// A replica that certifies a page this many rounds late is catching up, and only says its number.
 const FRESH_ROUNDS: u64 = 3;
+/// A clock that is set back by less only delays the timers by as much.
+const CLOCK_STEP_MS: u64 = 500;
 /// One follower may ask for this many of a shard's pages in each round, and this many at once.
 const WANTED_PER_ROUND: u64 = 4;
 const WANTED_AT_ONCE: u64 = 3 * MAX_WANTED;
@@ -38,6 +40,8 @@ pub struct Follower {
     followed: BTreeMap<Shard, Followed>,
     held: BTreeMap<Shard, Held>,
     words: Words,
+    /// The wall clock at the last look.
+    looked_ms: u64,
     outputs: VecDeque<Output>,
 }
 
@@ -57,6 +61,7 @@ impl Follower {
             followed: BTreeMap::new(),
             held: BTreeMap::new(),
             words: Words::default(),
+            looked_ms: 0,
             outputs: VecDeque::new(),
         }
     }
@@ -149,6 +154,10 @@ impl Follower {
 
     /// `next_held` is where this relay's replica of a shard ends, if it has one that can say.
     pub fn handle_time(&mut self, next_held: impl Fn(Shard) -> Option<u64>, now_ms: u64) -> u64 {
+        if now_ms + CLOCK_STEP_MS < std::mem::replace(&mut self.looked_ms, now_ms) {
+            self.followed.values_mut().for_each(Followed::forget_times);
+            (self.held.values_mut()).for_each(|it| it.wanted_until_ms.clear());
+        }
         let directory = self.directories.at_time(now_ms);
         let quiet_ms = feed::tick_after_ms(&directory.settings);
         let mut wake_ms = now_ms + quiet_ms;

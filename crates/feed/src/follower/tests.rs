@@ -218,6 +218,18 @@ fn it_is_current_only_while_a_majority_speaks_with_or_without_pages() {
 }
 
 #[test]
+fn a_clock_that_is_set_back_keeps_no_silent_replica_in_touch() {
+    let mut world = World::new(3);
+    world.run_rounds(2);
+    world.run(100);
+    assert!(world.is_current());
+    world.silent = world.replicas();
+    world.now_ms -= 100 * ROUND_MS;
+    world.run(3 * ROUND_MS);
+    assert!(!world.is_current());
+}
+
+#[test]
 fn lost_messages_and_silent_relays_cost_only_time() {
     for seed in 0..10 {
         let mut world = World::new(seed);

@@ -79,7 +79,7 @@ struct Run {
     #[arg(long, value_name = "IP:PORT")]
     public_listen: Option<SocketAddr>,
     /// Where to serve /healthz, /metrics and /status, in plain HTTP [default: nowhere].
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", overrides_with = "admin_listen")]
     admin_listen: Option<SocketAddr>,
     /// Tell phones past this many to come back later [default: what the open-file limit allows].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]

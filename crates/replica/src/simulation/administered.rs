@@ -2,6 +2,7 @@
 
 use lantern_protocol::{RelayId, Round};
 
+use super::checker::Violation;
 use super::faults::Damage;
 use super::scenarios::{Outcome, running};
 use super::world::{ROUND_MS, World};
@@ -217,4 +218,19 @@ fn a_lone_replica_does_not_wait_for_the_report_of_a_successor_that_never_was() -
     world.list(&[0], 2);
     world.cut_power(0);
     world.settle()
+}
+
+#[test]
+#[should_panic(expected = "open bug: lone-replica-unwitnessed")]
+fn a_lone_replica_notices_an_old_disk_though_no_relay_saw_its_last_pages() {
+    let mut world = started(1);
+    world.back_up(0);
+    world.publish(10, 30_000).unwrap();
+    world.kill(world.machines.len() - 1);
+    world.damage(0, Damage::Rollback);
+    world.start(0);
+    let outcome = world.run_for(20_000);
+    let has_forked = matches!(outcome, Err(Violation::Fork(_) | Violation::LostRound(_)));
+    assert!(!has_forked, "open bug: lone-replica-unwitnessed");
+    outcome.unwrap();
 }

@@ -118,3 +118,39 @@ fn with_the_pages_gone_from_both_it_waits_and_a_repair_says_what_is_lost() {
     world.deliver("ana", "after");
     assert_eq!(world.inbox(), ["before", "saved", "after"]);
 }
+
+/// The replica forks as a liar would: even its bookmark goes back, so it asks nobody.
+#[test]
+fn a_fork_that_only_a_follower_saw_is_found_however_late() {
+    let (mut world, replica) = lone();
+    let name = format!("r{replica}");
+    let run = format!("relay --dir {name} run --runtime-dir {name}/memory");
+    let copy = |world: &World, from: &str, to: &str| {
+        for file in ["data/shard-0/log", "data/shard-0/0.pages", "memory/shard-0"] {
+            let to = world.path(to).join(file);
+            fs::create_dir_all(to.parent().unwrap()).unwrap();
+            fs::copy(world.path(from).join(file), to).unwrap();
+        }
+    };
+    world.kill(&name);
+    world.start(&name, &run);
+    world.deliver("ana", "sound");
+    world.kill(&name);
+    copy(&world, &name, "forgotten");
+    world.start(&name, &run);
+    world.deliver("ana", "one");
+    let end = world.pages(replica).len() + 2;
+    world.wait_for("the follower", || {
+        world.pages(RelayId(1 - replica.0)).len() >= end
+    });
+    world.kill(&name);
+    world.kill("phone");
+    copy(&world, "forgotten", &name);
+    world.start(&name, &run);
+    world.wait_for("a longer branch", || world.pages(replica).len() > end + 20);
+    let printed = world.ok("fed repair 0 --yes --in 2");
+    assert!(printed.contains("forked at page"), "{printed}");
+    world.start("phone", "member --dir phone run");
+    world.deliver("ana", "after");
+    assert!(world.path(&format!("{name}/data/shard-0.void")).exists());
+}

@@ -1,9 +1,13 @@
 //! The documented steps finish, and say what is true.
 
+use std::time::Duration;
+
 use lantern_protocol::RelayId;
+use lantern_protocol::clock::now_ms;
 
 use super::said;
 use crate::federation_world::World;
+use crate::support::within;
 
 #[test]
 fn a_change_of_keys_is_never_said_to_be_withdrawn() {
@@ -33,7 +37,7 @@ fn rebalance_does_not_wait_for_next_weeks_relay() {
             .contains("Run this again then")
     });
     let directories = world.store().load().unwrap();
-    let in_force = directories.at_time(lantern_protocol::clock::now_ms());
+    let in_force = directories.at_time(now_ms());
     assert!(in_force.relay(dead).is_none() && in_force.relays.len() == 3);
     assert_eq!(directories.latest().relays.len(), 4);
 }
@@ -91,4 +95,45 @@ fn after_growth_one_relays_key_certifies_nothing() {
             .named(1, directories.latest().activation)
             .is_err()
     );
+}
+
+#[test]
+fn an_organizer_who_was_given_a_version_that_is_set_aside_takes_the_true_folder() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    world.copy("federation", "safe");
+    world.change("set --retention-days 90");
+    world.ok("org --dir bea init --name Bea --roster 100");
+    world.ok("fed --dir safe --offline add-organizer bea/request.json --in 1");
+    world.ok("org --dir bea join safe/directories");
+    world.change("add-organizer bea/request.json");
+    world.ok("org --dir bea join federation/directories");
+    world.refused("org --dir bea join safe/directories", "different directory");
+    world.start_agent("bea");
+}
+
+#[test]
+fn the_units_admin_address_can_be_overridden() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    world.kill("r1");
+    let flags = "--admin-listen 127.0.0.1:0 --admin-listen 127.0.0.1:0";
+    world.start("r1", &format!("relay --dir r1 run {flags}"));
+    world.wait_until_clean();
+}
+
+#[test]
+#[should_panic(expected = "open bug: plan-after-deaths")]
+fn a_plan_does_not_take_a_majority_that_the_shard_still_has() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    world.init_relay_of(3, "c0");
+    world.ok("fed replace-relay 0 r3/request.json --in 5");
+    world.ok("fed publish");
+    // The newcomer never starts. Relays 0 and 2 are a majority of the voters throughout.
+    world.kill("r1");
+    let activation = world.newest().activation;
+    world.wait_for("its time", || {
+        world.newest().settings.round_at(now_ms()) > activation
+    });
+    let has_gone_on = || world.newest_page().filter(|it| it.round > activation);
+    let went_on = within(Duration::from_secs(15), has_gone_on).is_some();
+    assert!(went_on, "open bug: plan-after-deaths");
 }
