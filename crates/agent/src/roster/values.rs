@@ -18,6 +18,12 @@ const INDEXED_FIELDS: usize = 16;
 /// Rows that one step reads: about ten milliseconds' work.
 const SLICE: usize = 2_000;
 
+#[cfg(test)]
+thread_local! {
+    /// How many rows this thread has read for indexes.
+    pub static ROWS_READ: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// One value of a field, in one of its spellings. It is empty for those who have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
@@ -97,6 +103,8 @@ impl Roster {
         let mut field = fields.shift_remove(&name).unwrap_or_default();
         let mut unread = self.present().range(field.unread..);
         for number in unread.by_ref().take(most) {
+            #[cfg(test)]
+            ROWS_READ.set(ROWS_READ.get() + 1);
             if let Some(record) = unless_damaged(rows::record(store, number))? {
                 field.add(&self.roles, &name, number, &record.person);
             }

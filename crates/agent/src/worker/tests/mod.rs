@@ -12,6 +12,7 @@ mod mixes;
 mod outbox;
 mod phones;
 mod restore;
+mod room;
 mod roster;
 mod slices;
 mod steps;

@@ -1,0 +1,394 @@
+//! An accepted alert goes when there is room, whatever else the agent has been asked to do.
+
+use lantern_protocol::Selection;
+use rand::RngExt;
+use rand::distr::Alphanumeric;
+
+use super::steps::{later, same};
+use super::*;
+use crate::roster::values::ROWS_READ;
+use crate::{AlertId, Filter, Mix, Person, Refusal, State};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn noise(bench: &mut Bench, bytes: usize) -> String {
+    let letters = (0..bytes).map(|_| char::from(bench.rng.sample(Alphanumeric)));
+    letters.collect()
+}
+
+fn urgent(draft: Draft) -> Draft {
+    Draft {
+        urgent: true,
+        ..draft
+    }
+}
+
+fn merged(draft: Draft) -> Draft {
+    Draft {
+        merge: true,
+        ..draft
+    }
+}
+
+fn only(field: &str, values: Vec<String>) -> Draft {
+    let field = field.into();
+    Draft {
+        to: Audience::Mix(Box::new(Mix {
+            everyone: true,
+            only: vec![Filter { field, values }],
+            ..Mix::default()
+        })),
+        ..to_all("Meeting")
+    }
+}
+
+fn with_fields(id: usize, fields: impl IntoIterator<Item = (String, String)>) -> crate::Upsert {
+    same(Person {
+        fields: fields.into_iter().collect(),
+        ..Person::with_id(id.to_string())
+    })
+}
+
+fn set(bench: &mut Bench, id: usize, fields: &[(&str, &str)]) {
+    let fields = fields.iter().map(|it| (it.0.into(), it.1.into()));
+    let person = with_fields(id, fields);
+    bench.worker().upsert(vec![person]).unwrap();
+}
+
+fn wait_ms(bench: &mut Bench, id: AlertId) -> u64 {
+    bench.work();
+    let worker = bench.worker();
+    let expected_ms = worker.alert(id).unwrap().expected_ms.unwrap();
+    expected_ms.saturating_sub(worker.clock.wall_ms())
+}
+
+fn is_saved(bench: &mut Bench, id: AlertId) -> bool {
+    bench.worker().alert(id).unwrap().state == State::Saved
+}
+
+fn timetables(bench: &mut Bench, id: AlertId) -> lantern_sending::Timetables {
+    let worker = bench.worker();
+    let number = worker.outbox.find(&worker.store, id).unwrap().0;
+    let found = worker.outbox.booked.find(&worker.store, (number, id));
+    found.unwrap().unwrap()
+}
+
+/// An outbox with a bound of 100, after twenty tries to schedule an alert for 50 people, each of which then starts.
+fn flooded_by_schedule() -> Bench {
+    let mut bench = Bench::new(50);
+    bench.worker().options.outbox_bound = 100;
+    for _ in 0..20 {
+        match bench.send(later(to_all("Reminder"), HOUR_MS)) {
+            Ok(accepted) => bench.bring_forward(accepted.alert),
+            Err(error) => assert!(matches!(error, Error::Refused(Refusal::OutboxFull { .. }))),
+        }
+        let worker = bench.worker();
+        worker.clock.handle_receipt(worker.clock.wall_ms());
+        bench.work();
+    }
+    assert!(bench.worker().outbox.counts.queued > 100);
+    bench
+}
+
+#[test]
+#[should_panic(expected = "open bug: scheduled-past-bound")]
+fn scheduled_alerts_that_have_started_still_count_against_the_bound() {
+    let queued = flooded_by_schedule().status().queued;
+    assert_eq!(queued, 200, "open bug: scheduled-past-bound");
+}
+
+#[test]
+#[should_panic(expected = "open bug: scheduled-past-bound")]
+fn a_lone_urgent_alert_is_taken_however_many_scheduled_ones_have_started() {
+    let outcome = flooded_by_schedule().send(urgent(to("0", "Leave")));
+    assert!(outcome.is_ok(), "open bug: scheduled-past-bound");
+}
+
+#[test]
+#[should_panic(expected = "open bug: scheduled-past-bound")]
+fn an_edit_or_a_correction_that_widens_an_alert_needs_room() {
+    for is_edit in [true, false] {
+        let mut bench = Bench::new(50);
+        bench.worker().options.outbox_bound = 120;
+        let wait = |draft| later(draft, HOUR_MS * u64::from(is_edit));
+        let ids = [(); 4].map(|()| bench.sent(wait(to("0", "Meeting"))));
+        let mut change = |id, draft: Draft| {
+            let corrects = Some(id);
+            let change = match is_edit {
+                true => Submission::edit(id, draft),
+                false => Draft { corrects, ..draft }.into(),
+            };
+            bench.worker().accept(vec![change]).remove(0).is_ok()
+        };
+        let taken = ids.map(|id| change(id, to_all("For all")));
+        let expected = [true, true, false, false];
+        assert_eq!(taken, expected, "open bug: scheduled-past-bound");
+        bench.worker().options.outbox_bound = 1;
+        let same_size = Submission::edit(ids[3], to("0", "Put right"));
+        assert!(!is_edit || bench.worker().accept(vec![same_size])[0].is_ok());
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: one-request-hangs")]
+fn an_oversized_template_is_tried_on_nobody() {
+    let mut bench = Bench::new(4_100);
+    let mut submission = Submission::from(merged(to_all(&"{{id}}".repeat(700))));
+    bench.worker().try_ahead(&mut submission);
+    assert!(submission.is_ready(), "open bug: one-request-hangs");
+    let outcome = bench.worker().accept(vec![submission]).remove(0);
+    assert!(matches!(outcome, Err(Error::Invalid(it)) if it.contains("4096")));
+}
+
+#[test]
+#[should_panic(expected = "open bug: one-request-hangs")]
+fn a_value_of_a_megabyte_is_refused() {
+    let mut bench = Bench::new(2);
+    set(&mut bench, 0, &[("Flat", "3B")]);
+    let outcome = bench.send(only("Flat", vec![" ".repeat(1 << 20)]));
+    let is_refused = matches!(outcome, Err(Error::Invalid(_)));
+    assert!(is_refused, "open bug: one-request-hangs");
+}
+
+/// More people than one step indexes, with twenty fields each.
+fn with_twenty_fields() -> (Bench, Vec<String>) {
+    let mut bench = Bench::new(2);
+    let fields = Vec::from_iter((0..20).map(|it| format!("Interest {it}")));
+    let person = |id| with_fields(id, fields.iter().map(|it| (it.clone(), "yes".into())));
+    let people = (0..2_100).map(person).collect();
+    bench.worker().upsert(people).unwrap();
+    (bench, fields)
+}
+
+#[test]
+#[should_panic(expected = "open bug: many-fields")]
+fn twenty_fields_that_are_asked_for_in_turn_are_all_answered() {
+    let (mut bench, mut fields) = with_twenty_fields();
+    for _ in 0..2 {
+        fields.retain(|it| bench.worker().values(it).unwrap().is_none());
+    }
+    assert!(fields.is_empty(), "open bug: many-fields");
+}
+
+#[test]
+#[should_panic(expected = "open bug: many-fields")]
+fn a_status_reads_little_of_the_roster_and_the_next_reads_none() {
+    let (mut bench, fields) = with_twenty_fields();
+    for field in &fields {
+        bench.sent(later(only(field, vec!["yes".into()]), HOUR_MS));
+    }
+    bench.restart();
+    let read_by_status = |bench: &mut Bench| {
+        ROWS_READ.set(0);
+        bench.status();
+        ROWS_READ.get()
+    };
+    assert!(
+        read_by_status(&mut bench) <= 10_000,
+        "open bug: many-fields"
+    );
+    bench.work();
+    assert_eq!(read_by_status(&mut bench), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug: dead-places")]
+fn cancelled_alerts_free_their_places_in_any_order_and_across_a_restart() {
+    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
+    assert!(wait_ms(&mut bench, ids[0]) > 20_000);
+    for id in [ids[1], ids[0], ids[2]] {
+        bench.worker().cancel(id).unwrap();
+        bench.restart();
+    }
+    let people = Audience::People((0..12).map(|it| it.to_string()).collect());
+    let draft = Draft {
+        to: people,
+        ..to_all("Water")
+    };
+    let next = bench.sent(draft);
+    assert!(wait_ms(&mut bench, next) < 10_000, "open bug: dead-places");
+}
+
+#[test]
+#[should_panic(expected = "open bug: dead-places")]
+fn what_stood_behind_a_cancelled_alert_moves_up_and_keeps_its_order() {
+    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
+    let before = ids.map(|id| wait_ms(&mut bench, id));
+    bench.worker().cancel(ids[0]).unwrap();
+    for nth in 1..3 {
+        let moved_ms = wait_ms(&mut bench, ids[nth]).abs_diff(before[nth - 1]);
+        assert!(moved_ms < before[0] / 2, "open bug: dead-places");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: dead-places")]
+fn an_alert_holds_no_places_after_its_expiry() {
+    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let brief = Draft {
+        expires_in_ms: Some(4000),
+        ..to_all("Now or never")
+    };
+    let first = bench.sent(to_all("Meeting"));
+    let alone_ms = wait_ms(&mut bench, first);
+    bench.worker().cancel(first).unwrap();
+    (0..3).for_each(|_| _ = bench.sent(brief.clone()));
+    let next = bench.sent(to_all("Meeting"));
+    let next_ms = wait_ms(&mut bench, next);
+    assert!(next_ms < alone_ms * 3 / 2, "open bug: dead-places");
+}
+
+/// Whether an alert is saved is a relay's doing, so it must not show in another's tries.
+#[test]
+fn an_alert_that_was_saved_early_keeps_its_places_when_another_is_cancelled() {
+    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
+    let before = timetables(&mut bench, ids[1]);
+    let worker = bench.worker();
+    let number = worker.outbox.find(&worker.store, ids[0]).unwrap().0;
+    worker.end(number, State::Saved).unwrap();
+    worker.flush();
+    bench.restart();
+    bench.worker().cancel(ids[2]).unwrap();
+    bench.work();
+    assert_eq!(timetables(&mut bench, ids[1]), before);
+}
+
+/// Plays 40 rounds with a long merged letter to all and a long alert to "0", and an edit after each.
+fn saved_despite(mut edit: impl FnMut(&mut Bench, usize)) -> (Bench, [bool; 2]) {
+    let mut bench = Bench::new(48);
+    (0..48).for_each(|id| set(&mut bench, id, &[("Flat", "3B")]));
+    let text = noise(&mut bench, 3000);
+    let letter = merged(to_all(&format!("{{{{Flat}}}} {text}")));
+    let ids = [letter, urgent(to("0", &text))].map(|it| bench.sent(it));
+    for round in 0..40 {
+        bench.round(|_| true);
+        edit(&mut bench, round);
+    }
+    let saved = ids.map(|id| is_saved(&mut bench, id));
+    (bench, saved)
+}
+
+#[test]
+#[should_panic(expected = "open bug: edits-starve-alerts")]
+fn edits_that_change_no_text_hold_nothing_up() {
+    let (_, saved) = saved_despite(|bench, round| {
+        set(bench, 1, &[("Flat", "3B"), ("Paid", &round.to_string())]);
+    });
+    assert_eq!(saved, [true; 2], "open bug: edits-starve-alerts");
+}
+
+#[test]
+#[should_panic(expected = "open bug: edits-starve-alerts")]
+fn edits_that_change_a_text_hold_up_no_other_alert_and_the_last_is_sent() {
+    let (mut bench, saved) = saved_despite(|bench, round| {
+        (1..48).for_each(|id| set(bench, id, &[("Flat", &format!("F{round}"))]));
+    });
+    assert!(saved[1], "open bug: edits-starve-alerts");
+    bench.drain();
+    assert!(bench.texts("1").iter().all(|it| it.starts_with("F39 ")));
+    assert!(!bench.texts("1").is_empty());
+}
+
+#[test]
+#[should_panic(expected = "open bug: edits-starve-alerts")]
+fn removals_hold_up_no_alert_that_is_for_others() {
+    let (_, saved) = saved_despite(|bench, round| {
+        let id = (round + 1).to_string();
+        bench.worker().remove(vec![id]).unwrap();
+    });
+    assert!(saved[1], "open bug: edits-starve-alerts");
+}
+
+#[test]
+#[should_panic(expected = "open bug: merged-long-field")]
+fn a_merged_alert_has_as_many_tries_as_its_filled_text() {
+    let mut bench = Bench::with_selection(1, Selection::Committee);
+    let ledger = noise(&mut bench, 3000);
+    set(&mut bench, 0, &[("Ledger", &ledger)]);
+    let directory = bench.local.directory.clone();
+    let worker = bench.worker();
+    let key = lantern_sending::TimetableKey::new(&worker.listing.device, &directory);
+    let bucket = worker.roster.bucket(0).unwrap();
+    let id = bench.sent(urgent(merged(to("0", "{{Ledger}}"))));
+    let tries = timetables(&mut bench, id).tries(&directory, bucket);
+    let lanes = usize::from(directory.counted_lanes(LANES));
+    assert!(lanes > 1);
+    let first = tries.in_round(&key, tries.start());
+    assert_eq!(first, lanes, "open bug: merged-long-field");
+}
+
+#[test]
+#[should_panic(expected = "open bug: new-device-one-lane")]
+fn a_restore_that_is_reviewed_before_the_device_is_listed_goes_on_all_her_lanes() {
+    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let id = bench.sent(to_all("Meeting"));
+    let before_ms = wait_ms(&mut bench, id);
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    (bench.worker, bench.dir) = (None, restore::restored(&backup, Some(&device)).unwrap());
+    bench.restart();
+    let first = bench.local.directory.clone();
+    let mut next = first.successor(first.settings.round_at(now_ms()));
+    next.organizers[0].card = device.card();
+    let decisions = crate::Decisions {
+        other_alerts: Some(crate::AlertDecision::Send),
+        ..Default::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    bench.publish_directory(next);
+    let after_ms = wait_ms(&mut bench, id);
+    assert!(
+        after_ms < before_ms * 3 / 2,
+        "open bug: new-device-one-lane"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: long-text-feeds-on-itself")]
+fn a_long_text_ends_although_her_turns_are_far_apart() {
+    let mut bench = Bench::new(600);
+    let settings = bench.local.directory.settings.clone();
+    (bench.phones).retain(|_, it| settings.bucket_of(&it.key.public()).0 == 0);
+    let ids = Vec::from_iter(bench.phones.keys().cloned());
+    let text = noise(&mut bench, 4000);
+    let draft = Draft {
+        to: Audience::People(ids.clone()),
+        ..to_all(&text)
+    };
+    let id = bench.sent(urgent(draft));
+    // Its text takes six turns, and the whole of it twelve.
+    for _ in 0..30 {
+        bench.round(|_| true);
+        for _ in 0..29 {
+            bench.publish(vec![Vec::new(); 4]);
+        }
+    }
+    let is_saved = is_saved(&mut bench, id);
+    assert!(is_saved, "open bug: long-text-feeds-on-itself");
+    assert_eq!(bench.phones_with(&text), ids.len());
+}
+
+fn wait_after_an_outage(selection: Selection) -> u64 {
+    let mut bench = Bench::with_selection(400, selection);
+    let id = bench.sent(to_all("Meeting"));
+    let worker = bench.worker();
+    worker.clock.advance(8 * HOUR_MS);
+    worker.clock.handle_receipt(worker.clock.wall_ms());
+    worker.dispatch.sender.handle_time(worker.clock.now());
+    worker.work().unwrap();
+    worker.alert(id).unwrap().expected_ms.unwrap() - worker.clock.wall_ms()
+}
+
+#[test]
+fn on_a_rota_what_waited_through_an_outage_goes_at_once() {
+    assert!(wait_after_an_outage(Selection::Rota) < 30_000);
+}
+
+#[test]
+#[should_panic(expected = "open bug: slow-after-outage")]
+fn with_a_committee_what_waited_through_an_outage_goes_at_once() {
+    let wait_ms = wait_after_an_outage(Selection::Committee);
+    assert!(wait_ms < 30_000, "open bug: slow-after-outage");
+}
