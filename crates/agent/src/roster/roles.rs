@@ -102,7 +102,9 @@ impl Roles {
 
     /// Her details for merging, with a field for each heading that stands for something else.
     pub(crate) fn expand(&self, mut person: Person) -> Person {
-        for Heading { key, .. } in &self.0 {
+        let is_view =
+            |it: &&Heading| matches!(it.meaning, Meaning::Id | Meaning::Name | Meaning::Groups(_));
+        for Heading { key, .. } in self.0.iter().filter(is_view) {
             if let Some(value) = self.shown(&person, key)
                 && field(&person, key).is_empty()
             {

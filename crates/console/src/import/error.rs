@@ -1,5 +1,7 @@
 //! Why a file cannot be imported.
 
+use std::collections::TryReserveError;
+
 use super::limits::{MAX_COLUMNS, MAX_FILE_BYTES};
 
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +21,12 @@ pub enum Error {
     DoubtfulRow(u32, String),
     #[error(transparent)]
     Agent(#[from] lantern_agent::Error),
+}
+
+impl From<TryReserveError> for Error {
+    fn from(_: TryReserveError) -> Self {
+        Self::TooLarge("the memory that the agent has left".into())
+    }
 }
 
 impl Error {

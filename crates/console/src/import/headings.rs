@@ -15,8 +15,9 @@ const OPT_OUTS: &str =
     "optout optedout isoptout unsubscribed unsubtime unsubscribedat donotcontact";
 const OPT_INS: &str = "subscribed optin optedin";
 /// Parts of headings and values that speak of leaving a list, and of joining one.
-const OUT_STEMS: &str = "optout optedout optsout unsub donot dont nocontact noalert notsub \
-    nonsub notopted noconsent withdr";
+const OUT_STEMS: &str =
+    "optout optedout optsout optingout unsub donotcontact dontcontact nocontact";
+const NEGATIONS: &str = "donot noalert notsub nonsub notopted noconsent withdr";
 const IN_STEMS: &str = "subscri optin optedin consent";
 /// Parts of headings that speak of a name, which may be a person's.
 const NAME_STEMS: &str = "name naam nombre family household";
@@ -64,10 +65,11 @@ pub fn names(headings: &[&str]) -> Vec<usize> {
         find(NameHeading::Last),
         find(NameHeading::Whole),
     );
-    // In Spanish and French, a name's word is also that for one of its parts.
+    // Beside a surname, "Name" may be the first name, and beside that, "Nom" is the last.
     let whole_is = |word| whole.filter(|it| simplify(headings[*it]) == word);
-    match (first.or(whole_is("nombre")), last.or(whole_is("nom"))) {
-        (Some(first), Some(last)) => vec![first, last],
+    let given = whole.filter(|it| !has_stem(headings[*it], "full display contact"));
+    match (first.or(given), last.or(whole_is("nom"))) {
+        (Some(first), Some(last)) if first != last => vec![first, last],
         _ => Vec::from_iter((whole.or(first).or(last)).or(find(NameHeading::Collective))),
     }
 }
@@ -79,6 +81,10 @@ pub fn spare_name_rank(heading: &str) -> Option<NameHeading> {
 
 pub fn is_name_part(heading: &str) -> bool {
     name_heading(heading).is_some_and(|it| it <= NameHeading::Last)
+}
+
+pub fn is_plain_name(heading: &str) -> bool {
+    name_heading(heading) == Some(NameHeading::Whole) && simplify(heading) != "nombre"
 }
 
 pub fn speaks_of_a_name(heading: &str) -> bool {
@@ -110,7 +116,7 @@ pub fn is_status(heading: &str) -> bool {
 /// Which way round a column of opt-outs is, if its heading says.
 pub fn sense(heading: &str) -> Option<Consent> {
     match () {
-        () if speaks_of_leaving(heading) => Some(Consent::OptOut),
+        () if speaks_of_leaving(heading) || has_stem(heading, NEGATIONS) => Some(Consent::OptOut),
         () => has_stem(heading, IN_STEMS).then_some(Consent::OptIn),
     }
 }

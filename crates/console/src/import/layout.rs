@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use lantern_agent::{EXPORT_HEADINGS, Meaning, Roles, group_key};
+use lantern_agent::{EXPORT_HEADINGS, Meaning, Roles, group_key, is_within};
 
 use super::cell::{self, FAULT_MARK};
 use super::consent::has_opted_out;
@@ -34,6 +34,8 @@ pub struct Layout {
     pub names: Vec<usize>,
     /// Those columns hold parts of a name, and are kept as fields.
     pub has_name_parts: bool,
+    /// The first is headed "Name" or the like, and may have the surname in it already.
+    may_be_whole: bool,
     /// For a row that has nothing in those, such as a household's. The first that is filled counts.
     pub spare_names: Vec<usize>,
     /// The file is the agent's own export, whose headings are exactly the names of fields.
@@ -134,7 +136,8 @@ impl Layout {
         let spare_names = BTreeSet::from_iter((0..columns.len()).filter(is_spare).filter_map(rank));
         let was_part = |heading| {
             let known = choices.roles.find(heading);
-            options.name.is_empty() && known.is_some_and(|it| it.meaning == Meaning::NamePart)
+            options.name.is_empty()
+                && known.is_some_and(|it| it.is_chosen && it.meaning == Meaning::NamePart)
         };
         // A column with no heading is known only by its place, which says nothing of another file.
         (0..columns.len()).for_each(|it| is_chosen[it] &= !given(it).is_empty());
@@ -150,6 +153,7 @@ impl Layout {
                 }
                 _ => names.len() > 1,
             },
+            may_be_whole: (names.first()).is_some_and(|it| headings::is_plain_name(given(*it))),
             names,
             spare_names: spare_names.into_iter().map(|it| it.1).collect(),
             is_export: export.is_some(),
@@ -165,7 +169,14 @@ impl Layout {
         let is_filled = |it: &usize| !cell::is_placeholder(row.cell(*it));
         match self.spare_names.iter().find(|it| is_filled(it)) {
             Some(spare) if !self.names.iter().any(is_filled) => std::slice::from_ref(spare),
-            _ => &self.names,
+            _ => match self.names[..] {
+                [whole, part]
+                    if self.may_be_whole && is_within(row.cell(part), row.cell(whole)) =>
+                {
+                    &self.names[..1]
+                }
+                _ => &self.names,
+            },
         }
     }
 

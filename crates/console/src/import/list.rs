@@ -263,7 +263,9 @@ impl List {
                 .map(|it| spellings.of(&it))
         };
         let field = |column: &usize| {
-            let is_part = layout.has_name_parts && columns[*column].role == Role::Name;
+            let is_part = layout.has_name_parts
+                && columns[*column].role == Role::Name
+                && !headings::same(&columns[*column].heading, "name");
             let is_kept =
                 (is_part || columns[*column].role == Role::Field) && !value(*column).is_empty();
             is_kept.then(|| (layout.field_names[*column].clone(), value(*column).into()))

@@ -80,13 +80,15 @@ impl Importer {
 
 /// Collecting a body's pieces before joining them, as axum does, would hold the file twice.
 async fn receive(body: Body) -> Result<Vec<u8>, Problem> {
-    let mut file = Vec::with_capacity(body.size_hint().lower() as usize);
+    let mut file = Vec::new();
+    (file.try_reserve_exact(body.size_hint().lower() as usize)).map_err(Error::from)?;
     let mut pieces = body.into_data_stream();
     while let Some(piece) = timeout(UPLOAD_IDLE, pieces.next()).await.map_err(stalled)? {
         let piece = piece.map_err(|it| Problem::new(StatusCode::BAD_REQUEST, it.to_string()))?;
         if file.len() + piece.len() > MAX_FILE_BYTES {
             return Err(Error::file_too_large().into());
         }
+        file.try_reserve(piece.len()).map_err(Error::from)?;
         file.extend_from_slice(&piece);
     }
     Ok(file)

@@ -271,7 +271,7 @@ fn has_odd_name(layout: &Layout, row: Row) -> bool {
 }
 
 /// One word, with a digit or an `@`.
-fn is_code(id: &str) -> bool {
+pub fn is_code(id: &str) -> bool {
     let [digit, _, space, at, _] = shape(id);
     !space && (digit || at)
 }

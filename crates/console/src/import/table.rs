@@ -41,6 +41,13 @@ pub struct Row<'a> {
 }
 
 impl Texts {
+    /// For one more text. Memory that cannot be had costs the file, and not the agent.
+    pub fn reserve(&mut self, text: &str) -> Result<(), Error> {
+        // Composing accents can make a text three times as long.
+        self.text.try_reserve(3 * text.len())?;
+        Ok(self.ends.try_reserve(1)?)
+    }
+
     pub fn push(&mut self, text: &str) {
         self.text.push_str(text);
         self.ends.push(self.text.len() as u32);
@@ -87,11 +94,13 @@ impl Table {
             None => false,
         };
         for cell in cells.by_ref().take(MAX_COLUMNS) {
+            self.cells.reserve(cell)?;
             match is_exported {
                 true => self.cells.push(cell),
                 false => self.cells.push_tidied(cell),
             }
         }
+        self.rows.try_reserve(1)?;
         self.rows.push((number, self.cells.len() as u32));
         let limit = match () {
             () if !cells.all(is_blank) => return Err(Error::too_many_columns()),

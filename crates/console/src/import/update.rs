@@ -73,7 +73,14 @@ impl List {
         after: &Person,
     ) -> Option<[String; 2]> {
         let (before, layout) = (&known.person, &self.layout);
+        // Her surname was a mere field, and has not changed.
+        let completes = |(field, value): (&String, &String)| {
+            headings::is_name_part(field)
+                && after.fields.get(field) == Some(value)
+                && after.name == format!("{} {value}", before.name)
+        };
         let renaming = self.roles.renaming(known, after);
+        let renaming = renaming.filter(|_| !before.fields.iter().any(completes));
         if renaming.is_some() || known.stage == Stage::NotInvited || before.fields == after.fields {
             return renaming;
         }

@@ -121,6 +121,12 @@ fn an_error_in_one_of_her_rows_takes_nothing_away() {
 }
 
 #[test]
+fn a_surname_beside_a_name_is_part_of_it_once() {
+    let file = "id,Name,Surname\n1,Maria,Garcia\n2,Bo Li,Li\n";
+    assert_eq!(people(file, ""), ["1/Maria Garcia", "2/Bo Li"]);
+}
+
+#[test]
 fn tags_in_brackets_are_groups() {
     let lists = [
         r#"["North", "Strike, caf\u00e9"]"#,

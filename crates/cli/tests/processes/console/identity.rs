@@ -73,6 +73,14 @@ fn a_phone_is_never_inherited_unasked_whatever_the_headings() {
 }
 
 #[test]
+fn a_surname_that_was_a_field_joins_the_name_unasked() {
+    let her = Organizer::start();
+    her.run("add 1 --name Maria --field Surname=Garcia");
+    her.import("ID,Name,Surname\n1,Maria,Garcia\n", "").unwrap();
+    assert_eq!(her.person("1").person.name, "Maria Garcia");
+}
+
+#[test]
 fn headings_for_the_id_the_name_and_groups_follow_every_edit() {
     let her = Organizer::start();
     let list = "Member no,First name,Surname,Group\n1,Ana,Ruiz,North\n2,Bo,Li,\"North, South\"\n";

@@ -11,6 +11,7 @@ mod xlsx;
 use lantern_agent::headings::name_heading;
 
 use super::options::Choices;
+use super::rows::is_code;
 use super::table::{Row, Table};
 use super::{Error, contain_panics, layout, quote};
 use archive::Archive;
@@ -68,6 +69,7 @@ fn may_list_people(top: &Table, choices: Choices) -> bool {
     let is_entry =
         |row: Row| !row.is_lone() && row.filled().any(|it| it.contains(char::is_alphabetic));
     layout::row_with_id(top, choices).is_some()
+        || top.rows().filter(|row| row.filled().any(is_code)).count() > 1
         || top
             .rows()
             .any(|row| is_entry(row) || row.filled().any(is_name))

@@ -186,6 +186,7 @@ impl Shared {
         let mut item = Text::default();
         archive.walk(part, |node| {
             if let Node::Close("si") = node {
+                self.texts.reserve(&item.text)?;
                 self.texts.push(&unescape(&item.text));
                 item.text.clear();
             }
