@@ -88,6 +88,11 @@ impl World {
         self.running.insert(name.into(), child);
     }
 
+    #[allow(dead_code, reason = "the other program uses it")]
+    pub fn pid(&self, name: &str) -> rustix::process::Pid {
+        rustix::process::Pid::from_child(&self.running[name])
+    }
+
     pub fn kill(&mut self, name: &str) {
         kill(self.running.remove(name).unwrap());
     }

@@ -1,12 +1,17 @@
 //! No repair, and no old disk, costs a saved page.
 
 use std::fs;
+use std::time::Duration;
 
+use lantern_phone::Client;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Hash, Identity, PageNumber, RelayId, Repair, Shard};
+use lantern_protocol::{Bucket, Hash, Identity, PageNumber, RelayId, Repair, Shard};
+use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 
 use super::{said, wait_until_stopped};
 use crate::federation_world::World;
+
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Two relays, an alert that is saved, and the shard's one replica.
 fn lone() -> (World, RelayId) {
@@ -61,7 +66,7 @@ fn neither_publish_nor_a_relay_lets_a_repair_void_pages_without_a_fork() {
     world.refused("fed publish --yes", "could make saved pages void");
     for relay in &newest.relays {
         world.wait_for("a page", || !world.pages(relay.id).is_empty());
-        let mut client = lantern_phone::Client::new(relay, std::time::Duration::from_secs(30));
+        let mut client = Client::new(relay, PATIENCE);
         assert!(client.post("/v1/directory", next.bytes()).is_err());
         assert_eq!(client.get("/v1/directory").unwrap(), newest.bytes());
     }
@@ -153,4 +158,26 @@ fn a_fork_that_only_a_follower_saw_is_found_however_late() {
     world.start("phone", "member --dir phone run");
     world.deliver("ana", "after");
     assert!(world.path(&format!("{name}/data/shard-0.void")).exists());
+}
+
+#[test]
+#[should_panic(expected = "open bug: old-pages-without-files")]
+fn old_pages_are_served_while_no_file_can_be_opened() {
+    let (mut world, replica) = lone();
+    let name = format!("r{replica}");
+    world.wait_for("pages", || world.pages(replica).len() > 20);
+    world.kill("phone");
+    world.kill(&name);
+    world.start_relay(replica.0.into());
+    world.wait_until_clean();
+    let mut client = Client::new(world.newest().relay(replica).unwrap(), PATIENCE);
+    client.get("/v1/buckets/0/pages/1").unwrap();
+    let limit = Rlimit {
+        current: Some(3),
+        ..getrlimit(Resource::Nofile)
+    };
+    prlimit(Some(world.pid(&name)), Resource::Nofile, limit).unwrap();
+    client.head(Bucket(0)).unwrap();
+    let page = client.get("/v1/buckets/0/pages/0");
+    assert!(page.is_ok(), "open bug: old-pages-without-files");
 }
