@@ -1,6 +1,6 @@
 # K7: a failed allocation in an import ended the agent
 
-**Found by** a model reviewing the workbook reader.
+**Found by** a model, in earlier work: see [import-workbooks.md](import-workbooks.md).
 
 **How it showed.** Under a limit on its memory, the agent aborted.
 

@@ -1,6 +1,6 @@
 # K5: an older store's opt-out was tried in four spellings
 
-**Found by** a model reviewing identity.
+**Found by** a model, in earlier work: see [identity.md](identity.md).
 
 **How it showed.** `Noor.Khan@` came back as willing when added as `noor.khan@`.
 
