@@ -7,4 +7,4 @@ once, from a list: skip them, or keep them. Columns work alike, with the role `u
 `--keep-doubtful-rows` is new because, with only skipping, a false doubt would have kept a member out for good. Doubting every word among numbered ids was tried, and
 asked about ordinary lists. Totals and numbered notes, which used to be skipped, now cost one answer.
 
-Over 130 variants of a list, as people and spreadsheets save it, gave the same people or a refusal that names the cause. The tests of these fixes were written after them.
+Over 130 variants of a list, as people and spreadsheets save it, gave the same people or a refusal that names the cause. The tests of these fixes were written after them, and then seen to fail on the earlier importer.

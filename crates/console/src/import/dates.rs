@@ -68,7 +68,11 @@ pub fn read(text: &str) -> Option<Date> {
             false => SHORT_ZEROS.contains(it),
         };
         let is_real = |&[year, month, day]: &[u64; 3]| {
-            let year = if is_long { year } else { 2000 + year };
+            let year = if is_long {
+                year
+            } else {
+                year.saturating_add(2000)
+            };
             let exists = || jiff::civil::Date::new(year as i16, month as i8, day as i8).is_ok();
             (1990..2100).contains(&year) && month <= 12 && day <= 31 && exists()
         };

@@ -75,13 +75,13 @@ impl<'a> Survey<'a> {
             .get(counts.len() / 2)
             .map_or(0, |it| usize::from(*it));
         let people = full.filter(|row| row.filled().count() >= filled.max(3));
-        let mut footer = people.last().map_or(layout.header_row, |row| row.number) + 1;
-        for row in body.clone() {
-            let is_next = row.number == footer || footer == layout.header_row + 1;
-            if is_next && !row.is_lone() && row.number >= footer {
-                footer = row.number + 1;
+        let mut last = people.last().map(|row| row.number);
+        for row in body.clone().filter(|row| !row.is_lone()) {
+            if last.is_none_or(|it| it.checked_add(1) == Some(row.number)) {
+                last = Some(row.number);
             }
         }
+        let footer = last.unwrap_or(layout.header_row).saturating_add(1);
         let mut below = body.filter(|row| row.number >= footer);
         let notes = below.find(|row| row.filled().next().is_some_and(is_label));
         Self {
@@ -236,9 +236,10 @@ impl<'a> Survey<'a> {
             || (is_wordy && (id.contains(' ') || is_apart || is_odd))
             || (is_rare && is_short && is_apart && !id.contains('@'))
             || (is_rare && is_sparse && filled == 2 && dates::read(id).is_some())
-            || (is_short && names.any(is_prose))
+            || (names.any(is_prose) && (is_short || !self.has_odd_names))
+            || (is_sparse && is_apart && (filled == 2 || 2 * filled <= self.filled))
             || (is_short && is_odd && !self.has_odd_names && (is_sparse || !self.is_coded))
-            || (filled == 2 && is_apart && (is_sparse || is_odd || !self.is_coded))
+            || (filled == 2 && is_apart && (is_odd || !self.is_coded))
             || (filled == 2 && row.number > self.notes)
             || (filled == 2 && is_sparse && row.filled().any(is_prose))
     }

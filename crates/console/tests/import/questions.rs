@@ -92,6 +92,9 @@ fn a_note_of_two_cells_is_no_person_and_a_person_is_no_note() {
         assert_stops(&file, "", "row 6: ");
         assert_eq!(people(&file, SKIP), people(TOP, ""));
     }
+    for note in ["12,Rent,April,,,", "2027,Rents go up,ask,Maria,or,Jo"] {
+        assert_stops(format!("{TOP}\n{note}\n"), "", "may be a note");
+    }
     let late =
         format!("{TOP},,,,,\nNotes:,,,,,\nRent is per month,,,,,\n504,Siti,binti Ali,North,,\n");
     assert_eq!(people(late, "")[3], "504/Siti binti Ali/North");
