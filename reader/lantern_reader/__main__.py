@@ -37,8 +37,8 @@ def read(state: Path, directory_file: Path) -> None:
     bucket = directory.bucket(pair.member)
     for relay in directory.replicas(bucket).values():
         try:
-            log = pull(relay, pair.federation, bucket)
-        except (Invalid, OSError, HTTPException) as error:
+            log = pull(relay, directory, bucket)
+        except (Invalid, OSError, HTTPException, ValueError, KeyError, TypeError) as error:
             print(f"{relay.address!r}: {error}", file=sys.stderr)
             continue
         for alert in member.alerts(pair, [readable(page, pair.organizer) for page in log]):

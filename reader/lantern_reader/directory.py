@@ -3,6 +3,7 @@
 import hashlib
 import json
 from dataclasses import dataclass
+from typing import Any
 
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
@@ -24,13 +25,28 @@ class Relay:
 
 
 class Directory:
+    """One version, under the key that it names. `chain` checks that the key may sign it."""
+
     def __init__(self, file: bytes, federation: bytes) -> None:
         first_line, _, body = file.partition(b"\n")
         signature = first_line.removeprefix(b"lantern-directory-1 ")
         if len(signature) != 128:
             raise Invalid("this is not a directory")
-        verify(federation, "lantern directory", body.strip(), bytes.fromhex(signature.decode()))
         signed = json.loads(body)
+        founding = federation.hex()
+        if not isinstance(signed, dict) or signed.get("federation") != founding:
+            raise Invalid("the directory is another federation's")
+        keys = signed.get("keys") or {"signed_by": founding, "signing": founding}
+        self.signed_by: str = keys["signed_by"]
+        self.signing: str = keys["signing"]
+        self.recovery: str | None = keys.get("recovery")
+        raw = bytes.fromhex(signature.decode())
+        verify(bytes.fromhex(self.signed_by), "lantern directory", body.strip(), raw)
+        abridged = signed.get("abridged_signature")
+        self.id = hashlib.sha256(bytes.fromhex(abridged) if abridged else raw).hexdigest()
+        self.previous: str | None = signed.get("previous")
+        self.oldest_named: int = signed.get("oldest_named") or 1
+        self.repairs: list[dict[str, Any]] = signed.get("repairs", [])
         self.federation = federation
         self.version: int = signed["version"]
         self.activation: int = signed["activation"]
@@ -48,6 +64,23 @@ class Directory:
         digest = hashlib.sha256(b"lantern bucket\0" + member).digest()
         return int.from_bytes(digest[:8]) % self.settings["buckets"]
 
+    def shard(self, bucket: int) -> int:
+        return bucket * self.settings["shards"] // self.settings["buckets"]
+
     def replicas(self, bucket: int) -> dict[int, Relay]:
-        shard = bucket * self.settings["shards"] // self.settings["buckets"]
-        return {relay: self.relays[relay] for relay in self.shards[shard]}
+        return {relay: self.relays[relay] for relay in self.shards[self.shard(bucket)]}
+
+
+def chain(files: list[bytes], federation: bytes) -> list[Directory]:
+    """Every version from the first, each signed by a key that the one before it names."""
+    versions: list[Directory] = []
+    for number, file in enumerate(files, 1):
+        version, last = Directory(file, federation), versions[-1] if versions else None
+        if version.version != number or (last and version.previous not in (None, last.id)):
+            raise Invalid("the directories are out of order")
+        if version.signed_by not in ((last.signing, last.recovery) if last else [federation.hex()]):
+            raise Invalid("a directory is signed by a key that may not sign it")
+        if last and last.recovery not in (None, version.recovery, version.signed_by):
+            raise Invalid("only the recovery key may change the recovery key")
+        versions.append(version)
+    return versions

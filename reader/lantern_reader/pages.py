@@ -44,6 +44,12 @@ def take(body: Fields, versions: list[Directory], bucket: int, before: Page | No
     directory = versions[version - 1]
     if round_ < directory.activation or width != directory.settings["column_bytes"]:
         raise Invalid("the page does not fit its directory")
+    in_force = next(it for it in reversed(versions) if it.activation <= round_)
+    if version < in_force.oldest_named or (before and version < before.directory.version):
+        raise Invalid("the page names a directory that is closed")
+    repairs = (repair for later in versions[version:] for repair in later.repairs)
+    if any(it["shard"] == directory.shard(bucket) and it["page"] <= place[2] for it in repairs):
+        raise Invalid("a repair has made the page void")
     signers = body.number(1)
     columns = [body.take(width) for _ in range(count)]
     starts = b"".join(column[: directory.settings["digest_bytes"]] for column in columns)

@@ -8,7 +8,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from . import Invalid, pages
-from .directory import Directory, Relay
+from .directory import Directory, Relay, chain
 from .primitives import Fields
 
 MAX_BODY = 16 << 20
@@ -36,17 +36,16 @@ def get(connection: HTTPSConnection, path: str) -> bytes:
     return body
 
 
-def pull(relay: Relay, federation: bytes, bucket: int) -> list[pages.Page]:
-    """The bucket's whole log, verified."""
-    connection = connect(relay)
+def pull(relay: Relay, known: Directory, bucket: int) -> list[pages.Page]:
+    """The bucket's whole log, verified, from a relay that has the version `known`."""
+    connection, federation = connect(relay), known.federation
     head = json.loads(get(connection, f"buckets/{bucket}/head"))
     if not head["current"]:
         raise Invalid("the replica is catching up")
     newest = Directory(get(connection, "directory"), federation).version
-    numbers = list(range(1, newest + 1))
-    versions = [Directory(get(connection, f"directory/{n}"), federation) for n in numbers]
-    if [directory.version for directory in versions] != numbers:
-        raise Invalid("the directories are out of order")
+    versions = chain([get(connection, f"directory/{n + 1}") for n in range(newest)], federation)
+    if known.id not in (directory.id for directory in versions):
+        raise Invalid("the relay lacks the given directory")
     log: list[pages.Page] = []
     while len(log) < head["next"]:
         body = Fields(get(connection, f"buckets/{bucket}/pages?from={len(log)}&count=1000"))
