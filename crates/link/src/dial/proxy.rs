@@ -55,7 +55,10 @@ impl FromStr for Proxy {
             None => (None, rest),
         };
         let (host, port) = address.rsplit_once(':').ok_or(BadProxy)?;
-        if host.is_empty() || port.parse::<std::num::NonZeroU16>().is_err() {
+        // RFC 1929 allows no other lengths.
+        let fits = |part: &str| (1..=255).contains(&part.len());
+        let is_bad_login = login.is_some_and(|(user, password)| !fits(user) || !fits(password));
+        if is_bad_login || host.is_empty() || port.parse::<std::num::NonZeroU16>().is_err() {
             return Err(BadProxy);
         }
         Ok(Self {

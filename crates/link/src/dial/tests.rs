@@ -152,6 +152,8 @@ fn proxies_are_parsed_and_their_passwords_never_printed() {
         "tor:0",
         "http://tor:9050",
         "me@tor:9050",
+        "me:@tor:9050",
+        ":secret@tor:9050",
     ] {
         assert_eq!(text.parse::<Proxy>(), Err(BadProxy), "{text}");
     }
