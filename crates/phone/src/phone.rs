@@ -51,7 +51,7 @@ impl Phone {
         let (store, state) = Store::open(folder)?;
         let store = Some(store);
         let mut phone = Self { state, store };
-        phone.update(false, |_| Ok(()))?;
+        phone.tidy()?;
         Ok(phone)
     }
 
@@ -68,7 +68,8 @@ impl Phone {
         &self.state.directories
     }
 
-    /// Takes newer versions of the directory that came by hand, as with an invitation.
+    /// Takes newer versions of the directory that came by hand, as with an invitation. A run follows
+    /// them within a few seconds.
     pub fn add_directories(&mut self, newer: &Directories) -> Result<(), Error> {
         self.change(|state| {
             let mut directories = state.directories.clone();
@@ -155,7 +156,7 @@ impl Phone {
         let events = EventLoop::new()?;
         let sockets = Sockets::new(&events, 0, control).with_cache(options.cache.as_deref())?;
         let lock = self.store.as_ref().map(Store::lock_for_run).transpose()?;
-        self.update(false, |_| Ok(()))?;
+        self.tidy()?;
         if let Some(store) = self.store.as_ref().filter(|_| !self.state.has_lookback()) {
             self.state.window = store.lookback(&self.state).unwrap_or_default();
         }
@@ -192,6 +193,7 @@ impl Phone {
         (teller, heard): (Teller, &mut Heard),
     ) -> Result<(), Error> {
         let (mut verdict, mut level_ms) = (Verdict::default(), None);
+        (self.state.standing_warnings()).for_each(|event| teller.tell(event, true));
         loop {
             let is_first = !verdict.is_given();
             let (event, holds_ms) = verdict.review(&self.state, Moment::now());
@@ -213,7 +215,7 @@ impl Phone {
             let mut events = self.apply(batch, control)?;
             events.extend(self.state.storage_event());
             if let Some((lock, run_status)) = lock.zip(self.state.own_run_status()) {
-                lock.publish(run_status)?;
+                lock.publish(run_status);
             }
             let is_stored = self.state.unstored.is_none();
             (events.into_iter()).for_each(|event| teller.tell(event, is_stored));
@@ -223,6 +225,7 @@ impl Phone {
     fn apply(&mut self, batch: Vec<Stamped>, control: &Control) -> Result<Vec<Event>, Error> {
         self.update(true, |state| {
             control.set_proxy(state.preferences.parsed_proxy()?);
+            control.offer_directories(&state.directories);
             let mut events = Vec::new();
             state.announce(Moment::now(), &mut events);
             for (report, at) in batch {
@@ -246,6 +249,14 @@ impl Phone {
             state.end_run();
             Ok(())
         })
+    }
+
+    /// Reads what other handles changed, and deletes old alerts. Nobody waits for that to be stored.
+    fn tidy(&mut self) -> Result<(), Error> {
+        match self.update(false, |_| Ok(())) {
+            Err(Error::Database(_) | Error::Io(_)) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     fn change<T>(
@@ -291,6 +302,9 @@ fn read(
     while !control.is_stopped() {
         if control.take_push() {
             reader.push();
+        }
+        if let Some(directories) = control.take_directories() {
+            reader.offer(directories);
         }
         if control.take_new_network() {
             reader.change_network();

@@ -30,8 +30,9 @@ impl Verdict {
             false => Self::stalls_ms(state).saturating_sub(now.uptime_ms),
         };
         let in_time = left_ms > 0;
+        let is_complete = self.has_caught_up && !state.has_queue(now);
         let is_news =
-            (self.has_caught_up || !in_time) && self.said_current.replace(in_time) != Some(in_time);
+            (is_complete || !in_time) && self.said_current.replace(in_time) != Some(in_time);
         match in_time {
             true => (is_news.then_some(Event::Current), left_ms),
             false => (is_news.then_some(Event::CutOff), u64::MAX),

@@ -63,7 +63,8 @@ impl Run {
             "--once cannot be used with light reads: the time that it took would tell how much came"
         );
         let mut phone = Phone::open(dir)?;
-        if self.proxy.is_some() {
+        // Storing it again would fail on a full disk.
+        if self.proxy.is_some() && self.proxy != phone.preferences().proxy {
             phone.set_preferences(|preferences| preferences.proxy = self.proxy)?;
         }
         let control = Control::default();
@@ -81,7 +82,7 @@ impl Run {
                 let status = Phone::open(dir)
                     .map(|phone| phone.status())
                     .map_err(io::Error::other);
-                printed = printed.and_then(|()| show::warnings(&mut io::stdout(), &status?));
+                printed = printed.and_then(|()| printer.warn(&mut io::stdout(), &status?));
             }
             if self.once && matches!(event, Event::CutOff) {
                 outcome = Ok(NOT_CURRENT.into());

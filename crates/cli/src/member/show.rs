@@ -24,6 +24,8 @@ pub struct Events {
     json: bool,
     /// Why the last source was left.
     cause: Option<String>,
+    said_waiting: bool,
+    said_missed: bool,
 }
 
 pub fn json(out: &mut impl Write, value: &impl serde::Serialize) -> io::Result<()> {
@@ -87,10 +89,25 @@ fn event_json(event: &Event) -> Value {
 
 impl Events {
     pub fn new(json: bool) -> Self {
-        Self { json, cause: None }
+        Self {
+            json,
+            cause: None,
+            said_waiting: false,
+            said_missed: false,
+        }
+    }
+
+    /// What still holds, and this run has not brought up.
+    pub fn warn(&self, out: &mut impl Write, status: &Status) -> io::Result<()> {
+        if status.pruned_pages > 0 && !self.said_missed {
+            pruned(out, status.pruned_pages)?;
+        }
+        warnings(out, status)
     }
 
     pub fn print(&mut self, out: &mut impl Write, event: &Event) -> io::Result<()> {
+        self.said_waiting |= matches!(event, Event::Overflow);
+        self.said_missed |= matches!(event, Event::Pruned(_));
         match event {
             _ if self.json => json(out, &event_json(event)),
             Event::Shown(entry) => alert(out, entry),
@@ -116,7 +133,10 @@ impl Events {
             Event::Overflow => writeln!(out, "{OVERFLOW}"),
             Event::Current => {
                 self.cause = None;
-                writeln!(out, "Up to date.")
+                match self.said_waiting {
+                    true => writeln!(out, "New alerts come, but earlier ones are still WAITING."),
+                    false => writeln!(out, "Up to date."),
+                }
             }
             Event::WrongClock { ahead_ms } => wrong_clock(out, *ahead_ms),
             Event::Switched { from, trouble } => self.switched(out, &from.to_string(), trouble),
@@ -230,6 +250,10 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
 
 fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
     match status.as_of_ms {
+        None if status.next_page.is_some() => writeln!(
+            out,
+            "{CUT_OFF}. It has pages to read: use `lantern member run`."
+        )?,
         None => writeln!(
             out,
             "{CUT_OFF}. It has never read a page: use `lantern member run`."
@@ -251,7 +275,7 @@ fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
 }
 
 /// What a run would not bring up by itself.
-pub fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
+fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if status.damaged {
         writeln!(
             out,
@@ -266,10 +290,26 @@ pub fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
             status.repairs
         )?;
     }
-    let is_silent = |state| matches!(state, OrganizerState::Waiting | OrganizerState::Unenrolled);
-    for organizer in status.organizers.iter().filter(|it| is_silent(it.state)) {
-        for enrolment in &organizer.enrolments {
-            writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;
+    for organizer in &status.organizers {
+        use OrganizerState::{Active, Unenrolled, Waiting};
+        let all = &organizer.enrolments;
+        let is_enrolled = |it: &EnrolmentStatus| it.state == EnrolmentState::Enrolled;
+        let is_reached = |it: &EnrolmentStatus| {
+            let is_hers = |other: &EnrolmentStatus| other.person == it.person;
+            it.state != EnrolmentState::Waiting
+                && all.iter().any(|other| is_enrolled(other) && is_hers(other))
+        };
+        if matches!(organizer.state, Active | Waiting | Unenrolled) {
+            for enrolment in all.iter().filter(|it| !is_reached(it)) {
+                writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;
+                if enrolment.state == EnrolmentState::Waiting && all.iter().any(is_enrolled) {
+                    writeln!(
+                        out,
+                        "  That is enrolment {} alone. If nobody needs it, `lantern member leave` can end just that one.",
+                        enrolment.number
+                    )?;
+                }
+            }
         }
     }
     let mut removed = (status.organizers.iter()).filter(|it| it.state == OrganizerState::Removed);

@@ -13,6 +13,7 @@ mod guards;
 mod import;
 mod people;
 mod phone;
+mod phone_status;
 mod replication;
 mod rota;
 

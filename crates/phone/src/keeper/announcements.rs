@@ -114,8 +114,9 @@ impl State {
     }
 
     pub(super) fn forget_deleted(&mut self) {
-        self.inbox
-            .forget_deleted(self.progress.as_of_ms.unwrap_or(0));
+        // Pages that wait to be read again may hold them.
+        let read_ms = (self.progress.as_of_ms).filter(|_| self.record.overflow.is_none());
+        self.inbox.forget_deleted(read_ms.unwrap_or(0));
         (self.announcements.silenced).retain(|it| self.inbox.get(it).is_some());
     }
 }

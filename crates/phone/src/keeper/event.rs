@@ -25,7 +25,8 @@ pub enum Event {
         organizer_name: String,
         enrolment: EnrolmentStatus,
     },
-    /// The federation no longer lists this organizer, so none of her alerts can come.
+    /// The federation no longer lists this organizer, so none of her alerts can come. If it lists her
+    /// again, [`Event::Enrolment`] follows for each enrolment.
     Revoked {
         organizer: OrganizerId,
         organizer_name: String,
@@ -54,11 +55,12 @@ pub enum Event {
         from: Source,
         trouble: Trouble,
     },
+    /// Each run repeats it at its start, until a repair.
     Fork(Fork),
     /// These pages were past the federation's retention before the phone could read them.
     Pruned(Range<u64>),
     /// More came at once than light reads could fetch, or than the phone could hold while it was held up.
-    /// A run with whole reads gets the rest.
+    /// A run with whole reads gets the rest, and any other repeats this at its start.
     Overflow,
     Directory(SignedDirectory),
 }

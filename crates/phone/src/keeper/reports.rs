@@ -58,6 +58,7 @@ impl State {
         if let Some(page) = self.record.overflow.take_if(|_| is_whole) {
             let step = page.0.saturating_sub(LOOKBACK_PAGES) / REREAD_STEP_PAGES;
             self.progress.cursor = Some(Cursor::starting_at(PageNumber(step * REREAD_STEP_PAGES)));
+            self.progress.as_of_ms = None;
             self.checkpoint();
         }
         let first = self.progress.cursor.map(|it| it.next).unwrap_or_default();
@@ -107,6 +108,7 @@ impl State {
         now: Moment,
         events: &mut Vec<Event>,
     ) -> Result<(), Error> {
+        let is_reading = matches!(report, Report::Pages(_) | Report::Columns { .. });
         match report {
             Report::Placed(first) => {
                 self.progress.cursor = Some(Cursor::starting_at(first));
@@ -173,7 +175,10 @@ impl State {
             Report::Left(from, trouble) => events.push(Event::Switched { from, trouble }),
         }
         self.announce(now, events);
-        self.note_revocations(now, events);
+        // Versions come one by one, and only recent pages show that none is missing.
+        if is_reading && self.current_for_ms(now) > 0 {
+            self.note_revocations(now, events);
+        }
         Ok(())
     }
 
@@ -204,7 +209,8 @@ impl State {
     fn forget_pages_from(&mut self, first: PageNumber) {
         self.forks.retain(|fork| fork.page < first);
         self.record.overflow = self.record.overflow.map(|page| page.min(first));
-        (self.window, self.run.preview) = Default::default();
+        self.record.told_before = self.record.told_before.min(first);
+        (self.window, self.run.preview, self.run.reached) = Default::default();
         self.member.forget_ahead();
         self.run.digests[Track::Preview as usize] = Digests::default();
         self.run.digests[Track::InOrder as usize].go_back_to(first);
@@ -240,7 +246,10 @@ impl State {
         self.run.told_until.take_if(|(end, began)| {
             number >= *end || (level && page.time_ms() + now.since(*began).unwrap_or(0) > time_ms)
         });
-        events.extend(self.run.told_until.is_none().then_some(Event::Page(page)));
+        if self.run.told_until.is_none() && number >= self.record.told_before {
+            self.record.told_before = number.next();
+            events.push(Event::Page(page));
+        }
     }
 
     fn skip(&mut self, pruned: Range<u64>, events: &mut Vec<Event>) {
@@ -262,6 +271,11 @@ impl State {
         let as_of_ms = digests.complete_to(pages.end).map(ChainedDigest::time_ms);
         if as_of_ms > self.progress.as_of_ms {
             (self.progress.as_of_ms, self.progress.moved) = (as_of_ms, now);
+        }
+        let newest = digests.page(PageNumber(pages.end.0.saturating_sub(1)));
+        let reached_ms = newest.map(ChainedDigest::time_ms);
+        if reached_ms > self.run.reached.map(|(ms, _)| ms) {
+            self.run.reached = reached_ms.map(|ms| (ms, now));
         }
         self.run.heard = now;
         if let Some(oldest) = digests.page(pages.start).cloned() {

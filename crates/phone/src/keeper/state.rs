@@ -62,6 +62,8 @@ pub(super) struct Run {
     /// The reader has had to drop reports, so the cursor cannot pass whole pages any more.
     pub has_gap: bool,
     pub heard: Moment,
+    /// The time of the newest page that light reads have reached in order, and when they did.
+    pub reached: Option<(u64, Moment)>,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
     /// The versions of the directory, in force and latest, by which `revoked` are so.
@@ -91,6 +93,9 @@ pub(crate) struct Record {
     pub repairs: u32,
     /// Both copies were damaged in the same place, so alerts from earlier days may be gone.
     pub damaged: bool,
+    /// The app has been told of no page from this one on. It has a row of its own.
+    #[serde(skip)]
+    pub told_before: PageNumber,
 }
 
 /// The part of the state that changes with every page.
@@ -113,6 +118,9 @@ pub(crate) struct Progress {
 pub(crate) struct RunStatus {
     pub next_page: u64,
     pub as_of_ms: u64,
+    /// The time of the newest page reached in order. Light reads may still want columns before it.
+    pub reached_ms: u64,
+    /// When that last changed.
     pub moved_uptime_ms: u64,
 }
 
@@ -206,11 +214,20 @@ impl State {
         if self.unstored.is_some() {
             return None;
         }
+        let (reached_ms, moved) = self.reached()?;
         Some(RunStatus {
             next_page: self.progress.cursor?.next.0,
             as_of_ms: self.progress.as_of_ms?,
-            moved_uptime_ms: self.progress.moved.uptime_ms,
+            reached_ms,
+            moved_uptime_ms: moved.uptime_ms,
         })
+    }
+
+    /// The time of the newest page that this handle has reached in order, and when it did.
+    pub(super) fn reached(&self) -> Option<(u64, Moment)> {
+        let as_of_ms = self.progress.as_of_ms?;
+        let further = self.run.reached.filter(|(ms, _)| *ms > as_of_ms);
+        Some(further.unwrap_or((as_of_ms, self.progress.moved)))
     }
 
     /// The federation's time, unless no page has shown it since the phone was last restarted.

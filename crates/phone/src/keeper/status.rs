@@ -30,7 +30,7 @@ pub struct Status {
     pub clock_ahead_ms: Option<i64>,
     /// Pages that the relays dropped before the phone read them. They may have held alerts.
     pub pruned_pages: u64,
-    /// Light reads left columns unfetched. A run with whole reads gets them.
+    /// Light reads left columns unfetched, or are late with them. A run with whole reads gets them.
     pub overflowed: bool,
     /// Pages for which [`crate::Phone::forks`] has evidence.
     pub forked_pages: Vec<PageNumber>,
@@ -62,7 +62,7 @@ pub enum OrganizerState {
     Blocked,
     /// From the federation's directory.
     Removed,
-    /// She has not been heard to accept the reply.
+    /// She has not been heard to accept the latest reply. Others who share the phone may be enrolled.
     Waiting,
     /// She no longer sends to this phone.
     Unenrolled,
@@ -96,11 +96,11 @@ impl State {
             directory_version: latest.version,
             bucket: self.bucket(),
             next_page: self.record.overflow.or(self.next_page()),
-            as_of_ms: self.as_of(now).map(|(as_of_ms, _)| as_of_ms),
+            as_of_ms: self.as_of_ms(),
             cut_off: self.current_for_ms(now) == 0,
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
-            overflowed: self.record.overflow.is_some(),
+            overflowed: self.record.overflow.is_some() || self.has_queue(now),
             forked_pages: self.forks.iter().map(|fork| fork.page).collect(),
             repairs: self.record.repairs,
             damaged: self.record.damaged,
@@ -109,45 +109,71 @@ impl State {
         }
     }
 
-    /// How much longer the phone counts as current. A slow clock cannot put that off, since the time
+    /// How much longer the phone counts as in touch. A slow clock cannot put that off, since the time
     /// since the cursor moved counts too.
     pub fn current_for_ms(&self, now: Moment) -> u64 {
-        let Some((as_of_ms, Some(unmoved_ms))) = self.as_of(now) else {
+        let Some((reached_ms, Some(unmoved_ms))) = self.reached_by_any_run(now) else {
             return 0;
         };
-        let gap_ms = self.directories.at_time(as_of_ms).settings.page_gap_ms();
+        let gap_ms = self.directories.at_time(reached_ms).settings.page_gap_ms();
         let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
-        allowed_ms.saturating_sub(unmoved_ms.max(self.time_ms(now).saturating_sub(as_of_ms)))
+        allowed_ms.saturating_sub(unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms)))
     }
 
-    /// Tells of each organizer who has left the directory since the last call. A version can come
-    /// long before it is in force.
+    /// Whether light reads keep up with the pages, but are late with the columns that she wants.
+    pub fn has_queue(&self, now: Moment) -> bool {
+        let times = self.reached_by_any_run(now).zip(self.as_of_ms());
+        let behind_ms = times.map_or(0, |((reached_ms, _), ms)| reached_ms.saturating_sub(ms));
+        (1..=behind_ms).contains(&self.current_for_ms(now))
+    }
+
+    /// What earlier runs warned of, and still holds.
+    pub fn standing_warnings(&self) -> impl Iterator<Item = Event> {
+        let forks = self.forks.iter().cloned().map(Event::Fork);
+        forks.chain(self.record.overflow.map(|_| Event::Overflow))
+    }
+
+    /// Tells of each organizer who has left the directory since the last call, or has come back. A
+    /// version can come long before it is in force.
     pub(super) fn note_revocations(&mut self, now: Moment, events: &mut Vec<Event>) {
         let in_force = self.directories.at_time(self.time_ms(now)).version;
         let versions = (in_force, self.directories.latest().version);
         if std::mem::replace(&mut self.run.versions, versions) == versions {
             return;
         }
-        let mut revoked = self.status(now).organizers;
-        revoked.retain(|it| it.state == OrganizerState::Removed);
-        let known = std::mem::replace(
-            &mut self.run.revoked,
-            revoked.iter().map(|it| it.id).collect(),
-        );
-        let new = revoked.into_iter().filter(|it| !known.contains(&it.id));
-        events.extend(new.map(|it| Event::Revoked {
-            organizer: it.id,
-            organizer_name: it.name,
-        }));
+        let known = std::mem::take(&mut self.run.revoked);
+        for it in self.status(now).organizers {
+            let is_revoked = it.state == OrganizerState::Removed;
+            self.run.revoked.extend(is_revoked.then_some(it.id));
+            match (known.contains(&it.id), is_revoked) {
+                (false, true) => events.push(Event::Revoked {
+                    organizer: it.id,
+                    organizer_name: it.name,
+                }),
+                (true, false) if it.state != OrganizerState::Blocked => {
+                    events.extend(it.enrolments.into_iter().map(|enrolment| Event::Enrolment {
+                        organizer: it.id,
+                        organizer_name: it.name.clone(),
+                        enrolment,
+                    }))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn as_of_ms(&self) -> Option<u64> {
+        let running_ms = self.run_status.map(|it| it.as_of_ms);
+        running_ms.or(self.progress.as_of_ms)
     }
 
     /// With the time since that last changed, if it is known.
-    fn as_of(&self, now: Moment) -> Option<(u64, Option<u64>)> {
+    fn reached_by_any_run(&self, now: Moment) -> Option<(u64, Option<u64>)> {
         let Some(run_status) = self.run_status else {
-            return Some((self.progress.as_of_ms?, now.since(self.progress.moved)));
+            return self.reached().map(|(ms, moved)| (ms, now.since(moved)));
         };
         let unmoved_ms = now.uptime_ms.saturating_sub(run_status.moved_uptime_ms);
-        Some((run_status.as_of_ms, Some(unmoved_ms)))
+        Some((run_status.reached_ms, Some(unmoved_ms)))
     }
 
     fn organizer(&self, id: OrganizerId, now: Moment) -> OrganizerStatus {
@@ -161,6 +187,8 @@ impl State {
         });
         let enrolments = self.member.with(id);
         let any = |state| enrolments.clone().any(|it| it.state == state);
+        // An earlier one that waits may be a first try of the same person's.
+        let newest = enrolments.clone().last().map(|it| it.state);
         let left = self.member.left.iter().filter(|it| it.organizer == id);
         OrganizerStatus {
             id,
@@ -169,6 +197,7 @@ impl State {
                 None => OrganizerState::Left,
                 Some(enrolment) if enrolment.is_blocked() => OrganizerState::Blocked,
                 _ if listed.is_none() => OrganizerState::Removed,
+                _ if newest == Some(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ if any(EnrolmentState::Enrolled) => OrganizerState::Active,
                 _ if any(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ => OrganizerState::Unenrolled,

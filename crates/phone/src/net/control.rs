@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lantern_link::dial::Proxy;
+use lantern_protocol::Directories;
 use lantern_protocol::clock::now_ms;
 use mio::net::TcpStream;
 use parking_lot::{Condvar, Mutex};
@@ -42,6 +43,9 @@ struct Signals {
     failed_to_announce: bool,
     has_new_network: bool,
     proxy: Option<Proxy>,
+    /// The keeper's, until the reader has taken them, and the newest version ever put here.
+    directories: Option<Directories>,
+    offered_version: u32,
     reader: Option<Waker>,
     sockets: Vec<Weak<TcpStream>>,
 }
@@ -152,6 +156,19 @@ impl Control {
             signals.proxy = proxy;
             signals.change_network();
         }
+    }
+
+    /// Another handle may have stored versions that the reader cannot get from any relay.
+    pub(crate) fn offer_directories(&self, directories: &Directories) {
+        let (mut signals, version) = (self.0.signals.lock(), directories.latest().version);
+        if std::mem::replace(&mut signals.offered_version, version) != version {
+            signals.directories = Some(directories.clone());
+            signals.wake_reader();
+        }
+    }
+
+    pub(crate) fn take_directories(&self) -> Option<Directories> {
+        self.0.signals.lock().directories.take()
     }
 
     pub(crate) fn proxy(&self) -> Option<Proxy> {

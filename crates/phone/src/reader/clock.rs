@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::task::Poll;
 
+use lantern_protocol::Directories;
+
 #[derive(Default)]
 pub(super) struct Clock {
     /// Unix time by the phone's clock at the start of the run, which never jumps afterwards.
@@ -13,6 +15,10 @@ pub(super) struct Clock {
     pub steps: Cell<u64>,
     pub is_pushed: Cell<bool>,
     pub has_new_network: Cell<bool>,
+    /// The newest version of the directory that the reader has.
+    pub version: Cell<u32>,
+    /// Newer ones, which came by hand.
+    pub offered: Cell<Option<Directories>>,
 }
 
 impl Clock {

@@ -15,6 +15,9 @@ use crate::transport::{Network, Request, Source};
 
 /// What a server gets once a slow look-up or proxy has reached it.
 const AFTER_EXCUSE_MS: u64 = 3000;
+/// What a look-up or proxy gets at least, before another relay is tried. A proxy that cannot reach a
+/// relay may wait for minutes.
+const LEAST_PATIENCE_MS: u64 = 2500;
 /// Long enough to bridge two stalls with one page between. Each takes a relay's room for a phone.
 const SPARE_MS: u64 = 8000;
 const MAX_SPARES: usize = 4;
@@ -38,6 +41,8 @@ pub(super) struct Connections {
     spares: Vec<(Source, BufferedConnection, u64)>,
     /// Dials that got no answer.
     unanswered: HashMap<RelayId, usize>,
+    /// Twice what the last look-up or proxy took, or was given in vain.
+    patience_ms: u64,
     pub requests: u64,
     /// When bytes last came.
     pub heard_ms: u64,
@@ -51,6 +56,7 @@ impl Connections {
             deadline: Deadline::default(),
             open: Vec::new(),
             spares: Vec::new(),
+            patience_ms: LEAST_PATIENCE_MS,
             requests: 0,
             unanswered: HashMap::new(),
             heard_ms: 0,
@@ -116,7 +122,18 @@ impl Connections {
         (self.spares).retain(|(.., until_ms)| !self.clock.has_come(*until_ms));
     }
 
+    /// Whether it waits for a name or a proxy, and has done so for long enough.
+    pub fn is_stuck(&self, connection: &BufferedConnection) -> bool {
+        connection.is_excused() && self.clock.has_come(connection.asked_ms + self.patience_ms)
+    }
+
     fn note_end(&mut self, source: Source, connection: &BufferedConnection) {
+        let took_ms = connection.excused_ms.checked_sub(connection.asked_ms);
+        if let Some(took_ms) =
+            took_ms.filter(|ms| connection.heard_ms > 0 || *ms >= self.patience_ms)
+        {
+            self.patience_ms = LEAST_PATIENCE_MS.max(2 * took_ms);
+        }
         if let (Source::Relay(id), 0) = (source, connection.heard_ms) {
             *self.unanswered.entry(id).or_default() += 1;
         }
@@ -146,7 +163,9 @@ impl Connections {
         let outcome = loop {
             if let Poll::Ready(outcome) = read(&mut connection, self.clock.now_ms.get()) {
                 break outcome;
-            } else if self.clock.has_come(self.deadline.given(&connection)) {
+            } else if self.is_stuck(&connection)
+                || self.clock.has_come(self.deadline.given(&connection))
+            {
                 break Err(timed_out());
             }
             self.clock.next_step().await;

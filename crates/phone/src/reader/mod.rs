@@ -19,6 +19,8 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Waker};
 
+use lantern_protocol::Directories;
+
 use crate::options::Reads;
 use crate::report::{Report, Start};
 use clock::Clock;
@@ -36,6 +38,7 @@ impl Reader {
     pub fn new(start: Start, resources: Resources, now_ms: u64) -> Self {
         let (clock, reports) = (Rc::<Clock>::default(), Reports::default());
         clock.now_ms.set(now_ms);
+        clock.version.set(start.directories.latest().version);
         let reading = Box::new(Reading::new(
             start,
             resources,
@@ -63,6 +66,14 @@ impl Reader {
         self.clock.is_pushed.set(true);
     }
 
+    /// If they are newer than its own, the reader starts afresh with the relays that they list.
+    pub fn offer(&mut self, directories: Directories) {
+        if directories.latest().version > self.clock.version.get() {
+            self.clock.offered.set(Some(directories));
+            self.change_network();
+        }
+    }
+
     /// The reader hangs up and draws a new order of relays.
     pub fn change_network(&mut self) {
         self.clock.has_new_network.set(true);
@@ -72,6 +83,7 @@ impl Reader {
 async fn run(mut reading: Box<Reading>) {
     let (mut progress, mut held) = Default::default();
     loop {
+        reading.take_offered_directories();
         if reading.follow_repair() {
             (progress, held) = Default::default();
         }

@@ -329,11 +329,25 @@ impl Reading {
                 self.pool.next_directory(&self.directories, file)?
             }
         };
+        self.add_directory(directory)
+    }
+
+    fn add_directory(&mut self, directory: SignedDirectory) -> Result<(), Trouble> {
         if !self.directories.add(directory.clone())? {
             return Err(Trouble::Malformed);
         }
+        self.clock.version.set(directory.version);
         self.report(Report::Directory(directory));
+        // The shard may have moved.
+        self.list_sources();
         Ok(())
+    }
+
+    pub(super) fn take_offered_directories(&mut self) {
+        if let Some(offered) = self.clock.offered.take() {
+            // Those that it has are refused.
+            (offered.iter()).for_each(|version| _ = self.add_directory(version.clone()));
+        }
     }
 
     async fn get_next_directory(
@@ -442,7 +456,9 @@ impl Reading {
     }
 
     pub(super) fn tell_the_time(&mut self) {
-        if self.timetable.tell(self.now_ms()) {
+        // A cache that lags looks just like a fast clock, and no replica can be asked which it is.
+        let is_in_doubt = self.cached && self.timetable.seems_fast();
+        if self.timetable.tell(self.now_ms()) && !is_in_doubt {
             let federation_ms = self.timetable.federation_ms(self.now_ms());
             self.report(Report::Time { federation_ms });
         }

@@ -30,6 +30,8 @@ pub enum Fault {
     },
     /// Falls further behind with every page, without ever going silent for long.
     Trickles,
+    /// The same, but so gently that it never seems to have fallen silent.
+    Creeps,
     /// Resets the connection in the middle of an answer.
     Cuts,
     FlipsABit,

@@ -8,6 +8,7 @@ mod corrections;
 mod enrolments;
 mod faults;
 mod interrupted;
+mod late;
 mod light;
 mod light_chance;
 mod light_faults;
@@ -18,6 +19,7 @@ mod relays;
 mod replicas;
 mod scenarios;
 mod schedules;
+mod statuses;
 mod storage;
 mod world;
 
@@ -55,6 +57,8 @@ struct Trial {
     first_held: u64,
     /// When the phone moves to another network.
     moves_ms: Option<u64>,
+    /// When it is handed every version of the directory.
+    updated_ms: Option<u64>,
     link: Link,
     /// With their true times.
     events: Vec<(u64, Event)>,
@@ -98,6 +102,7 @@ impl Trial {
             phone_ahead_ms: 0,
             first_held: 0,
             moves_ms: None,
+            updated_ms: None,
             link: Link::default(),
             events: Vec::new(),
             requests: Vec::new(),
@@ -118,7 +123,7 @@ impl Trial {
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
         let resources = Resources {
             reads: self.reads,
-            cached: false,
+            cached: wires.borrow().link.cache.is_some(),
             network: Box::new(Simulated(wires.clone())),
             rng: Box::new(StdRng::seed_from_u64(self.rng.random())),
             pool: Pool::NONE,
@@ -130,6 +135,10 @@ impl Trial {
             wires.borrow_mut().now_ms = true_ms;
             if self.moves_ms.take_if(|at_ms| *at_ms <= true_ms).is_some() {
                 reader.change_network();
+            }
+            if self.updated_ms.take_if(|at_ms| *at_ms <= true_ms).is_some() {
+                self.state.directories = world.directories.clone();
+                reader.offer(world.directories.clone());
             }
             let (reports, wake_ms) = reader.step(now.wall_ms);
             assert!(wake_ms > now.wall_ms, "the reader spins");

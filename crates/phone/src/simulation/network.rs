@@ -26,6 +26,10 @@ pub struct Link {
     pub clears_ms: Option<u64>,
     /// Added to every round trip.
     pub detour_ms: u64,
+    /// A proxy takes this long to reach a relay, and does not say that one is silent.
+    pub proxy_ms: Option<u64>,
+    /// The relay whose answers a cache passes on, if the phone reads from one.
+    pub cache: Option<RelayId>,
     /// As in [`Replicas`].
     pub prunes: bool,
     pub made_up: Vec<Arc<Prepared>>,
@@ -76,8 +80,8 @@ struct Wire {
 
 impl Network for Simulated {
     fn dial(&mut self, relay: Option<&RelayEntry>) -> Box<dyn Connection> {
-        let relay = relay.expect("the simulation has no cache").id;
         let wires = &mut *self.0.borrow_mut();
+        let relay = relay.map(|it| it.id).or(wires.link.cache).unwrap();
         wires.link.dials.push((wires.now_ms, relay));
         Box::new(Wire {
             wires: self.clone(),
@@ -150,7 +154,8 @@ impl Connection for Wire {
             path: path.clone(),
             ask: ask.clone(),
         });
-        let at_ms = wires.now_ms + ROUND_TRIP_MS + wires.link.detour_ms;
+        let proxy_ms = wires.link.proxy_ms.filter(|_| self.received_bytes == 0);
+        let at_ms = wires.now_ms + ROUND_TRIP_MS + wires.link.detour_ms + proxy_ms.unwrap_or(0);
         wires.has_come(at_ms);
         self.asked = Some((at_ms, path, ask));
     }
@@ -211,5 +216,9 @@ impl Connection for Wire {
 
     fn signs_of_life(&self) -> u64 {
         self.received_bytes
+    }
+
+    fn is_excused(&self) -> bool {
+        self.wires.0.borrow().link.proxy_ms.is_some() && self.received_bytes == 0
     }
 }

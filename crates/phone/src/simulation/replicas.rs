@@ -109,6 +109,7 @@ impl Replicas {
         during.end.min(match fault {
             Fault::Stale | Fault::Paused | Fault::Frozen | Fault::OutOfTouch => u64::MAX,
             Fault::Late { ms } => saved_ms + ms,
+            Fault::Creeps => saved_ms + (saved_ms - during.start) / 8,
             Fault::Trickles => 2 * saved_ms - during.start,
             _ => saved_ms,
         })

@@ -217,9 +217,10 @@ fn other_handles_see_how_far_a_run_has_got_until_it_ends() {
         let run_status = RunStatus {
             next_page,
             as_of_ms: BEGINS_MS,
+            reached_ms: BEGINS_MS + 1,
             moved_uptime_ms: 5,
         };
-        lock.publish(run_status).unwrap();
+        lock.publish(run_status);
         assert_eq!(
             Store::open(folder.path()).unwrap().1.run_status,
             Some(run_status)

@@ -7,8 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use lantern_protocol::files;
+use rusqlite::ffi::SQLITE_IOERR_CORRUPTFS;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rusqlite_migration::{M, Migrations};
+use rustix::io::Errno;
 
 use super::rows::Rows;
 use super::{format_1, format_2, table};
@@ -34,12 +36,35 @@ pub(super) struct Contents {
     pub newer_format: Option<u32>,
 }
 
+impl Contents {
+    pub fn lost() -> Self {
+        Self {
+            corrupt: true,
+            ..Self::default()
+        }
+    }
+}
+
 impl Database {
     pub fn exists(&self) -> bool {
         self.0.exists()
     }
 
-    /// Fails only for causes outside the file.
+    /// Whether [`Database::read`] failed through a fault of this copy's files, and no passing shortage.
+    pub fn is_unreadable(&self, error: &Error) -> bool {
+        let cannot_open = |path: &Path| {
+            let opened = File::options().read(true).write(true).open(path);
+            opened.is_err_and(|error| is_files_fault(&error))
+        };
+        let is_bad_block = |it: &rusqlite::Error| {
+            (it.sqlite_error()).is_some_and(|it| it.extended_code == SQLITE_IOERR_CORRUPTFS)
+        };
+        matches!(error, Error::Database(error) if is_bad_block(error))
+            || cannot_open(&self.0)
+            || cannot_open(&self.journal())
+    }
+
+    /// Fails if the disk does. What it gives may be damaged.
     pub fn read(&self) -> Result<Contents, Error> {
         let mut contents = Contents::default();
         if self.exists() {
@@ -83,7 +108,10 @@ impl Database {
     pub fn rewrite(&self, rows: &Rows) -> Result<(), Error> {
         for path in [&self.0, &self.journal()] {
             if path.exists() {
-                blank(path)?;
+                match blank(path) {
+                    Err(Error::Io(error)) if is_files_fault(&error) => {}
+                    outcome => outcome?,
+                }
                 std::fs::remove_file(path)?;
             }
         }
@@ -133,6 +161,13 @@ fn is_damage(error: &Error) -> bool {
         ),
         other => matches!(other, Error::Damaged),
     }
+}
+
+fn is_files_fault(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::ACCESS)
+    )
 }
 
 /// SQLite blanks only a journal's header.

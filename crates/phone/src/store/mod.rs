@@ -17,10 +17,13 @@ mod run_lock;
 mod table;
 
 use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use lantern_protocol::files;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::retry_on_intr;
 
 use crate::chain::VerifiedPage;
 use crate::error::Error;
@@ -55,6 +58,8 @@ impl Store {
             outcome => return outcome.and(Err(Error::AlreadyAPhone(folder.into()))),
         }
         (store.copies.iter()).try_for_each(|copy| copy.rewrite(&store.rows))?;
+        // The disk may be full by the first run.
+        RunLock::take(folder)?;
         Ok(store)
     }
 
@@ -78,13 +83,18 @@ impl Store {
         }
     }
 
+    /// The standard library's locks are unsupported on Android.
     fn lock(&self) -> Result<File, Error> {
-        let folder = File::open(&self.folder)?;
-        folder.lock()?;
+        let folder = File::open(&self.folder).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => Error::NoPhone(self.folder.clone()),
+            _ => error.into(),
+        })?;
+        retry_on_intr(|| flock(&folder, FlockOperation::LockExclusive)).map_err(io::Error::from)?;
         Ok(folder)
     }
 
     pub fn lock_for_run(&self) -> Result<RunLock, Error> {
+        let _lock = self.lock()?;
         RunLock::take(&self.folder)
     }
 
@@ -101,13 +111,16 @@ impl Store {
         running: bool,
         change: impl FnOnce(&mut State) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let _lock = self.lock()?;
         let carry_on = |outcome| match outcome {
             Err(Error::Database(cause)) if running => Ok(Some(cause.to_string())),
             Err(Error::Io(cause)) if running => Ok(Some(cause.to_string())),
             outcome => outcome.map(|()| None),
         };
-        let mut failure = carry_on(self.refresh(state, running))?;
+        let mut _lock = None;
+        let mut failure = carry_on(self.lock().and_then(|lock| {
+            _lock = Some(lock);
+            self.refresh(state, running)
+        }))?;
         if !running {
             state.run_status = RunLock::run_status(&self.folder);
         }
@@ -144,9 +157,27 @@ impl Store {
         Ok(())
     }
 
+    /// A copy that the disk cannot read counts as damaged. If that is so of both, the disk may come back.
+    fn read_both(&self) -> Result<[Contents; 2], Error> {
+        let or_lost = |read: Result<_, _>, copy: &Database| {
+            read.or_else(|error| match copy.is_unreadable(&error) {
+                true => Ok(Contents::lost()),
+                false => Err(error),
+            })
+        };
+        let [first, second] = &self.copies;
+        match (first.read(), second.read()) {
+            (Err(error), Err(_)) => Err(error),
+            (Err(error), Ok(other)) | (Ok(other), Err(error)) if other.rows.0.is_empty() => {
+                Err(error)
+            }
+            (one, other) => Ok([or_lost(one, first)?, or_lost(other, second)?]),
+        }
+    }
+
     /// Leaves both copies whole and equal, if the disk allows.
     fn load(&mut self) -> Result<State, Error> {
-        let found = [self.copies[0].read()?, self.copies[1].read()?];
+        let found = self.read_both()?;
         let whole = found
             .iter()
             .map(|it| &it.rows)

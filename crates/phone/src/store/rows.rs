@@ -25,6 +25,7 @@ const FORK: i64 = 6;
 const ANNOUNCEMENTS: Key = (7, 0);
 /// What each enrolment has opened. Within the member's row, every alert would make that look like an erasure.
 const OPENED: Key = (8, 0);
+const TOLD: Key = (9, 0);
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Rows(pub BTreeMap<Key, Value>);
@@ -71,6 +72,7 @@ impl Rows {
             (DELETED, encode(&parts.inbox.deleted)),
             (ANNOUNCEMENTS, encode(parts.announcements)),
             (OPENED, encode(&opened)),
+            (TOLD, encode(&parts.record.told_before)),
         ]);
         for (version, file) in (1..).zip(&parts.directories) {
             rows.insert((DIRECTORY, version), file.to_vec().into());
@@ -100,6 +102,7 @@ impl Rows {
         let (member, preferences) = self.get(MEMBER).ok_or(Error::Damaged)?;
         let mut state = State::new(directories, member, self.get(RECORD).unwrap_or_default());
         state.preferences = preferences;
+        state.record.told_before = self.get(TOLD).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {

@@ -21,6 +21,8 @@ pub enum Control {
     IgnoreSync,
     Node,
     ProxyPort,
+    /// Reads at an offset of this file fail, as on a bad block.
+    UnreadableInode,
 }
 
 /// The controls and the journal of one process, across its restarts.
@@ -50,6 +52,7 @@ impl Shim {
             controls_path,
             journal: Journal::create(folder.join(format!("{node}.journal")))?,
         };
+        shim.set(Control::UnreadableInode, 0)?;
         shim.set(Control::Node, node.into())?;
         shim.set(Control::ProxyPort, proxy_port.into())?;
         Ok(shim)

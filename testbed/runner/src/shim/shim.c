@@ -18,7 +18,7 @@
 #include <unistd.h>
 
 /* In the order of `Control` in mod.rs. */
-enum { CLOCK_OFFSET_S, SYNC_DELAY_MS, DISK_FULL, IGNORE_SYNC, NODE, PROXY_PORT, CONTROLS };
+enum { CLOCK_OFFSET_S, SYNC_DELAY_MS, DISK_FULL, IGNORE_SYNC, NODE, PROXY_PORT, UNREADABLE_INODE, CONTROLS };
 enum { WRITE, TRUNCATE, SYNC };
 
 /* Followed by the `old_length` bytes that the change destroys. */
@@ -75,12 +75,12 @@ static int describe(int fd, struct entry *entry) {
 }
 
 static void read_old(int fd, void *old, const struct entry *entry) {
-    if (pread(fd, old, entry->old_length, entry->offset) >= 0) return;
+    if (syscall(SYS_pread64, fd, old, entry->old_length, entry->offset) >= 0) return;
     /* Write-only. Reopening is a last resort, since closing drops the process's file locks. */
     char path[32];
     snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
     int readable = open(path, O_RDONLY | O_CLOEXEC);
-    if (pread(readable, old, entry->old_length, entry->offset) < 0) abort();
+    if (syscall(SYS_pread64, readable, old, entry->old_length, entry->offset) < 0) abort();
     close(readable);
 }
 
@@ -119,6 +119,19 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
 
 ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset) {
     return pwrite64(fd, bytes, length, offset);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+    struct stat file;
+    if (control[UNREADABLE_INODE] && fstat(fd, &file) == 0 && (int64_t)file.st_ino == control[UNREADABLE_INODE]) {
+        errno = EIO;
+        return -1;
+    }
+    return NEXT(pread64)(fd, bytes, length, offset);
+}
+
+ssize_t pread(int fd, void *bytes, size_t length, off_t offset) {
+    return pread64(fd, bytes, length, offset);
 }
 
 ssize_t writev(int fd, const struct iovec *parts, int count) {

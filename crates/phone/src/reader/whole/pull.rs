@@ -231,6 +231,7 @@ impl Pull {
                 .has_come(connection.active_ms() + (CONNECT_MS << (self.dead_dials / 2).min(2)));
         self.dead_dials += u32::from(is_dead);
         match is_dead
+            || reading.connections.is_stuck(connection)
             || (!connection.is_excused() && self.has_timed_out(reading, connection.heard_ms, 0))
         {
             true => Err(timed_out()),

@@ -1,0 +1,66 @@
+//! A full disk and a bad block.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use lantern_phone::Phone;
+use lantern_testbed::shim::{Control, Shim};
+
+use crate::org_world::World;
+use crate::support::{LANTERN, kill, printed};
+
+fn with_one_alert(world: &World) {
+    let phone = world.enrol("first", "ada");
+    world.run("org send --dir first --to ada First", &[]);
+    world.shows("ada", &["First"]);
+    kill(phone);
+}
+
+#[test]
+fn a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    with_one_alert(&world);
+    let mut phone = Phone::open(&world.path("ada")).unwrap();
+    phone.set_preferences(|it| it.keep_ms = Some(5000)).unwrap();
+    world.run("org send --dir first --to ada --wait Second", &[]);
+    thread::sleep(Duration::from_secs(6));
+    let without_room = |line: &str| {
+        let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" member {line} --dir \"$1\"");
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script, LANTERN]).arg(world.path("ada"));
+        printed(shell.output().unwrap())
+    };
+    assert!(!without_room("inbox").contains("First"));
+    let said = without_room("run --once");
+    assert!(
+        said.contains("CANNOT STORE") && said.contains("Second"),
+        "{said}"
+    );
+    kill(agent);
+}
+
+#[test]
+fn a_copy_that_cannot_be_read_is_written_anew_from_the_other() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    with_one_alert(&world);
+    let shim = Shim::new(&world.path("shim"), 1, 0).unwrap();
+    for (copy, repairs) in [("phone.db", 1), ("mirror.db", 2)] {
+        // The second name keeps the new file from getting the same inode.
+        fs::hard_link(world.path("ada").join(copy), world.path(copy)).unwrap();
+        let inode = fs::metadata(world.path(copy)).unwrap().ino();
+        shim.set(Control::UnreadableInode, inode as i64).unwrap();
+        let mut inbox = world.command("member inbox --dir ada", &[]);
+        shim.preload(&mut inbox);
+        let said = printed(inbox.output().unwrap());
+        assert!(
+            said.contains("First") && said.contains(&format!("so far: {repairs}")),
+            "{said}"
+        );
+    }
+    kill(agent);
+}

@@ -1,0 +1,4 @@
+//! What must not stop a phone, and what it says of itself.
+
+mod disks;
+mod warnings;

@@ -1,0 +1,90 @@
+//! Open bugs, in each of which a phone shows an alert late.
+
+use lantern_protocol::RelayId;
+
+use super::Trial;
+use super::faults::{Fault, FaultPeriod};
+use super::light::{light_trial, longest_wait_ms};
+use super::world::{BEGINS_MS, ORDINARY, World};
+
+const PROMISED_MS: u64 = 10_000;
+
+fn longest_light_wait_ms(texts: &[usize]) -> u64 {
+    let mut world = World::new(1, |_| {});
+    world.publish(20);
+    texts.iter().for_each(|bytes| _ = world.send(*bytes));
+    world.publish(100);
+    let mut trial = light_trial(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    longest_wait_ms(&world, &trial)
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-long-text")]
+fn a_light_reader_shows_the_longest_text_in_time() {
+    let wait_ms = longest_light_wait_ms(&[4096]);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: light-long-text, {wait_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-burst")]
+fn a_light_reader_shows_a_burst_in_time() {
+    let wait_ms = longest_light_wait_ms(&[ORDINARY; 12]);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: light-burst, {wait_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: lagging-relay")]
+fn a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late() {
+    let mut world = World::with_relays(48, 1, |_| {});
+    world.publish(120);
+    // Every relay falls ever further behind, until the phone takes it for a full network.
+    let full_ms = BEGINS_MS + 20_000..BEGINS_MS + 90_000;
+    let lag = |relay, during| FaultPeriod {
+        relay,
+        during,
+        fault: Fault::Creeps,
+    };
+    let run = |liar: Option<RelayId>| {
+        let mut trial = Trial::with_trusted_clock(&world, 0);
+        trial
+            .periods
+            .extend(liar.map(|it| lag(it, full_ms.start..u64::MAX)));
+        (trial.periods).extend((0..48).map(|it| lag(RelayId(it), full_ms.clone())));
+        trial.run(&world, BEGINS_MS..world.now_ms() + 120_000, 0);
+        let wait_ms = |page: u64| trial.read_ms[&page] - world.pages[page as usize].saved_ms;
+        ((46..120).map(wait_ms).max().unwrap(), trial)
+    };
+    let (honest_ms, control) = run(None);
+    assert!(honest_ms <= PROMISED_MS);
+    let sender = control.link.senders.iter().find(|it| it.0 > full_ms.end);
+    let (longest_ms, _) = run(Some(sender.unwrap().1));
+    assert!(
+        longest_ms <= PROMISED_MS,
+        "open bug: lagging-relay, {longest_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: thin-link-gaps")]
+fn a_phone_on_a_link_below_the_pace_gets_an_early_alert_in_the_end() {
+    let mut world = World::new(1, |settings| settings.pace = 25);
+    for _ in 0..80 {
+        world.send(ORDINARY);
+        world.publish(1);
+    }
+    // The link could carry those pages twice over.
+    world.publish(320);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    let round_ms = u64::from(world.local.directory.settings.round_ms);
+    trial.link.bytes_per_s = Some(world.pages[0].bytes.len() as u64 * 500 / round_ms);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    assert!(trial.read_ms.len() > 150);
+    assert_eq!(trial.shown().len(), 80, "open bug: thin-link-gaps");
+}

@@ -1,0 +1,13 @@
+# N101: a restarted light reader said only "Up to date."
+
+**Found by** a model testing the phone.
+
+**How it showed.** Alerts were waiting for a whole read, and the new run did not say so.
+
+**Cause.** `Overflow` came only when it began. So did `Fork` and `Pruned`.
+
+**Fix.** A run begins with `Overflow` and `Fork` if they still hold. `member run` repeats `MISSED`, and does not say "Up to date." after `WAITING`.
+
+**Cost.** Apps get those two events once in each run.
+
+**Test.** `a_deleted_alert_stays_deleted_while_its_page_waits_to_be_read_again` checks which warnings stand. That a run gives them was checked on real processes only.
