@@ -88,8 +88,9 @@ step("a correction that a colleague makes after her last look is not replaced", 
     return route.continue();
   };
   await page.route("**/console/alerts", overtake, { times: 1 });
+  const answered = page.waitForResponse("**/console/alerts");
   await button("Send").click();
-  await see("has since been corrected");
+  assert.match(await (await answered).text(), /has since been corrected/);
   await settle();
   assert.doesNotMatch(inbox("ada"), /Gate three/);
   await button("Send").click();
@@ -107,7 +108,7 @@ step("correcting a correction that was cancelled reaches those who have only the
   org("cancel", second);
   await go("Sent");
   await card("Stairs {{Stairs}}").getByText("Cancelled").waitFor();
-  await press("Stairs {{Stairs}}", "Correct");
+  await press("Stairs {{Stairs}}", "Correct:");
   await message().fill("Stairs three.");
   await see("Goes to 2 people");
   await button("Send").click();

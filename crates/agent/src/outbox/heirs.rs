@@ -24,7 +24,10 @@ impl FormerGroups {
     pub fn new(roster: &Roster, left_out: &[String]) -> Self {
         let left_out = Vec::from_iter(left_out.iter().filter_map(|it| roster.group(it).ok()));
         let mut former = Self::default();
-        for (key, people) in groups(roster).filter(|_| !left_out.is_empty()) {
+        if left_out.is_empty() {
+            return former;
+        }
+        for (key, people) in groups(roster) {
             if left_out.iter().any(|it| has_most_of(people, it)) {
                 former.members.insert(key.clone(), people.clone());
             }

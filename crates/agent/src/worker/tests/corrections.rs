@@ -376,3 +376,36 @@ fn a_correction_misses_nobody_who_was_sent_the_original_while_the_disk_was_full(
         assert!((bench.phones.keys()).all(|id| bench.texts(id).last() != Some(&"wrong")));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: repair-drops-notices")]
+fn a_phone_that_was_cut_off_on_a_void_page_is_told_again() {
+    let mut bench = Bench::new(1);
+    bench.worker().cut_off(vec!["0".into()], None).unwrap();
+    bench.drain();
+    assert_eq!(bench.notices("0").len(), 1);
+    bench.void_all_pages();
+    bench.drain();
+    assert!(
+        bench.notices("0").len() > 1,
+        "open bug: repair-drops-notices"
+    );
+}
+
+/// Its round's page lacks the offer, and the leader has kept it.
+#[test]
+#[should_panic(expected = "open bug: rota-late-original")]
+fn an_original_that_a_rotas_leader_publishes_late_is_known_for_corrected() {
+    let mut bench = Bench::new(1);
+    let wrong = bench.sent(to_all("wrong"));
+    let kept = bench.offer(|_| true);
+    let receipts = bench.publish(vec![Vec::new(); 4]);
+    bench.receive(receipts);
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    bench.round = bench.round.next();
+    bench.publish(kept);
+    assert_eq!(bench.texts("0"), ["right", "wrong"]);
+    let corrects = bench.phones["0"].inbox[0].corrects;
+    assert_eq!(corrects, Some(wrong), "open bug: rota-late-original");
+}
