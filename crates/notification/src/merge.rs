@@ -61,6 +61,13 @@ impl Alert {
     }
 }
 
+impl Fields {
+    /// Whether any merged alert could take them in columns of this layout.
+    pub fn fit(&self, layout: Layout) -> bool {
+        self.bytes() <= MAX_FIELD_BYTES && members(self.bytes(), layout) > 0
+    }
+}
+
 /// How many go in a column. None do unless a follower holds one, since an express alert has no bundles.
 fn members(field_bytes: usize, layout: Layout) -> usize {
     match Packing::new(layout, field_bytes, false).members() {

@@ -130,11 +130,14 @@ impl Group {
                 Err(records) => self.requeue_published(records),
             }
         }
-        let tokens = self.take_complete(keeps_near);
+        let mut tokens = self.take_complete(keeps_near);
         self.has_strays |= self.tails.has_expired();
         if self.has_strays {
             let waiting = Vec::from_iter(self.waiting());
             self.unsure.extend(waiting);
+        }
+        if self.is_void {
+            self.unsure.append(&mut tokens);
         }
         tokens
     }

@@ -72,6 +72,8 @@ pub(crate) struct Group {
     /// Members who cannot see the alert yet, as far as is known here.
     unshown: usize,
     pub cancelled: bool,
+    /// It is cancelled, and what its columns still bring counts as unsure.
+    pub is_void: bool,
     /// Some copy may be published with no receipt to say so, and may complete any record that waits.
     has_strays: bool,
     /// The tokens of those who may have been shown the alert, although it is not saved for them.
@@ -106,6 +108,7 @@ impl Group {
             unsaved: 0,
             unshown: 0,
             cancelled: false,
+            is_void: false,
             has_strays: false,
             unsure: Vec::new(),
         }
@@ -151,7 +154,7 @@ impl Group {
                 .packing
                 .further_columns(self.packing.followers(), shared, own),
         };
-        rest + self.tails.queued().count()
+        rest + self.tails.queued().count() * usize::from(!self.tails.give_way())
     }
 
     /// How many shared and own records are queued that show the alert, or else that follow.
@@ -193,11 +196,14 @@ impl Group {
         if self.tails.count() == 0 && self.head.is_none() && self.span.retired.is_empty() {
             self.cut(*room, may_split, rng);
         }
-        let load = self
-            .tails
-            .load(room)
-            .map(Load::Tail)
-            .or_else(|| self.load_records(room))?;
+        let pressing = if self.unshown > 0 { SHOWING } else { ALL };
+        let load = if self.tails.give_way() && self.queues.count(pressing) > 0 {
+            self.load_records(room)?
+        } else {
+            let tail = self.tails.load(room).map(Load::Tail);
+            tail.or_else(|| self.load_records(room))?
+        };
+        self.tails.handle_load();
         self.loads_out += 1;
         self.span.loads += 1;
         Some(load)

@@ -12,7 +12,7 @@ use crate::packed::PackedId;
 use crate::segment::Name;
 
 /// A text is repeated only after this many times its own columns.
-const LOADS_PER_REPEAT: usize = 6;
+pub(super) const LOADS_PER_REPEAT: usize = 6;
 
 impl Group {
     /// Repeats the text, if records that are to show it would be too far from it in `page`.

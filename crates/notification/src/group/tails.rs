@@ -3,6 +3,7 @@
 use rand::CryptoRng;
 
 use super::load::{SavedAt, Textless};
+use super::span::LOADS_PER_REPEAT;
 use crate::pending::LOOKBACK_PAGES;
 use crate::room::Room;
 use crate::seal::Plan;
@@ -15,6 +16,9 @@ pub(super) struct Tails {
     cuts: Vec<Cut>,
     /// The name of the first.
     pub link: Option<Name>,
+    /// How many more loads of records may go before the tails that have grown too old. Readers wait for
+    /// a tail for a day, but look back only so far, so those that went first would only age again.
+    patience: usize,
 }
 
 struct Cut {
@@ -52,6 +56,15 @@ impl Tails {
         (self.cuts.iter()).any(|cut| cut.saved_at.is_some() && cut.state != CutState::Resting)
     }
 
+    /// Whether queued records go first.
+    pub fn give_way(&self) -> bool {
+        self.patience > 0
+    }
+
+    pub fn handle_load(&mut self) {
+        self.patience = self.patience.saturating_sub(1);
+    }
+
     /// Puts `data` before all the others, since each names the next.
     pub fn prepend(&mut self, data: &[u8], rng: &mut impl CryptoRng) {
         let tail = Tail {
@@ -76,7 +89,7 @@ impl Tails {
             .filter(|&index| bytes(index) <= free.tail_bytes());
         let index = fitting.min_by_key(|&index| free.tail_bytes() - bytes(index))?;
         *room = free.after(Shape::tail(bytes(index)), 0);
-        self.cuts[index].state = CutState::Packed;
+        (self.cuts[index].state, self.patience) = (CutState::Packed, 0);
         Some(index)
     }
 
@@ -113,6 +126,7 @@ impl Tails {
         if saved.any(|at| at.day > records.day.last_of_wait()) {
             return false;
         }
+        let were_saved = self.unsaved() == 0;
         for (index, cut) in self.cuts[..records.lacking].iter_mut().enumerate().rev() {
             let reach = records.reached.saturating_sub(LOOKBACK_PAGES);
             match cut.saved_at.filter(|at| at.page >= reach) {
@@ -123,6 +137,9 @@ impl Tails {
                 None if cut.state == CutState::Resting => cut.state = CutState::Queued,
                 _ => {}
             }
+        }
+        if were_saved && self.unsaved() > 0 {
+            self.patience = LOADS_PER_REPEAT * self.count();
         }
         true
     }

@@ -280,6 +280,14 @@ impl Packer {
         }
     }
 
+    /// Cancels the alert so that it can be pushed afresh. Columns that are already out save it for
+    /// nobody, since they may be for a phone that she no longer has.
+    pub fn abandon(&mut self, id: AlertId) {
+        let groups = self.groups.values_mut().filter(|it| it.alert.id() == id);
+        groups.for_each(|it| it.is_void = true);
+        self.cancel(id);
+    }
+
     /// Whether nothing is queued and no packed column is out.
     pub fn is_empty(&self) -> bool {
         self.groups.is_empty() && self.deliveries.is_empty() && self.packed_columns.is_empty()
@@ -303,7 +311,9 @@ impl Packer {
 
     /// Whether any of the alert or key is queued, in a packed column, or saved without its text.
     pub fn holds(&self, id: AlertId) -> bool {
-        self.groups.values().any(|it| it.alert.id() == id)
+        self.groups
+            .values()
+            .any(|it| it.alert.id() == id && !it.is_void)
             || self.deliveries.iter().any(|it| it.id == id)
             || (self.packed_columns.values())
                 .any(|it| matches!(&it.contents, Contents::Key(key) if key.id == id))
