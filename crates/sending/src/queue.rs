@@ -298,6 +298,15 @@ impl Queue {
         self.take(alert);
     }
 
+    /// Those whose text and pair have yet to be looked up.
+    pub fn unread(&self, id: AlertId) -> impl Iterator<Item = Notification> {
+        let texts = match self.jobs.get(&id).map(|it| &it.backlog) {
+            Some(Backlog::Alert { texts, .. }) => &texts[..],
+            _ => &[],
+        };
+        texts.iter().flat_map(|it| &it.0.others).copied()
+    }
+
     /// A page has a column of the alert.
     pub fn handle_saved(&mut self, id: AlertId, page: PageNumber) {
         if let Some(job) = self.jobs.get_mut(&id) {

@@ -194,8 +194,18 @@ impl Sender {
 
     /// What is unsaved of the alert goes by new timetables. Only the organizer may ask for this.
     pub fn renew(&mut self, alert: AlertId, timetables: &Timetables, now_ms: u64) {
-        for (bucket, table) in (0..).map(Bucket).zip(&mut self.tables) {
-            (table.queue).renew(alert, || timetables.tries(&self.directory, bucket));
+        self.renew_all([(alert, timetables)], now_ms);
+    }
+
+    pub fn renew_all<'a>(
+        &mut self,
+        alerts: impl IntoIterator<Item = (AlertId, &'a Timetables)>,
+        now_ms: u64,
+    ) {
+        for (alert, timetables) in alerts {
+            for (bucket, table) in (0..).map(Bucket).zip(&mut self.tables) {
+                (table.queue).renew(alert, || timetables.tries(&self.directory, bucket));
+            }
         }
         (self.directory.settings.all_shards()).for_each(|shard| self.plan(shard, now_ms));
     }
@@ -248,6 +258,23 @@ impl Sender {
         (self.shards_of(buckets))
             .into_iter()
             .for_each(|shard| self.plan(shard, now_ms));
+    }
+
+    /// Cancels the alert in these buckets so that it can be enqueued afresh. What has been offered
+    /// saves it for nobody.
+    pub fn abandon(&mut self, alert: AlertId, buckets: &BTreeSet<Bucket>, now_ms: u64) {
+        for bucket in buckets {
+            self.tables[usize::from(bucket.0)]
+                .queue
+                .packer
+                .abandon(alert);
+        }
+        self.cancel(alert, buckets, now_ms);
+    }
+
+    /// Those in the bucket whose text has yet to be made.
+    pub fn unread(&self, alert: AlertId, bucket: Bucket) -> impl Iterator<Item = Notification> {
+        self.tables[usize::from(bucket.0)].queue.unread(alert)
     }
 
     /// Call it at least ten times a round.

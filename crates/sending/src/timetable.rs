@@ -152,52 +152,95 @@ impl Opening {
 }
 
 impl Bookings {
-    /// A bucket's needs must come in order of rank.
+    /// For what never expires. A bucket's needs must come in order of rank.
     pub fn book(
         &mut self,
         directory: &Directory,
         listed_lanes: u16,
+        start: (u64, Opening),
+        needs: impl IntoIterator<Item = Need>,
+    ) -> Timetables {
+        self.book_until(directory, listed_lanes, start, None, needs)
+    }
+
+    /// What comes later waits for none of its places that are after `expires_ms`.
+    pub fn book_until(
+        &mut self,
+        directory: &Directory,
+        listed_lanes: u16,
         (send_ms, opening): (u64, Opening),
+        expires_ms: Option<u64>,
         needs: impl IntoIterator<Item = Need>,
     ) -> Timetables {
         self.latest_ms = self.latest_ms.max(send_ms);
+        let run = |need: Need| Run {
+            bucket: need.bucket,
+            rank: need.rank,
+            first: u32::MAX,
+            columns: need.columns,
+        };
         let mut booked = Timetables {
             send_ms,
             lanes: directory.counted_lanes(listed_lanes).max(1),
             least_window: opening.least_window(send_ms, directory.settings.round_ms.into()),
-            runs: Vec::new(),
+            runs: Vec::from_iter(needs.into_iter().filter(|it| it.columns > 0).map(run)),
         };
-        for need in needs.into_iter().filter(|it| it.columns > 0) {
-            let (bucket, rank) = (need.bucket, need.rank);
-            let (start, lanes) = (booked.start(directory, bucket), u64::from(booked.lanes));
-            let ahead = self.ends.range((bucket, Rank::Express)..=(bucket, rank));
-            let first = ahead.filter_map(|(_, (round, taken))| {
-                Some(round.0.checked_sub(start.0)? * lanes + lanes.min((*taken).into()))
-            });
-            let run = Run {
-                bucket,
-                rank,
-                first: first.max().unwrap_or(0).try_into().unwrap_or(u32::MAX),
-                columns: need.columns,
-            };
-            let end = place(start, booked.lanes, run.end());
-            self.ends.insert((bucket, rank), end);
-            booked.runs.push(run);
-        }
         booked.runs.sort_by_key(|it| it.bucket);
+        self.seat(directory, &mut booked, send_ms, expires_ms);
         booked
     }
 
-    /// The organizer has cancelled, corrected or renewed an alert, so the next need not wait for its
-    /// places. Call it whether or not the alert is saved, since a relay decides that.
-    pub fn release(&mut self, directory: &Directory, booked: &Timetables) {
-        for run in &booked.runs {
-            let place = |nth| place(booked.start(directory, run.bucket), booked.lanes, nth);
-            let end = self.ends.get_mut(&(run.bucket, run.rank));
-            if let Some(end) = end.filter(|end| **end == place(run.end())) {
-                *end = place(run.first.into());
-            }
+    /// Moves what is not yet due into the places that have been [released](Timetables::release). Nothing
+    /// moves back. Give it every alert that has places to come, with its expiry, whether or not it is
+    /// saved, since a relay decides that.
+    pub fn close_up<'a>(
+        &mut self,
+        directory: &Directory,
+        now_ms: u64,
+        all: impl IntoIterator<Item = (&'a mut Timetables, Option<u64>)>,
+    ) {
+        self.ends.retain(|(_, rank), _| *rank == Rank::Key);
+        let mut all = Vec::from_iter(all);
+        all.retain(|it| it.0.send_ms <= now_ms + CLOCK_SLACK_MS);
+        all.sort_by_key(|it| it.0.send_ms);
+        for (booked, expires_ms) in all {
+            self.seat(directory, booked, now_ms, expires_ms);
         }
+    }
+
+    /// Brings each run up to the end of its queue, or to `from_ms`, and makes the queue end after it.
+    fn seat(
+        &mut self,
+        directory: &Directory,
+        booked: &mut Timetables,
+        from_ms: u64,
+        expires_ms: Option<u64>,
+    ) {
+        for nth in 0..booked.runs.len() {
+            let Run { bucket, rank, .. } = booked.runs[nth];
+            let (start, lanes) = (booked.start(directory, bucket), u64::from(booked.lanes));
+            let ahead = self.ends.range((bucket, Rank::Express)..=(bucket, rank));
+            let free = ahead.filter_map(|(_, (round, taken))| {
+                Some(round.0.checked_sub(start.0)? * lanes + lanes.min((*taken).into()))
+            });
+            let free = free.fold(booked.places_before(directory, bucket, from_ms), u64::max);
+            let run = &mut booked.runs[nth];
+            run.first = run.first.min(free.try_into().unwrap_or(u32::MAX));
+            let lapse = |ms| {
+                (
+                    directory.next_round(shard_of(directory, bucket), ms).next(),
+                    0,
+                )
+            };
+            let own = place(start, booked.lanes, run.end());
+            let own = expires_ms.map_or(own, |ms| own.min(lapse(ms)));
+            let end = self.ends.entry((bucket, rank)).or_insert(own);
+            *end = own.max(*end);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
     }
 
     /// Forgets the queues that have run out, which would tell whoever seized the store when she sent.
@@ -237,6 +280,28 @@ impl Timetables {
             least_window: self.least_window,
             runs: runs.into(),
         }
+    }
+
+    /// Gives up the places that are not yet due, and returns whether there were any. The organizer has
+    /// cancelled, corrected or renewed the alert. Call it whether or not that is saved.
+    pub fn release(&mut self, directory: &Directory, now_ms: u64) -> bool {
+        let due = |run: &Run| {
+            let due = self.places_before(directory, run.bucket, now_ms);
+            let columns = due.min(run.end()).saturating_sub(run.first.into()) as u32;
+            (columns > 0).then_some(Run { columns, ..*run })
+        };
+        let runs = Vec::from_iter(self.runs.iter().filter_map(due));
+        std::mem::replace(&mut self.runs, runs) != self.runs
+    }
+
+    pub fn has_places_after(&self, directory: &Directory, now_ms: u64) -> bool {
+        (self.runs.iter()).any(|it| it.end() > self.places_before(directory, it.bucket, now_ms))
+    }
+
+    /// How many places there are between the send time and the next offer after `time_ms`.
+    fn places_before(&self, directory: &Directory, bucket: Bucket, time_ms: u64) -> u64 {
+        let next = directory.next_round(shard_of(directory, bucket), time_ms);
+        next.0.saturating_sub(self.start(directory, bucket).0) * u64::from(self.lanes)
     }
 
     fn start(&self, directory: &Directory, bucket: Bucket) -> Round {

@@ -115,6 +115,11 @@ impl Agent {
 
     pub async fn alerts(&self, query: AlertsQuery) -> Result<AlertsPage, Error> {
         check_limit(query.limit)?;
+        // Scheduled alerts are listed with their audiences as they are now.
+        for field in self.call(|worker| Ok(worker.foreseen_fields())).await? {
+            let slice = |field: String| self.call(move |worker| worker.index_ahead(&field));
+            while !slice(field.clone()).await? {}
+        }
         self.call(move |worker| worker.alerts(&query)).await
     }
 

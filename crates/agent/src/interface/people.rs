@@ -1,9 +1,11 @@
 //! Keeping the roster.
 
+use std::collections::HashSet;
+
 use lantern_notification::{Code, find_codes};
 
 use super::{Agent, aside, slices};
-use crate::roster::person::{check_id, check_limit};
+use crate::roster::person::{check_batch, check_id, check_limit};
 use crate::roster::uid::Uid;
 use crate::roster::upsert::check_distinct;
 use crate::worker::Worker;
@@ -178,6 +180,11 @@ impl Agent {
     /// Single-use invitations. One that is unanswered is given again, unless `renew` withdraws it.
     /// For someone who is enrolled, the reply replaces their phone.
     pub async fn invite(&self, ids: Vec<String>, renew: bool) -> Result<Vec<Invited>, Error> {
+        // Each is answered with her name, so repeats would make an answer far larger than the roster.
+        if ids.len() - HashSet::<_>::from_iter(&ids).len() > ROW_SLICE {
+            let limit = format!("a list of people to invite can have at most {ROW_SLICE} repeats");
+            return Err(Error::Invalid(limit));
+        }
         let mut invited = Vec::new();
         for slice in slices(ids, CURVE_SLICE) {
             invited.extend(self.call(move |worker| worker.invite(slice, renew)).await?);
@@ -188,6 +195,7 @@ impl Agent {
     /// Takes or rejects each reply code and leave code in `texts` by itself, in order. A text that
     /// holds no code is rejected too.
     pub async fn accept(&self, texts: Vec<String>) -> Result<Vec<Answered>, Error> {
+        check_batch("texts", texts.len())?;
         let find = move || {
             let found = texts.into_iter().flat_map(|text| match find_codes(&text) {
                 codes if codes.is_empty() => vec![Err(format!("{text:.200}"))],

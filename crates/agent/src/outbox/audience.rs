@@ -11,6 +11,8 @@ const NAMED_PEOPLE: usize = 1_000;
 /// A mix is kept whole in its alert's row, which is written about once a second while it goes.
 const MOST_NAMES: usize = 10_000;
 const MOST_FILTERS: usize = 4;
+/// Of the values in a mix, or in an alert's texts. Each is compared in any spelling at every look-up.
+const MOST_VALUE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -77,13 +79,13 @@ impl Audience {
         let Some(it) = self.mix() else {
             return Ok(());
         };
-        let lists = [&it.groups, &it.people, &it.except_groups, &it.except_people];
-        let lists = lists.into_iter().chain(it.only.iter().map(|it| &it.values));
+        check_values(it.only.iter().flat_map(|it| &it.values))?;
+        check_values(it.groups.iter().chain(&it.except_groups))?;
         let reason = match () {
             () if it.only.len() > MOST_FILTERS => {
                 format!("an audience can be narrowed by at most {MOST_FILTERS} fields")
             }
-            () if lists.map(Vec::len).sum::<usize>() > MOST_NAMES => {
+            () if it.names().count() > MOST_NAMES => {
                 format!("a mix can name at most {MOST_NAMES} groups, people and values")
             }
             () if !it.everyone && it.groups.is_empty() && it.people.is_empty() => {
@@ -95,6 +97,31 @@ impl Audience {
             }
         };
         Err(Error::Invalid(reason))
+    }
+}
+
+impl Mix {
+    /// Every group, person and value.
+    pub(super) fn names(&self) -> impl Iterator<Item = &String> {
+        let lists = [
+            &self.groups,
+            &self.people,
+            &self.except_groups,
+            &self.except_people,
+        ];
+        (lists
+            .into_iter()
+            .chain(self.only.iter().map(|it| &it.values)))
+        .flatten()
+    }
+}
+
+pub(super) fn check_values<'a>(values: impl Iterator<Item = &'a String>) -> Result<(), Error> {
+    match values.map(String::len).sum::<usize>() <= MOST_VALUE_BYTES {
+        true => Ok(()),
+        false => Err(Error::Invalid(format!(
+            "the groups or values that an alert names can have at most {MOST_VALUE_BYTES} bytes together"
+        ))),
     }
 }
 

@@ -20,6 +20,8 @@ use crate::store::Store;
 const LATEST_MS: u64 = 221_845_392_000_000;
 /// Merges that one step tries: about ten milliseconds' work.
 const MERGE_SLICE: usize = 2_000;
+/// A text with more merge fields than this counts as several merges.
+const USUAL_FIELDS: usize = 8;
 
 /// All that a draft is checked against.
 pub struct Checker<'a> {
@@ -171,8 +173,12 @@ impl Checker<'_> {
         }
         let audience = |it: &Submission| self.plan(it).map(|plan| plan.2).unwrap_or_default();
         let ahead = (submission.ahead.take()).unwrap_or_else(|| audience(submission));
-        let slice: RoaringBitmap = ahead.iter().take(MERGE_SLICE).collect();
-        let (recipients, draft) = (&slice & self.roster.enrolled(), &submission.draft);
+        let draft = &submission.draft;
+        let fields =
+            texts::all(draft.texts.as_ref(), &draft.text).map(|it| it.matches("{{").count());
+        let merges = MERGE_SLICE * USUAL_FIELDS / fields.fold(USUAL_FIELDS, usize::max);
+        let slice: RoaringBitmap = ahead.iter().take(merges.max(1)).collect();
+        let recipients = &slice & self.roster.enrolled();
         let tried = (self.readers(draft.texts.as_ref(), &recipients)).and_then(|readers| {
             let texts = texts::all(draft.texts.as_ref(), &draft.text);
             (submission.merges).try_on(

@@ -10,7 +10,7 @@ use crate::error::{Affected, Error};
 use crate::roster::rows;
 use crate::store::unless_damaged;
 
-/// A page ends early once its alerts name this many people.
+/// A page ends early once its alerts name this many people, groups and values.
 const PAGE_NAMES: u64 = 100_000;
 
 impl Checker<'_> {
@@ -67,6 +67,9 @@ impl Checker<'_> {
                 }
                 if let Audience::People(_) = alert.to {
                     names += alert.recipients.len();
+                }
+                if alert.state == State::Scheduled {
+                    names += alert.look_up_cost();
                 }
                 alerts.push(self.status(number, &alert)?);
             }

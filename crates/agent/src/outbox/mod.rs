@@ -11,6 +11,7 @@ pub mod check;
 mod correction;
 mod doubts;
 pub mod express;
+mod foresight;
 mod heirs;
 mod listing;
 pub mod merge;

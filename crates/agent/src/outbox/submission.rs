@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use lantern_notification::AlertId;
+use lantern_notification::{AlertId, MAX_TEXT_BYTES};
 use roaring::RoaringBitmap;
 
 use super::alert::Draft;
 use super::audience::Audience;
 use super::express;
 use super::merge::Template;
-use super::texts::{Readers, Texts};
+use super::texts::{Readers, Texts, check_text};
 use crate::error::{Affected, Error};
 use crate::roster::roles::Roles;
 use crate::roster::rows;
@@ -112,6 +112,9 @@ impl Draft {
     /// Those that bound the work of looking it up.
     pub(super) fn check_limits(&self) -> Result<(), Error> {
         self.to.check_limits()?;
+        if self.text.len() > MAX_TEXT_BYTES {
+            return check_text("the text", &self.text);
+        }
         if self.never_expires && self.expires_ms.or(self.expires_in_ms).is_some() {
             let reason = "give never_expires or an expiry, and not both";
             return Err(Error::Invalid(reason.into()));

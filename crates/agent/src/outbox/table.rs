@@ -35,6 +35,8 @@ pub struct Counts {
     pub queued: u64,
     pub scheduled: u64,
     pub notices: u64,
+    /// Those of `queued` that are both express and urgent.
+    pub pressing: u64,
 }
 
 #[derive(Default)]
@@ -135,13 +137,13 @@ impl Outbox {
         if alert.is_notice {
             self.open.notice_ms = self.open.notice_ms.max(alert.started_ms.unwrap_or(0));
         }
-        let Some(count) = self.counts.of(alert) else {
+        if !alert.state.is_open() {
             self.open.numbers.remove(number);
             self.encoded.remove(&number);
             self.held.remove(&number);
             return;
-        };
-        *count += alert.unsaved.len();
+        }
+        self.counts.add(alert);
         self.open.numbers.insert(number);
         if let Some((deadlines, time_ms)) = self.deadline(alert) {
             deadlines.insert((time_ms, number));
@@ -155,9 +157,7 @@ impl Outbox {
     }
 
     fn uncount(&mut self, number: u32, alert: &Stored) {
-        if let Some(count) = self.counts.of(alert) {
-            *count = count.saturating_sub(alert.unsaved.len());
-        }
+        self.counts.remove(alert);
         if let Some((deadlines, time_ms)) = self.deadline(alert) {
             deadlines.remove(&(time_ms, number));
         }
@@ -234,14 +234,26 @@ impl Outbox {
 }
 
 impl Counts {
-    /// The count that an alert's unsaved notifications belong to, unless it has ended.
-    pub fn of(&mut self, alert: &Stored) -> Option<&mut u64> {
-        match alert.state {
+    pub fn add(&mut self, alert: &Stored) {
+        self.of(alert).for_each(|it| *it += alert.unsaved.len());
+    }
+
+    pub fn remove(&mut self, alert: &Stored) {
+        (self.of(alert)).for_each(|it| *it = it.saturating_sub(alert.unsaved.len()));
+    }
+
+    /// The counts that an alert's unsaved notifications belong to: none once it has ended.
+    fn of(&mut self, alert: &Stored) -> impl Iterator<Item = &mut u64> {
+        let is_pressing = alert.state == State::Queued && alert.express && alert.urgent;
+        let count = match alert.state {
             State::Queued if alert.is_notice => Some(&mut self.notices),
             State::Queued => Some(&mut self.queued),
             State::Scheduled => Some(&mut self.scheduled),
             _ => None,
-        }
+        };
+        count
+            .into_iter()
+            .chain(is_pressing.then_some(&mut self.pressing))
     }
 }
 

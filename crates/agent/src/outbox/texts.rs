@@ -9,7 +9,7 @@ use lantern_notification::MAX_TEXT_BYTES;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::audience::any_of;
+use super::audience::{any_of, check_values};
 use crate::error::Error;
 use crate::roster::names::value_key;
 use crate::roster::person::check_label;
@@ -40,6 +40,7 @@ impl Texts {
             let reason = format!("an alert can have at most {MOST_VARIANTS} texts besides its own");
             return Err(Error::Invalid(reason));
         }
+        check_values(self.variants.iter().flat_map(|it| &it.values))?;
         let mut taken = HashSet::new();
         for Variant { values, text } in &self.variants {
             let keys = HashSet::<_>::from_iter(values.iter().map(|it| value_key(it)));

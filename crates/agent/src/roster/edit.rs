@@ -47,6 +47,10 @@ pub struct Changes {
     pub gained_phone: RoaringBitmap,
     /// Their name, fields or groups changed.
     pub details: RoaringBitmap,
+    /// What those were, if they could be read.
+    pub former_details: BTreeMap<u32, Person>,
+    /// What headings stand for has changed, and with it maybe anyone's merge fields.
+    pub has_new_roles: bool,
     /// Something was taken away, which an older backup would bring back.
     pub is_removal: bool,
 }
@@ -409,6 +413,7 @@ impl<'a> Edit<'a> {
         })?;
         self.roster.summary = self.summary;
         if let Some(roles) = self.roles {
+            self.changes.has_new_roles = roles != self.roster.roles;
             (self.roster.roles, self.roster.values) = (roles, Values::default());
         }
         for (number, ids) in &self.former_ids {
@@ -417,6 +422,11 @@ impl<'a> Edit<'a> {
         for (number, (before, after)) in &self.entries {
             self.roster.unindex(*number, before.as_ref());
             self.roster.index(*number, after);
+            if let Some(Entry::Present(it)) = before
+                && self.changes.details.contains(*number)
+            {
+                (self.changes.former_details).insert(*number, it.person.clone());
+            }
         }
         for (number, phone) in &former_phones {
             self.roster.add_former_phone(*number, phone);

@@ -20,14 +20,21 @@ pub(super) struct Field {
     pub(super) unread: u32,
     /// By [`value_key`]: the first spelling that was seen, and who has it. None is blank.
     pub(super) holders: HashMap<String, (String, RoaringBitmap)>,
+    /// All who are among those.
+    pub(super) filled: RoaringBitmap,
 }
 
 impl Field {
+    pub(super) fn is_whole(&self) -> bool {
+        self.unread == u32::MAX
+    }
+
     pub(super) fn add(&mut self, roles: &Roles, field: &str, number: u32, person: &Person) {
         for (key, value) in values(roles, person, field) {
             let entry = self.holders.entry(key);
             let (_, people) = entry.or_insert_with(|| (value.into(), RoaringBitmap::new()));
             people.insert(number);
+            self.filled.insert(number);
         }
     }
 }
@@ -47,6 +54,7 @@ impl Values {
             return self.0.get_mut().clear();
         };
         for (name, field) in self.0.get_mut() {
+            field.filled.remove(number);
             for (key, _) in values(roles, person, name) {
                 if let Some((_, people)) = field.holders.get_mut(&key)
                     && people.remove(number)

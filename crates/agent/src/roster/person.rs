@@ -18,6 +18,8 @@ const MAX_LABEL_BYTES: usize = 128;
 const MAX_PERSON_BYTES: usize = 4096;
 /// The most entries in one page of people or alerts.
 const MAX_PAGE_ENTRIES: usize = 10_000;
+/// The most drafts, or texts with codes, in one request.
+const MAX_BATCH_ITEMS: usize = 100_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -300,6 +302,16 @@ pub(crate) fn check_label(what: &str, label: &str) -> Result<(), Error> {
     Err(Error::Invalid(format!(
         "{what} must have 1 to {MAX_LABEL_BYTES} bytes and no control characters, unlike {start:?}"
     )))
+}
+
+/// For lists that are answered item by item.
+pub(crate) fn check_batch(what: &str, count: usize) -> Result<(), Error> {
+    match count <= MAX_BATCH_ITEMS {
+        true => Ok(()),
+        false => Err(Error::Invalid(format!(
+            "one request can have at most {MAX_BATCH_ITEMS} {what}"
+        ))),
+    }
 }
 
 pub(crate) fn check_limit(limit: usize) -> Result<(), Error> {

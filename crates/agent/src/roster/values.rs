@@ -3,6 +3,9 @@
 //! Fields stay in the store, and most have a value for each person. So a field is indexed only once
 //! an alert asks for it, and from then on the index follows every edit.
 
+use std::collections::HashSet;
+
+use indexmap::IndexMap;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +16,12 @@ use super::rows;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
 
-/// More than one alert can name. The field that was used longest ago makes room.
-const INDEXED_FIELDS: usize = 16;
+/// More than one alert can name. So many of the fields that were used last keep their indexes.
+const KEPT_FIELDS: usize = 16;
+/// Others do until all have this many values together. One that is half built always does.
+const KEPT_VALUES: usize = 1_000_000;
+/// Every edit goes through every index, so each counts as this many values besides its own.
+const FIELD_WEIGHT: usize = 2_000;
 /// Rows that one step reads: about ten milliseconds' work.
 const SLICE: usize = 2_000;
 
@@ -34,7 +41,36 @@ pub struct Tally {
 impl Roster {
     /// Indexes one more slice of the roster, and returns whether that was the last.
     pub fn index_ahead(&self, store: &Store, field: &str) -> Result<bool, Error> {
-        self.with_field(store, field, SLICE, |it| it.unread == u32::MAX)
+        self.with_field(store, field, SLICE, Field::is_whole)
+    }
+
+    /// The same, but it takes what it reads from `rows`, and reads no more than those.
+    pub fn index_within(
+        &self,
+        store: &Store,
+        field: &str,
+        rows: &mut usize,
+    ) -> Result<bool, Error> {
+        let unread = self.with_field(store, field, 0, |it| it.unread)?;
+        let most = (self.present().range_cardinality(unread..) as usize).min(*rows);
+        *rows -= most;
+        self.with_field(store, field, most, Field::is_whole)
+    }
+
+    /// Whether an index is half built.
+    pub fn is_indexing(&self) -> bool {
+        !self.values.0.lock().values().all(Field::is_whole)
+    }
+
+    /// Adds a slice to one that is, whether or not anyone still waits for it.
+    pub fn go_on_indexing(&self, store: &Store) -> Result<(), Error> {
+        let fields = self.values.0.lock();
+        let name = fields
+            .iter()
+            .rfind(|it| !it.1.is_whole())
+            .map(|it| it.0.clone());
+        drop(fields);
+        name.map_or(Ok(()), |it| self.with_key(store, it, SLICE, |_| ()))
     }
 
     /// Whether anyone on the roster has a value for the field.
@@ -55,10 +91,9 @@ impl Roster {
         let groups = groups.filter_map(|it| self.group(it).ok());
         self.with_field(store, field, usize::MAX, |field| {
             let mut found = groups.fold(RoaringBitmap::new(), |all, it| all | it);
-            for key in values.iter().map(|it| value_key(it)) {
+            for key in HashSet::<_>::from_iter(values.iter().map(|it| value_key(it))) {
                 if key.is_empty() {
-                    let all = field.holders.values();
-                    found |= all.fold(self.present().clone(), |rest, it| rest - &it.1);
+                    found |= self.present() - &field.filled;
                 } else if let Some((_, people)) = field.holders.get(&key) {
                     found |= people;
                 }
@@ -79,8 +114,7 @@ impl Roster {
             let counts = field.holders.values();
             let mut counts =
                 Vec::from_iter(counts.map(|it| (it.1.intersection_len(people), &*it.0)));
-            let all = field.holders.values();
-            counts.push((all.fold(people.clone(), |rest, it| rest - &it.1).len(), ""));
+            counts.push((people.difference_len(&field.filled), ""));
             counts.retain(|it| it.0 > 0);
             counts.sort_unstable_by_key(|it| (std::cmp::Reverse(it.0), it.1));
             let tally = |(people, value): (u64, &str)| Tally {
@@ -91,7 +125,6 @@ impl Roster {
         })
     }
 
-    /// Reads up to `most` of the rows that the field's index lacks, and then looks at it.
     fn with_field<T>(
         &self,
         store: &Store,
@@ -99,8 +132,20 @@ impl Roster {
         most: usize,
         look: impl FnOnce(&Field) -> T,
     ) -> Result<T, Error> {
-        let (name, mut fields) = (group_key(name), self.values.0.lock());
+        self.with_key(store, group_key(name), most, look)
+    }
+
+    /// Reads up to `most` of the rows that the field's index lacks, and then looks at it.
+    fn with_key<T>(
+        &self,
+        store: &Store,
+        name: String,
+        most: usize,
+        look: impl FnOnce(&Field) -> T,
+    ) -> Result<T, Error> {
+        let mut fields = self.values.0.lock();
         let mut field = fields.shift_remove(&name).unwrap_or_default();
+        let has_grown = !field.is_whole();
         let mut unread = self.present().range(field.unread..);
         for number in unread.by_ref().take(most) {
             #[cfg(test)]
@@ -111,10 +156,24 @@ impl Roster {
         }
         field.unread = unread.next().unwrap_or(u32::MAX);
         let seen = look(&field);
-        if fields.len() == INDEXED_FIELDS {
-            fields.shift_remove_index(0);
-        }
         fields.insert(name, field);
+        if has_grown {
+            make_room(&mut fields);
+        }
         Ok(seen)
+    }
+}
+
+/// The whole indexes that were used longest ago give way.
+fn make_room(fields: &mut IndexMap<String, Field>) {
+    let weight = |it: &Field| FIELD_WEIGHT + it.holders.len();
+    while fields.values().map(weight).sum::<usize>() > KEPT_VALUES {
+        let mut older = fields
+            .values()
+            .take(fields.len().saturating_sub(KEPT_FIELDS));
+        match older.position(Field::is_whole) {
+            Some(oldest) => fields.shift_remove_index(oldest),
+            None => return,
+        };
     }
 }

@@ -1,6 +1,7 @@
 //! Where the outbox meets the send path, which is the crate `lantern-sending`.
 
 pub mod budget;
+mod filled;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,9 @@ use crate::cohorts::Cohorts;
 use crate::outbox::source::Source;
 use crate::outbox::{self, Stored};
 use crate::roster::Roster;
+use crate::store::Store;
 use crate::{Error, threads};
+use filled::Filled;
 
 /// About how many people's records and merged values, or their notices, fit a column.
 const PERSONAL_EACH_COLUMN: usize = 3;
@@ -83,14 +86,23 @@ pub fn recipients(
 }
 
 /// The columns that an alert's texts take together.
-pub fn needs(alert: &Stored, buckets: &Buckets, settings: &Settings) -> Result<Vec<Need>, Error> {
+pub fn needs(
+    alert: &Stored,
+    buckets: &Buckets,
+    roster: (&Roster, &Store),
+    settings: &Settings,
+) -> Result<Vec<Need>, Error> {
     let columns = (alert.all_texts()).map(|text| Columns::of(alert, text.into(), settings));
     let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+    let filled = alert.merge.then(|| Filled::sample(alert, roster, settings));
+    let filled = filled.transpose()?;
     let in_bucket = |(bucket, texts): (&Bucket, &BTreeMap<usize, Recipients>)| {
         let each = texts.iter().map(|(text, it)| {
-            it.needs(*bucket, alert.priority(), |n| {
-                columns[text % columns.len()].of_records(n)
-            })
+            let columns = &columns[text % columns.len()];
+            let more = filled
+                .as_ref()
+                .map_or(0, |filled| filled.more_columns(it, columns));
+            it.needs(*bucket, alert.priority(), |n| columns.of_records(n) + more)
         });
         each.reduce(|mut all, more| {
             (all.iter_mut().zip(more)).for_each(|(all, more)| all.columns += more.columns);

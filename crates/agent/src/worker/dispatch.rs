@@ -1,10 +1,12 @@
 //! The worker's end of the send path: the sender, what it has reported, and the budget's claims.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lantern_protocol::{Receipt, fresh};
 use lantern_sending::{Exposure, Handoff, Notification, Sender};
+use roaring::RoaringBitmap;
 
 use super::listing::Listing;
 use crate::outbox::express::Allowance;
@@ -23,8 +25,8 @@ pub struct Dispatch {
     unsure: Vec<Exposure>,
     /// The sender was given nothing, so that only cover is offered.
     pub paused: bool,
-    /// Someone's details have changed while a merged text for her is unsaved.
-    pub stale_texts: bool,
+    /// For each merged alert, those whose text has changed while it is unsaved for them.
+    pub stale_texts: BTreeMap<u32, RoaringBitmap>,
 }
 
 impl Dispatch {
@@ -43,7 +45,7 @@ impl Dispatch {
             saved: Vec::new(),
             unsure: Vec::new(),
             paused: true,
-            stale_texts: false,
+            stale_texts: BTreeMap::new(),
         }
     }
 
@@ -51,7 +53,7 @@ impl Dispatch {
     pub fn reset(&mut self, listing: &Listing, paused: bool, now_ms: u64) {
         self.unsure.extend(self.sender.take_unsure());
         self.sender = sender(listing, &self.handoff, now_ms);
-        (self.paused, self.stale_texts) = (paused, false);
+        (self.paused, self.stale_texts) = (paused, BTreeMap::new());
     }
 
     pub fn handle_receipt(&mut self, receipt: &Receipt, listing: &Listing, now_ms: u64) {

@@ -93,10 +93,8 @@ impl Worker {
         alert.express = alert.state == State::Queued
             && !is_mailing
             && allowance.take(&alert, per_minute, self.clock.wall_ms());
-        // What stops an open alert takes its room, so a wrong text can always be put right.
-        if !original.as_ref().is_some_and(|it| it.1.state.is_open()) {
-            self.take_room(&alert, counts)?;
-        }
+        let stopped = original.as_ref().map(|it| &it.1);
+        self.take_room(&alert, stopped.filter(|it| it.state.is_open()), counts)?;
         let number = match &original {
             Some((old, _)) if is_edit => *old,
             _ => self.outbox.open.next_number + written.len() as u32,
@@ -130,17 +128,36 @@ impl Worker {
         Ok(accepted)
     }
 
-    /// Scheduled alerts have a bound of their own, so that they crowd out nothing that goes now.
-    fn take_room(&self, alert: &Stored, counts: &mut Counts) -> Result<(), Error> {
+    /// Scheduled alerts have a bound of their own, so that they crowd out nothing that goes now. Those
+    /// that have started past the other bound still count against it. `stopped` gives way to the alert.
+    fn take_room(
+        &self,
+        alert: &Stored,
+        stopped: Option<&Stored>,
+        counts: &mut Counts,
+    ) -> Result<(), Error> {
         let (recipients, bound) = (alert.recipients.len(), self.options.outbox_bound);
+        let mut others = *counts;
+        stopped.inspect(|it| others.remove(it));
         // A full outbox still takes a minute's worth of express alerts.
         let headroom = u64::from(alert.express) * u64::from(self.settings().express_per_minute);
-        let count = counts.of(alert).expect("a new alert is open");
-        if *count + recipients > bound + headroom {
-            let queued = *count;
+        let queued = match alert.state {
+            State::Scheduled => others.scheduled + others.queued.saturating_sub(bound),
+            _ => others.queued,
+        };
+        // A wrong text can always be put right.
+        let is_no_more = |it: &Stored| {
+            recipients <= it.recipients.len()
+                && (it.state == State::Scheduled || alert.send_ms <= self.clock.now_ms())
+        };
+        let has_room = queued + recipients <= bound + headroom
+            || (alert.urgent && others.pressing + recipients <= headroom)
+            || stopped.is_some_and(is_no_more);
+        if !has_room {
             return Err(Error::Refused(Refusal::OutboxFull { queued, bound }));
         }
-        *count += recipients;
+        others.add(alert);
+        *counts = others;
         Ok(())
     }
 

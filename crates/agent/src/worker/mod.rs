@@ -19,6 +19,7 @@ mod preview;
 mod progress;
 mod reload;
 mod repair;
+mod restarts;
 mod schedule;
 mod standing;
 mod status;
@@ -179,7 +180,8 @@ impl Worker {
             || self.dispatch.sender.has_work(Priority::Express)
             || self.has_deadlines()
             || self.outbox.doubts.is_due(self.round(), now)
-            || self.must_requeue()
+            || self.has_stale_texts()
+            || self.outbox.booked.must_close_up(now)
             || self.outbox.booked.is_outdated(self.clock.setting())
             || self
                 .listing
@@ -193,10 +195,6 @@ impl Worker {
                 && (self.outbox.holds_rows()
                     || self.keys.is_unwritten()
                     || self.health.store_error.is_some()))
-    }
-
-    fn must_requeue(&self) -> bool {
-        self.health.troubled || (self.dispatch.stale_texts && !self.is_applying())
     }
 
     /// The most pressing piece of work that no alert waits for.
@@ -218,6 +216,7 @@ impl Worker {
             () if is_idle && upkeep.erasing.is_due(&self.profile, clock) => Self::erase_old_alerts,
             () if is_idle && upkeep.compaction.is_due(clock) => Self::compact,
             () if is_idle && upkeep.backups.is_due(&self.profile, clock) => Self::back_up,
+            () if is_idle && self.roster.is_indexing() => |it| it.roster.go_on_indexing(&it.store),
             () => return None,
         })
     }
@@ -302,13 +301,15 @@ impl Worker {
         let in_force = self.listing.directories.at_time(self.clock.wall_ms());
         let outdated = in_force.version != self.dispatch.sender.directory().version;
         let was_unlisted = self.dispatch.sender.lanes() == 0;
-        if self.must_requeue()
+        if self.health.troubled
             || ((outdated || has_new_directory) && self.dispatch.paused != self.must_pause())
             || (outdated && (was_unlisted || !self.dispatch.sender.adopt(in_force)))
         {
             self.requeue()?;
         }
+        self.remake_stale_texts()?;
         self.follow_clock()?;
+        self.close_up()?;
         self.meet_deadlines()?;
         self.sign(Priority::Express, 1)?;
         self.do_chore();

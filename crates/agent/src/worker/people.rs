@@ -1,5 +1,7 @@
 //! Changing the roster, and all that must follow from a change.
 
+use std::collections::BTreeSet;
+
 use lantern_notification::Found;
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
@@ -7,10 +9,9 @@ use tokio::sync::oneshot;
 use super::Worker;
 use crate::outbox::Stored;
 use crate::roster::{self, Changes, Edit, Inviter, import};
-use crate::store::unless_damaged;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, Roles, State, Tally, Upsert, Upserted,
+    PeoplePage, PeopleQuery, Person, Roles, Tally, Upsert, Upserted,
 };
 
 /// Notices go in batches of this many, two at most at a time, so that an alert waits behind few.
@@ -53,6 +54,15 @@ impl Worker {
         roster.index_ahead(store, field)?.then(tally).transpose()
     }
 
+    /// Indexes one more slice of the roster, and returns whether that was the last.
+    pub fn index_ahead(&self, field: &str) -> Result<bool, Error> {
+        self.roster.index_ahead(&self.store, field)
+    }
+
+    pub fn foreseen_fields(&self) -> BTreeSet<String> {
+        self.checker().foreseen_fields()
+    }
+
     pub fn room(&self) -> u64 {
         self.roster.room()
     }
@@ -75,27 +85,11 @@ impl Worker {
         self.upkeep.compaction.is_wanted |= changes.is_removal;
         self.keys
             .handle_roster_change(&changes.lost_phone, self.clock.instant());
-        // What is unsaved goes to a new phone, or is dropped if there is none.
-        if self.awaits_any(&changes.lost_phone, &self.outbox.open.numbers)?
-            || self.dispatch.paused != self.must_pause()
-        {
+        if self.health.troubled || self.dispatch.paused != self.must_pause() {
             return self.requeue();
         }
-        self.dispatch.stale_texts =
-            self.dispatch.stale_texts || self.awaits_any(&changes.details, &self.outbox.merging)?;
-        Ok(())
-    }
-
-    /// Whether any of `alerts` is queued and unsaved for any of `people`.
-    fn awaits_any(&self, people: &RoaringBitmap, alerts: &RoaringBitmap) -> Result<bool, Error> {
-        for number in alerts.iter().take_while(|_| !people.is_empty()) {
-            let alert = unless_damaged(self.outbox.read(&self.store, number))?;
-            if alert.is_some_and(|it| it.state == State::Queued && !it.unsaved.is_disjoint(people))
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        self.follow_phones(&changes.lost_phone)?;
+        self.note_stale_texts(changes)
     }
 
     /// Applies `change` to each of these people.

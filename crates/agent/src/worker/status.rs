@@ -14,8 +14,6 @@ use crate::{Audience, Error, Organizer, Refusal, Sending, Status, Traffic};
 
 /// How many damaged entries a status describes.
 const DESCRIBED: usize = 5;
-/// How many of the soonest scheduled alerts a status looks at: a few milliseconds' reading.
-const FORESEEN: usize = 500;
 /// How long an alert that went to nobody is warned of.
 const UNADDRESSED_MS: u64 = 24 * 3600 * 1000;
 
@@ -136,12 +134,12 @@ impl Worker {
     /// The next scheduled alert that is for nobody or names what is gone, and the last that was for nobody when its time came.
     fn unaddressed(&self) -> impl Iterator<Item = Finding> {
         let read = |number: u32| self.outbox.read(&self.store, number).ok();
-        let is_for_nobody = |it: &Stored| {
+        let is_for_nobody = |it: &&Stored| {
             let audience = self.checker().audience_now(it);
             !it.follows() && audience.is_ok_and(|it| it.is_disjoint(self.roster.enrolled()))
         };
-        let soonest = self.outbox.starts.iter().take(FORESEEN);
-        let mut coming = soonest.filter_map(|it| read(it.1)).filter(is_for_nobody);
+        let soonest = self.checker().foreseen();
+        let mut coming = soonest.iter().filter(is_for_nobody);
         let why = |alert: &Stored| match &alert.to {
             Audience::Group(name) => format!("nobody who is enrolled is in the group {name:?}"),
             _ => "nobody that it is for is enrolled".into(),
@@ -151,7 +149,7 @@ impl Worker {
                 0 => String::new(),
                 more => format!(" So will {more} more."),
             };
-            let text = format!("A scheduled alert will go to nobody, since {} any more.{others} Edit or cancel it. It is due on", why(&alert));
+            let text = format!("A scheduled alert will go to nobody, since {} any more.{others} Edit or cancel it. It is due on", why(alert));
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });
         let recent =
@@ -161,14 +159,8 @@ impl Worker {
             let text = "An alert was not sent, since nobody was left to send it to. It was due on";
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });
-        let mut soonest = self
-            .outbox
-            .starts
-            .iter()
-            .take(FORESEEN)
-            .filter_map(|it| read(it.1));
-        let changed = soonest.find_map(|alert| {
-            let missing = self.checker().missing(&alert).ok().filter(|it| !it.is_empty())?;
+        let changed = soonest.iter().find_map(|alert| {
+            let missing = self.checker().missing(alert).ok().filter(|it| !it.is_empty())?;
             let text = format!("A scheduled alert names {}, which nobody has any more, so it may not go as you meant. Edit it. It is due on", missing.join(" and "));
             Some(Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms)))
         });

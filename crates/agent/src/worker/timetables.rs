@@ -4,14 +4,26 @@
 //! Only the organizer can start it afresh, or the administrator by listing her new device.
 
 use lantern_notification::AlertId;
-use lantern_sending::{Opening, Timetables};
+use lantern_protocol::Bucket;
+use lantern_sending::{Bookings, Opening, Timetables};
 
 use super::Worker;
 use crate::outbox::Stored;
+use crate::store::unless_damaged;
 use crate::{AlertStatus, Error, State, sending};
 
 impl Worker {
     pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
+        self.enqueue_in(number, alert, |_| true)
+    }
+
+    /// In those of its buckets that the sender `lacks`.
+    pub(super) fn enqueue_in(
+        &mut self,
+        number: u32,
+        alert: &Stored,
+        lacks: impl Fn(&Bucket) -> bool,
+    ) -> Result<(), Error> {
         let buckets = self.recipients(number, alert);
         // Time before the directory listed this device is no stall of any relay's.
         let joined_ms = self.listing.joined_ms(self.clock.wall_ms()).unwrap_or(0);
@@ -29,7 +41,7 @@ impl Worker {
             .flat_map(|it| it.values())
             .flat_map(|it| &it.members);
         (self.outbox.doubts).handle_cohorts(number, members.map(|it| it.person).collect());
-        for (bucket, texts) in buckets {
+        for (bucket, texts) in buckets.into_iter().filter(|it| lacks(&it.0)) {
             (self.dispatch.sender).enqueue(
                 (alert.id, alert.priority()),
                 bucket,
@@ -48,6 +60,7 @@ impl Worker {
             return Err(Error::Conflict(reason.into()));
         }
         self.rebook(number, &alert)?;
+        self.close_up()?;
         self.outbox.flush(&self.store)?;
         self.alert(id)
     }
@@ -75,7 +88,41 @@ impl Worker {
     /// For an alert that the organizer has cancelled or corrected, whatever has become of it.
     pub(super) fn release(&mut self, number: u32) -> Result<(), Error> {
         let alert = (number, self.outbox.get(&self.store, number)?.id);
-        (self.outbox.booked).release(&self.store, alert, self.dispatch.sender.directory())
+        let (directory, now_ms) = (self.dispatch.sender.directory(), self.booking_ms());
+        (self.outbox.booked).release(&self.store, alert, directory, now_ms)
+    }
+
+    /// Moves alerts up into the places that have been released. One that is saved keeps its own, since
+    /// a relay decides that. A notice is erased once it is saved, so none does.
+    pub(super) fn close_up(&mut self) -> Result<(), Error> {
+        if !self.outbox.booked.must_close_up(self.clock.instant()) {
+            return Ok(());
+        }
+        let mut holders = Vec::new();
+        for number in self.outbox.booked.holders() {
+            if self.outbox.has(&self.store, number)?
+                && let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))?
+            {
+                let is_stopped = matches!(alert.state, State::Cancelled | State::Replaced);
+                let until_ms = (is_stopped || alert.is_notice).then_some(0);
+                holders.push(((number, alert.id), until_ms.or(self.lapse_ms(&alert))));
+            }
+        }
+        let now = (self.booking_ms(), self.clock.instant());
+        let (booked, sender) = (&mut self.outbox.booked, &mut self.dispatch.sender);
+        let moved = booked.close_up(&self.store, holders, sender.directory(), now)?;
+        sender.renew_all(moved.iter().map(|it| (it.0, &it.1)), self.clock.wall_ms());
+        Ok(())
+    }
+
+    /// The time, as timetables count it.
+    fn booking_ms(&self) -> u64 {
+        self.clock.wall_ms() + self.clock.lag_ms()
+    }
+
+    /// When the alert is taken from the sender, as timetables count it.
+    fn lapse_ms(&self, alert: &Stored) -> Option<u64> {
+        alert.expires_ms.map(|it| it + self.clock.lag_ms())
     }
 
     /// Says when what is left of a queued alert will go.
@@ -94,7 +141,7 @@ impl Worker {
         mut visit: impl FnMut(&mut Self, u32, &Stored) -> Result<(), Error>,
     ) -> Result<(), Error> {
         for number in self.outbox.open.numbers.clone() {
-            let alert = crate::store::unless_damaged(self.outbox.read(&self.store, number))?;
+            let alert = unless_damaged(self.outbox.read(&self.store, number))?;
             if let Some(alert) = alert.filter(|it| it.state == State::Queued) {
                 visit(self, number, &alert)?;
             }
@@ -107,19 +154,12 @@ impl Worker {
         number: u32,
         alert: &Stored,
     ) -> Result<Option<Timetables>, Error> {
-        let clock = (
-            self.clock.setting(),
-            self.clock.wall_ms() + self.clock.lag_ms(),
-        );
+        let clock = (self.clock.setting(), self.booking_ms());
         (self.outbox.booked).resume(&self.store, (number, alert.id), clock)
     }
 
     fn rebook(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
-        (self.outbox.booked).release(
-            &self.store,
-            (number, alert.id),
-            self.dispatch.sender.directory(),
-        )?;
+        self.release(number)?;
         let buckets = self.recipients(number, alert);
         let timetables = self.book(number, alert, &buckets, self.clock.now_ms())?;
         self.dispatch
@@ -146,8 +186,12 @@ impl Worker {
         send_ms: u64,
     ) -> Result<Timetables, Error> {
         let (directory, now_ms) = (self.dispatch.sender.directory(), self.clock.wall_ms());
-        let needs = sending::needs(alert, buckets, &directory.settings)?;
-        let lanes = self.listing.entry(now_ms).map_or(1, |entry| entry.lanes);
+        let roster = (&self.roster, &self.store);
+        let needs = sending::needs(alert, buckets, roster, &directory.settings)?;
+        // Nothing is offered meanwhile, and it is booked for good once a directory gives her lanes.
+        let Some(lanes) = self.listing.entry(now_ms).map(|entry| entry.lanes) else {
+            return Ok(Bookings::default().book(directory, 1, (now_ms, Opening::Prompt), needs));
+        };
         // No agent could send before the federation had short records.
         let usable_ms = self.listing.short_records_ms().unwrap_or(0);
         // Once a slow clock is set, the alert must not seem to have waited all that time.
@@ -155,7 +199,8 @@ impl Worker {
         let times = (
             send_ms.max(usable_ms.min(now_ms)) + lag_ms,
             opening(alert, send_ms),
-            now_ms + lag_ms,
+            self.lapse_ms(alert),
+            self.booking_ms(),
         );
         let unproved = (self.clock.certified().is_none()).then(|| self.clock.setting());
         let (booked, alert) = (&mut self.outbox.booked, (number, alert.id));

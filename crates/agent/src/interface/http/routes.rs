@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -11,11 +12,14 @@ use axum::middleware;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::problem::{self, Problem};
 use super::{bodies, downloads};
+use crate::roster::person::check_batch;
 use crate::{
     Agent, AlertId, AlertsQuery, Decisions, Draft, Error, Lock, Login, Others, PeopleQuery,
     Preferences, Upsert,
@@ -154,13 +158,22 @@ async fn send(agent: Agent, Json(draft): Json<Draft>) -> impl IntoResponse {
     agent.send(draft).await.map(Json)
 }
 
-async fn send_many(agent: Agent, Json(drafts): Json<Vec<Draft>>) -> Json<Vec<Value>> {
+/// The drafts are counted first, since an empty one takes a hundred times its bytes once it is read.
+async fn send_many(
+    agent: Agent,
+    Json(list): Json<Box<RawValue>>,
+) -> Result<Json<Vec<Value>>, Error> {
+    let invalid = |it: JsonRejection| Error::Invalid(it.body_text());
+    let Json(items) =
+        Json::<Vec<IgnoredAny>>::from_bytes(list.get().as_bytes()).map_err(invalid)?;
+    check_batch("drafts", items.len())?;
+    let Json(drafts) = Json::from_bytes(list.get().as_bytes()).map_err(invalid)?;
     let outcomes = agent.send_many(drafts).await.into_iter();
     let describe = |outcome| match outcome {
         Ok(accepted) => json!(accepted),
         Err(error) => json!(Problem::from(error)),
     };
-    Json(outcomes.map(describe).collect())
+    Ok(Json(outcomes.map(describe).collect()))
 }
 
 async fn alert(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {

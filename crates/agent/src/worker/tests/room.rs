@@ -91,21 +91,18 @@ fn flooded_by_schedule() -> Bench {
 }
 
 #[test]
-#[should_panic(expected = "open bug: scheduled-past-bound")]
 fn scheduled_alerts_that_have_started_still_count_against_the_bound() {
     let queued = flooded_by_schedule().status().queued;
-    assert_eq!(queued, 200, "open bug: scheduled-past-bound");
+    assert_eq!(queued, 200);
 }
 
 #[test]
-#[should_panic(expected = "open bug: scheduled-past-bound")]
 fn a_lone_urgent_alert_is_taken_however_many_scheduled_ones_have_started() {
     let outcome = flooded_by_schedule().send(urgent(to("0", "Leave")));
-    assert!(outcome.is_ok(), "open bug: scheduled-past-bound");
+    assert!(outcome.is_ok());
 }
 
 #[test]
-#[should_panic(expected = "open bug: scheduled-past-bound")]
 fn an_edit_or_a_correction_that_widens_an_alert_needs_room() {
     for is_edit in [true, false] {
         let mut bench = Bench::new(50);
@@ -122,7 +119,7 @@ fn an_edit_or_a_correction_that_widens_an_alert_needs_room() {
         };
         let taken = ids.map(|id| change(id, to_all("For all")));
         let expected = [true, true, false, false];
-        assert_eq!(taken, expected, "open bug: scheduled-past-bound");
+        assert_eq!(taken, expected);
         bench.worker().options.outbox_bound = 1;
         let same_size = Submission::edit(ids[3], to("0", "Put right"));
         assert!(!is_edit || bench.worker().accept(vec![same_size])[0].is_ok());
@@ -130,24 +127,22 @@ fn an_edit_or_a_correction_that_widens_an_alert_needs_room() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: one-request-hangs")]
 fn an_oversized_template_is_tried_on_nobody() {
     let mut bench = Bench::new(4_100);
     let mut submission = Submission::from(merged(to_all(&"{{id}}".repeat(700))));
     bench.worker().try_ahead(&mut submission);
-    assert!(submission.is_ready(), "open bug: one-request-hangs");
+    assert!(submission.is_ready());
     let outcome = bench.worker().accept(vec![submission]).remove(0);
     assert!(matches!(outcome, Err(Error::Invalid(it)) if it.contains("4096")));
 }
 
 #[test]
-#[should_panic(expected = "open bug: one-request-hangs")]
 fn a_value_of_a_megabyte_is_refused() {
     let mut bench = Bench::new(2);
     set(&mut bench, 0, &[("Flat", "3B")]);
     let outcome = bench.send(only("Flat", vec![" ".repeat(1 << 20)]));
     let is_refused = matches!(outcome, Err(Error::Invalid(_)));
-    assert!(is_refused, "open bug: one-request-hangs");
+    assert!(is_refused);
 }
 
 /// More people than one step indexes, with twenty fields each.
@@ -161,17 +156,15 @@ fn with_twenty_fields() -> (Bench, Vec<String>) {
 }
 
 #[test]
-#[should_panic(expected = "open bug: many-fields")]
 fn twenty_fields_that_are_asked_for_in_turn_are_all_answered() {
     let (mut bench, mut fields) = with_twenty_fields();
     for _ in 0..2 {
         fields.retain(|it| bench.worker().values(it).unwrap().is_none());
     }
-    assert!(fields.is_empty(), "open bug: many-fields");
+    assert!(fields.is_empty());
 }
 
 #[test]
-#[should_panic(expected = "open bug: many-fields")]
 fn a_status_reads_little_of_the_roster_and_the_next_reads_none() {
     let (mut bench, fields) = with_twenty_fields();
     for field in &fields {
@@ -183,16 +176,12 @@ fn a_status_reads_little_of_the_roster_and_the_next_reads_none() {
         bench.status();
         ROWS_READ.get()
     };
-    assert!(
-        read_by_status(&mut bench) <= 10_000,
-        "open bug: many-fields"
-    );
+    assert!(read_by_status(&mut bench) <= 10_000);
     bench.work();
     assert_eq!(read_by_status(&mut bench), 0);
 }
 
 #[test]
-#[should_panic(expected = "open bug: dead-places")]
 fn cancelled_alerts_free_their_places_in_any_order_and_across_a_restart() {
     let mut bench = Bench::with_selection(2000, Selection::Committee);
     let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
@@ -207,11 +196,10 @@ fn cancelled_alerts_free_their_places_in_any_order_and_across_a_restart() {
         ..to_all("Water")
     };
     let next = bench.sent(draft);
-    assert!(wait_ms(&mut bench, next) < 10_000, "open bug: dead-places");
+    assert!(wait_ms(&mut bench, next) < 10_000);
 }
 
 #[test]
-#[should_panic(expected = "open bug: dead-places")]
 fn what_stood_behind_a_cancelled_alert_moves_up_and_keeps_its_order() {
     let mut bench = Bench::with_selection(2000, Selection::Committee);
     let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
@@ -219,12 +207,11 @@ fn what_stood_behind_a_cancelled_alert_moves_up_and_keeps_its_order() {
     bench.worker().cancel(ids[0]).unwrap();
     for nth in 1..3 {
         let moved_ms = wait_ms(&mut bench, ids[nth]).abs_diff(before[nth - 1]);
-        assert!(moved_ms < before[0] / 2, "open bug: dead-places");
+        assert!(moved_ms < before[0] / 2);
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: dead-places")]
 fn an_alert_holds_no_places_after_its_expiry() {
     let mut bench = Bench::with_selection(2000, Selection::Committee);
     let brief = Draft {
@@ -237,7 +224,7 @@ fn an_alert_holds_no_places_after_its_expiry() {
     (0..3).for_each(|_| _ = bench.sent(brief.clone()));
     let next = bench.sent(to_all("Meeting"));
     let next_ms = wait_ms(&mut bench, next);
-    assert!(next_ms < alone_ms * 3 / 2, "open bug: dead-places");
+    assert!(next_ms < alone_ms * 3 / 2);
 }
 
 /// Whether an alert is saved is a relay's doing, so it must not show in another's tries.
@@ -272,38 +259,34 @@ fn saved_despite(mut edit: impl FnMut(&mut Bench, usize)) -> (Bench, [bool; 2]) 
 }
 
 #[test]
-#[should_panic(expected = "open bug: edits-starve-alerts")]
 fn edits_that_change_no_text_hold_nothing_up() {
     let (_, saved) = saved_despite(|bench, round| {
         set(bench, 1, &[("Flat", "3B"), ("Paid", &round.to_string())]);
     });
-    assert_eq!(saved, [true; 2], "open bug: edits-starve-alerts");
+    assert_eq!(saved, [true; 2]);
 }
 
 #[test]
-#[should_panic(expected = "open bug: edits-starve-alerts")]
 fn edits_that_change_a_text_hold_up_no_other_alert_and_the_last_is_sent() {
     let (mut bench, saved) = saved_despite(|bench, round| {
         (1..48).for_each(|id| set(bench, id, &[("Flat", &format!("F{round}"))]));
     });
-    assert!(saved[1], "open bug: edits-starve-alerts");
+    assert!(saved[1]);
     bench.drain();
     assert!(bench.texts("1").iter().all(|it| it.starts_with("F39 ")));
     assert!(!bench.texts("1").is_empty());
 }
 
 #[test]
-#[should_panic(expected = "open bug: edits-starve-alerts")]
 fn removals_hold_up_no_alert_that_is_for_others() {
     let (_, saved) = saved_despite(|bench, round| {
         let id = (round + 1).to_string();
         bench.worker().remove(vec![id]).unwrap();
     });
-    assert!(saved[1], "open bug: edits-starve-alerts");
+    assert!(saved[1]);
 }
 
 #[test]
-#[should_panic(expected = "open bug: merged-long-field")]
 fn a_merged_alert_has_as_many_tries_as_its_filled_text() {
     let mut bench = Bench::with_selection(1, Selection::Committee);
     let ledger = noise(&mut bench, 3000);
@@ -317,11 +300,10 @@ fn a_merged_alert_has_as_many_tries_as_its_filled_text() {
     let lanes = usize::from(directory.counted_lanes(LANES));
     assert!(lanes > 1);
     let first = tries.in_round(&key, tries.start());
-    assert_eq!(first, lanes, "open bug: merged-long-field");
+    assert_eq!(first, lanes);
 }
 
 #[test]
-#[should_panic(expected = "open bug: new-device-one-lane")]
 fn a_restore_that_is_reviewed_before_the_device_is_listed_goes_on_all_her_lanes() {
     let mut bench = Bench::with_selection(2000, Selection::Committee);
     let id = bench.sent(to_all("Meeting"));
@@ -339,14 +321,10 @@ fn a_restore_that_is_reviewed_before_the_device_is_listed_goes_on_all_her_lanes(
     bench.worker().confirm(decisions).unwrap();
     bench.publish_directory(next);
     let after_ms = wait_ms(&mut bench, id);
-    assert!(
-        after_ms < before_ms * 3 / 2,
-        "open bug: new-device-one-lane"
-    );
+    assert!(after_ms < before_ms * 3 / 2);
 }
 
 #[test]
-#[should_panic(expected = "open bug: long-text-feeds-on-itself")]
 fn a_long_text_ends_although_her_turns_are_far_apart() {
     let mut bench = Bench::new(600);
     let settings = bench.local.directory.settings.clone();
@@ -366,7 +344,7 @@ fn a_long_text_ends_although_her_turns_are_far_apart() {
         }
     }
     let is_saved = is_saved(&mut bench, id);
-    assert!(is_saved, "open bug: long-text-feeds-on-itself");
+    assert!(is_saved);
     assert_eq!(bench.phones_with(&text), ids.len());
 }
 

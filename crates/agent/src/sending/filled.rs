@@ -1,0 +1,79 @@
+//! How many columns a merged alert takes once its fields are filled in.
+
+use std::collections::HashMap;
+
+use lantern_notification::Layout;
+use lantern_protocol::Settings;
+use lantern_sending::Recipients;
+
+use super::Columns;
+use crate::Error;
+use crate::outbox::merge::Template;
+use crate::outbox::source::LEAST_MERGED;
+use crate::outbox::{self, Stored};
+use crate::roster::{Roster, rows};
+use crate::store::{Store, unless_damaged};
+
+/// So many recipients' texts are made: a few milliseconds' work. They stand for the rest.
+const SAMPLED: u64 = 128;
+
+/// What one person's own text takes.
+#[derive(Clone, Copy, Default)]
+struct Whole {
+    columns: f64,
+    /// The same if her values cannot go with her record, and otherwise nothing.
+    needed: f64,
+}
+
+pub struct Filled {
+    sampled: HashMap<u32, Whole>,
+    mean: Whole,
+}
+
+impl Filled {
+    pub fn sample(
+        alert: &Stored,
+        (roster, store): (&Roster, &Store),
+        settings: &Settings,
+    ) -> Result<Self, Error> {
+        let (layout, all, mut sampled) = (Layout::of(settings), &alert.unsaved, HashMap::new());
+        let people = all
+            .iter()
+            .step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
+        for number in people.filter(|it| roster.bucket(*it).is_some()) {
+            let Some(record) = unless_damaged(rows::record(store, number))? else {
+                continue;
+            };
+            let person = roster.roles.expand(record.person);
+            let template = Template::parse(alert.text(alert.readers.text_of(number)))?;
+            if let Ok(text) = template.fill(&person) {
+                let columns =
+                    outbox::encode(alert.content(text))?.estimated_columns(1, layout) as f64;
+                let fits = template
+                    .coded_values(&person)
+                    .is_some_and(|it| it.fit(layout));
+                let needed = if fits { 0.0 } else { columns };
+                sampled.insert(number, Whole { columns, needed });
+            }
+        }
+        let mean = |of: fn(&Whole) -> f64| {
+            sampled.values().map(of).sum::<f64>() / sampled.len().max(1) as f64
+        };
+        let (columns, needed) = (mean(|it| it.columns), mean(|it| it.needed));
+        let mean = Whole { columns, needed };
+        Ok(Self { sampled, mean })
+    }
+
+    /// Beyond those that the bare `template` would take for these people.
+    pub fn more_columns(&self, recipients: &Recipients, template: &Columns) -> usize {
+        let people = recipients.others.iter();
+        let wholes = people.map(|it| self.sampled.get(&it.person).unwrap_or(&self.mean));
+        let (count, columns, needed) = wholes.fold((0, 0.0, 0.0), |sum, it| {
+            (sum.0 + 1, sum.1 + it.columns, sum.2 + it.needed)
+        });
+        match count < LEAST_MERGED {
+            true => (columns.round() as usize).saturating_sub(template.of_records(count)),
+            false => needed.round() as usize,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Starting again what a change of the roster has outdated, and nothing else.
+//!
+//! A long text takes many rounds, so one that began again at every edit would never end.
+
+use std::collections::BTreeSet;
+
+use lantern_protocol::Bucket;
+use roaring::RoaringBitmap;
+
+use super::Worker;
+use crate::outbox::Stored;
+use crate::outbox::merge::Template;
+use crate::roster::{Changes, rows};
+use crate::store::unless_damaged;
+use crate::{Error, Person, State};
+
+impl Worker {
+    /// What is unsaved for these goes to a new phone, or is dropped if there is none.
+    pub(super) fn follow_phones(&mut self, lost: &RoaringBitmap) -> Result<(), Error> {
+        if lost.is_empty() {
+            return Ok(());
+        }
+        self.settle()?;
+        let mut outdated = RoaringBitmap::new();
+        // The roster no longer says where their phones were.
+        let everywhere = BTreeSet::from_iter((0..self.settings().buckets).map(Bucket));
+        for number in self.outbox.open.numbers.clone() {
+            if let Some(alert) = self
+                .queued(number)?
+                .filter(|it| !it.unsaved.is_disjoint(lost))
+            {
+                (self.dispatch.sender).abandon(alert.id, &everywhere, self.clock.wall_ms());
+                self.outbox.held.remove(&number);
+                outdated.insert(number);
+            }
+        }
+        self.doubt_offers_of(&outdated)?;
+        for number in outdated {
+            if let Some(alert) = self.queued(number)? {
+                self.resume(number, alert)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_stale_texts(&mut self, changes: &Changes) -> Result<(), Error> {
+        if changes.details.is_empty() && !changes.has_new_roles {
+            return Ok(());
+        }
+        for number in self.outbox.merging.clone() {
+            let Some(alert) = self.queued(number)? else {
+                continue;
+            };
+            let stale = match changes.has_new_roles {
+                true => alert.unsaved,
+                false => self.changed_texts(&alert, changes)?,
+            };
+            if !stale.is_empty() {
+                *self.dispatch.stale_texts.entry(number).or_default() |= stale;
+            }
+        }
+        Ok(())
+    }
+
+    /// They wait for the end of a list of people, which may change many more.
+    pub(super) fn has_stale_texts(&self) -> bool {
+        !self.dispatch.stale_texts.is_empty() && !self.is_applying()
+    }
+
+    /// Starts an alert again in each bucket for which a text has been made that is now wrong.
+    pub(super) fn remake_stale_texts(&mut self) -> Result<(), Error> {
+        if !self.has_stale_texts() {
+            return Ok(());
+        }
+        self.settle()?;
+        let mut outdated = RoaringBitmap::new();
+        for (number, people) in std::mem::take(&mut self.dispatch.stale_texts) {
+            let Some(alert) = self.queued(number)?.filter(|_| !self.dispatch.paused) else {
+                continue;
+            };
+            let (people, sender) = (people & &alert.unsaved, &mut self.dispatch.sender);
+            let was_read = |(bucket, people): &(Bucket, Vec<u32>)| {
+                let unread = sender.unread(alert.id, *bucket).map(|it| it.person);
+                !RoaringBitmap::from_iter(people).is_subset(&unread.collect())
+            };
+            let buckets = self.roster.by_bucket(&people).filter(was_read);
+            let buckets = BTreeSet::from_iter(buckets.map(|it| it.0));
+            if buckets.is_empty() {
+                continue;
+            }
+            sender.abandon(alert.id, &buckets, self.clock.wall_ms());
+            let stays = |it: &u32| {
+                self.roster
+                    .bucket(*it)
+                    .is_some_and(|it| !buckets.contains(&it))
+            };
+            let held = self.outbox.held.remove(&number).unwrap_or_default();
+            let held = RoaringBitmap::from_iter(held.into_iter().filter(stays));
+            (self.outbox.held).extend((!held.is_empty()).then_some((number, held)));
+            self.enqueue_in(number, &alert, |it| buckets.contains(it))?;
+            outdated.insert(number);
+        }
+        self.doubt_offers_of(&outdated)
+    }
+
+    /// Those who await the alert, and whose text is not what it was.
+    fn changed_texts(&self, alert: &Stored, changes: &Changes) -> Result<RoaringBitmap, Error> {
+        let templates: Vec<_> = alert
+            .all_texts()
+            .map(Template::parse)
+            .collect::<Result<_, _>>()?;
+        let mut changed = RoaringBitmap::new();
+        for number in &changes.details & &alert.unsaved {
+            let template = &templates[alert.readers.text_of(number)];
+            let text = |it: Person| template.fill(&self.roster.roles.expand(it));
+            let before = changes.former_details.get(&number).cloned().map(text);
+            let now = unless_damaged(rows::record(&self.store, number))?.map(|it| text(it.person));
+            changed.extend((before != now).then_some(number));
+        }
+        Ok(changed)
+    }
+
+    /// No receipt will save these alerts by the offers that are under way.
+    fn doubt_offers_of(&mut self, alerts: &RoaringBitmap) -> Result<(), Error> {
+        if alerts.is_empty() {
+            return Ok(());
+        }
+        let mut offered = self.dispatch.sender.unanswered();
+        offered.retain(|it| alerts.contains(it.1.alert));
+        offered.extend(self.dispatch.take_unsure());
+        self.outbox.note_lasting(&self.store, &self.roster, offered)
+    }
+
+    fn queued(&self, number: u32) -> Result<Option<Stored>, Error> {
+        if !self.outbox.open.numbers.contains(number) {
+            return Ok(None);
+        }
+        let alert = unless_damaged(self.outbox.read(&self.store, number))?;
+        Ok(alert.filter(|it| it.state == State::Queued))
+    }
+}
