@@ -22,8 +22,8 @@ pub(crate) struct Watch {
     failed: VecDeque<(RelayId, u64)>,
     /// How many of the last of those are passed over. A majority must stay free to lead.
     minority: usize,
-    /// The leader, if it has failed since it took the lead and since the last page.
-    failing: Option<RelayId>,
+    /// The leader, and how often it has failed since it took the lead and since the last page.
+    failing: Option<(RelayId, u32)>,
     /// When each replica last led, or was asked to.
     turns_ms: BTreeMap<RelayId, u64>,
 }
@@ -39,7 +39,7 @@ impl Watch {
     ) -> bool {
         self.failed.retain(|(_, until_ms)| now_ms < *until_ms);
         self.minority = usize::from(settings.replicas) - settings.majority();
-        self.failing = self.failing.filter(|it| Some(*it) == leader);
+        self.failing = self.failing.filter(|it| Some(it.0) == leader);
         if std::mem::replace(&mut self.pages, pages) != pages {
             self.idle_ms.clear();
             self.failing = None;
@@ -63,7 +63,7 @@ impl Watch {
         *idle_ms = 0;
         self.failed.retain(|(relay, _)| *relay != leader);
         self.failed.push_back((leader, now_ms + PASSED_OVER_MS));
-        self.failing = Some(leader);
+        self.failing = Some((leader, self.failures_of(leader) + 1));
         true
     }
 
@@ -77,8 +77,10 @@ impl Watch {
         self.failed.iter().any(|(it, _)| *it == relay)
     }
 
-    pub fn is_failing(&self, leader: RelayId) -> bool {
-        self.failing == Some(leader)
+    pub fn failures_of(&self, leader: RelayId) -> u32 {
+        self.failing
+            .filter(|it| it.0 == leader)
+            .map_or(0, |it| it.1)
     }
 
     pub fn note_turn(&mut self, relay: RelayId, now_ms: u64) {

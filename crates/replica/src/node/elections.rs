@@ -48,6 +48,7 @@ impl<S: Store> Node<S> {
             }
             return;
         }
+        self.tick_standing_aside();
         // A recovering replica ticks only until the lease runs out, so it votes and never stands.
         // Nor does one that would step down at once, and whose longer log would win every election.
         let may_stand = || self.gate.trust == Trust::Sound && !self.is_blocked_by_held_round();

@@ -137,7 +137,7 @@ impl<S: Store> Node<S> {
                 self.resign();
             }
             (self.leadership.since_ms, self.leadership.proposed) = (self.now.steady_ms, None);
-        } else if self.is_blocked_by_future_round() || self.is_blocked_by_held_round() {
+        } else if self.is_blocked() {
             // A handover would need the round copied first. Another leader will overwrite it.
             self.resign();
             self.raft
@@ -152,6 +152,15 @@ impl<S: Store> Node<S> {
                 self.raft.transfer_leader(raft_id(successor));
             }
         }
+    }
+
+    /// Whether the log ends in a round that the followers refuse. They may do so on reports that we do not get.
+    fn is_blocked(&self) -> bool {
+        let raft_log = &self.raft.raft.raft_log;
+        self.is_blocked_by_future_round()
+            || self.is_blocked_by_held_round()
+            || self.watch.failures_of(self.setup.me) > 1
+                && raft_log.committed < raft_log.last_index()
     }
 
     fn is_blocked_by_future_round(&self) -> bool {
@@ -180,7 +189,7 @@ impl<S: Store> Node<S> {
         (held_ms >= HANDOVER_RETRY_MS).then_some(())?;
         // Only a new voter can finish a swap.
         let must_go = !votes
-            || self.watch.is_failing(me)
+            || self.watch.failures_of(me) > 0
             || self.lacks_an_agent() && has_served && held_ms >= 4 * gap_ms;
         // A majority would ignore the candidacy of one that is passed over.
         let is_free = |id| !votes || self.watch.passed_over().all(|it| it != id);

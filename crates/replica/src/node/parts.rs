@@ -47,6 +47,8 @@ pub(super) struct Leadership {
     pub resigned_until_ms: u64,
     /// At the last tick this replica led and was not handing over.
     pub meant_to_stay: bool,
+    /// For how long it has left elections to others, because of a round in its log that they refuse.
+    pub stood_aside_ticks: usize,
     /// The newest round taken as leader. The log shows it only after the next flush.
     pub proposed: Option<Round>,
 }

@@ -7,7 +7,7 @@ use lantern_protocol::RelayId;
 use lantern_protocol::planted::Flaw;
 
 use super::state::Node;
-use super::timing::TICK_MS;
+use super::timing::{MAX_ELECTION_TICKS, TICK_MS};
 use crate::chain::Proposal;
 use crate::membership::majority;
 use crate::message::RaftMessage;
@@ -89,8 +89,22 @@ impl<S: Store> Node<S> {
             })
     }
 
-    /// Whether this log has a round that a majority will never take.
+    /// Whether this log has a round that a majority will not take, so that one of them should lead.
+    /// If none has been elected in two full waits they cannot reach each other, and so will take it.
     pub(super) fn is_blocked_by_held_round(&self) -> bool {
+        self.leadership.stood_aside_ticks < 2 * MAX_ELECTION_TICKS && self.has_held_round()
+    }
+
+    pub(super) fn tick_standing_aside(&mut self) {
+        let raft = &self.raft.raft;
+        if raft.raft_log.committed == raft.raft_log.last_index() {
+            self.leadership.stood_aside_ticks = 0;
+        } else if self.leader().is_none() && self.has_held_round() {
+            self.leadership.stood_aside_ticks += 1;
+        }
+    }
+
+    fn has_held_round(&self) -> bool {
         let committed = self.raft.raft.raft_log.committed;
         let mut uncommitted = self.log().after(committed).iter().zip(committed + 1..);
         uncommitted.any(|(entry, index)| {
@@ -104,7 +118,8 @@ impl<S: Store> Node<S> {
         let membership = &self.chain.membership;
         let counts = |voter: &&RelayId| match self.gate.report_of(**voter) {
             _ if **voter == self.setup.me => own,
-            report => report.is_some_and(|it| agrees(**voter, it)),
+            // One that does not hear us would answer no candidacy of ours.
+            report => report.is_some_and(|it| it.echo.is_some() && agrees(**voter, it)),
         };
         let has_majority =
             |set: &[RelayId]| set.iter().filter(counts).count() >= majority(set.len());

@@ -1,10 +1,13 @@
 //! A connected majority with working disks publishes, whatever the others do.
 
 use lantern_protocol::{RelayId, Round};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rayon::prelude::*;
 
 use super::checker::Violation;
 use super::faults::{self, Clocks};
-use super::scenarios::running;
+use super::scenarios::{Outcome, running};
 use super::world::{DAY_MS, ROUND_MS, World};
 use crate::Role;
 use crate::store::Store;
@@ -39,6 +42,54 @@ impl World {
         self.directories.add(next).unwrap();
         (0..self.machines.len()).for_each(|index| self.spread_directories(index));
     }
+}
+
+/// A minority gets faults that last, one after another. One of the rest may have a slow disk.
+fn outlast_a_minority(seed: u64) -> Outcome {
+    let replicas = [3, 5][seed as usize % 2];
+    let mut world = World::new(seed, replicas as u8, None);
+    world.publish(8, 30_000)?;
+    let mut machines = Vec::from_iter(0..replicas);
+    machines.shuffle(&mut world.rng);
+    let sync_ms = *[2, 2, 2, 400, 1_000].choose(&mut world.rng).unwrap();
+    world.machines[machines[replicas / 2]]
+        .disk
+        .0
+        .borrow_mut()
+        .sync_ms = sync_ms;
+    for &faulty in machines[..replicas / 2].iter().flat_map(|it| [it; 2]) {
+        let others = (0..replicas).filter(|it| *it != faulty && world.rng.random());
+        let others = Vec::from_iter(others).into_iter();
+        match world.rng.random_range(0..7) {
+            0 => world.network.cut.extend(others.map(|it| (faulty, it))),
+            1 => world.network.cut.extend(others.map(|it| (it, faulty))),
+            2 => world.machines[faulty].busy_until_ms = world.now_ms + 3_600_000,
+            3 => world.machines[faulty].disk.0.borrow_mut().sync_ms = 2_000,
+            4 => {
+                let errors_ms = [-DAY_MS, -30_000, 30_000, DAY_MS];
+                world.machines[faulty].clock_error_ms = *errors_ms.choose(&mut world.rng).unwrap();
+            }
+            5 => _ = world.idle.insert(faulty),
+            _ => world.kill(faulty),
+        }
+        let wait_ms = world.rng.random_range(0..6_000);
+        world.run_for(wait_ms)?;
+    }
+    // A slow disk leaves rounds out.
+    let page_ms = 2 * ROUND_MS + 4 * sync_ms;
+    world.publish(4, 20_000 + 10 * page_ms)?;
+    world.publish(60, 60 * page_ms)?;
+    (world.machines.iter_mut()).for_each(|it| it.busy_until_ms = 0);
+    world.settle()
+}
+
+#[test]
+fn a_connected_majority_publishes_while_the_rest_stay_faulty() {
+    let outcomes = super::seeds()
+        .into_par_iter()
+        .map(|it| (it, outlast_a_minority(it)));
+    let failures = Vec::from_par_iter(outcomes.filter(|(_, it)| it.is_err()));
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 #[test]
@@ -214,4 +265,12 @@ fn a_first_replica_that_was_passed_over_leads_within_a_minute_of_being_mended() 
 #[test]
 fn replicas_whose_last_round_has_expired_do_not_stand() {
     faults::run(3129, Clocks::Minority).unwrap();
+}
+
+/// In each, a replica that others hear and that cannot help them reports that it lacks an expired round.
+#[test]
+fn a_one_way_cut_does_not_leave_a_round_refused_for_good() -> Outcome {
+    [161, 180, 619, 2448]
+        .into_iter()
+        .try_for_each(outlast_a_minority)
 }
