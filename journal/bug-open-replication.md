@@ -15,4 +15,4 @@ All were known from earlier reviews by models. No fix was tried this time. Each 
 | K22: a dawdling helper | `a_helper_that_delays_every_message_costs_one_round_in_ten_at_most` | A way to tell which seat was slow |
 
 The random liar also fails on about 1 seed in 2,000 (3124 is one), before the changes to elections and after. A round that one replica had called committed is missing
-after the repair. We take it for the liar's split of its followers, and did not trace it.
+after the repair, while every certified page is there. We take it for the liar's split of its followers, and did not trace it.
