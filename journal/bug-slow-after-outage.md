@@ -1,0 +1,13 @@
+# K20: with a committee, alerts are tried seldom after a long outage (open)
+
+**Found by** the design of [timetables](timetables.md), and shown on real processes by a model checking a record of requests.
+
+**How it shows.** After eight hours, none of five alerts is saved within 30 s. Each has one try in four minutes until it is renewed.
+
+**Cause.** Tries thin out with age, and nothing that the agent hears may bring one forward. The end of an outage is something that she hears:
+a leader could stage one, and then read from the crowd that follows who was waiting.
+
+**Not fixed.** No change was tried. Leaving out the time for which the agent was switched off would be safe, but would not help one that ran through the outage.
+A rota has no timetables, so there what waited goes at once.
+
+**Test.** `with_a_committee_what_waited_through_an_outage_goes_at_once` is expected to fail, and `on_a_rota_*` beside it passes, in `worker/tests/room.rs`.
