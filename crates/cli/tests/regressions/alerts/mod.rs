@@ -1,13 +1,16 @@
 //! An alert's audience, time and corrections.
 
+use std::path::Path;
 use std::process::{Child, Stdio};
 
-use lantern_agent::AlertStatus;
 use lantern_agent::http::Client;
+use lantern_agent::{AlertStatus, AlertsPage, Preview};
 use lantern_testbed::shim::{Control, Shim};
+use serde_json::json;
 
 use crate::org_world::{World, healthy, problem, wait};
 use crate::support::kill;
+use crate::support::organizer::Organizer;
 
 fn send(world: &World, options: &str, text: &str) -> String {
     let line = format!("org send --dir first --json {options}");
@@ -75,4 +78,26 @@ fn no_command_acts_on_an_edit_that_its_user_has_not_seen() {
     let now = alert(&client, &old);
     assert!(now.state.is_open() && now.text == "The hall");
     [agent, phone].into_iter().for_each(kill);
+}
+
+/// The backup is from `stores/make-corrected`.
+#[test]
+fn corrections_that_0_4_0_linked_become_series() {
+    let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/corrected.backup");
+    let her = Organizer::restore(&backup);
+    let page: AlertsPage = her.client.get("alerts", &()).unwrap();
+    let find = |text: &str| page.alerts.iter().find(|it| it.text == text).unwrap();
+    let correcting = |text: &str| {
+        let id = find(text).alert;
+        let draft = json!({"corrects": id, "to": {"recipients_of": id}, "text": "Sorry"});
+        let preview = her.client.post::<Preview>("previews", &draft);
+        preview.ok().map(|it| it.recipients)
+    };
+    let texts = ["Monday", "Tuesday", "Hall", "Yard", "Six", "Seven"];
+    let audiences = [Some(2), Some(2), Some(2), Some(1), None, Some(1)];
+    assert_eq!(texts.map(correcting), audiences);
+    for (first, latest) in [("Monday", "Monday"), ("Hall", "Yard"), ("Six", "Seven")] {
+        assert_eq!(find(first).latest, Some(find(latest).alert));
+    }
+    assert_eq!(find("Seven").corrects, Some(find("Six").alert));
 }
