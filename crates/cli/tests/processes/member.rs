@@ -268,12 +268,16 @@ fn every_way_of_reading_survives_two_bad_replicas_and_being_cut_off_shows() {
         if way == cache {
             assert_eq!(phone.next("switched")["lie"], true);
         }
+        let announced = || fs::read(world.root.path().join("phone/announced")).ok();
+        let before = within(TIMEOUT, || announced().filter(|it| !it.is_empty()));
         sent.push(format!("Alert-{}", sent.len()));
         world.run(&format!(
             "org send --dir org0 --to ada {}",
             sent[sent.len() - 1]
         ));
         assert_eq!(phone.next("alert")["text"], sent[sent.len() - 1], "{way}");
+        // Killed before it has noted that, it would announce the alert again.
+        within(TIMEOUT, || (announced() != before).then_some(())).expect(way);
     }
     assert_eq!(world.texts("phone"), sent);
 
