@@ -25,6 +25,7 @@ pub mod operate;
 mod peers;
 mod process;
 mod public;
+mod room;
 mod rounds;
 mod shards;
 mod versions;

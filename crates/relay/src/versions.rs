@@ -7,7 +7,7 @@ use lantern_protocol::Directories;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Error, Home};
+use crate::{Error, Home, room};
 
 #[derive(Clone)]
 pub struct Versions {
@@ -20,6 +20,7 @@ impl Versions {
     pub fn load(home: &Home) -> Result<Self, Error> {
         let directories = home.directories()?;
         home.check_directories_writable()?;
+        room::set_aside(home.path(), directories.latest().bytes().len());
         Ok(Self {
             held: watch::Sender::new(Arc::new(directories)),
             home: Arc::new(home.clone().into()),
@@ -40,9 +41,13 @@ impl Versions {
         let home = self.home.lock();
         let mut directories = Directories::clone(&self.get());
         if directories.add(next.clone())? {
-            home.store().save(&next)?;
+            let (store, bytes) = (home.store(), next.bytes());
+            store.save(&next).or_else(|error| {
+                room::store(home.path(), &store.path(next.version), bytes).or(Err(error))
+            })?;
             tracing::info!(version = next.version, activation = %next.activation, "new directory");
             self.held.send_replace(Arc::new(directories));
+            room::set_aside(home.path(), bytes.len());
         }
         Ok(())
     }
