@@ -6,8 +6,8 @@
 
 **Cause.** Opening a phone deletes old alerts, and the failure to store that was returned. `run --proxy` also stored an unchanged proxy.
 
-**Fix.** That tidying is done in memory and stored when it can be. An unchanged proxy is not stored. The run's lock file is made with the phone.
+**Fix.** That tidying is done in memory and stored when it can be. An unchanged proxy is not stored. The run's lock file is made with the phone. An older store that cannot be converted on the disk is converted in memory until it can.
 
-**Cost.** An old alert stays on the disk until there is room. The first opening after an upgrade still needs room, to convert the store.
+**Cost.** An old alert stays on the disk until there is room.
 
-**Test.** `a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones` (regressions).
+**Test.** `a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones` and `a_phone_that_has_no_room_to_convert_its_store_still_shows_alerts` (regressions).

@@ -10,4 +10,4 @@
 
 **Cost.** Apps get those two events once in each run.
 
-**Test.** `a_deleted_alert_stays_deleted_while_its_page_waits_to_be_read_again` checks which warnings stand. That a run gives them was checked on real processes only.
+**Test.** `a_run_with_light_reads_begins_by_saying_that_alerts_still_wait`.

@@ -12,7 +12,7 @@ use crate::keeper::EnrolmentState;
 use crate::report::Report;
 use crate::store::Store;
 use crate::verdict::Verdict;
-use crate::{Event, Light, OrganizerState, Reads};
+use crate::{Control, Event, Light, Options, OrganizerState, Phone, Reads};
 
 fn pages_told(trial: &Trial) -> Vec<u64> {
     let number = |(_, event): &(_, Event)| match event {
@@ -255,4 +255,23 @@ fn a_running_phone_follows_directories_that_came_by_hand() {
     trial.run(&world, BEGINS_MS + 20_000..world.now_ms(), 0);
     assert_eq!(trial.shown_ids(), [alert]);
     assert!(trial.shown()[0].0 > updated_ms);
+}
+
+#[test]
+fn a_run_with_light_reads_begins_by_saying_that_alerts_still_wait() {
+    let folder = stored_phone(&World::new(1, |_| {}));
+    let (mut store, mut state) = Store::open(folder.path()).unwrap();
+    (state.record.overflow, state.unsaved) = (Some(PageNumber(3)), true);
+    store.update(&mut state, false, |_| Ok(())).unwrap();
+    for (reads, waits) in [
+        (Reads::Light(Light::default()), true),
+        (Reads::Stream, false),
+    ] {
+        let (control, mut events) = (Control::default(), Vec::new());
+        control.stop();
+        let mut phone = Phone::open(folder.path()).unwrap();
+        let options = Options { reads, cache: None };
+        phone.run(&options, &control, |it| events.push(it)).unwrap();
+        assert_eq!(matches!(events[..], [Event::Overflow]), waits);
+    }
 }

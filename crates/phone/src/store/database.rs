@@ -6,7 +6,8 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lantern_protocol::files;
+use lantern_protocol::{files, fresh};
+use rand::RngExt;
 use rusqlite::ffi::SQLITE_IOERR_CORRUPTFS;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rusqlite_migration::{M, Migrations};
@@ -78,15 +79,29 @@ impl Database {
 
     fn read_into(&self, contents: &mut Contents) -> Result<(), Error> {
         let mut connection = self.connect()?;
-        let format: i64 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let format = format_of(&connection)?;
         if format > FORMAT.into() {
             contents.newer_format = Some(format as u32);
             return Ok(());
         } else if format < FORMAT.into() {
-            migrate(&mut connection)?;
-            blank(&self.journal())?;
+            match self.upgrade(&mut connection) {
+                // The disk may be full, so the file is left to the next write.
+                Err(error) if !is_damage(&error) => {
+                    connection = in_memory(&connection)?;
+                    migrate(&mut connection)?;
+                }
+                outcome => outcome?,
+            }
         }
         Ok(table::read(&connection, false, &mut contents.rows)?)
+    }
+
+    fn upgrade(&self, connection: &mut Connection) -> Result<(), Error> {
+        if format_of(connection)? < FORMAT.into() {
+            migrate(connection)?;
+            blank(&self.journal())?;
+        }
+        Ok(())
     }
 
     pub fn generation(&self) -> Option<u64> {
@@ -122,6 +137,7 @@ impl Database {
 
     fn commit(&self, old: &Rows, new: &Rows) -> Result<(), Error> {
         let mut connection = self.connect()?;
+        self.upgrade(&mut connection)?;
         let transaction = connection.transaction()?;
         table::write(&transaction, old, new)?;
         Ok(transaction.commit()?)
@@ -137,6 +153,17 @@ impl Database {
     fn journal(&self) -> PathBuf {
         self.0.with_extension("db-journal")
     }
+}
+
+fn format_of(connection: &Connection) -> rusqlite::Result<i64> {
+    connection.pragma_query_value(None, "user_version", |row| row.get(0))
+}
+
+fn in_memory(connection: &Connection) -> rusqlite::Result<Connection> {
+    let name = format!("file:/{:x}?vfs=memdb", fresh::rng().random::<u128>());
+    let copy = Connection::open(&name)?;
+    connection.execute("VACUUM INTO ?", [name])?;
+    Ok(copy)
 }
 
 fn migrate(connection: &mut Connection) -> Result<(), Error> {

@@ -1,7 +1,7 @@
 //! A full disk and a bad block.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -19,6 +19,41 @@ fn with_one_alert(world: &World) {
     kill(phone);
 }
 
+fn without_room(world: &World, line: &str) -> String {
+    let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" member {line} --dir \"$1\"");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &script, LANTERN]).arg(world.path("ada"));
+    printed(shell.output().unwrap())
+}
+
+#[test]
+fn a_phone_that_has_no_room_to_convert_its_store_still_shows_alerts() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    with_one_alert(&world);
+    for copy in ["phone.db", "mirror.db"] {
+        // SQLite's header has the format here.
+        let file = fs::File::options()
+            .write(true)
+            .open(world.path("ada").join(copy));
+        file.unwrap().write_all_at(&2u32.to_be_bytes(), 60).unwrap();
+    }
+    world.run("org send --dir first --to ada --wait Second", &[]);
+    assert!(without_room(&world, "inbox").contains("First"));
+    let said = without_room(&world, "run --once");
+    assert!(
+        said.contains("CANNOT STORE") && said.contains("Second"),
+        "{said}"
+    );
+    assert!(
+        !world
+            .run("member run --once --dir ada", &[])
+            .contains("REPAIRED")
+    );
+    world.shows("ada", &["First", "Second"]);
+    kill(agent);
+}
+
 #[test]
 fn a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones() {
     let world = World::new();
@@ -28,14 +63,8 @@ fn a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones() {
     phone.set_preferences(|it| it.keep_ms = Some(5000)).unwrap();
     world.run("org send --dir first --to ada --wait Second", &[]);
     thread::sleep(Duration::from_secs(6));
-    let without_room = |line: &str| {
-        let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" member {line} --dir \"$1\"");
-        let mut shell = Command::new("sh");
-        shell.args(["-c", &script, LANTERN]).arg(world.path("ada"));
-        printed(shell.output().unwrap())
-    };
-    assert!(!without_room("inbox").contains("First"));
-    let said = without_room("run --once");
+    assert!(!without_room(&world, "inbox").contains("First"));
+    let said = without_room(&world, "run --once");
     assert!(
         said.contains("CANNOT STORE") && said.contains("Second"),
         "{said}"
