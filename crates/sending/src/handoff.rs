@@ -1,6 +1,8 @@
 //! Where the columns for each shard's next offer wait: the only way that anything real reaches a link.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +11,8 @@ use lantern_notification::PackedId;
 use lantern_protocol::committee::Seats;
 use lantern_protocol::{Round, Settings, Shard};
 use parking_lot::Mutex;
+
+use crate::CLOCK_TOLERANCE_MS;
 
 /// The sender holds a shard's lock only to swap a pointer, but it can lose its core while it does.
 pub(crate) const LOCK_WAIT: Duration = Duration::from_millis(5);
@@ -49,16 +53,35 @@ enum Place {
     Taken(Taken),
 }
 
-pub struct Handoff(Vec<Mutex<Place>>);
+pub struct Handoff {
+    places: Vec<Mutex<Place>>,
+    /// The links' last reading of the wall clock, and the first since it last jumped.
+    read_ms: AtomicU64,
+    steady_since_ms: AtomicU64,
+}
 
 impl Handoff {
     pub fn new(settings: &Settings) -> Self {
-        Self(
-            settings
-                .all_shards()
-                .map(|_| Mutex::new(Place::Empty))
-                .collect(),
-        )
+        let places = settings.all_shards().map(|_| Mutex::new(Place::Empty));
+        Self {
+            places: places.collect(),
+            read_ms: 0.into(),
+            steady_since_ms: 0.into(),
+        }
+    }
+
+    /// The links read the clock many times a round, even while the sender gets no processor.
+    pub fn handle_time(&self, now_ms: u64) {
+        if self.read_ms.load(SeqCst).abs_diff(now_ms) > CLOCK_TOLERANCE_MS {
+            self.steady_since_ms.store(now_ms, SeqCst);
+        }
+        self.read_ms.store(now_ms, SeqCst);
+    }
+
+    /// Whether the links saw the time between these two pass, so that it was no jump of the clock.
+    pub(crate) fn has_seen(&self, from_ms: u64, to_ms: u64) -> bool {
+        to_ms <= self.read_ms.load(SeqCst) + CLOCK_TOLERANCE_MS
+            && self.steady_since_ms.load(SeqCst) <= from_ms
     }
 
     /// For the side that relays can time. `None` if there is no plan that fits, or the sender is in
@@ -69,7 +92,7 @@ impl Handoff {
         lanes: usize,
         column_bytes: u16,
     ) -> Option<Arc<Plan>> {
-        let mut place = self.0[usize::from(shard.0)].try_lock_for(LOCK_WAIT)?;
+        let mut place = self.places[usize::from(shard.0)].try_lock_for(LOCK_WAIT)?;
         let fits = |it: &&Arc<Plan>| {
             it.column_bytes == column_bytes && it.round.map_or(seats.is_none(), |it| it == round)
         };
@@ -94,7 +117,7 @@ impl Handoff {
     /// Leaves `plans`, unless one of the last has been taken: then they are out of date, and that is
     /// returned.
     pub(crate) fn leave(&self, shard: Shard, plans: Vec<Arc<Plan>>) -> Option<Taken> {
-        let mut place = self.0[usize::from(shard.0)].lock();
+        let mut place = self.places[usize::from(shard.0)].lock();
         let next = Some(plans).filter(|_| !matches!(*place, Place::Taken(_)));
         let last = std::mem::replace(&mut *place, next.map_or(Place::Empty, Place::Ready));
         drop(place);
@@ -107,7 +130,7 @@ impl Handoff {
     /// For tests of what is offered: until the sender learns that a plan was taken, its round, and how
     /// many real columns it gave each bucket.
     pub fn taken(&self, shard: Shard) -> Option<(Round, Vec<usize>)> {
-        let Place::Taken(it) = &*self.0[usize::from(shard.0)].lock() else {
+        let Place::Taken(it) = &*self.places[usize::from(shard.0)].lock() else {
             return None;
         };
         let counts = it.plan.buckets.iter().map(|all| all.len().min(it.lanes));
@@ -115,6 +138,6 @@ impl Handoff {
     }
 
     pub(crate) fn is_taken(&self, shard: Shard) -> bool {
-        matches!(*self.0[usize::from(shard.0)].lock(), Place::Taken(_))
+        matches!(*self.places[usize::from(shard.0)].lock(), Place::Taken(_))
     }
 }

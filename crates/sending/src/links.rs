@@ -247,6 +247,7 @@ impl Links {
         self.making_since_ms = None;
         if now.steady_ms >= self.tick_due_ms {
             self.tick_due_ms = now.steady_ms + u64::from(self.settings().round_ms / TICKS);
+            self.shared.handoff.handle_time(now.unix_ms);
             self.tick(transport, now, rng);
             self.outputs.push_back(Output::Tick);
         }

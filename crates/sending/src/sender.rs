@@ -477,7 +477,11 @@ impl Sender {
         self.wall_lead_ms = now.unix_ms.wrapping_sub(now.steady_ms);
         let last_ms = self.read_ms.replace(now.unix_ms);
         // She may have been resumed from a snapshot, and then has offered these bytes in another life.
-        if last_ms.is_some_and(|last_ms| now.unix_ms > last_ms + CLOCK_TOLERANCE_MS) {
+        let has_jumped = |last_ms: u64| {
+            now.unix_ms > last_ms + CLOCK_TOLERANCE_MS
+                && !self.handoff.has_seen(last_ms, now.unix_ms)
+        };
+        if last_ms.is_some_and(has_jumped) {
             self.tables.iter_mut().for_each(Table::discard_ready);
             for shard in self.directory.settings.all_shards() {
                 self.plan(shard, now.unix_ms);

@@ -14,6 +14,7 @@ mod import;
 mod people;
 mod phone;
 mod phone_status;
+mod queue;
 mod replication;
 mod rota;
 

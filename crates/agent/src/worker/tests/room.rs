@@ -287,6 +287,19 @@ fn removals_hold_up_no_alert_that_is_for_others() {
 }
 
 #[test]
+fn a_column_that_was_out_for_her_old_phone_does_not_save_the_alert() {
+    let mut bench = Bench::new(1);
+    let id = bench.sent(to("0", "Leave"));
+    let pages = bench.offer(|_| true);
+    bench.enrol("0", "new");
+    let receipts = bench.publish(pages);
+    bench.receive(receipts);
+    assert!(!is_saved(&mut bench, id));
+    bench.drain();
+    assert_eq!(bench.texts("new"), ["Leave"]);
+}
+
+#[test]
 fn a_merged_alert_has_as_many_tries_as_its_filled_text() {
     let mut bench = Bench::with_selection(1, Selection::Committee);
     let ledger = noise(&mut bench, 3000);
@@ -346,6 +359,32 @@ fn a_long_text_ends_although_her_turns_are_far_apart() {
     let is_saved = is_saved(&mut bench, id);
     assert!(is_saved);
     assert_eq!(bench.phones_with(&text), ids.len());
+}
+
+/// How many signed columns are offered after a minute in which the worker did not run.
+fn offered_after_a_minute(links_ran: bool) -> usize {
+    let mut bench = Bench::new(1);
+    bench.sent(to("0", "Leave"));
+    bench.work();
+    let (settings, round) = (bench.local.directory.settings.clone(), bench.round.next());
+    let worker = bench.worker();
+    let handoff = worker.dispatch.handoff.clone();
+    worker.dispatch.sender.handle_time(worker.clock.now());
+    for second in 0..=60 {
+        if links_ran || second % 60 == 0 {
+            handoff.handle_time(worker.clock.wall_ms());
+        }
+        worker.clock.advance(1000);
+    }
+    worker.dispatch.sender.handle_time(worker.clock.now());
+    let take = |it| handoff.take((it, round, None), LANES.into(), settings.column_bytes);
+    let plans = settings.all_shards().filter_map(take);
+    plans.map(|it| it.buckets.iter().flatten().count()).sum()
+}
+
+#[test]
+fn a_starved_worker_keeps_what_it_has_signed_and_a_resumed_machine_does_not() {
+    assert_eq!([true, false].map(offered_after_a_minute), [1, 0]);
 }
 
 fn wait_after_an_outage(selection: Selection) -> u64 {
