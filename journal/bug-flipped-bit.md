@@ -18,6 +18,9 @@ Of 4,500 flips in a store of 200 people and 20 open alerts, a third of them in t
 (`LANTERN_FLIPS=4500`). Trying every bit of the header then found two more kinds: one makes the file read-only, and one makes every page seem broken. Both are now mended, and the test
 aims a quarter of its flips there.
 
+The first version wrote a mended row at once, as before. With a second copy to mend from, that could happen in the scan of a broken tree, which then
+went round for ever. Mended rows are now written after the structure has been checked.
+
 A flip inside the index of ids that leaves its order whole is still not noticed. An open alert is indexed again at each start. One that has ended stays
 listed, but is not found by its id, and its idempotency key can be used again.
 

@@ -155,8 +155,4 @@ impl Store {
             }
         })
     }
-
-    pub(super) fn is_in_transaction(&self) -> bool {
-        self.access.open.borrow().is_some()
-    }
 }

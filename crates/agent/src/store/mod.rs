@@ -101,6 +101,8 @@ pub(crate) struct Store {
     /// The places of rows that were wanted, and were missing or did not open.
     damaged: RefCell<BTreeSet<i64>>,
     mended: Cell<u64>,
+    /// The places of rows that are mended at each read, and have yet to be written.
+    to_mend: RefCell<BTreeSet<i64>>,
     /// Only while the agent runs.
     stamps: Option<Arc<Stamps>>,
 }
@@ -166,6 +168,7 @@ impl Store {
             witness: OnceCell::new(),
             damaged: RefCell::default(),
             mended: Cell::new(0),
+            to_mend: RefCell::default(),
             stamps: None,
         })
     }
@@ -263,10 +266,9 @@ impl Store {
         if plain.is_none()
             && let Some(sound) = spares::best(&self.db, &self.vault, place)?
         {
-            self.note_mended();
-            // Otherwise, or if this fails, the next read mends it again.
-            if !self.is_in_transaction() {
-                let _unwritten = self.write(&|db| file::write_row(db, place, &sound.sealed));
+            // A write in mid-scan could send a scan of a broken tree round for ever.
+            if self.to_mend.borrow_mut().insert(place) {
+                self.note_mended();
             }
             plain = Some(sound.plain);
         }
@@ -275,6 +277,16 @@ impl Store {
             self.damaged.borrow_mut().insert(place);
         }
         Ok(row)
+    }
+
+    pub fn write_mended(&self) -> Result<(), Error> {
+        for &place in self.to_mend.borrow().iter() {
+            if let Some(sound) = self.read(|db| Ok(spares::best(db, &self.vault, place)?))? {
+                self.write(&|db| file::write_row(db, place, &sound.sealed))?;
+            }
+        }
+        self.to_mend.take();
+        Ok(())
     }
 
     pub fn note_mended(&self) {

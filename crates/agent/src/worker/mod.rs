@@ -135,6 +135,7 @@ impl Worker {
                 }
             }
         }
+        let _unwritten = self.store.write_mended();
         self.health.begun = true;
         self.requeue()
     }
@@ -258,6 +259,7 @@ impl Worker {
         }
         (self.outbox.booked).forget_past(self.dispatch.sender.directory(), self.clock.wall_ms());
         let flushed = (self.outbox.flush(&self.store)).and_then(|()| self.keys.flush(&self.store));
+        let _unwritten = self.store.write_mended();
         self.health.handle_flush(flushed, self.clock.instant());
         self.do_chore();
     }
