@@ -13,7 +13,8 @@ use super::file::header;
 use crate::recovery::Trust;
 
 const HEADER: &[u8; 8] = &header(b"LNTEND", 1);
-/// After the header and the end of the log comes that of a log which is about to replace it.
+/// After the header and the end of the log comes that of the last log to be announced. Once that is
+/// in place both name it, and the first counts.
 const NEXT_AT: u64 = 24;
 
 /// The end of a log file. Each rewrite draws a new generation at random.
@@ -46,7 +47,7 @@ impl Bookmark {
     /// Call after each sync, before anything that depends on it is sent.
     pub fn set(&self, end: LogEnd) -> io::Result<()> {
         let [generation, length] = end.words();
-        let words = [*HEADER, generation, length, [0; 8], [0; 8]];
+        let words = [*HEADER, generation, length];
         self.0.write_all_at(words.as_flattened(), 0)
     }
 

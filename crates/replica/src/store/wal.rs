@@ -117,7 +117,8 @@ impl Wal {
         let length = bytes.len() as u64;
         let end = LogEnd { generation, length };
         if let Some(bookmark) = &self.bookmark {
-            bookmark.announce(end).map_err(StoreError::Failed)?;
+            // The old log is still in place, so this can wait for space.
+            bookmark.announce(end)?;
         }
         fs::rename(&next, self.dir.join(LOG))?;
         sync(&self.dir)?;
