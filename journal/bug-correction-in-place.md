@@ -8,6 +8,8 @@
 
 **Fix.** Once the original is stopped and its doubts are narrowed, those who cannot have it get a plain alert, and later corrections name that one to them ([series](series.md)).
 
-**Cost.** If a rota's leader lies and [publishes the original late](bug-full-disk-correction.md), it is now not marked. One more commit for such a correction, and a second text in buckets that have both kinds. `a_correction_reaches_the_first_alerts_recipients_alone` asserted the bug, and now lets the original go first. The organizer's life now asks that a phone's versions share one thread.
+At first that left an original unmarked if a rota's leader lied and published it late. So whoever's offer such a leader has had in this run still gets a correction that names it.
+
+**Cost.** One more commit for such a correction, and a second text in buckets that have both kinds. `a_correction_reaches_the_first_alerts_recipients_alone` asserted the bug, and now lets the original go first. The organizer's life now asks that a phone's versions share one thread.
 
 **Test.** `a_correction_is_a_plain_alert_*` in `worker/tests/corrections.rs`, and a step of the console's `colleagues.test.js`.

@@ -153,6 +153,8 @@ impl Worker {
         let unsure = self.dispatch.take_unsure();
         self.outbox
             .note_lasting(&self.store, &self.roster, unsure)?;
+        let entrusted = std::mem::take(&mut self.dispatch.entrusted);
+        (self.outbox).note_entrusted(&self.store, &self.roster, entrusted)?;
         let mut saved = std::mem::take(&mut self.dispatch.saved);
         saved.sort_unstable();
         let kind = |it: &Notification| (it.alert, it.cohort_of().is_some());

@@ -392,20 +392,35 @@ fn a_phone_that_was_cut_off_on_a_void_page_is_told_again() {
     );
 }
 
-/// Its round's page lacks the offer, and the leader has kept it.
-#[test]
-#[should_panic(expected = "open bug: rota-late-original")]
-fn an_original_that_a_rotas_leader_publishes_late_is_known_for_corrected() {
+/// On a rota, its round's page lacks the offer of an alert, and the leader has kept that.
+fn kept_by_the_leader() -> (Bench, AlertId, Vec<Vec<u8>>) {
     let mut bench = Bench::new(1);
     let wrong = bench.sent(to_all("wrong"));
     let kept = bench.offer(|_| true);
     let receipts = bench.publish(vec![Vec::new(); 4]);
     bench.receive(receipts);
+    (bench, wrong, kept)
+}
+
+#[test]
+fn an_original_that_a_rotas_leader_publishes_late_is_known_for_corrected() {
+    let (mut bench, wrong, kept) = kept_by_the_leader();
     bench.sent(correction(wrong, "right"));
     bench.drain();
     bench.round = bench.round.next();
     bench.publish(kept);
     assert_eq!(bench.texts("0"), ["right", "wrong"]);
-    let corrects = bench.phones["0"].inbox[0].corrects;
-    assert_eq!(corrects, Some(wrong), "open bug: rota-late-original");
+    assert_eq!(bench.phones["0"].inbox[0].corrects, Some(wrong));
+}
+
+#[test]
+#[should_panic(expected = "open bug: rota-late-original")]
+fn a_cancelled_alert_that_a_rotas_leader_publishes_late_can_be_corrected() {
+    let (mut bench, wrong, kept) = kept_by_the_leader();
+    bench.worker().cancel(wrong).unwrap();
+    bench.round = bench.round.next();
+    bench.publish(kept);
+    assert_eq!(bench.texts("0"), ["wrong"]);
+    let is_accepted = bench.send(correction(wrong, "right")).is_ok();
+    assert!(is_accepted, "open bug: rota-late-original");
 }
