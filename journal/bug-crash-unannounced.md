@@ -6,7 +6,7 @@
 
 **Cause.** Nothing recorded whether the app had heard.
 
-**Fix.** A list of what is due is stored with the alerts. After each callback, one write with no sync notes the alert in the file `announced`. A second transaction for that would have left a whole sync in which a crash repeats an alert.
+**Fix.** A list of what is due is stored with the alerts. After each callback, one small write notes the alert in the file `announced`. A second transaction for that would have left a whole sync in which a crash repeats an alert.
 No order of the two makes it exactly once, so the moment that remains repeats, and does not lose.
 
 **Cost.** Format 3 of the store. Apps should key notifications by id.

@@ -1,7 +1,8 @@
 //! The last alert of which the app has heard.
 //!
-//! It is one small write with no sync, so that a crash has only a moment in which to make the next run
-//! announce that alert again. Nothing worse comes of losing it, so failures are ignored.
+//! It is one small write, so that a crash has only a moment in which to make the next run announce that
+//! alert again, and a power cut only the time of one sync.
+//! Nothing worse comes of losing it, so failures are ignored.
 
 use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -34,7 +35,7 @@ impl Bookmark {
     pub fn set(&self, heard: Option<Announcement>) {
         let mut bytes = [0; BYTES];
         if let (Some(file), Ok(_)) = (&self.0, postcard::to_slice(&heard, &mut bytes)) {
-            _ = file.write_all_at(&bytes, 0);
+            _ = file.write_all_at(&bytes, 0).and_then(|()| file.sync_data());
         }
     }
 }
