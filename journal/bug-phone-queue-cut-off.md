@@ -6,8 +6,8 @@
 
 **Cause.** One time stood both for the newest page reached and for the page up to which nothing is missing.
 
-**Fix.** `CUT OFF` goes by the first. While only the second is late, the status says `WAITING` and exits 3, and no `Current` is given: calling that phone current would be false too.
+**Fix.** `CUT OFF` goes by the first. While only the second is late, a run says neither `CutOff` nor `Current`, and `status` says `FETCHING` and exits 3: calling that phone current would be false too. A first try cleared `Status::cut_off` meanwhile, and the load test caught it: programs take that to mean that nothing recent is missing. It stays set, and `has_queue` says why.
 
-**Cost.** `Status::overflowed` can now end without a whole read.
+**Cost.** One more field in the status.
 
-**Test.** `a_light_reader_with_a_queue_is_waiting_and_not_cut_off`.
+**Test.** `a_light_reader_with_a_queue_says_so_and_raises_no_alarm`.

@@ -118,6 +118,8 @@ pub struct Status {
     /// No alert means that none was sent.
     pub healthy: bool,
     pub cut_off: bool,
+    /// That is only because light reads are still fetching a queue. The connection is sound.
+    pub has_queue: bool,
     pub clock_ahead_ms: Option<i64>,
     pub repairs: u32,
     pub damaged: bool,
@@ -312,6 +314,7 @@ impl From<phone::Status> for Status {
             bucket: status.bucket.0,
             as_of_ms: status.as_of_ms,
             cut_off: status.cut_off,
+            has_queue: status.has_queue,
             pruned_pages: status.pruned_pages,
             overflowed: status.overflowed,
             forked: !status.forked_pages.is_empty(),

@@ -258,6 +258,11 @@ fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
             out,
             "{CUT_OFF}. It has never read a page: use `lantern member run`."
         )?,
+        Some(ms) if status.has_queue => writeln!(
+            out,
+            "FETCHING: light reads have a queue, so alerts since {} may be still to come.",
+            time(ms)
+        )?,
         Some(ms) if status.cut_off => writeln!(out, "{CUT_OFF}. Last current at {}.", time(ms))?,
         Some(ms) => writeln!(out, "Current as of {}.", time(ms))?,
     }

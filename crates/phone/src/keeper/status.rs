@@ -26,11 +26,13 @@ pub struct Status {
     pub as_of_ms: Option<u64>,
     /// There may be alerts that the phone has not got. Show this prominently.
     pub cut_off: bool,
+    /// That is only because light reads are still fetching a queue. The connection is sound.
+    pub has_queue: bool,
     /// How far the phone's clock is ahead of the federation's, if it is wrong by 10 s or more.
     pub clock_ahead_ms: Option<i64>,
     /// Pages that the relays dropped before the phone read them. They may have held alerts.
     pub pruned_pages: u64,
-    /// Light reads left columns unfetched, or are late with them. A run with whole reads gets them.
+    /// Light reads left columns unfetched. A run with whole reads gets them.
     pub overflowed: bool,
     /// Pages for which [`crate::Phone::forks`] has evidence.
     pub forked_pages: Vec<PageNumber>,
@@ -97,10 +99,11 @@ impl State {
             bucket: self.bucket(),
             next_page: self.record.overflow.or(self.next_page()),
             as_of_ms: self.as_of_ms(),
-            cut_off: self.current_for_ms(now) == 0,
+            cut_off: self.current_for_ms(now) == 0 || self.has_queue(now),
+            has_queue: self.has_queue(now),
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
-            overflowed: self.record.overflow.is_some() || self.has_queue(now),
+            overflowed: self.record.overflow.is_some(),
             forked_pages: self.forks.iter().map(|fork| fork.page).collect(),
             repairs: self.record.repairs,
             damaged: self.record.damaged,

@@ -23,7 +23,7 @@ fn pages_told(trial: &Trial) -> Vec<u64> {
 }
 
 #[test]
-fn a_light_reader_with_a_queue_is_waiting_and_not_cut_off() {
+fn a_light_reader_with_a_queue_says_so_and_raises_no_alarm() {
     let mut world = World::new(1, |_| {});
     world.publish(20);
     (0..20).for_each(|_| _ = world.send(ORDINARY));
@@ -35,8 +35,9 @@ fn a_light_reader_with_a_queue_is_waiting_and_not_cut_off() {
             trial.state.run_status = run_status;
             let status = trial.state.status(now);
             assert_eq!(status.alerts < 20, is_waiting);
-            assert_eq!((status.cut_off, status.overflowed), (false, is_waiting));
-            assert!(trial.state.status(at(now.wall_ms + 20_000)).cut_off);
+            assert_eq!((status.cut_off, status.has_queue), (is_waiting, is_waiting));
+            let later = trial.state.status(at(now.wall_ms + 20_000));
+            assert!(later.cut_off && !later.has_queue);
         }
         let (said, _) = Verdict::default().review(&trial.state, now);
         assert_eq!(said.is_none(), is_waiting);
