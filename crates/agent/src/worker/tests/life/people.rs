@@ -4,8 +4,8 @@ use super::model::Tenant;
 use super::*;
 use crate::{Change, Listed, Person, Renamed, Upsert};
 
-/// A person's details as the colleague last saw them.
-pub struct Form(Human, Listed);
+/// A person's details and phone as the colleague last saw them.
+pub struct Form(Human, Listed, Option<String>);
 
 impl Life {
     fn someone(&mut self) -> Option<(Human, Tenant)> {
@@ -165,19 +165,20 @@ impl Life {
     pub(super) fn open_person_form(&mut self) {
         if let Some((human, tenant)) = self.someone() {
             let listed = self.bench.worker().person(&tenant.person.id).unwrap();
-            self.open_person = Some(Form(human, listed));
+            self.open_person = Some(Form(human, listed, tenant.phone));
         }
     }
 
     pub(super) fn save_person_form(&mut self) {
-        let Some(Form(human, seen)) = self.open_person.take() else {
+        let Some(Form(human, seen, phone)) = self.open_person.take() else {
             return;
         };
-        let is_current = self
-            .model
-            .tenants
-            .get(&human)
-            .is_some_and(|it| it.person == seen.person);
+        // The model has no invitations.
+        let now = self.bench.worker().person(&seen.uid);
+        let is_current = now.is_ok_and(|it| it.has_invitation == seen.has_invitation)
+            && (self.model.tenants.get(&human)).is_some_and(|it| {
+                (&it.person, &it.phone, it.opted_out) == (&seen.person, &phone, seen.opted_out)
+            });
         let mut person = seen.person;
         person.groups.insert(GROUPS[2].into());
         let form = Upsert {
