@@ -16,7 +16,7 @@ A second file, as the phone has, was set aside on paper: it doubles the syncs, a
 
 Of 4,500 flips in a store of 200 people and 20 open alerts, a third of them in the first page, none lost a row or stopped the agent
 (`LANTERN_FLIPS=4500`). Trying every bit of the header then found two more kinds: one makes the file read-only, and one makes every page seem broken. Both are now mended, and the test
-aims a quarter of its flips there.
+aims a quarter of its flips there. With that, none of 6,000 flips lost a row or stopped the agent.
 
 The first version wrote a mended row at once, as before. With a second copy to mend from, that could happen in the scan of a broken tree, which then
 went round for ever. Mended rows are now written after the structure has been checked.
