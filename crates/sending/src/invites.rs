@@ -53,8 +53,9 @@ pub struct Invites {
 struct ShardState {
     /// The last round that has been answered, or may have been before a restart.
     answered: Round,
-    /// That of the newest receipt.
+    /// Those of the newest receipt.
     leader: Option<RelayId>,
+    newest: Option<Round>,
     /// The version under which a relay that it lists for the task last invited her.
     invited_under: u32,
     credit: Credit,
@@ -89,6 +90,7 @@ impl Invites {
         let state = ShardState {
             answered,
             leader: None,
+            newest: None,
             invited_under: 0,
             credit: Credit::default(),
         };
@@ -126,8 +128,14 @@ impl Invites {
         if offer_ms.abs_diff(now_ms) > CLOCK_TOLERANCE_MS + round_ms {
             // Her clock would be blamed for all that is wrong, so one relay's word is not enough.
             self.untimely.insert(from);
-            let is_sure =
-                self.untimely.len() >= HELPERS_NEEDED || directory.selection() == Selection::Rota;
+            let next_ms =
+                |it| directory.offer_time_ms(shard, it) + directory.settings.page_gap_ms();
+            let is_borne_out = |it| offer_ms.abs_diff(next_ms(it)) <= CLOCK_TOLERANCE_MS;
+            // On a rota only the leader invites, so the second word is the shard's newest receipt.
+            let is_sure = match directory.selection() {
+                Selection::Committee => self.untimely.len() >= HELPERS_NEEDED,
+                Selection::Rota => state.newest.is_some_and(is_borne_out),
+            };
             return Err(match is_sure {
                 true => Rejection::Untimely,
                 false => Rejection::Misdated,
@@ -190,6 +198,7 @@ impl Invites {
     pub fn handle_receipt(&mut self, receipt: &Receipt) {
         let state = &mut self.shards[usize::from(receipt.shard.0)];
         state.leader = receipt.seats.map(|seats| seats.leader());
+        state.newest = Some(receipt.round);
         state.credit.handle_receipt(receipt);
     }
 

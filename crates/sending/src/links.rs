@@ -24,7 +24,9 @@ use rand::CryptoRng;
 
 use crate::lease::Lease;
 use crate::traffic::{Outage, Traffic, count, leaves_out, outage_ms};
-use crate::{Assignment, Follower, Followers, Handoff, Invites, LaneLimit, Rejection};
+use crate::{
+    Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, LaneLimit, Rejection,
+};
 
 /// An offer is dropped if its link has yet to send this many like it.
 const QUEUED_OFFERS: usize = 4;
@@ -306,6 +308,8 @@ impl Links {
             let mut traffic = self.shared.traffic.lock();
             count(&mut traffic.receipt_sizes, bytes);
             let start_ms = self.settings().round_start_ms(receipt.round);
+            // Her next turn on a rota may be minutes away.
+            traffic.clock_is_off &= start_ms.abs_diff(now.unix_ms) > CLOCK_TOLERANCE_MS;
             traffic.note_receipt(shard, is_left_out.then_some(start_ms), now.unix_ms);
             (self.outputs).push_back(Output::Notice(Notice::Receipt(certified.receipt)));
         }

@@ -255,3 +255,29 @@ fn a_replica_that_drips_out_old_receipts_is_left() {
     };
     assert_eq!((asked(0), asked(5)), (3, 15));
 }
+
+#[test]
+fn on_a_rota_she_blames_her_own_clock_only_if_a_receipt_bears_the_leader_out() {
+    let mut relays = Relays::new();
+    let mut directory = lantern_protocol::Directory::clone(&relays.keys.directory);
+    directory.settings.selection = Some(lantern_protocol::Selection::Rota);
+    relays.keys.directory = directory.sign(&relays.keys.federation).unwrap();
+    relays.directories = Directories::new(relays.keys.directory.clone()).unwrap();
+    let (leader, agent) = (
+        relays.keys.directory.replicas(SHARD)[0],
+        &mut relays.agent(),
+    );
+    let far = Task::Rota {
+        shard: SHARD,
+        round: Round(ROUND.0 + 30),
+        directory: 1,
+        lanes: 2,
+    };
+    for (page, rejection) in [
+        (ROUND.0 - 2, Rejection::Misdated),
+        (ROUND.0 + 28, Rejection::Untimely),
+    ] {
+        agent.handle_receipt(&relays.receipt(page, 3).receipt);
+        assert_eq!(relays.invite(agent, leader, far, 0), Err(rejection));
+    }
+}
