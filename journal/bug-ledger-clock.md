@@ -4,6 +4,6 @@
 
 **Cause.** The ledger's windows followed the bare wall clock, and never go back.
 
-**Fix.** They follow certified time. Without that, an alert is charged to the windows that the ledger is in, so nothing waits and nothing is renewed.
+**Fix.** They follow certified time. At first an alert with no such time was charged to the windows that the ledger was in, which [was wrong](bug-ledger-before-first-receipt.md).
 
 **Test.** `guards::ledger::a_clock_that_is_briefly_a_month_ahead_renews_nothing`.

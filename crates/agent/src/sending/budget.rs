@@ -49,6 +49,10 @@ impl Claims {
         }
     }
 
+    pub fn are_unpaid(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// Returns the units to claim, once they are on disk. If the write fails, nothing is claimed.
     pub fn charge(
         &mut self,
@@ -70,15 +74,15 @@ impl Claims {
     }
 }
 
-/// `None` at ε = 0.
+/// `None` at ε = 0. With no certified time, the ledger's own window counts as the current one.
 pub(crate) fn spending(
     store: &Store,
     directory: &Directory,
-    now_ms: u64,
+    reached_ms: Option<u64>,
 ) -> Result<Option<Spending>, Error> {
     let ledger = ledger(store)?;
     Ok(directory.settings.budget.map(|budget| Spending {
-        spent: ledger.spent(now_ms),
+        spent: ledger.spent(reached_ms.unwrap_or(0)),
         cap: budget.cap_epsilon,
         lifetime: ledger.lifetime(),
     }))

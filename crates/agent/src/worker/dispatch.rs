@@ -8,6 +8,7 @@ use lantern_protocol::{Receipt, Selection, fresh};
 use lantern_sending::{Exposure, Handoff, Notification, Sender};
 use roaring::RoaringBitmap;
 
+use super::clock::Certified;
 use super::listing::Listing;
 use crate::outbox::express::Allowance;
 use crate::sending::budget::Claims;
@@ -81,8 +82,9 @@ impl Dispatch {
     }
 
     /// Under a budget, pays for the alerts that have started, and lets the links claim for them.
-    pub fn pay_claims(&mut self, store: &Store, now_ms: u64) {
-        match self.claims.charge(store, self.sender.directory(), now_ms) {
+    /// The ledger's windows never go back, and a charge to one that has ended is forgotten.
+    pub fn pay_claims(&mut self, store: &Store, now: Certified) {
+        match (self.claims).charge(store, self.sender.directory(), now.reached_ms()) {
             Ok(units) => _ = self.paid_claims.fetch_add(units, Ordering::Relaxed),
             Err(error) => {
                 tracing::error!(%error, "the ledger was not written, so nothing is claimed")

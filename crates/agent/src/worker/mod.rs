@@ -176,6 +176,7 @@ impl Worker {
             return flush_due;
         }
         self.dispatch.has_news()
+            || (self.dispatch.claims.are_unpaid() && self.clock.certified().is_some())
             || !self.health.outages.is_empty()
             || self.listing.is_new()
             || self.dispatch.sender.has_work(Priority::Express)

@@ -52,11 +52,6 @@ pub fn queues() -> (Queues<mpsc::Sender<Job>>, Queues<mpsc::Receiver<Job>>) {
 }
 
 impl Worker {
-    /// A window of the budget's ledger that has been left cannot be gone back to. Time 0 renews nothing.
-    pub(super) fn ledger_ms(&self) -> u64 {
-        self.clock.certified().map_or(0, |now| now.reached_ms())
-    }
-
     /// Runs until the links have stopped.
     pub async fn run(
         mut self: Box<Self>,
@@ -126,7 +121,9 @@ impl Worker {
         }
         self.recover();
         self.attempt(Self::work);
-        self.dispatch.pay_claims(&self.store, self.ledger_ms());
+        if let Some(now) = self.clock.certified() {
+            self.dispatch.pay_claims(&self.store, now);
+        }
         for call in calls {
             self.clock.read();
             self.recover();

@@ -20,6 +20,7 @@ const UNADDRESSED_MS: u64 = 24 * 3600 * 1000;
 impl Worker {
     pub fn status(&self, traffic: Traffic) -> Result<Status, Error> {
         let directory = self.dispatch.sender.directory();
+        let reached_ms = self.clock.certified().map(|it| it.reached_ms());
         let organizer = directory
             .organizer_with_key(&self.listing.key)
             .map(|entry| Organizer {
@@ -54,7 +55,7 @@ impl Worker {
             audience_keys: self.keys.status(self.options.key_delay.is_some()),
             outbox_bound: self.options.outbox_bound,
             // The status is how she learns that the store is failing.
-            budget: budget::spending(&self.store, directory, self.ledger_ms()).unwrap_or_default(),
+            budget: budget::spending(&self.store, directory, reached_ms).unwrap_or_default(),
             backup: BackupStatus {
                 folder: self.profile.preferences.backup_folder.clone(),
                 last_ms: self.profile.last_backup.map(|mark| mark.at_ms),

@@ -92,11 +92,15 @@ impl Bench {
     }
 
     fn with_selection(people: usize, selection: lantern_protocol::Selection) -> Self {
+        Self::with_settings(people, |it| it.selection = Some(selection))
+    }
+
+    fn with_settings(people: usize, adjust: impl FnOnce(&mut Settings)) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
         let mut settings = Settings::sized_for(6, 2000);
         (settings.buckets, settings.shards) = (4, 2);
         settings.pace = LANES + 4;
-        settings.selection = Some(selection);
+        adjust(&mut settings);
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); 6];
         let round = settings.round_at(now_ms());
         let local = founding::local(settings, &addresses, &[LANES], &mut rng).unwrap();
