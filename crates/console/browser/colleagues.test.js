@@ -10,7 +10,6 @@ import {
   go,
   inbox,
   logIn,
-  openBug,
   org,
   page,
   printSlips,
@@ -203,18 +202,18 @@ step("where drafts cannot be kept, an alert that is typed again after a reload g
   assert.deepEqual([copies("The lift is out"), inbox("ada").split("The lift is out").length - 1], [1, 1]);
 });
 
-openBug("unprinted-counts-as-invited", "a print that is cancelled invites nobody", async () => {
+step("a print that is cancelled invites nobody", async () => {
   org("add", "dee", "--name", "Dee");
   await go("People");
   await page.locator("#people-enrolled").selectOption("Not invited yet");
   await button("Print invitations").click();
-  // A page hears the same of a print that is cancelled as of one that is made.
-  await printSlips();
+  await printSlips("Not printed");
+  await page.getByAltText("QR code for Dee").waitFor({ state: "detached" });
   await button("Close").click();
-  return !JSON.parse(org("people", "--json", "--search", "Dee")).has_invitation;
+  assert.equal(JSON.parse(org("people", "--json", "--search", "Dee")).has_invitation, false);
 });
 
-openBug("expiry-unannounced", "an alert that expires unsent gives a warning", async () => {
+step("an alert that expires unsent gives a warning", async () => {
   const relays = demo.relayPids();
   for (const pid of relays) process.kill(pid, "SIGSTOP");
   await page.waitForTimeout(4000);
@@ -224,11 +223,10 @@ openBug("expiry-unannounced", "an alert that expires unsent gives a warning", as
   await go("Sent");
   await card("Too late for this").getByText("Expired").waitFor();
   assert.equal(JSON.parse(org("sent", alert, "--json")).saved, 0);
-  await settle();
-  return (await page.getByText("An alert was not sent").count()) > 0;
+  await see("An alert was not sent to everyone");
 });
 
-openBug("sent-hides-alert", "a scheduled alert is on the first page of Sent once it has gone", async () => {
+step("a scheduled alert is on the first page of Sent once it has gone", async () => {
   const alert = send("--to", "ada", "--at", "2h", "Made long before.");
   for (let n = 0; n < 30; n++) send("--to", "chen", `Filler ${n}`);
   org("edit", alert, "--at", "1s");
@@ -237,5 +235,5 @@ openBug("sent-hides-alert", "a scheduled alert is on the first page of Sent once
   await page.reload();
   await go("Sent");
   await card("Filler 29").getByText("Saved for").waitFor();
-  return (await card("Made long before").count()) > 0;
+  assert.equal(await card("Made long before").count(), 1);
 });

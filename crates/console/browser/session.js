@@ -40,11 +40,6 @@ export function step(name, work) {
   });
 }
 
-/** A step that is expected to fail. `isRight` says whether the bug is gone, and throws if its set-up fails.
- * @param {string} bug @param {string} name @param {() => Promise<boolean>} isRight */
-export const openBug = (bug, name, isRight) =>
-  step(`open bug ${bug}: ${name}`, async () => assert.equal(await isRight(), false, `${bug} is gone`));
-
 /** @param {string} name */
 export const button = (name) => page.getByRole("button", { name, exact: true });
 /** @param {string | RegExp} text */
@@ -98,10 +93,11 @@ export async function write(audience, text) {
 }
 
 /** Presses Print, and waits until the browser is asked to. A real print dialog would never close. */
-export async function printSlips() {
+export async function printSlips(answer = "Printed") {
   const asked = page.evaluate(() => new Promise((resolve) => Object.assign(window, { print: resolve })));
   await button("Print").click();
   await asked;
+  await page.getByRole("alertdialog").getByRole("button", { name: answer, exact: true }).click();
 }
 
 /** What a camera would read from a slip. @param {string} name */

@@ -17,6 +17,8 @@ const [codes, result] = [$("textarea", "codes"), $("div", "replies-result")];
 const [renewal, slips] = [$("button", "invitations-renew"), $("ul", "slips")];
 /** Those whose slips are shown, as they were then. @type {string[]} */
 let shown = [];
+/** The uids of those of the batch who had no invitation before. @type {Set<string>} */
+let uninvited = new Set();
 let showNext = async () => {};
 /** Reads the batch that is shown again. */
 let showAgain = async () => {};
@@ -59,6 +61,7 @@ async function show(ids, renew = false) {
     ),
   );
   open(invited.map(asSeen), made, true);
+  return invited;
 }
 
 /** @param {string[]} ids @param {HTMLLIElement[]} items @param {boolean} areMade */
@@ -109,6 +112,7 @@ export async function inviteEveryone(filter, from = 0, done = 0) {
   nextBatch.hidden = end === all;
   showNext = () => inviteEveryone(filter, page.next ?? 0, end);
   showAgain = () => inviteEveryone(filter, from, done);
+  uninvited = new Set(page.people.filter((it) => !it.has_invitation).map((it) => it.uid));
   open(
     page.people.map(asSeen),
     page.people.map((it) => make("li", {}, slipHead(it.person))),
@@ -208,9 +212,14 @@ async function accept() {
 act($("form", "replies-form"), accept);
 act(nextBatch, () => showNext());
 act($("button", "invitations-print"), async () => {
-  if (renewal.hidden) await show(shown);
+  const made = renewal.hidden ? (await show(shown)).filter((it) => uninvited.has(it.uid)) : [];
   await Promise.all([...slips.querySelectorAll("img")].map((it) => it.decode()));
   print();
+  // A page hears the same of a print that is cancelled as of one that is made.
+  const text = `If not, the new codes of ${people(made.length)} are withdrawn, and they count as not invited.`;
+  if (made.length === 0 || !(await asked("Did the slips print?", text, ["Not printed"], "Printed"))) return;
+  await post("cut-offs", { ids: made.map(asSeen), others: "keep" });
+  await showAgain();
 });
 act(renewal, async () => {
   const text = "Copies that you have already handed out stop working. Do this if one was lost.";

@@ -220,7 +220,13 @@ export const showSent = coalesced($("div", "sent-lists"), async () => {
   const open = await get("alerts", { open: true, limit: limits.open });
   /** @type {typeof open} */
   const page = await get("alerts", { limit: limits.past + open.alerts.length });
-  const ended = page.alerts.filter((it) => !isOpen(it));
+  /** @type {typeof open} */
+  const lately = await get("alerts", { lately: true });
+  // Pages are in the order of making, so one that was made long ago would vanish as it ends.
+  const older = lately.alerts.filter((it) => !page.alerts.some(({ alert }) => alert === it.alert));
+  const isNewest = (/** @type {Alert} */ it) => page.alerts.some((other) => other.send_ms < it.send_ms);
+  const all = [...older.filter(isNewest), ...page.alerts, ...older.filter((it) => !isNewest(it))];
+  const ended = all.filter((it) => !isOpen(it));
   const toGo = open.alerts.filter((it) => !ended.some(({ alert }) => alert === it.alert));
   const [kept, listed] = [new Map(), [...toGo, ...ended]];
   const bySendTime = toGo.toSorted((one, other) => one.send_ms - other.send_ms);

@@ -15,6 +15,7 @@ const REMEDIES = {
   needs_review: ["#review", "Review the restore"],
   held: ["#sent", "See Sent"],
   no_recipients: ["#sent", "See Sent"],
+  expired: ["#sent", "See Sent"],
   backup_stale: ["#settings", "See backups"],
   backup_failed: ["#settings", "See backups"],
 };

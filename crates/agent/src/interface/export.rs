@@ -111,6 +111,7 @@ impl Agent {
                     before,
                     limit,
                     open,
+                    lately: false,
                 })
                 .await?;
             Ok((page.alerts.into_iter().map(alert).collect(), page.next))

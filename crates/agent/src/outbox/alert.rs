@@ -118,6 +118,8 @@ pub struct AlertsQuery {
     pub limit: usize,
     /// Only those that are scheduled or queued.
     pub open: bool,
+    /// Only the 20 that ended last.
+    pub lately: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -224,6 +226,7 @@ impl Default for AlertsQuery {
             before: None,
             limit: 100,
             open: false,
+            lately: false,
         }
     }
 }

@@ -51,9 +51,10 @@ impl Checker<'_> {
 
     /// Notices and damaged rows are passed over.
     pub fn page(&self, query: &AlertsQuery) -> Result<AlertsPage, Error> {
-        let before = |end: u32| match query.open {
-            true => Ok(self.outbox.open.numbers.range(..end).next_back()),
-            false => self.store.number_before::<Stored>(end),
+        let before = |end: u32| match (query.open, query.lately) {
+            (true, _) => Ok(self.outbox.open.numbers.range(..end).next_back()),
+            (_, true) => self.outbox.ended_lately_before(self.store, end),
+            _ => self.store.number_before::<Stored>(end),
         };
         let mut end = query.before.unwrap_or(u32::MAX);
         let (mut alerts, mut names) = (Vec::new(), 0);

@@ -13,6 +13,7 @@ mod doubts;
 pub mod express;
 mod foresight;
 mod heirs;
+mod lately;
 mod listing;
 pub mod merge;
 mod recipients;

@@ -12,6 +12,7 @@ use super::alert::State;
 use super::behind::Behind;
 use super::booked::{self, Booked, ClockSetting};
 use super::doubts::Doubts;
+use super::lately::Lately;
 use super::stored::Stored;
 use crate::error::Error;
 use crate::store::{Row, Store, Table, unless_damaged};
@@ -66,8 +67,7 @@ pub struct Outbox {
     pub doubts: Doubts,
     pub behind: Behind,
     pub booked: Booked,
-    /// The latest alert that had nobody left to go to, and when it ended.
-    pub unaddressed: Option<(u32, u64)>,
+    pub lately: Lately,
 }
 
 impl Outbox {
@@ -83,6 +83,7 @@ impl Outbox {
         })?;
         Ok(Self {
             open,
+            lately: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             behind: Behind::load(store),
             booked: Booked::load(store, now_ms)?,
             ..Self::default()
@@ -105,6 +106,16 @@ impl Outbox {
             || store.number_before::<Stored>(number + 1)? == Some(number))
     }
 
+    pub fn ended_lately_before(&self, store: &Store, end: u32) -> Result<Option<u32>, Error> {
+        let numbers = BTreeSet::from_iter(self.lately.ended.iter().copied());
+        for &number in numbers.range(..end).rev() {
+            if self.has(store, number)? {
+                return Ok(Some(number));
+            }
+        }
+        Ok(None)
+    }
+
     /// The alert that has or had this id, and its number.
     pub fn find(&self, store: &Store, id: AlertId) -> Result<(u32, Stored), Error> {
         let number = store.alert_number(id.0)?.ok_or(Error::UnknownAlert)?;
@@ -124,7 +135,11 @@ impl Outbox {
         self.get(store, number)?;
         let mut alert = self.cache.remove(&number).expect("it was just read");
         self.uncount(number, &alert);
+        let was_open = alert.state.is_open();
         let outcome = change(&mut alert);
+        if was_open && !alert.state.is_open() && !alert.is_notice {
+            self.lately.handle_end(number);
+        }
         self.count(number, &alert);
         self.cache.insert(number, alert);
         self.changed.insert(number);
@@ -222,6 +237,7 @@ impl Outbox {
                         false => store.put(number, alert)?,
                     }
                 }
+                store.put(0, &self.lately)?;
                 store.put(0, &self.open)
             })?;
         }

@@ -32,6 +32,7 @@ pub enum Concern {
     Handover,
     Held,
     NoRecipients,
+    Expired,
     Damage,
     BackupStale,
     BackupFailed,

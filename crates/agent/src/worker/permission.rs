@@ -84,9 +84,9 @@ impl Worker {
             return Ok(None);
         };
         let query = AlertsQuery {
-            before: None,
             limit: LISTED,
             open: true,
+            ..AlertsQuery::default()
         };
         let (invited, mut invitations) = (self.roster.invited(), Vec::new());
         for number in invited.iter().take(LISTED) {

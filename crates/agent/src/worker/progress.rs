@@ -61,6 +61,9 @@ impl Worker {
         let alert = self.outbox.read(&self.store, number)?;
         self.outbox.doubts.handle_end(number, &alert);
         let ended_ms = self.ended_ms(&alert);
+        if state == State::Expired && !alert.is_notice {
+            self.outbox.lately.expired = Some((number, ended_ms));
+        }
         let (id, told) = self.outbox.change(&self.store, number, |alert| {
             (alert.state, alert.ended_ms) = (state, Some(ended_ms));
             (alert.id, alert.is_notice.then(|| alert.recipients.clone()))
@@ -144,7 +147,7 @@ impl Worker {
     /// A notice, or a correction that nobody turns out to need, is no cause for a warning.
     fn end_unaddressed(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
         if !alert.is_notice && !alert.follows() {
-            self.outbox.unaddressed = Some((number, self.clock.now_ms()));
+            self.outbox.lately.unaddressed = Some((number, self.clock.now_ms()));
         }
         self.end(number, State::NoRecipients)
     }

@@ -14,8 +14,8 @@ use crate::{Audience, Error, Organizer, Refusal, Sending, Status, Traffic};
 
 /// How many damaged entries a status describes.
 const DESCRIBED: usize = 5;
-/// How long an alert that went to nobody is warned of.
-const UNADDRESSED_MS: u64 = 24 * 3600 * 1000;
+/// How long an alert that went to nobody, or expired, is warned of.
+const UNSENT_MS: u64 = 24 * 3600 * 1000;
 
 impl Worker {
     pub fn status(&self, traffic: Traffic) -> Result<Status, Error> {
@@ -134,7 +134,6 @@ impl Worker {
 
     /// The next scheduled alert that is for nobody or names what is gone, and the last that was for nobody when its time came.
     fn unaddressed(&self) -> impl Iterator<Item = Finding> {
-        let read = |number: u32| self.outbox.read(&self.store, number).ok();
         let is_for_nobody = |it: &&Stored| {
             let audience = self.checker().audience_now(it);
             !it.follows() && audience.is_ok_and(|it| it.is_disjoint(self.roster.enrolled()))
@@ -153,10 +152,7 @@ impl Worker {
             let text = format!("A scheduled alert will go to nobody, since {} any more.{others} Edit or cancel it. It is due on", why(alert));
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });
-        let recent =
-            (self.outbox.unaddressed).filter(|it| self.clock.wall_ms() < it.1 + UNADDRESSED_MS);
-        let kept = recent.filter(|it| self.outbox.has(&self.store, it.0).is_ok_and(|has| has));
-        let past = kept.and_then(|it| read(it.0)).map(|alert| {
+        let past = self.recent(self.outbox.lately.unaddressed).map(|alert| {
             let text = "An alert was not sent, since nobody was left to send it to. It was due on";
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });
@@ -166,6 +162,19 @@ impl Worker {
             Some(Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms)))
         });
         coming.or(changed).into_iter().chain(past)
+    }
+
+    /// The alert that ended then, unless that is long ago or it has been erased.
+    fn recent(&self, ended: Option<(u32, u64)>) -> Option<Stored> {
+        let (number, _) = ended.filter(|it| self.clock.wall_ms() < it.1 + UNSENT_MS)?;
+        let is_kept = self.outbox.has(&self.store, number).ok()?;
+        is_kept.then(|| self.outbox.read(&self.store, number).ok())?
+    }
+
+    fn expired(&self) -> Option<Finding> {
+        let alert = self.recent(self.outbox.lately.expired)?;
+        let text = "An alert was not sent to everyone, since it expired first. It was due on";
+        Some(Finding::new(Concern::Expired, text).at(Some(alert.send_ms)))
     }
 
     fn is_listed(&self) -> bool {
@@ -211,6 +220,7 @@ impl Worker {
         });
         let all = [
             slow_shards(traffic, self.clock.wall_ms()),
+            self.expired(),
             overdue,
             held_keys,
             thin,

@@ -124,6 +124,7 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
                         before: None,
                         limit,
                         open,
+                        lately: false,
                     },
                 )?
                 .alerts

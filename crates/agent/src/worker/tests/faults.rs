@@ -15,6 +15,7 @@ fn view(bench: &mut Bench) -> String {
         before: None,
         limit: 100,
         open: false,
+        lately: false,
     };
     let (status, worker) = (bench.status(), bench.worker());
     let alerts = worker.alerts(&query).unwrap().alerts;

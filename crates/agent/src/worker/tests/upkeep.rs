@@ -116,3 +116,14 @@ fn a_receipt_that_fails_costs_no_other_notice() {
     assert_eq!(bench.alert(sound).state, State::Saved);
     assert!(bench.worker().alert(ruined).is_err());
 }
+
+#[test]
+fn the_warning_of_an_alert_that_went_to_nobody_outlasts_a_restart() {
+    let mut bench = Bench::new(1);
+    bench.put("0", "Ana", &["north"]);
+    let alert = bench.sent(later(to_group("north", "lift"), SOON_MS));
+    bench.put("0", "Ana", &[]);
+    bench.drain_after(alert);
+    bench.stop_and_start();
+    assert!(bench.warning(Concern::NoRecipients).is_some());
+}
