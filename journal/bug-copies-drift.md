@@ -8,6 +8,6 @@
 
 **Fix.** Their headings are now views (`roster/roles.rs`), which merges and filters look through. Name parts stay fields, since no rule takes a name apart, and one function keeps them in step for every way in. A view of all her groups was rejected, because `{{Block}}` would then list her committees: each heading keeps the groups that it has given.
 
-Store format 6 deletes the old copies, where a usual heading and half the values say that they are copies. A column of groups under an unusual heading cannot be told from a field, and stays one until she next imports it as groups. Programs no longer see the copies in `fields`.
+Store format 6 deletes the old copies, where they are [surely copies](bug-upgrade-erases-column.md). A column of groups under an unusual heading cannot be told from a field, and stays one until she next imports it as groups. Programs no longer see the copies in `fields`.
 
-**Test.** `headings_for_the_id_the_name_and_groups_follow_every_edit`, `a_name_that_is_edited_in_an_export_is_asked_about`, `copies_that_0_4_0_stored_give_way_to_what_they_copied`, and `importing.test.js`, which reads the phones.
+**Test.** `headings_for_the_id_the_name_and_groups_follow_every_edit`, `a_name_that_is_edited_in_an_export_is_asked_about`, `of_the_fields_that_0_4_0_stored_only_true_copies_go`, and `importing.test.js`, which reads the phones.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::stamp::{History, Stamps};
+use super::stamp::{History, Stamps, Veil};
 use super::{Row, Store, Table};
 use crate::{Error, now_ms};
 
@@ -22,6 +22,9 @@ impl Row for Mark {
     const TABLE: Table = Table::Mark;
 }
 
+/// Row 0 of its table is the mark, and row 1 the witness's.
+const CHANGE_OF_KEY: u32 = 2;
+
 impl Store {
     pub fn folder(&self) -> std::path::PathBuf {
         self.path.with_file_name(".")
@@ -32,7 +35,11 @@ impl Store {
         let found = super::unless_damaged(self.find::<Mark>(0))?;
         let mark = found.map_or_else(now_ms, |mark| mark.map_or(0, |it| it.0));
         let stamps = Stamps {
-            key: self.key_for("stamp", &[]).into(),
+            key: self.tag("stamp", &[]).into(),
+            veil: self.change_of_key()?.map(|mark| Veil {
+                mark,
+                key: self.key_for("stamp", &[]).into(),
+            }),
             history: Mutex::new(History {
                 marks: [mark].into(),
                 lost: None,
@@ -42,6 +49,17 @@ impl Store {
             }),
         };
         Ok(self.stamps.insert(stamps.into()).clone())
+    }
+
+    fn change_of_key(&self) -> Result<Option<u64>, Error> {
+        let found = super::unless_damaged(self.find::<Mark>(CHANGE_OF_KEY))?;
+        Ok(found.flatten().map(|it| it.0))
+    }
+
+    /// Takes a mark that no copy from before has. The store's own stays, since it may be in doubt.
+    pub(super) fn mark_change_of_key(&self) -> Result<(), Error> {
+        let latest = self.marked_ms()?.max(self.change_of_key()?);
+        self.put(CHANGE_OF_KEY, &Mark(latest.unwrap_or(0) + 1))
     }
 
     /// When the store was last known to have changed.
@@ -166,5 +184,42 @@ mod tests {
         store.write_off_losses().unwrap();
         stamps.handle_stamp(&late);
         assert!(!store.is_in_doubt());
+    }
+
+    #[test]
+    fn a_copy_from_before_a_change_of_key_is_in_doubt_and_reads_no_later_mark() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let file = dir.path().join("agent.db");
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let start = |handed_back: &[Stamp]| {
+            let mut store = Store::open(dir.path(), &lock).unwrap();
+            let stamps = store.begin_stamps().unwrap();
+            handed_back.iter().for_each(|it| stamps.handle_stamp(it));
+            stamps.handle_all_heard();
+            (store, stamps)
+        };
+        let (mut all, mut copies) = (Vec::new(), Vec::new());
+        for (marks, changes_key) in [(1, true), (0, true), (1, false), (1, true), (2, false)] {
+            let (store, stamps) = start(&all);
+            assert!(!store.is_in_doubt());
+            std::thread::sleep(Duration::from_millis(5));
+            (0..marks).for_each(|_| store.mark().unwrap());
+            all.push(stamps.seal());
+            copies.push(std::fs::read(&file).unwrap());
+            if changes_key {
+                store.rekey(&lock).unwrap();
+            }
+        }
+        let latest = start(&all).0.marked_ms().unwrap();
+        for (index, copy) in copies[..4].iter().enumerate() {
+            std::fs::write(&file, copy).unwrap();
+            let (store, stamps) = start(&all[index + 1..=index + 1]);
+            assert!(store.is_in_doubt(), "copy {index}");
+            stamps.handle_stamp(&all[4]);
+            assert!(stamps.history.lock().lost < latest);
+            store.write_off_losses().unwrap();
+            all.iter().for_each(|it| stamps.handle_stamp(it));
+            assert!(!store.is_in_doubt());
+        }
     }
 }

@@ -51,6 +51,7 @@ impl Store {
         let wrapped = new.wrap(lock);
         self.transaction(|| {
             self.put(LINEAGE, &lineage)?;
+            self.mark_change_of_key()?;
             self.write(&|db| {
                 db.execute("UPDATE vault SET wrapped_key = ?", [&wrapped])?;
                 reseal(db, &self.vault, &new)?;

@@ -4,6 +4,9 @@
 //! sealed *stamp*, and a relay hands the last one back on the next link. A mark is on disk before it
 //! is in a stamp, so a stamp with a mark that this store never had proves that a later state is
 //! lost. A crash cannot cause that, and a relay cannot forge it. See journal/copied-folders.md.
+//!
+//! Every state of the store opens every stamp, so that a copy from before a change of key is told
+//! too. But it reads only the mark of that change: the later one is under a [`Veil`].
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -17,10 +20,20 @@ use crate::now_ms;
 
 pub type Stamp = [u8; 32];
 
+/// In the year 2527.
+const LAST_MARK: u64 = 1 << 44;
+
 /// What the worker and the links share.
 pub struct Stamps {
     pub(super) key: zeroize::Zeroizing<[u8; 32]>,
+    pub(super) veil: Option<Veil>,
     pub(super) history: Mutex<History>,
+}
+
+/// The mark of the last change of key, and a key that came with it.
+pub(super) struct Veil {
+    pub(super) mark: u64,
+    pub(super) key: zeroize::Zeroizing<[u8; 32]>,
 }
 
 pub(super) struct History {
@@ -38,23 +51,39 @@ pub(super) struct History {
 impl Stamps {
     /// No two look alike, whether or not the mark has moved.
     pub fn seal(&self) -> Stamp {
-        let (mut plain, mut stamp): ([u8; 24], Stamp) = (fresh::rng().random(), [0; 32]);
-        plain[..8].copy_from_slice(&self.history.lock().latest().to_be_bytes());
-        let sealed = self.cipher().wrap(&plain, &mut stamp);
+        let (mark, mut words): (u64, [u64; 3]) =
+            (self.history.lock().latest(), fresh::rng().random());
+        match &self.veil {
+            None => words[0] = mark,
+            Some(veil) => words = [veil.mark, mark ^ veil.mask(words[2]), words[2]],
+        }
+        let mut stamp: Stamp = [0; 32];
+        let plain = words.map(u64::to_be_bytes);
+        let sealed = self.cipher().wrap(plain.as_flattened(), &mut stamp);
         sealed.expect("wrapping adds eight bytes");
         stamp
     }
 
     pub fn handle_stamp(&self, stamp: &Stamp) {
-        if let Ok(plain) = self.cipher().unwrap(stamp, &mut [0; 24]) {
-            let (mark, mut history) = (
-                u64::from_be_bytes(plain.as_chunks().0[0]),
-                self.history.lock(),
-            );
+        if let Some(mark) = self.mark_in(stamp) {
+            let mut history = self.history.lock();
             if mark > history.marks[0] && history.marks.binary_search(&mark).is_err() {
                 (history.lost, history.has_news) = (history.lost.max(Some(mark)), true);
             }
         }
+    }
+
+    /// `None` for a stamp that is forged, or from before the last change of key.
+    fn mark_in(&self, stamp: &Stamp) -> Option<u64> {
+        let mut plain = [[0; 8]; 3];
+        self.cipher().unwrap(stamp, plain.as_flattened_mut()).ok()?;
+        let [open, veiled, nonce] = plain.map(u64::from_be_bytes);
+        let Some(veil) = self.veil.as_ref().filter(|it| open <= it.mark) else {
+            return Some(open);
+        };
+        // A twin that changed its key from the same state has another veil.
+        let mark = Some(veiled ^ veil.mask(nonce)).filter(|it| *it < LAST_MARK);
+        (open == veil.mark).then(|| mark.unwrap_or(open))
     }
 
     /// The relays that can be reached have had their say.
@@ -65,6 +94,13 @@ impl Stamps {
 
     fn cipher(&self) -> AesKek {
         AesKek::new(&AES_256, &*self.key).expect("the key has 256 bits")
+    }
+}
+
+impl Veil {
+    fn mask(&self, nonce: u64) -> u64 {
+        let tag = super::vault::tag(&self.key, "veil", &nonce.to_be_bytes());
+        u64::from_be_bytes(tag.as_chunks().0[0])
     }
 }
 

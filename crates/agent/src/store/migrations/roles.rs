@@ -1,5 +1,8 @@
 //! An import used to keep the columns of the id, the name and the groups as fields too. Those
 //! copies go, and their headings are noted as other names for what they copied.
+//!
+//! Nothing says which fields were copies. So one that differs for anybody stays as it is, unless it
+//! names one group under a heading that was always taken for groups.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,6 +42,7 @@ struct Counts {
     names: u32,
     parts: u32,
     in_groups: u32,
+    lists: u32,
     groups: BTreeSet<String>,
 }
 
@@ -53,11 +57,10 @@ pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
             counts.ids += u32::from(*value == id);
             counts.names += u32::from(*value == name);
             counts.parts += u32::from(name_heading(field).is_some() && is_within(value, &name));
-            let listed = format!(", {value}, ");
-            let given = (groups.iter()).filter(|it| listed.contains(&format!(", {it}, ")));
-            let given = Vec::from_iter(given.map(|it| group_key(it)));
-            counts.in_groups += u32::from(!given.is_empty());
-            counts.groups.extend(given);
+            let group = groups.get(value).map(|it| group_key(it));
+            counts.in_groups += u32::from(group.is_some());
+            counts.lists += u32::from(group.is_none() && value.contains(", "));
+            counts.groups.extend(group);
         }
         None
     })?;
@@ -72,15 +75,10 @@ pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
     meanings.sort_by_key(|it| name_heading(&it.0));
     rewrite(db, vault, PEOPLE, |_, plain| {
         let ((id, name, mut hers, groups), rest) = person(plain)?;
-        hers.retain(|field, value| {
+        hers.retain(|field, _| {
             let key = group_key(field);
-            match meanings.iter().find(|it| it.0 == key) {
-                Some((_, Meaning::NamePart, _)) => name.is_empty() || is_within(value, &name),
-                // A program may have given her an address, and another id.
-                Some((_, Meaning::Id, _)) => key.contains("mail") && *value != id,
-                Some((_, Meaning::Name, _)) => name.is_empty(),
-                found => found.is_none(),
-            }
+            let found = meanings.iter().find(|it| it.0 == key);
+            found.is_none_or(|it| matches!(it.1, Meaning::NamePart))
         });
         let head = postcard::to_stdvec(&(PRESENT, id, name, hers, groups)).ok()?;
         Some([&head, rest].concat())
@@ -95,7 +93,6 @@ fn person(plain: &[u8]) -> Option<(Person, &[u8])> {
 }
 
 impl Counts {
-    /// Some copies have drifted, so half of them are enough.
     fn meaning(self, key: &str, people: u32) -> Option<Meaning> {
         let holds = |count: u32| 2 * count >= self.all;
         let word = simplify(key);
@@ -106,13 +103,10 @@ impl Counts {
         );
         match () {
             () if matches!(key, "id" | "name" | "groups") => None,
-            () if is_id && holds(self.ids) => Some(Meaning::Id),
+            () if is_id && self.ids == people && self.all == people => Some(Meaning::Id),
             () if is_part && holds(self.parts) => Some(Meaning::NamePart),
             () if self.names == self.all && 2 * self.all >= people => Some(Meaning::Name),
-            () if name_heading(key) == Some(NameHeading::Whole) && 2 * self.names > people => {
-                Some(Meaning::Name)
-            }
-            () if is_among(&word, GROUPS) && holds(self.in_groups) => {
+            () if is_among(&word, GROUPS) && holds(self.in_groups) && self.lists == 0 => {
                 Some(Meaning::Groups(self.groups))
             }
             () => None,

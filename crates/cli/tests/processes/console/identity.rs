@@ -173,18 +173,21 @@ fn an_opt_out_follows_her_and_nobody_else() {
 
 /// The backup is from `stores/make-imported`.
 #[test]
-fn copies_that_0_4_0_stored_give_way_to_what_they_copied() {
+fn of_the_fields_that_0_4_0_stored_only_true_copies_go() {
     let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/imported.backup");
     let her = Organizer::restore(&backup);
     let fields = |id| json!(her.person(id).person.fields);
-    assert_eq!(fields("9"), json!({"First name": "Ana", "Flat": "3B"}));
-    let whole = json!({"First name": "Bo", "Last name": "Li", "Flat": "1A"});
+    let differing =
+        json!({"Member number": "1", "First name": "Ana", "Last name": "Ruiz", "Flat": "3B"});
+    assert_eq!(fields("9"), differing);
+    let whole = json!({"Member number": "2", "First name": "Bo", "Last name": "Li", "Flat": "1A"});
     assert_eq!(fields("2"), whole);
     let values: Value = her.client.get("fields/Group", &()).unwrap();
     let one = |value| json!({"value": value, "people": 1});
     assert_eq!(values, json!([one("North"), one("South")]));
     let list = "Member number,First name,Last name,Group\n2,Bo,Li,North\n07700900123,Di,Wu,\n";
     let said = her.import(list, "").unwrap();
-    assert!(said.contains("1 new, 0 updated, 1 unchanged"), "{said}");
+    assert!(said.contains("1 new, 1 updated"), "{said}");
+    assert_eq!(fields("2").get("Member number"), None);
     assert!(her.person("07700900123").opted_out);
 }
