@@ -24,6 +24,8 @@ const PRAGMAS: &str =
     "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;";
 /// The most that SQLite takes. Another program on a slow disk must delay a phone, not end its run.
 const LOCK_WAIT: Duration = Duration::from_millis(i32::MAX as u64);
+/// For the journal's header, and for pages that a write adds.
+const JOURNAL_SLACK: u64 = 8192;
 
 pub(super) struct Database(pub PathBuf);
 
@@ -84,14 +86,9 @@ impl Database {
             contents.newer_format = Some(format as u32);
             return Ok(());
         } else if format < FORMAT.into() {
-            match self.upgrade(&mut connection) {
-                // The disk may be full, so the file is left to the next write.
-                Err(error) if !is_damage(&error) => {
-                    connection = in_memory(&connection)?;
-                    migrate(&mut connection)?;
-                }
-                outcome => outcome?,
-            }
+            // The file is left to the next write: the disk may be full, or an older release running.
+            connection = in_memory(&connection)?;
+            migrate(&mut connection)?;
         }
         Ok(table::read(&connection, false, &mut contents.rows)?)
     }
@@ -140,7 +137,18 @@ impl Database {
         self.upgrade(&mut connection)?;
         let transaction = connection.transaction()?;
         table::write(&transaction, old, new)?;
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        let _no_room = self.reserve_journal();
+        Ok(())
+    }
+
+    /// Erasing journals every page, and must work once the disk is full.
+    fn reserve_journal(&self) -> io::Result<()> {
+        let bytes = self.0.metadata()?.len();
+        let mut journal = File::options().append(true).open(self.journal())?;
+        let lacking =
+            (bytes + bytes / 16 + JOURNAL_SLACK).saturating_sub(journal.metadata()?.len());
+        io::copy(&mut io::repeat(0).take(lacking), &mut journal).map(drop)
     }
 
     fn connect(&self) -> rusqlite::Result<Connection> {
@@ -203,4 +211,41 @@ fn blank(path: &Path) -> Result<(), Error> {
     let mut zeros = io::repeat(0).take(file.metadata()?.len());
     io::copy(&mut zeros, &mut file)?;
     Ok(file.sync_data()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rows(numbers: std::ops::Range<i64>) -> Rows {
+        let row = |number| ((5, number), vec![7; 900].into());
+        Rows(numbers.map(row).collect())
+    }
+
+    #[test]
+    fn erasing_needs_no_more_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database(folder.path().join("phone.db"));
+        database.rewrite(&rows(0..0)).unwrap();
+        for count in 1..=60 {
+            (database.write(&rows(0..count - 1), &rows(0..count), false)).unwrap();
+        }
+        let sizes = || [&database.0, &database.journal()].map(|it| it.metadata().unwrap().len());
+        let before = sizes();
+        database.write(&rows(0..60), &rows(1..60), true).unwrap();
+        assert_eq!(sizes(), before);
+    }
+
+    #[test]
+    fn reading_leaves_an_older_releases_file_as_it_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database(folder.path().join("phone.db"));
+        database.rewrite(&rows(0..2)).unwrap();
+        let connection = database.connect().unwrap();
+        connection.pragma_update(None, "user_version", 2).unwrap();
+        assert!(database.read().unwrap().rows == rows(0..2));
+        assert_eq!(format_of(&connection).unwrap(), 2);
+        database.write(&rows(0..2), &rows(0..3), false).unwrap();
+        assert_eq!(format_of(&connection).unwrap(), i64::from(FORMAT));
+    }
 }
