@@ -11,6 +11,8 @@ use lantern_round::{Invite, Schedule, Task};
 
 use crate::Assignment;
 use crate::credit::Credit;
+use crate::traffic::outage_ms;
+use crate::turns::{Turn, Turns};
 
 /// How far the agent's clock may be from the relays' before it stops offering.
 pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
@@ -36,6 +38,8 @@ pub enum Rejection {
     Misdated,
     #[error("the directory does not list this device")]
     NotListed,
+    #[error("the relay has published none of the agent's last offers, and another invites her")]
+    PassedOver,
 }
 
 pub struct Invites {
@@ -59,6 +63,7 @@ struct ShardState {
     /// The version under which a relay that it lists for the task last invited her.
     invited_under: u32,
     credit: Credit,
+    turns: Turns,
 }
 
 struct Pending {
@@ -93,6 +98,7 @@ impl Invites {
             newest: None,
             invited_under: 0,
             credit: Credit::default(),
+            turns: Turns::default(),
         };
         Self {
             key,
@@ -140,6 +146,17 @@ impl Invites {
                 true => Rejection::Untimely,
                 false => Rejection::Misdated,
             });
+        }
+        let state = &mut self.shards[usize::from(shard.0)];
+        if matches!(task, Task::Rota { .. })
+            && state.newest < Some(round)
+            && check_role(directory, &task, from).is_ok()
+            && check_task(directory, &task, &self.key).is_ok()
+        {
+            state.turns.handle_invite(from, round);
+            if (state.turns).passes_over(from, round, outage_ms(directory) / round_ms) {
+                return Err(Rejection::PassedOver);
+            }
         }
         // The third helper's invite may well come after the offer.
         if state.has_answered(round, directory) {
@@ -194,12 +211,19 @@ impl Invites {
         Ok(())
     }
 
-    /// For a receipt that has been verified.
-    pub fn handle_receipt(&mut self, receipt: &Receipt) {
+    /// She has sent this offer on a rota.
+    pub(crate) fn handle_turn(&mut self, (shard, round): (Shard, Round), turn: Turn) {
+        (self.shards[usize::from(shard.0)].turns).handle_offer(round, turn);
+    }
+
+    /// For a receipt that has been verified. If it settles an offer on a rota, returns whether columns
+    /// of that were dropped.
+    pub fn handle_receipt(&mut self, receipt: &Receipt) -> Option<bool> {
         let state = &mut self.shards[usize::from(receipt.shard.0)];
         state.leader = receipt.seats.map(|seats| seats.leader());
         state.newest = Some(receipt.round);
         state.credit.handle_receipt(receipt);
+        state.turns.handle_receipt(receipt)
     }
 
     /// For a [`Follower::shared_round`](crate::Follower::shared_round).
@@ -348,6 +372,7 @@ fn check_task(directory: &SignedDirectory, task: &Task, key: &PublicKey) -> Resu
         Task::Committee(duty) => {
             duty.check_among(directory, &directory.candidates(duty.shard, duty.round))?
         }
+        Task::Rota { lanes: 0, .. } => return Err(DutyError::WrongSize.into()),
         Task::Rota {
             directory: version, ..
         } if *version == directory.version => {}

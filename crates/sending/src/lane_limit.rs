@@ -45,6 +45,8 @@ pub struct LaneLimit {
     window: u64,
     /// For each recent offer, its window, how many more relays must call it late, and those that may.
     offers: BTreeMap<(Shard, Round), (u64, usize, BTreeSet<RelayId>)>,
+    /// The last window in which each relay called an offer late.
+    complaints: BTreeMap<RelayId, u64>,
     /// Of this window's offers, how many there are and how many are late.
     made: usize,
     late: usize,
@@ -122,16 +124,22 @@ impl LaneLimit {
     }
 
     /// A relay has called the offer late, or its link would not take it. Only those that were to get
-    /// it count, once each.
+    /// it count, once each. A rota's leader is the only one, so it takes a second relay's complaint of
+    /// another offer, unless she has offered to no other.
     pub fn handle_late(&mut self, relay: RelayId, shard: Shard, round: Round) {
+        let is_other = |it: &RelayId| *it != relay;
+        let is_alone = !self.complaints.keys().any(is_other)
+            && (self.offers.values()).any(|(.., relays)| relays.iter().any(is_other));
         if let Some((window, needed, relays)) = self.offers.get_mut(&(shard, round))
             && *needed > 0
             && relays.remove(&relay)
         {
             *needed -= 1;
+            self.complaints.insert(relay, self.window);
+            let counted = usize::from(*needed == 0 && !is_alone);
             match *window == self.window {
-                true => self.late += usize::from(*needed == 0),
-                false => self.overdue += usize::from(*needed == 0),
+                true => self.late += counted,
+                false => self.overdue += counted,
             }
         }
     }
@@ -186,6 +194,7 @@ impl LaneLimit {
         self.queue_bound = std::mem::take(&mut self.queued) + (each_round / QUEUED_DIVISOR).max(1);
         (self.made, self.late, self.overdue, self.was_crowded) = (0, 0, 0, false);
         (self.offers).retain(|_, (window, ..)| *window + KEPT_WINDOWS > self.window);
+        (self.complaints).retain(|_, window| *window + KEPT_WINDOWS > self.window);
         let lanes = self.limit.unwrap_or(listed);
         if std::mem::take(&mut self.is_draining) {
             return;

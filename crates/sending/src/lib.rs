@@ -24,6 +24,7 @@ mod sender;
 mod table;
 mod timetable;
 mod traffic;
+mod turns;
 
 pub use downlink::Downlink;
 pub use follow::Follower;

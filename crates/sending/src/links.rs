@@ -17,13 +17,14 @@ use lantern_protocol::{
     CertifiedReceipt, Directories, PublicKey, Receipt, RelayId, Release, Round, Settings, Shard,
     SignedDirectory,
 };
-use lantern_round::{Invite, Refusal, Task, ToAgent, ToRelay};
+use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
 use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
 use rand::CryptoRng;
 
 use crate::lease::Lease;
 use crate::traffic::{Outage, Traffic, count, leaves_out, outage_ms};
+use crate::turns::Turn;
 use crate::{
     Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, LaneLimit, Rejection,
 };
@@ -61,8 +62,8 @@ pub enum Output {
     Offer(RelayId, ToRelay),
     Notice(Notice),
     /// Write to the disk that she may have offered up to this round, and then call
-    /// [`Links::handle_lease`]. She offers in no round past the lease, and after a restart in none
-    /// within it, so she offers at most once for a shard and round.
+    /// [`Links::handle_lease`]. She answers no committee past the lease, and after a restart none
+    /// within it, so she answers at most one for a shard and round.
     Lease(Round),
     /// The time for whatever else goes by the clock, such as dialling.
     Tick,
@@ -300,17 +301,22 @@ impl Links {
         });
         if is_next {
             let receipt = &certified.receipt;
-            self.invites.handle_receipt(receipt);
+            let was_dropped = self.invites.handle_receipt(receipt);
             self.lease.handle_receipt(receipt.round, now);
             let bytes = serialized_size(&certified).expect("receipts have sized parts");
-            let is_left_out = receipt.round > self.first_lease
-                && leaves_out(receipt, &self.directories, &self.key);
+            let is_left_out = receipt.seats.map_or(was_dropped, |_| {
+                let is_absent = leaves_out(receipt, &self.directories, &self.key);
+                Some(receipt.round > self.first_lease && is_absent)
+            });
             let mut traffic = self.shared.traffic.lock();
             count(&mut traffic.receipt_sizes, bytes);
             let start_ms = self.settings().round_start_ms(receipt.round);
             // Her next turn on a rota may be minutes away.
             traffic.clock_is_off &= start_ms.abs_diff(now.unix_ms) > CLOCK_TOLERANCE_MS;
-            traffic.note_receipt(shard, is_left_out.then_some(start_ms), now.unix_ms);
+            traffic.note_receipt(shard, now.unix_ms);
+            if let Some(is_left_out) = is_left_out {
+                traffic.note_turn(shard, is_left_out.then_some(start_ms));
+            }
             (self.outputs).push_back(Output::Notice(Notice::Receipt(certified.receipt)));
         }
         self.restore_credit(shard);
@@ -331,7 +337,8 @@ impl Links {
     fn make(&mut self, assignment: Assignment, now: Now, rng: &mut impl CryptoRng) {
         let task = *assignment.task();
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
-        if task.round() > self.lease.through {
+        // A second offer tells a rota's leader nothing. One that waited for the disk would let it time that.
+        if matches!(task, Task::Committee(_)) && task.round() > self.lease.through {
             let rejected = &mut self.shared.traffic.lock().invites_rejected;
             return count(rejected, "this machine's disk was too slow".into());
         }
@@ -359,6 +366,18 @@ impl Links {
         let (bytes, largest) = (frames.iter().map(size))
             .fold((0, 0), |(sum, largest), it| (sum + it, it.max(largest)));
         for (relay, frame) in frames {
+            if let ToRelay::Offer {
+                offer: Offer::Columns(columns),
+                ..
+            } = &frame
+            {
+                let turn = Turn {
+                    to: relay,
+                    columns: columns.clone(),
+                    column_bytes: self.directories.at(round).settings.column_bytes.into(),
+                };
+                self.invites.handle_turn((shard, round), turn);
+            }
             match transport.state(relay).queued_bytes {
                 queued if queued > QUEUED_OFFERS * largest => {
                     self.lanes.handle_late(relay, shard, round);

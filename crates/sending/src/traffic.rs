@@ -82,7 +82,7 @@ pub struct ShardTraffic {
     /// The latest first.
     #[serde(skip)]
     offers: VecDeque<Offer>,
-    /// Whether each of the last pages left her out, the latest first.
+    /// Whether each of her last turns left her out, the latest first.
     #[serde(skip)]
     left_out: VecDeque<bool>,
     /// Whether each of the last pages came after half an outage, likewise.
@@ -175,22 +175,21 @@ impl Traffic {
         })
     }
 
-    /// `left_out_ms` is the start of its round, if the receipt's pages were chosen without her.
-    pub(crate) fn note_receipt(&mut self, shard: Shard, left_out_ms: Option<u64>, now_ms: u64) {
+    /// For each page that she had a claim to: all of a committee's, and on a rota her turns.
+    /// `left_out_ms` is the start of its round, if it was made without her.
+    pub(crate) fn note_turn(&mut self, shard: Shard, left_out_ms: Option<u64>) {
         // Invites go out before a round starts.
         let had_links = |start_ms| self.absent_ms + self.longest_page_gap_ms / 4 < start_ms;
         let is_left_out = left_out_ms.is_some_and(had_links);
         self.pages_left_out += u64::from(is_left_out);
+        remember(&mut self.shards[usize::from(shard.0)].left_out, is_left_out);
+    }
+
+    pub(crate) fn note_receipt(&mut self, shard: Shard, now_ms: u64) {
         let shard = &mut self.shards[usize::from(shard.0)];
         let last_ms = shard.receipt_ms.replace(now_ms);
         let is_belated = last_ms.is_some_and(|it| now_ms > it + self.longest_page_gap_ms / 2);
-        for (last, is_so) in [
-            (&mut shard.left_out, is_left_out),
-            (&mut shard.belated, is_belated),
-        ] {
-            last.truncate(REMEMBERED - 1);
-            last.push_front(is_so);
-        }
+        remember(&mut shard.belated, is_belated);
     }
 
     /// The shards that keep leaving out several rounds running, and yet have not stalled. A leader can
@@ -298,6 +297,11 @@ pub(crate) fn leaves_out(receipt: &Receipt, directories: &Directories, key: &Pub
     named.and_then(|it| receipt.counted(it, it.organizer_with_key(key)?.id)) == Some(false)
 }
 
+fn remember(last: &mut VecDeque<bool>, is_so: bool) {
+    last.truncate(REMEMBERED - 1);
+    last.push_front(is_so);
+}
+
 fn is_run(last: &VecDeque<bool>) -> bool {
     last.iter().filter(|it| **it).count() >= RUN
 }
@@ -317,7 +321,7 @@ mod tests {
         (traffic.relays, traffic.relays_linked) = (6, 6);
         for shard in 0..4 {
             (0..6).for_each(|round| traffic.shards[shard].note_offer(Round(round), 4, NOW_MS));
-            traffic.note_receipt(Shard(shard as u16), None, NOW_MS);
+            traffic.note_receipt(Shard(shard as u16), NOW_MS);
         }
         traffic
     }
@@ -326,7 +330,7 @@ mod tests {
     fn one_stalled_shard_is_named_and_blamed_on_the_relays() {
         let mut traffic = healthy();
         assert_eq!(traffic.troubles(NOW_MS), []);
-        traffic.note_receipt(Shard(2), None, NOW_MS - 10_001);
+        traffic.note_receipt(Shard(2), NOW_MS - 10_001);
         assert_eq!(traffic.troubles(NOW_MS), [Trouble::Stalled(vec![Shard(2)])]);
         traffic.relays_linked = 0;
         assert_eq!(traffic.troubles(NOW_MS), [Trouble::NoRelays]);
@@ -342,10 +346,10 @@ mod tests {
             traffic.relays_linked,
             traffic.longest_gap_ms,
         ) = (6, 6, 900_000);
-        (0..2).for_each(|shard| traffic.note_receipt(Shard(shard), None, NOW_MS));
+        (0..2).for_each(|shard| traffic.note_receipt(Shard(shard), NOW_MS));
         assert_eq!(traffic.troubles(NOW_MS), [Trouble::Starting]);
         for _ in ["before her first turn", "after it"] {
-            traffic.note_receipt(Shard(0), None, NOW_MS + 10_001);
+            traffic.note_receipt(Shard(0), NOW_MS + 10_001);
             let stalled = Trouble::Stalled(vec![Shard(1)]);
             assert_eq!(traffic.troubles(NOW_MS + 10_001), [stalled]);
             (traffic.shards.iter_mut()).for_each(|it| it.note_offer(Round(1), 1, NOW_MS));
@@ -380,7 +384,7 @@ mod tests {
             };
             for left_out_ms in [Some(NOW_MS), None, Some(NOW_MS), None, Some(NOW_MS)] {
                 assert_eq!(traffic.troubles(NOW_MS), []);
-                traffic.note_receipt(Shard(1), left_out_ms, NOW_MS);
+                traffic.note_turn(Shard(1), left_out_ms);
             }
             assert_eq!(traffic.troubles(NOW_MS), expected);
         }

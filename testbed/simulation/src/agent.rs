@@ -249,6 +249,11 @@ impl Agent {
         (self.links.shared().traffic.lock()).troubles(self.now(now_ms).unix_ms)
     }
 
+    /// `Some` while she takes her link to be too thin for all her lanes.
+    pub fn lanes_in_use(&self) -> Option<u16> {
+        self.links.shared().traffic.lock().lanes_in_use
+    }
+
     /// The shards that her status would call slow.
     pub fn slow_shards(&self, now_ms: u64) -> Option<Vec<Shard>> {
         (self.links.shared().traffic.lock()).slow_shards(self.now(now_ms).unix_ms)

@@ -3,10 +3,13 @@
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::committee::{Duty, DutyError, Seats};
 use lantern_protocol::{
-    CertifiedReceipt, ColumnHash, Directories, PageNumber, RelayId, Round, Settings, Shard,
+    CertifiedReceipt, ColumnHash, Directories, PageNumber, RelayId, Round, Selection, Settings,
+    Shard,
 };
-use lantern_round::{Invite, Task, ToRelay};
-use lantern_sending::{Downlink, Follower, Invites, Rejection};
+use lantern_round::{Invite, Task, ToAgent, ToRelay};
+use lantern_sending::{
+    Downlink, Follower, Invites, LinkState, Links, Now, Output, Rejection, Transport,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -23,10 +26,17 @@ struct Relays {
 
 impl Relays {
     fn new() -> Self {
+        Self::with(Selection::Committee)
+    }
+
+    fn with(selection: Selection) -> Self {
+        let settings = Settings {
+            selection: Some(selection),
+            ..Settings::sized_for(12, 1000)
+        };
         let mut rng = StdRng::seed_from_u64(1);
         let addresses = Vec::from_iter((0..12).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
-        let keys =
-            founding::local(Settings::sized_for(12, 1000), &addresses, &[2], &mut rng).unwrap();
+        let keys = founding::local(settings, &addresses, &[2], &mut rng).unwrap();
         let directories = Directories::new(keys.directory.clone()).unwrap();
         Self {
             keys,
@@ -258,11 +268,7 @@ fn a_replica_that_drips_out_old_receipts_is_left() {
 
 #[test]
 fn on_a_rota_she_blames_her_own_clock_only_if_a_receipt_bears_the_leader_out() {
-    let mut relays = Relays::new();
-    let mut directory = lantern_protocol::Directory::clone(&relays.keys.directory);
-    directory.settings.selection = Some(lantern_protocol::Selection::Rota);
-    relays.keys.directory = directory.sign(&relays.keys.federation).unwrap();
-    relays.directories = Directories::new(relays.keys.directory.clone()).unwrap();
+    let relays = Relays::with(Selection::Rota);
     let (leader, agent) = (
         relays.keys.directory.replicas(SHARD)[0],
         &mut relays.agent(),
@@ -279,5 +285,69 @@ fn on_a_rota_she_blames_her_own_clock_only_if_a_receipt_bears_the_leader_out() {
     ] {
         agent.handle_receipt(&relays.receipt(page, 3).receipt);
         assert_eq!(relays.invite(agent, leader, far, 0), Err(rejection));
+    }
+}
+
+struct Linked;
+
+impl Transport for Linked {
+    fn is_linked(&self, _: RelayId) -> bool {
+        true
+    }
+
+    fn state(&self, _: RelayId) -> LinkState {
+        LinkState::default()
+    }
+
+    fn counts(&self) -> (usize, usize) {
+        (12, 12)
+    }
+}
+
+/// The leader names rounds as far ahead as she allows, and asks for her offer after `wait_ms`. If that
+/// raced the lease's sync, it could measure her disk, which her alerts also use.
+#[test]
+fn a_rotas_leader_cannot_time_her_disk_by_its_invites() {
+    let mut relays = Relays::with(Selection::Rota);
+    let (directory, start_ms) = (relays.keys.directory.clone(), relays.offer_ms());
+    let mut offers_ms = |sync_ms: u64, wait_ms: u16| {
+        let now = |steady_ms| Now {
+            unix_ms: start_ms + steady_ms,
+            steady_ms,
+        };
+        let (key, all) = (relays.keys.organizers[0].public_key(), &relays.directories);
+        let mut links = Links::new(key, all.clone(), (Round(0), None), now(0));
+        let (mut sync, mut offers_ms) = (None, Vec::new());
+        for ms in 0..60_000 {
+            if ms % 12_000 == 0 {
+                let task = Task::Rota {
+                    shard: SHARD,
+                    round: directory.next_round(SHARD, start_ms + ms + 9_000),
+                    directory: 1,
+                    lanes: 2,
+                };
+                let invite = ToAgent::Invite(Invite { task, wait_ms });
+                links.handle_frame(directory.replicas(SHARD)[0], invite, &Linked, now(ms));
+            }
+            if let Some((through, _)) = sync.take_if(|(_, done_ms)| *done_ms <= ms) {
+                links.handle_lease(through);
+            }
+            while links.poll(&Linked, now(ms), &mut relays.rng) {}
+            while let Some(output) = links.next_output() {
+                match output {
+                    Output::Lease(through) => _ = sync.get_or_insert((through, ms + sync_ms)),
+                    Output::Offer(..) => offers_ms.push(ms),
+                    _ => {}
+                }
+            }
+        }
+        offers_ms
+    };
+    for wait_ms in [15, 100, 1500] {
+        let quick = offers_ms(1, wait_ms);
+        assert_eq!(quick.len(), 5);
+        for sync_ms in [10, 200, 30_000] {
+            assert_eq!(offers_ms(sync_ms, wait_ms), quick);
+        }
     }
 }

@@ -7,6 +7,7 @@ mod fates;
 mod faults;
 mod insiders;
 mod review;
+mod rota;
 mod slow;
 mod stalls;
 mod strain;

@@ -49,7 +49,6 @@ fn estimates_count_the_turns() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: stalled-disk-stops-offers")]
 fn a_disk_that_stalls_costs_no_offer() {
     let rota = Rota::new(0, false);
     let missed = || {
@@ -61,5 +60,5 @@ fn a_disk_that_stalls_costs_no_offer() {
     rota.shim.set(Control::SyncDelayMs, 15_000).unwrap();
     std::thread::sleep(Duration::from_secs(25));
     rota.shim.set(Control::SyncDelayMs, 0).unwrap();
-    assert_eq!(missed(), before, "open bug: stalled-disk-stops-offers");
+    assert_eq!(missed(), before);
 }
