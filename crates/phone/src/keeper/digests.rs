@@ -159,10 +159,10 @@ impl Digests {
     fn want(&mut self, member: &mut Member, pass: Pass, index: usize) {
         let page = &self.pages[index];
         self.devices.set(page.directory());
-        for (id, want) in member.wanted(&self.devices, page, pass) {
+        for (id, want, is_blocked) in member.wanted(&self.devices, page, pass) {
             let is_old = id.page < self.records_from && matches!(want, Want::Record { .. });
             if !is_old && !self.done.contains(&id) {
-                self.wanted.entry(id).or_default().add(id.page, want);
+                (self.wanted.entry(id).or_default()).add(id.page, want, is_blocked);
             }
         }
     }

@@ -217,13 +217,14 @@ impl Member {
         found
     }
 
-    /// The columns of a page that may hold something for this member, once for each reason.
+    /// The columns of a page that may hold something for this member, once for each reason, and
+    /// whether that stems from an organizer whom she has blocked.
     pub(super) fn wanted(
         &mut self,
         devices: &Devices,
         digest: &ChainedDigest,
         pass: Pass,
-    ) -> Vec<(ColumnId, Want)> {
+    ) -> Vec<(ColumnId, Want, bool)> {
         let (page, settings) = (digest.number(), &digest.directory().settings);
         let starts = digest.digest().starts().clone();
         let starts = Starts::new(page.0, digest.time_ms(), Layout::of(settings), starts);
@@ -237,19 +238,13 @@ impl Member {
                 Pass::Ahead => enrolment.contact.ahead(wants),
                 Pass::InOrder | Pass::Back => wants(&mut enrolment.contact),
             };
-            // Of a blocked organizer only notices matter, which no cohort gets. They let others' alerts pass.
-            if enrolment.blocks.hide(digest.time_ms()) {
-                wants.retain_mut(|(_, want)| {
-                    if let Want::Record { likely } = want {
-                        *likely = false;
-                    }
-                    !matches!(want, Want::Cohort { .. })
-                });
-            }
-            wanted.extend(wants);
+            // Of a blocked organizer only notices matter, which no cohort gets.
+            let is_blocked = enrolment.blocks.hide(digest.time_ms());
+            wants.retain(|(_, want)| !(is_blocked && matches!(want, Want::Cohort { .. })));
+            let named = |(index, want)| (ColumnId { page, index }, want, is_blocked);
+            wanted.extend(wants.into_iter().map(named));
         }
-        let named = |(index, want)| (ColumnId { page, index }, want);
-        wanted.into_iter().map(named).collect()
+        wanted
     }
 
     pub(super) fn forget_ahead(&mut self) {

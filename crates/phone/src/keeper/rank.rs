@@ -7,6 +7,8 @@ use lantern_notification::{LOOKBACK_PAGES, PartOdds, Want};
 use lantern_protocol::PageNumber;
 
 const TEXT_PAGES: u64 = LOOKBACK_PAGES + 8;
+/// More than any reach, so that an organizer who is blocked gets only fetches that no other needs.
+const BLOCKED_PAGES: u64 = 1 << 32;
 /// What unlikely and likely marks may waste of a dozing phone's fetches within a reach. A member of
 /// many cohorts soon meets the first by chance, and only a forger brings about the second.
 const MAX_WASTED: [usize; 2] = [2, 5];
@@ -28,7 +30,7 @@ pub(super) struct Rank {
 pub(super) struct Wasted([Vec<PageNumber>; 2]);
 
 impl Rank {
-    pub fn add(&mut self, PageNumber(page): PageNumber, want: Want) {
+    pub fn add(&mut self, PageNumber(page): PageNumber, want: Want, is_blocked: bool) {
         let after = |pages| (page.saturating_add(pages), 0);
         let order = match want {
             Want::Cohort { likely } => return self.cohort[usize::from(likely)] = Some(after(0)),
@@ -41,6 +43,10 @@ impl Rank {
             Want::Record { likely: false } => after(TEXT_PAGES + 8),
             Want::Part(PartOdds::Unknown) => after(TEXT_PAGES + LOOKBACK_PAGES),
             Want::Part(PartOdds::Remote) => after(TEXT_PAGES + 4 * LOOKBACK_PAGES),
+        };
+        let order = match is_blocked {
+            true => (order.0.saturating_add(BLOCKED_PAGES), order.1),
+            false => order,
         };
         self.own = Some(self.own.unwrap_or(order).min(order));
     }
@@ -73,5 +79,30 @@ impl Wasted {
     /// The kinds of mark that may still go first.
     pub fn is_bearable(&self) -> [bool; 2] {
         [0, 1].map(|likely| self.0[likely].len() < MAX_WASTED[likely])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_that_a_blocked_organizer_sent_comes_after_all_that_others_sent_later() {
+        let orders = |page, is_blocked| {
+            let wants = [
+                Want::Record { likely: true },
+                Want::Record { likely: false },
+                Want::Linked { from_page: page },
+                Want::Part(PartOdds::Sure),
+                Want::Part(PartOdds::Remote),
+            ];
+            wants.map(|want| {
+                let mut rank = Rank::default();
+                rank.add(PageNumber(page), want, is_blocked);
+                assert!(rank.is_needed());
+                rank.order([true; 2])
+            })
+        };
+        assert!(orders(5, true).iter().min() > orders(500, false).iter().max());
     }
 }
