@@ -1,6 +1,6 @@
 //! One bucket's real senders and readers, around a model of the committee that picks the best classes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +8,7 @@ use lantern_committee::Class;
 use lantern_local_federation::founding;
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::committee::{Duty, Seats};
+use lantern_protocol::feed::SPAN_PAGES;
 use lantern_protocol::{
     Directories, PageHashes, PageNumber, Receipt, RelayId, Round, Selection, Settings, Shard,
     SignedDirectory,
@@ -105,6 +106,33 @@ impl Contest {
     pub fn restart(&mut self, agent: usize) {
         self.agents[agent].restart(self.now_ms);
         self.receipts[agent].clear();
+    }
+
+    /// For each notification that was shown more than once: how often, and whether a phone that came back
+    /// just as it was first shown lacked its text by one page.
+    pub fn repeats(&self) -> Vec<(usize, bool)> {
+        let mut repeats = Vec::new();
+        for member in self.agents.iter().flat_map(|it| &it.members) {
+            for id in BTreeSet::from_iter(member.shown.iter().map(|it| it.0)) {
+                let times = member.shown.iter().filter(|it| it.0 == id).count();
+                let is_near_miss = |last: usize| {
+                    let is_shown = |span: u64| {
+                        let pages = &self.pages[last.saturating_sub(span as usize)..=last];
+                        member.first_finds(id, pages).is_some()
+                    };
+                    !is_shown(SPAN_PAGES) && is_shown(SPAN_PAGES + 1)
+                };
+                if times > 1 {
+                    repeats.push((
+                        times,
+                        member
+                            .first_finds(id, &self.pages)
+                            .is_some_and(is_near_miss),
+                    ));
+                }
+            }
+        }
+        repeats
     }
 
     pub fn run(&mut self, for_ms: u64) {

@@ -46,6 +46,15 @@ impl Member {
         !contact.scan(&self.key, &self.device, page, &[]).is_empty()
     }
 
+    /// Which of these pages shows her the alert, if she has read no others.
+    pub fn first_finds(&self, id: AlertId, pages: &[Columns]) -> Option<usize> {
+        let mut contact = Contact::new(self.pair.clone());
+        (0..pages.len()).find(|&nth| {
+            let found = contact.scan(&self.key, &self.device, &pages[nth], &pages[..nth]);
+            found.iter().any(|it| it.content().id == id)
+        })
+    }
+
     pub fn read(&mut self, page: &Columns, earlier: &[Columns], now_ms: u64) {
         let found = self.contact.scan(&self.key, &self.device, page, earlier);
         self.shown

@@ -89,22 +89,35 @@ fn all_is_saved_in_the_end_saved_means_shown_and_a_correction_reaches_all_who_we
     });
 }
 
+/// Returns how many were published again, which the packer does once for a text that is just too far back.
+fn play_with_prompt_receipts(seed: u64) -> usize {
+    let mishaps = Mishaps {
+        late_offer: 0.3,
+        ..Mishaps::default()
+    };
+    let (mut contest, corrected) = play(seed, mishaps);
+    let repeats = contest.repeats();
+    assert!(repeats.iter().all(|it| *it == (2, true)), "{repeats:?}");
+    for (nth, alert, _) in corrected {
+        let agent = &mut contest.agents[nth];
+        assert_eq!(agent.may_have(alert), shown(agent, alert));
+    }
+    repeats.len()
+}
+
 #[test]
-fn with_prompt_receipts_nothing_is_shown_twice_and_a_correction_goes_to_nobody_else() {
-    for_each_seed("0..10", |seed| {
-        let mishaps = Mishaps {
-            late_offer: 0.3,
-            ..Mishaps::default()
-        };
-        let (mut contest, corrected) = play(seed, mishaps);
-        for agent in &contest.agents {
-            assert!(agent.fates.keys().all(|it| agent.shown(it).1 <= 1));
-        }
-        for (nth, alert, _) in corrected {
-            let agent = &mut contest.agents[nth];
-            assert_eq!(agent.may_have(alert), shown(agent, alert));
-        }
-    });
+fn with_prompt_receipts_only_a_near_miss_goes_twice_and_a_correction_goes_to_nobody_else() {
+    for_each_seed("0..10", |seed| _ = play_with_prompt_receipts(seed));
+}
+
+#[test]
+fn a_record_that_was_just_too_far_from_its_text_goes_again() {
+    assert!(
+        [6034, 6322]
+            .map(play_with_prompt_receipts)
+            .iter()
+            .all(|it| *it > 0)
+    );
 }
 
 /// How many pages a hundred organizers fill with lists of 2 to 200 members.
