@@ -9,6 +9,9 @@
 **Fix.** It also keeps the names of all groups, and the members of those that it leaves out or that could be taken for them. When one is gone, a new name that has at least half of its members,
 and is more like it than like any other that has gone, is left out too (`outbox/heirs.rs`). A filter on a field that is gone passes only those who passed before.
 
+That first applied only once nobody had the old name, and a model testing a record of requests found that one straggler let all the others in. While the old name lasts, a new one is now its heir if it has over half of the
+former members, or is at least half made of those who have left.
+
 **Cost.** This is an inference, and it errs toward leaving out. The status still warns that the alert names what is gone. A group that is merged into one that existed keeps out only its own earlier members.
 
 **Tests.** `worker/tests/whole.rs`: `a_group_is_left_out_under_a_later_name_*`, `renaming_a_field_makes_nobody_blank`.

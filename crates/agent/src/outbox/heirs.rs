@@ -2,7 +2,7 @@
 //!
 //! A group is only a name that people have, so renaming one is many changes to people. Its *heir* is a
 //! name that is new since the alert was accepted, has most of its members, and is more like it than like
-//! any other group that has gone.
+//! any other group that has gone. Some may keep the old name, and then only those who have left it count.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,17 +36,24 @@ impl FormerGroups {
         former
     }
 
-    /// The members of the heirs of those of `left_out` that have gone.
+    /// The members of the heirs of `left_out`.
     pub fn heirs(&self, roster: &Roster, left_out: &[String]) -> RoaringBitmap {
         let left_out = BTreeSet::from_iter(left_out.iter().map(|it| group_key(it)));
-        let gone = (self.members.iter()).filter(|it| roster.group(it.0).is_err());
-        let gone = Vec::from_iter(gone.map(|(key, people)| (key, people & roster.present())));
+        let forebears = Vec::from_iter(self.members.iter().map(|(key, people)| {
+            let (all, stayed) = (people & roster.present(), roster.group(key).ok());
+            let left = stayed.map_or_else(|| all.clone(), |it| &all - it);
+            (key, left, stayed.map(|_| all.len()))
+        }));
         let mut heirs = RoaringBitmap::new();
         for (_, people) in groups(roster).filter(|it| !self.names.contains(&it.0)) {
             let likeness = |it: &RoaringBitmap| {
                 (people.intersection_len(it) << 32) / people.union_len(it).max(1)
             };
-            let forebears = gone.iter().filter(|it| has_most_of(people, &it.1));
+            // While the old name lasts, a few who have joined a large new group do not make that its heir.
+            let forebears = forebears.iter().filter(|(_, left, lasting)| match lasting {
+                None => has_most_of(people, left),
+                Some(all) => has_most_of(left, people) || 2 * people.intersection_len(left) > *all,
+            });
             // In a tie, leaving out wins.
             let likest = forebears.map(|it| (likeness(&it.1), left_out.contains(it.0)));
             if likest.max().is_some_and(|it| it.1) {

@@ -96,17 +96,17 @@ impl Checker<'_> {
         }
     }
 
-    /// Renaming a group must not let its members in. So if one is gone, its heirs stay out, and all who
+    /// Renaming a group must not let its members in. So its heirs stay out, and if it is gone, all who
     /// were left out when the `earlier` alert was accepted.
     fn excepted(&self, mix: &Mix, earlier: Option<&Stored>) -> RoaringBitmap {
-        let now = self.named(&mix.except_groups, &mix.except_people);
-        match earlier.filter(|_| self.lacks_any(&mix.except_groups)) {
-            Some(it) => {
-                let heirs = it.former_groups.heirs(self.roster, &mix.except_groups);
-                now | heirs | it.excepted.clone().unwrap_or_default()
+        let mut people = self.named(&mix.except_groups, &mix.except_people);
+        if let Some(it) = earlier {
+            people |= it.former_groups.heirs(self.roster, &mix.except_groups);
+            if self.lacks_any(&mix.except_groups) {
+                people |= it.excepted.clone().unwrap_or_default();
             }
-            None => now,
         }
+        people
     }
 
     /// Notes whom its mix leaves out. `earlier` is the alert that it has the mix from.
@@ -115,8 +115,15 @@ impl Checker<'_> {
             return;
         };
         let is_half = self.roster.summary.importing;
+        let is_renamed = |it: &Stored| {
+            self.lacks_any(&mix.except_groups)
+                || !it
+                    .former_groups
+                    .heirs(self.roster, &mix.except_groups)
+                    .is_empty()
+        };
         alert.former_groups = match earlier {
-            Some(it) if is_half || self.lacks_any(&mix.except_groups) => it.former_groups.clone(),
+            Some(it) if is_half || is_renamed(it) => it.former_groups.clone(),
             _ => FormerGroups::new(self.roster, &mix.except_groups),
         };
         let kept = earlier

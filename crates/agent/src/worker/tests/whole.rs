@@ -124,6 +124,37 @@ fn a_group_is_left_out_under_a_later_name_and_no_other_is_taken_for_it() {
 }
 
 #[test]
+fn a_group_is_left_out_under_a_later_name_while_some_keep_the_old_one() {
+    let (old, new, none): (&[&str], &[&str], &[&str]) = (&["Landlords"], &["Owners"], &[]);
+    let both: &[&str] = &["Landlords", "Owners"];
+    let cases = [
+        ([old, new, new, none, none, none], 3),
+        ([old, old, new, none, none, none], 3),
+        ([old, new, new, new, new, new], 0),
+        // One who leaves it, or a new group of others, is no renaming.
+        ([old, old, none, none, none, none], 4),
+        ([old, old, new, new, new, new], 4),
+        ([both, both, both, new, new, new], 3),
+    ];
+    for (groups, recipients) in cases {
+        let mut bench = Bench::new(6);
+        regroup(&mut bench, &[old, old, old, none, none, none]);
+        let id = bench.sent(later(except("Landlords", "Strike"), 3_600_000));
+        regroup(&mut bench, &groups);
+        assert_eq!(bench.alert(id).recipients, recipients, "{groups:?}");
+        if recipients > 0 {
+            let edit = Draft {
+                to: bench.alert(id).to,
+                ..to_all("Rent strike")
+            };
+            let edited = bench.worker().accept(vec![Submission::edit(id, edit)]);
+            let edited = edited[0].as_ref().unwrap().alert;
+            assert_eq!(bench.alert(edited).recipients, recipients, "{groups:?}");
+        }
+    }
+}
+
+#[test]
 fn renaming_a_field_makes_nobody_blank() {
     let mut bench = Bench::new(2);
     let pay = |bench: &mut Bench, field: &str| {
