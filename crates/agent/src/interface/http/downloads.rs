@@ -28,36 +28,30 @@ pub struct Ticket {
     ticket: Option<u64>,
 }
 
-/// With a ticket it counts as a backup once it is said to be saved, and otherwise once all of it
-/// has been taken.
+/// It counts as a backup only with a ticket, and once that is said to be saved.
 pub async fn backup(agent: Agent, Query(given): Query<Ticket>) -> Result<Response, Error> {
     agent.check_owner()?;
     let make = async move {
         let (file, mark) = agent.make_backup().await?;
-        let done = async move {
-            match given.ticket {
-                Some(ticket) => agent.hold_backup(ticket, mark),
-                None => agent.note_backup(mark).await?,
-            }
-            Ok(())
-        };
-        Ok((file, done))
+        Ok((file, move || {
+            (given.ticket).inspect(|it| agent.hold_backup(*it, mark));
+        }))
     };
     download("lantern-agent.backup", make).await
 }
 
 pub async fn people(agent: Agent) -> Result<Response, Error> {
-    let make = async { Ok((agent.export_people().await?, async { Ok(()) })) };
+    let make = async { Ok((agent.export_people().await?, || ())) };
     download("people.xlsx", make).await
 }
 
 pub async fn alerts(agent: Agent) -> Result<Response, Error> {
-    let make = async { Ok((agent.export_alerts().await?, async { Ok(()) })) };
+    let make = async { Ok((agent.export_alerts().await?, || ())) };
     download("alerts.xlsx", make).await
 }
 
 /// `make` gives the file, and what to do when only its last piece is left to go.
-async fn download<D: Future<Output = Result<(), Error>> + Send + 'static>(
+async fn download<D: FnOnce() + Send + 'static>(
     name: &str,
     make: impl Future<Output = Result<(File, D), Error>>,
 ) -> Result<Response, Error> {
@@ -87,7 +81,7 @@ async fn feed(
     file: File,
     mut left: u64,
     sender: mpsc::Sender<Bytes>,
-    done: impl Future<Output = Result<(), Error>>,
+    done: impl FnOnce(),
 ) -> Option<()> {
     let mut pieces = ReaderStream::with_capacity(tokio::fs::File::from_std(file), PIECE_BYTES);
     loop {
@@ -95,7 +89,9 @@ async fn feed(
         let (room, piece) = (room.await.ok()?.ok()?, pieces.next().await?.ok()?);
         left -= piece.len() as u64;
         if left == 0 {
-            return done.await.ok().map(|()| room.send(piece));
+            done();
+            room.send(piece);
+            return Some(());
         }
         room.send(piece);
     }
@@ -114,7 +110,7 @@ mod tests {
             download("file", async {
                 let file = tempfile::tempfile()?;
                 file.set_len(1 << 20)?;
-                Ok((file, async { Ok(_ = DONE.fetch_add(1, Relaxed)) }))
+                Ok((file, || _ = DONE.fetch_add(1, Relaxed)))
             })
         };
         let length = async |answer: Response| {

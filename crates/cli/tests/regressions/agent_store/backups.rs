@@ -15,6 +15,12 @@ fn a_backup_that_did_not_fit_does_not_count() {
     let outcome = cramped.current_dir(world.path("")).output().unwrap();
     assert_fails(outcome, "cannot create");
     assert_eq!(status(&client).backup.last_ms, None);
+    std::io::copy(
+        &mut client.download("backup").unwrap(),
+        &mut std::io::sink(),
+    )
+    .unwrap();
+    assert_eq!(status(&client).backup.last_ms, None);
     world.run("org --dir first backup whole.backup", &[]);
     assert!(status(&client).backup.last_ms.is_some());
     kill(agent);
