@@ -8,7 +8,7 @@
 
 **Fix.** Once the original is stopped and its doubts are narrowed, those who cannot have it get a plain alert, and later corrections name that one to them ([series](series.md)).
 
-At first that left an original unmarked if a rota's leader lied and published it late. So whoever's offer such a leader has had in this run still gets a correction that names it.
+At first that left an original unmarked if a rota's leader lied and published it late. Whoever's offer such a leader has had [now counts as having it](bug-rota-late-original.md). It also left one unmarked [that a backup sent](bug-handover-old-text.md).
 
 **Cost.** One more commit for such a correction, and a second text in buckets that have both kinds. `a_correction_reaches_the_first_alerts_recipients_alone` asserted the bug, and now lets the original go first. The organizer's life now asks that a phone's versions share one thread.
 

@@ -21,10 +21,10 @@ aims a quarter of its flips there. With that, none of 6,000 flips lost a row or 
 The first version wrote a mended row at once, as before. With a second copy to mend from, that could happen in the scan of a broken tree, which then
 went round for ever. Mended rows are now written after the structure has been checked.
 
-A flip inside the index of ids that leaves its order whole is still not noticed. An open alert is indexed again at each start. One that has ended stays
-listed, but is not found by its id, and its idempotency key can be used again.
+A flip inside the index of ids that left its order whole at first went unnoticed: it hid an ended alert, and freed its idempotency key. Making the index again from the alerts would not
+bring back an erased alert's key, so it too has a second copy (`store/index.rs`, format 9), and a search asks both.
 
 **Cost.** The store and its backups are twice as large, each row is written twice, and a start reads the file once more. There are no more syncs.
 
-**Tests.** `any_flipped_bit_in_the_file_loses_nothing`, which used to allow a loss that was reported, and
+**Tests.** `any_flipped_bit_in_the_file_loses_nothing`, which used to allow a loss that was reported, `a_flipped_bit_in_the_index_*` and
 `a_page_that_is_ruined_under_a_running_agent_is_rebuilt_from_the_other_copy`.

@@ -12,5 +12,4 @@
 
 **Test.** `a_correction_misses_nobody_who_was_sent_the_original_while_the_disk_was_full` in `worker/tests/corrections.rs`.
 
-**Still open.** On a rota, a leader that lies can keep an offer of an alert that is then cancelled, and publish it later. The agent takes it for unpublished, so that member gets no correction.
-Counting every late offer would send corrections of nothing in plain use, and such a leader could as well withhold the correction. `a_cancelled_alert_that_a_rotas_leader_publishes_late_*` shows it, and is expected to fail.
+A rota's leader that publishes an original late has [its own entry](bug-rota-late-original.md).

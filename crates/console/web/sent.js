@@ -29,6 +29,8 @@ const LATE_MS = 30_000;
 const ROUND_TIME_MS = 300_000;
 const SLOWED =
   "It has waited so long that it is tried only now and then, so that no relay can tell when you send. Renew it to send it now.";
+const LEFT_OVER =
+  "It fell due before this computer took over, so the old one may have sent, edited or cancelled it. Ask, and then renew or cancel it.";
 const STATES = {
   scheduled: ["Scheduled", ""],
   queued: ["Queued", "waiting"],
@@ -162,7 +164,7 @@ async function card(alert, quoted) {
   if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
     element.append(make("p", { className: "warning" }, "Nobody that it is for is enrolled now. Edit it."));
   if (alert.held) element.append(heldTexts(alert.held));
-  if (alert.slowed) element.append(make("p", { className: "warning" }, SLOWED));
+  if (alert.slowed) element.append(make("p", { className: "warning" }, alert.state === "queued" ? SLOWED : LEFT_OVER));
   if (alert.state === "queued") element.append(make("progress", { ariaLabel: "Saved so far" }));
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [

@@ -115,10 +115,7 @@ impl Table {
                     copy.state = State::Ready;
                     passed.extend(column.alerts.iter().filter(|_| !page.has_left_her_out));
                 } else {
-                    match offer.round == page.round && page.seats.is_none() {
-                        true => packer.withheld(copy.id),
-                        false => packer.missed(copy.id),
-                    }
+                    packer.missed(copy.id);
                     column.losses = column.losses.saturating_add(1);
                     return false;
                 }

@@ -20,7 +20,7 @@ pub(crate) fn salvage(dir: &Path, lock: &Lock) -> Result<(), Error> {
     })
 }
 
-/// The index has no second copy, and is made again from the alerts.
+/// Makes the index again, as far as the alerts give it.
 pub(crate) fn index_alerts(store: &Store) -> Result<(), Error> {
     let mut ids = Vec::new();
     store.scan(0, |number, alert: Option<Stored>| {

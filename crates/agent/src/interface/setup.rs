@@ -8,6 +8,7 @@ use lantern_protocol::{Directories, Identity, OrganizerId};
 use super::Agent;
 use crate::cohorts::Cohort;
 use crate::device::{directories, identity, profile, save_directories_from, save_identity};
+use crate::outbox::series::Copied;
 use crate::profile::{BackupMark, Profile, Route, Unreviewed};
 use crate::roster::Roster;
 use crate::roster::rows::Summary;
@@ -103,6 +104,10 @@ impl Agent {
     pub fn backup_folder(dir: &Path, lock: &Lock) -> Result<File, Error> {
         let store = Store::open(dir, lock)?;
         store.check_structure()?;
+        // The disk of a broken computer must still give a backup.
+        if Copied::note(&store).is_err() {
+            store.clear_fault();
+        }
         store.snapshot()?.into_backup(now_ms())
     }
 

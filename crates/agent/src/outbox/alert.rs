@@ -97,7 +97,7 @@ pub struct AlertStatus {
     pub started_ms: Option<u64>,
     /// While it is queued: about when the last of it will be offered, if rounds run and pages have room.
     pub expected_ms: Option<u64>,
-    /// It has waited so long that its tries are far apart. Renewing it sends it sooner.
+    /// Renewing it sends it sooner: its tries are far apart, or it is scheduled and waits after a handover.
     pub slowed: bool,
     /// When it really went.
     pub first_saved_ms: Option<u64>,

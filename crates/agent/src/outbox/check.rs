@@ -64,7 +64,9 @@ impl Checker<'_> {
             Ok((_, it)) if it.fingerprint == self.fingerprint(draft) => Ok(Some(it)),
             Ok(_) => Err(Error::KeyReused),
             // Phones would drop the same draft as a repeat of the one that is gone.
-            Err(Error::UnknownAlert) if self.store.alert_number(self.key_id(key).0)?.is_some() => {
+            Err(Error::UnknownAlert)
+                if !self.store.alert_numbers(self.key_id(key).0)?.is_empty() =>
+            {
                 let reason = "that idempotency key was used for an alert that has been erased";
                 Err(Error::Conflict(reason.into()))
             }

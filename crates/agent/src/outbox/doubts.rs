@@ -23,9 +23,6 @@ pub struct Doubts {
     pub(super) wholly_lasting: RoaringBitmap,
     /// For each alert, those who have been queued in a cohort since the start.
     pub(super) keyed: HashMap<u32, RoaringBitmap>,
-    /// For each open alert, those whose offers a rota's leader has had. One that lies can publish them
-    /// at any time, which adds nobody to a correction, but makes it name the alert.
-    pub entrusted: HashMap<u32, RoaringBitmap>,
     /// The open alerts that have been written ahead since the start.
     pub(super) written_ahead: RoaringBitmap,
     /// Alerts that have ended and may have offers unanswered, and the count of receipts at their end.
@@ -68,7 +65,6 @@ impl Doubts {
 
     pub fn handle_end(&mut self, number: u32, alert: &Stored) {
         self.written_ahead.remove(number);
-        self.entrusted.remove(&number);
         match alert.unsure.is_empty() {
             true => self.forget(number),
             false => _ = self.settling.insert(number, self.receipts),

@@ -35,6 +35,22 @@ impl Row for Versions {
     const TABLE: Table = Table::Series;
 }
 
+/// The number of the first alert that no backup has.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Copied(u32);
+
+impl Row for Copied {
+    const TABLE: Table = Table::Copied;
+}
+
+impl Copied {
+    /// Call it before the store is copied.
+    pub fn note(store: &Store) -> Result<Self, Error> {
+        let copied = Self(store.next_number::<Stored>()?);
+        store.put(0, &copied).map(|()| copied)
+    }
+}
+
 /// What later versions need to know of one. It has no text.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Trace {
@@ -61,6 +77,8 @@ pub struct Version {
 pub struct Series {
     pub number: u32,
     pub versions: Vec<Version>,
+    /// A backup may have the alerts below this number.
+    copied_below: u32,
 }
 
 impl Trace {
@@ -122,6 +140,7 @@ impl Outbox {
         Ok(Series {
             number: alert.place.series.unwrap_or(0),
             versions: found,
+            copied_below: self.copied.0,
         })
     }
 }
@@ -167,8 +186,18 @@ impl Series {
         }
         let others = || self.traces().filter(|it| it.id != alert.id);
         let (mut rest, mut named) = (alert.recipients.clone(), Vec::new());
-        for version in others().rev() {
-            let theirs = &rest & &version.holders;
+        for it in self
+            .versions
+            .iter()
+            .rev()
+            .filter(|it| it.trace.id != alert.id)
+        {
+            let version = &it.trace;
+            // Whoever restores a backup of it can still send it to the rest.
+            let theirs = match it.number < self.copied_below && version.started_ms.is_some() {
+                true => &rest & &version.meant,
+                false => &rest & &version.holders,
+            };
             rest -= &theirs;
             let threads = version.threads.split(&theirs);
             named.extend(threads.map(|(it, people)| (it.or(Some(version.id)), people)));

@@ -13,6 +13,7 @@ use super::behind::Behind;
 use super::booked::{self, Booked, ClockSetting};
 use super::doubts::Doubts;
 use super::lately::Lately;
+use super::series::Copied;
 use super::stored::Stored;
 use crate::error::Error;
 use crate::store::{Row, Store, Table, unless_damaged};
@@ -52,6 +53,8 @@ pub struct Outbox {
     /// When each scheduled alert starts, and when each queued one expires.
     pub starts: BTreeSet<(u64, u32)>,
     pub expiries: BTreeSet<(u64, u32)>,
+    /// What has been taken out of `starts`, to wait for the organizer's word after a handover.
+    pub undecided: BTreeSet<(u64, u32)>,
     /// The queued alerts that expire by this time are kept from the sender. This machine's clock says
     /// that they have expired, and no receipt has borne that out.
     pub lapsed_ms: u64,
@@ -68,6 +71,7 @@ pub struct Outbox {
     pub behind: Behind,
     pub booked: Booked,
     pub lately: Lately,
+    pub copied: Copied,
 }
 
 impl Outbox {
@@ -84,6 +88,7 @@ impl Outbox {
         Ok(Self {
             open,
             lately: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
+            copied: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             behind: Behind::load(store),
             booked: Booked::load(store, now_ms)?,
             ..Self::default()
@@ -118,11 +123,14 @@ impl Outbox {
 
     /// The alert that has or had this id, and its number.
     pub fn find(&self, store: &Store, id: AlertId) -> Result<(u32, Stored), Error> {
-        let number = store.alert_number(id.0)?.ok_or(Error::UnknownAlert)?;
-        let alert = self.cache.get(&number).cloned();
-        let alert = alert.map_or_else(|| store.find(number), |it| Ok(Some(it)))?;
-        let alert = alert.filter(|alert| alert.ids().any(|known| known == id));
-        Ok((number, alert.ok_or(Error::UnknownAlert)?))
+        for number in store.alert_numbers(id.0)? {
+            let alert = self.cache.get(&number).cloned();
+            let alert = alert.map_or_else(|| store.find(number), |it| Ok(Some(it)))?;
+            if let Some(alert) = alert.filter(|alert| alert.ids().any(|known| known == id)) {
+                return Ok((number, alert));
+            }
+        }
+        Err(Error::UnknownAlert)
     }
 
     /// Changes an alert, and keeps the counts and deadlines true.
@@ -176,6 +184,7 @@ impl Outbox {
         if let Some((deadlines, time_ms)) = self.deadline(alert) {
             deadlines.remove(&(time_ms, number));
         }
+        self.undecided.remove(&(alert.send_ms, number));
         self.merging.remove(number);
         self.with_waits.remove(number);
     }
@@ -192,6 +201,7 @@ impl Outbox {
     pub fn reset(&mut self) -> RoaringBitmap {
         self.counts = Counts::default();
         self.starts.clear();
+        self.undecided.clear();
         self.expiries.clear();
         self.merging.clear();
         self.with_waits.clear();

@@ -71,20 +71,6 @@ impl Outbox {
         Ok(())
     }
 
-    /// A rota's leader has had offers for these.
-    pub fn note_entrusted(
-        &mut self,
-        store: &Store,
-        roster: &Roster,
-        mut exposures: Vec<Exposure>,
-    ) -> Result<(), Error> {
-        exposures.retain(|it| self.open.numbers.contains(it.1.alert));
-        for (number, people) in self.people(store, roster, exposures)? {
-            *self.doubts.entrusted.entry(number).or_default() |= people;
-        }
-        Ok(())
-    }
-
     /// Narrows the rows of the alerts that have ended. Every receipt that was heard must be in them.
     pub fn settle_doubts(
         &mut self,

@@ -27,7 +27,7 @@ pub struct Edit<'a> {
     added: u32,
     /// The entry before, unless it could not be read, and after.
     entries: BTreeMap<u32, (Option<Entry>, Entry)>,
-    former_phones: Vec<FormerPhone>,
+    pub(super) former_phones: Vec<FormerPhone>,
     former_ids: BTreeMap<u32, FormerIds>,
     roles: Option<Roles>,
     /// Read when it is first needed.

@@ -13,6 +13,7 @@ use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
 use super::roles::Roles;
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
+use super::told::Told;
 use super::uid::Uid;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
@@ -244,18 +245,35 @@ impl Roster {
     }
 
     pub(super) fn add_former_phone(&mut self, number: u32, phone: &FormerPhone) {
-        let bucket = self.settings.bucket_of(phone.pair.member());
-        self.former_phones.insert(number, bucket);
+        self.former_phones.insert(number, self.bucket_of(phone));
     }
 
-    /// Erases the former phones among `told`.
-    pub fn erase_former_phones(
+    pub(super) fn bucket_of(&self, phone: &FormerPhone) -> Bucket {
+        self.settings.bucket_of(phone.pair.member())
+    }
+
+    /// Takes the former phones among `told` off the roster, and leaves [a note](super::told) of all.
+    pub fn note_told(
         &mut self,
         store: &Store,
         told: &RoaringBitmap,
+        at_ms: u64,
     ) -> Result<(), Error> {
-        let delete = |number| store.delete::<FormerPhone>(number..=number);
-        store.transaction(|| told.range(FIRST_FORMER..).try_for_each(delete))?;
+        store.transaction(|| {
+            let (people, mut phones) = (told.range(..FIRST_FORMER).collect(), Vec::new());
+            for number in told.range(FIRST_FORMER..) {
+                phones.extend(unless_damaged(store.find(number))?.flatten());
+                store.delete::<FormerPhone>(number..=number)?;
+            }
+            store.put(
+                store.next_number::<Told>()?,
+                &Told {
+                    at_ms,
+                    people,
+                    phones,
+                },
+            )
+        })?;
         for number in told.range(FIRST_FORMER..) {
             self.former_phones.remove(&number);
         }

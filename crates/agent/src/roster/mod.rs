@@ -18,6 +18,7 @@ mod ratchet;
 pub mod roles;
 pub mod rows;
 mod spellings;
+pub mod told;
 pub mod uid;
 pub mod upsert;
 pub mod values;

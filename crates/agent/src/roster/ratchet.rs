@@ -5,7 +5,7 @@ use lantern_notification::RATCHET_MS;
 
 use super::edit::Edit;
 use super::index::Roster;
-use super::rows;
+use super::{rows, told};
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
 
@@ -17,6 +17,8 @@ pub struct Ratchet {
     /// The start of yesterday. A pair begins a day early, so keeping
     /// that day means that nobody's row is rewritten on the day they enrol.
     pub keep_from_ms: u64,
+    /// When the latest pass fell due.
+    began_ms: u64,
     /// The next person, while a pass is under way.
     next: Option<u32>,
 }
@@ -25,10 +27,12 @@ impl Ratchet {
     /// Erasing cannot be undone, so it waits for both clocks: this machine's may be wrong, and one
     /// altered leader can get a far-off round certified.
     pub fn handle_receipt(&mut self, certified_ms: u64, now_ms: u64) {
-        let keep_from_ms = (certified_ms.min(now_ms) / RATCHET_MS).saturating_sub(1) * RATCHET_MS;
+        let began_ms = certified_ms.min(now_ms);
+        let keep_from_ms = (began_ms / RATCHET_MS).saturating_sub(1) * RATCHET_MS;
         if keep_from_ms > self.keep_from_ms {
             *self = Self {
                 keep_from_ms,
+                began_ms,
                 next: Some(0),
             };
         }
@@ -59,13 +63,16 @@ impl Ratchet {
                 moved.extend((pair != old).then_some((number, pair)));
             }
         }
-        let has_erased = !moved.is_empty();
+        let mut has_erased = !moved.is_empty();
         if has_erased {
             let mut edit = Edit::new(roster, store);
             for (number, pair) in moved {
                 edit.record(number)?.pair = Some(pair);
             }
             edit.commit()?;
+        }
+        if first == 0 {
+            has_erased |= told::age(store, self.began_ms, self.keep_from_ms)?;
         }
         self.next = Some(end).filter(|end| *end < roster.end());
         Ok(has_erased)

@@ -39,7 +39,7 @@ pub struct Record {
     pub salt: u32,
 }
 
-/// A phone that is kept, with no name, only until it has been told that it gets nothing more.
+/// A phone that is kept, with no name, only to be told that it gets nothing more.
 #[derive(Serialize, Deserialize)]
 pub struct FormerPhone {
     pub pair: Pair,

@@ -18,12 +18,15 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-pub(super) const LATEST: u32 = 8;
+pub(super) const LATEST: u32 = 9;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
     CREATE TABLE alert_tags (tag BLOB PRIMARY KEY, alert INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE open_alerts (alert INTEGER PRIMARY KEY);";
+/// The next start fills it.
+const FORMAT_9: &str =
+    "CREATE TABLE spare_tags (tag BLOB PRIMARY KEY, alert INTEGER NOT NULL) WITHOUT ROWID";
 
 pub fn check_format(db: &Connection) -> Result<(), Error> {
     match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
@@ -47,6 +50,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up_with_hook("", hook(roles::drop_copies)),
         M::up_with_hook("", hook(alerts::give_waits)),
         M::up_with_hook("", hook(series::gather)),
+        M::up(FORMAT_9),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {

@@ -10,6 +10,7 @@ pub mod backup;
 pub mod bad_disk;
 mod file;
 pub mod folder;
+mod index;
 mod mark;
 mod migrations;
 mod rekey;
@@ -26,7 +27,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::Connection;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -55,11 +56,14 @@ pub(crate) enum Table {
     Timetables = 30,
     Bookings = 31,
     Series = 32,
+    Reviewed = 33,
+    Copied = 34,
     Lately = 39,
     Roles = 40,
     FormerIds = 41,
     CutOffs = 50,
     LeaveChecks = 51,
+    Told = 52,
 }
 
 impl Table {
@@ -71,12 +75,12 @@ impl Table {
             Self::People | Self::FormerPhones => "a person's entry",
             Self::Alerts => "an alert",
             Self::Ledger => "the budget's ledger",
-            Self::Profile => "the settings",
+            Self::Profile | Self::Reviewed => "the settings",
             Self::OpenAlerts | Self::Lately | Self::RosterSummary | Self::Mark => "an index",
             Self::Cohorts | Self::LostPhones => "an audience key",
-            Self::Series => "a series of corrections",
+            Self::Series | Self::Copied => "a series of corrections",
             Self::Import => "an import",
-            Self::CutOffs | Self::LeaveChecks => "a phone that was cut off",
+            Self::CutOffs | Self::LeaveChecks | Self::Told => "a phone that was cut off",
             Self::Roles => "the roles of columns",
             Self::FormerIds => "a person's earlier ids",
             Self::Timetables | Self::Bookings => "a timetable",
@@ -341,36 +345,6 @@ impl Store {
     /// Checks SQLite's own trees, in which damage could hide sound rows. It reads the whole file.
     pub fn check_structure(&self) -> Result<(), Error> {
         self.read(|db| file::check_integrity(db, "1"))
-    }
-
-    /// Indexes an alert by an id, which recipients know and so is not stored as it is.
-    pub fn index_alert(&self, id: u64, number: u32) -> Result<(), Error> {
-        let sql = "INSERT OR REPLACE INTO alert_tags VALUES (?, ?)";
-        self.write(&|db| {
-            db.prepare_cached(sql)?
-                .execute((self.alert_tag(id), number))
-                .map(drop)
-        })
-    }
-
-    pub fn unindex_alert(&self, id: u64) -> Result<(), Error> {
-        let sql = "DELETE FROM alert_tags WHERE tag = ?";
-        self.write(&|db| {
-            db.prepare_cached(sql)?
-                .execute([self.alert_tag(id)])
-                .map(drop)
-        })
-    }
-
-    /// The index is not sealed, so the caller checks the answer against the alert's row.
-    pub fn alert_number(&self, id: u64) -> Result<Option<u32>, Error> {
-        let sql = "SELECT CAST(alert AS INTEGER) FROM alert_tags WHERE tag = ?";
-        self.read(|db| {
-            let mut statement = db.prepare_cached(sql)?;
-            let number =
-                statement.query_row([self.alert_tag(id)], |row| row.get::<_, Option<i64>>(0));
-            Ok(number.optional()?.flatten().map(|number| number as u32))
-        })
     }
 }
 

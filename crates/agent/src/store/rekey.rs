@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::index::TAG_TABLES;
 use super::vault::{self, Vault};
 use super::{Lock, Row, Store, Table, file, spares};
 use crate::error::Error;
@@ -55,7 +56,7 @@ impl Store {
             self.write(&|db| {
                 db.execute("UPDATE vault SET wrapped_key = ?", [&wrapped])?;
                 reseal(db, &self.vault, &new)?;
-                rehash_index(db, &index_key)
+                (TAG_TABLES.iter()).try_for_each(|table| rehash_index(db, table, &index_key))
             })
         })?;
         (self.vault, self.lineage) = (new.into(), lineage);
@@ -81,13 +82,14 @@ fn reseal(db: &rusqlite::Connection, old: &Vault, new: &Vault) -> rusqlite::Resu
     Ok(())
 }
 
-fn rehash_index(db: &rusqlite::Connection, key: &[u8; 32]) -> rusqlite::Result<()> {
-    let mut entries =
-        db.prepare("SELECT CAST(tag AS BLOB), CAST(alert AS INTEGER) FROM alert_tags")?;
+fn rehash_index(db: &rusqlite::Connection, table: &str, key: &[u8; 32]) -> rusqlite::Result<()> {
+    let mut entries = db.prepare(&format!(
+        "SELECT CAST(tag AS BLOB), CAST(alert AS INTEGER) FROM {table}"
+    ))?;
     let entries = entries.query_map([], |row| row.try_into())?;
     let entries: Vec<(Vec<u8>, i64)> = entries.collect::<Result<_, _>>()?;
-    db.execute("DELETE FROM alert_tags", [])?;
-    let mut insert = db.prepare("INSERT OR REPLACE INTO alert_tags VALUES (?, ?)")?;
+    db.execute(&format!("DELETE FROM {table}"), [])?;
+    let mut insert = db.prepare(&format!("INSERT OR REPLACE INTO {table} VALUES (?, ?)"))?;
     (entries.iter())
         .try_for_each(|(tag, alert)| insert.execute((rehash(key, tag), alert)).map(drop))
 }

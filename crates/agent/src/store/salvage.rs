@@ -10,6 +10,7 @@ use std::path::Path;
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
 
+use super::index::TAG_TABLES;
 use super::spares::{self, ROW_TABLES};
 use super::vault::Vault;
 use super::{Lock, Store, file, migrations, rekey, staging};
@@ -80,7 +81,11 @@ impl Store {
                 Some(table) => self.copy_whole(&new, table)?,
                 None => (ROW_TABLES.iter()).try_for_each(|it| self.copy_reachable(&new, it))?,
             }
-            (["ASC", "DESC"].iter()).try_for_each(|order| copy_tags(&self.db, &new.db, order))
+            for table in TAG_TABLES {
+                (["ASC", "DESC"].iter())
+                    .try_for_each(|it| copy_tags(&self.db, &new.db, table, it))?;
+            }
+            new.reconcile_index()
         })?;
         new.lineage = new.find(rekey::LINEAGE)?.unwrap_or_default();
         new.transaction(|| adjust(&new, sound.is_some()))?;
@@ -211,8 +216,8 @@ fn wrapped_keys(db: &Connection) -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
-fn copy_tags(from: &Connection, to: &Connection, order: &str) -> Result<(), Error> {
-    let mut statement = from.prepare(&format!("SELECT * FROM alert_tags ORDER BY tag {order}"))?;
+fn copy_tags(from: &Connection, to: &Connection, table: &str, order: &str) -> Result<(), Error> {
+    let mut statement = from.prepare(&format!("SELECT * FROM {table} ORDER BY tag {order}"))?;
     let tags = statement.query_map([], |row| <(Vec<u8>, i64)>::try_from(row))?;
     for tag in tags.map_while(Result::ok) {
         to.execute("INSERT OR IGNORE INTO alert_tags VALUES (?, ?)", tag)?;

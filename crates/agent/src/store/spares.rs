@@ -92,6 +92,8 @@ impl Store {
             let rows = statement.query_map([], |row| row.try_into())?;
             Ok(rows.collect::<Result<_, _>>()?)
         })?;
+        // Searches ask both copies, so a full disk can leave it for another start.
+        let _unwritten = self.reconcile_index();
         let mut is_changed = false;
         for (place, is_alone) in differing {
             let written = match self.read(|db| Ok(best(db, &self.vault, place)?))? {

@@ -44,6 +44,9 @@ impl Worker {
             let alert = self.outbox.read(&self.store, number)?;
             if alert.expires_ms.is_some_and(|it| it <= now.reached_ms()) {
                 self.end(number, State::Expired)?;
+            } else if self.was_old_devices(number, &alert)? {
+                self.outbox.starts.remove(&(alert.send_ms, number));
+                self.outbox.undecided.insert((alert.send_ms, number));
             } else if alert.state == State::Scheduled {
                 self.start(number, &alert, now)?;
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lantern_protocol::{Receipt, Selection, fresh};
+use lantern_protocol::{Receipt, fresh};
 use lantern_sending::{Exposure, Handoff, Notification, Sender};
 use roaring::RoaringBitmap;
 
@@ -24,8 +24,6 @@ pub struct Dispatch {
     /// What receipts have said that the outbox has yet to take.
     pub saved: Vec<Notification>,
     unsure: Vec<Exposure>,
-    /// What a rota's leader has had, whether or not it published that.
-    pub entrusted: Vec<Exposure>,
     /// The sender was given nothing, so that only cover is offered.
     pub paused: bool,
     /// For each merged alert, those whose text has changed while it is unsaved for them.
@@ -47,7 +45,6 @@ impl Dispatch {
             paid_claims,
             saved: Vec::new(),
             unsure: Vec::new(),
-            entrusted: Vec::new(),
             paused: true,
             stale_texts: BTreeMap::new(),
         }
@@ -61,12 +58,6 @@ impl Dispatch {
     }
 
     pub fn handle_receipt(&mut self, receipt: &Receipt, listing: &Listing, now_ms: u64) {
-        if self.sender.directory().selection() == Selection::Rota {
-            let buckets =
-                Vec::from_iter(self.sender.directory().settings.buckets_of(receipt.shard));
-            let offered = self.sender.unanswered().into_iter();
-            (self.entrusted).extend(offered.filter(|it| buckets.contains(&it.0)));
-        }
         let saved = (self.sender).handle_receipt(receipt, &listing.directories, now_ms);
         self.saved.extend(saved);
         self.unsure.extend(self.sender.take_unsure());
@@ -78,7 +69,7 @@ impl Dispatch {
     }
 
     pub fn has_news(&self) -> bool {
-        !self.saved.is_empty() || !self.entrusted.is_empty() || !self.unsure.is_empty()
+        !self.saved.is_empty() || !self.unsure.is_empty()
     }
 
     /// Under a budget, pays for the alerts that have started, and lets the links claim for them.

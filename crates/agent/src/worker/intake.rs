@@ -1,9 +1,5 @@
 //! Accepting or refusing drafts.
 
-use std::collections::HashMap;
-
-use roaring::RoaringBitmap;
-
 use super::Worker;
 use crate::outbox::check::{Checked, Checker};
 use crate::outbox::series::{self, Series, Version};
@@ -173,19 +169,17 @@ impl Worker {
         } else {
             self.outbox.count(number, &alert);
         }
-        let mut entrusted = HashMap::new();
         if !alert.place.due.is_empty() {
             self.settle()?;
         }
         for &old in written.corrected.iter().rev() {
-            entrusted.extend(self.outbox.doubts.entrusted.remove_entry(&old));
             self.release(old)?;
             (self.outbox).change(&self.store, old, |it| it.mark_corrected_by(&alert))?;
             self.end(old, State::Replaced)?;
         }
         if alert.state == State::Queued {
             if !alert.place.due.is_empty() {
-                alert = self.thread_again(number, alert, &entrusted)?;
+                alert = self.thread_again(number, alert)?;
             }
             self.dispatch.claims.note(&alert);
             if !self.dispatch.paused {
@@ -196,20 +190,10 @@ impl Worker {
     }
 
     /// Only once a version has been stopped is it known whom no offer can have shown it.
-    fn thread_again(
-        &mut self,
-        number: u32,
-        alert: Stored,
-        entrusted: &HashMap<u32, RoaringBitmap>,
-    ) -> Result<Stored, Error> {
+    fn thread_again(&mut self, number: u32, alert: Stored) -> Result<Stored, Error> {
         self.settle_doubts()?;
         let mut narrowed = alert.clone();
-        let mut series = self.outbox.series_of(&self.store, &alert)?;
-        for version in &mut series.versions {
-            if let Some(people) = entrusted.get(&version.number) {
-                version.trace.holders |= people;
-            }
-        }
+        let series = self.outbox.series_of(&self.store, &alert)?;
         series.thread(&mut narrowed);
         // Later versions go by what is on disk.
         self.outbox.get(&self.store, number)?;

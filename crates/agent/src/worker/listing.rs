@@ -70,6 +70,11 @@ impl Listing {
         Some(first.settings.round_start_ms(first.activation)).filter(|ms| *ms <= now_ms)
     }
 
+    /// Whether this device has been replaced or revoked.
+    pub fn has_left(&self, now_ms: u64) -> bool {
+        self.joined_ms(now_ms).is_some() && self.entry(now_ms).is_none()
+    }
+
     /// When this device next joins or leaves the directory.
     pub fn next_change_ms(&self, now_ms: u64) -> Option<u64> {
         let mut versions = self.directories.current_and_coming(now_ms);

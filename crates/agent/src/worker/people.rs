@@ -11,7 +11,7 @@ use crate::outbox::Stored;
 use crate::roster::{self, Changes, Edit, Inviter, import};
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, Roles, Tally, Upsert, Upserted,
+    PeoplePage, PeopleQuery, Person, Refusal, Roles, Tally, Upsert, Upserted,
 };
 
 /// Notices go in batches of this many, two at most at a time, so that an alert waits behind few.
@@ -173,6 +173,9 @@ impl Worker {
         let is_reply = |it: &Found| matches!(it.code, Ok(lantern_notification::Code::Reply(_)));
         if codes.iter().any(is_reply) {
             self.check_reviewed()?;
+        }
+        if self.listing.has_left(self.clock.wall_ms()) {
+            return Err(Error::Refused(Refusal::NotInDirectory));
         }
         let taken: Vec<_> = self.edit(|edit| {
             let take = |found: &Found| match &found.code {

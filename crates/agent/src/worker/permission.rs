@@ -140,6 +140,7 @@ impl Worker {
         self.outbox.flush(&self.store)?;
         self.edit(|edit| withdrawn.iter().try_for_each(|it| edit.withdraw(it)))?;
         self.store.write_off_losses()?;
+        self.note_review()?;
         (self.profile).change(&self.store, |it| it.unreviewed = None)?;
         self.requeue()
     }

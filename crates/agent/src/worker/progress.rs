@@ -69,7 +69,7 @@ impl Worker {
             (alert.id, alert.is_notice.then(|| alert.recipients.clone()))
         })?;
         match told {
-            Some(told) => self.roster.erase_former_phones(&self.store, &told)?,
+            Some(told) => self.roster.note_told(&self.store, &told, ended_ms)?,
             None => self.announce(Event::Ended { alert: id, state }),
         }
         Ok(())
@@ -156,8 +156,6 @@ impl Worker {
         let unsure = self.dispatch.take_unsure();
         self.outbox
             .note_lasting(&self.store, &self.roster, unsure)?;
-        let entrusted = std::mem::take(&mut self.dispatch.entrusted);
-        (self.outbox).note_entrusted(&self.store, &self.roster, entrusted)?;
         let mut saved = std::mem::take(&mut self.dispatch.saved);
         saved.sort_unstable();
         let kind = |it: &Notification| (it.alert, it.cohort_of().is_some());

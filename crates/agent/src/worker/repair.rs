@@ -7,6 +7,7 @@ use roaring::RoaringBitmap;
 
 use super::Worker;
 use crate::outbox::Stored;
+use crate::roster::Edit;
 use crate::{Error, State};
 
 /// More than this machine's clock can differ from the relays' while it is sending.
@@ -75,6 +76,8 @@ impl Worker {
             })?;
             self.outbox.doubts.handle_reopened(number, &alert);
         }
-        self.outbox.flush(&self.store)
+        self.outbox.flush(&self.store)?;
+        let told_ms = since_ms.saturating_sub(CLOCK_SLACK_MS);
+        Edit::new(&mut self.roster, &self.store).tell_again(&buckets, told_ms)
     }
 }

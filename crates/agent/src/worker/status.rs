@@ -185,7 +185,7 @@ impl Worker {
     fn warnings(&self, traffic: &Traffic) -> Vec<Finding> {
         let is_listed = self.is_listed();
         let handover = self.listing.next_change_ms(self.clock.wall_ms()).filter(|_| is_listed).map(|at_ms| {
-            let text = "This device leaves the directory, and will not send what is then unsent or scheduled, on";
+            let text = "Tell your successor of any alert that you schedule, edit or cancel. This device leaves the directory, and will not send what is then unsent or scheduled, on";
             Finding::new(Concern::Handover, text).at(Some(at_ms))
         });
         let held: u64 = self.outbox.held.values().map(|people| people.len()).sum();
@@ -225,6 +225,7 @@ impl Worker {
             held_keys,
             thin,
             handover,
+            self.undecided(),
             held,
             self.damage(),
             self.backup_warning(),

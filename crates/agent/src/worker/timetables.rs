@@ -52,9 +52,13 @@ impl Worker {
         Ok(())
     }
 
-    /// Starts a queued alert's tries afresh.
+    /// Starts a queued alert's tries afresh, or lets one go that waits after a [handover](super::handover).
     pub fn renew(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, alert) = self.outbox.find(&self.store, id)?;
+        if self.outbox.undecided.contains(&(alert.send_ms, number)) {
+            self.adopt(number)?;
+            return self.alert(id);
+        }
         if alert.state != State::Queued {
             let reason = "only an alert that is being sent can be renewed";
             return Err(Error::Conflict(reason.into()));
@@ -134,6 +138,13 @@ impl Worker {
         if let Some(forecast) = forecast.filter(|_| status.state == State::Queued) {
             (status.expected_ms, status.slowed) = (Some(forecast.offered_ms), forecast.is_slowed);
         }
+        let due = (status.send_ms, 0)..=(status.send_ms, u32::MAX);
+        let is_it = |it: &(u64, u32)| {
+            self.outbox
+                .read(&self.store, it.1)
+                .is_ok_and(|it| it.id == status.alert)
+        };
+        status.slowed |= self.outbox.undecided.range(due).any(is_it);
     }
 
     fn for_each_queued(

@@ -14,8 +14,6 @@ use crate::segment::Name;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Dropped {
     Unseen,
-    /// A stray, but one that only a relay that lies would publish.
-    Withheld,
     Stray,
 }
 
@@ -69,8 +67,6 @@ impl Group {
             self.has_strays = true;
             let exposed = Vec::from_iter(self.could_show(load));
             self.unsure.extend(exposed);
-        }
-        if how != Dropped::Unseen {
             self.link_vouchers(load.vouchers(), load.head());
         }
         match load {

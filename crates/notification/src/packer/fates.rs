@@ -73,12 +73,6 @@ impl Packer {
         self.drop_copy(id, Dropped::Stray);
     }
 
-    /// As [`missed`](Self::missed), for a copy that its own round's page is known to lack, although a
-    /// relay had it. It makes nobody unsure.
-    pub fn withheld(&mut self, id: PackedId) {
-        self.drop_copy(id, Dropped::Withheld);
-    }
-
     /// As [`missed`](Self::missed), for a copy that no relay can have seen.
     pub fn withdraw(&mut self, id: PackedId) {
         self.drop_copy(id, Dropped::Unseen);

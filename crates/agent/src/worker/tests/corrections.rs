@@ -280,6 +280,34 @@ fn a_correction_is_a_plain_alert_for_those_who_get_it_in_the_originals_place() {
 }
 
 #[test]
+fn a_correction_names_an_original_that_a_backup_can_still_send() {
+    for is_stopped in [false, true] {
+        let mut bench = Bench::new(20);
+        let (wrong, mut backup) = (bench.sent(to_all("wrong")), Vec::new());
+        if is_stopped {
+            bench.worker = None;
+            let mut file = Agent::backup_folder(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+            std::io::copy(&mut file, &mut backup).unwrap();
+        } else {
+            backup = bench.backup().unwrap();
+        }
+        bench.restart();
+        bench.sent(correction(wrong, "right"));
+        bench.drain();
+        (bench.worker, bench.dir) = (None, restore::restored(&backup, None).unwrap());
+        bench.restart();
+        let decisions = crate::Decisions {
+            send: vec![wrong],
+            ..Default::default()
+        };
+        bench.worker().confirm(decisions).unwrap();
+        bench.drain();
+        assert_eq!(bench.texts("0"), ["right", "wrong"]);
+        assert_eq!(bench.phones["0"].inbox[0].corrects, Some(wrong));
+    }
+}
+
+#[test]
 fn a_correction_can_do_without_the_expiry_of_what_it_stops() {
     for never_expires in [false, true] {
         let mut bench = Bench::new(1);
@@ -377,18 +405,45 @@ fn a_correction_misses_nobody_who_was_sent_the_original_while_the_disk_was_full(
     }
 }
 
-#[test]
-#[should_panic(expected = "open bug: repair-drops-notices")]
-fn a_phone_that_was_cut_off_on_a_void_page_is_told_again() {
-    let mut bench = Bench::new(1);
+/// "0" is cut off and "new" enrolled, and so many days after they are told, all pages are made void.
+fn told_on_a_void_page(days: u64) -> Bench {
+    let mut bench = Bench::new(2);
     bench.worker().cut_off(vec!["0".into()], None).unwrap();
+    bench.put("new", "Name", &[]);
+    bench.enrol("new", "new");
     bench.drain();
-    assert_eq!(bench.notices("0").len(), 1);
+    assert_eq!(
+        ["0", "1", "new"].map(|it| bench.notices(it).len()),
+        [1, 0, 1]
+    );
+    let worker = bench.worker();
+    let then_ms = now_ms() + days * backups::DAY_MS;
+    crate::roster::told::age(&worker.store, then_ms, worker.ratchet.keep_from_ms).unwrap();
+    bench.phones.values_mut().for_each(|it| it.notices.clear());
+    bench.stop_and_start();
     bench.void_all_pages();
+    bench.round(|_| true);
     bench.drain();
+    bench
+}
+
+#[test]
+fn a_phone_that_was_told_on_a_void_page_is_told_again() {
+    use lantern_notification::Notice::{Enrolled, Removed};
+
+    let bench = told_on_a_void_page(6);
+    assert_eq!(bench.notices("0"), [(Removed, "")]);
+    assert_eq!(bench.notices("new"), [(Enrolled, "Name")]);
+    assert_eq!(bench.notices("1"), []);
+}
+
+#[test]
+#[should_panic(expected = "open bug: repair-drops-old-notices")]
+fn a_phone_is_told_again_however_old_the_void_page() {
+    let bench = told_on_a_void_page(8);
     assert!(
-        bench.notices("0").len() > 1,
-        "open bug: repair-drops-notices"
+        !bench.notices("0").is_empty(),
+        "open bug: repair-drops-old-notices"
     );
 }
 
@@ -414,13 +469,13 @@ fn an_original_that_a_rotas_leader_publishes_late_is_known_for_corrected() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: rota-late-original")]
 fn a_cancelled_alert_that_a_rotas_leader_publishes_late_can_be_corrected() {
     let (mut bench, wrong, kept) = kept_by_the_leader();
     bench.worker().cancel(wrong).unwrap();
     bench.round = bench.round.next();
     bench.publish(kept);
     assert_eq!(bench.texts("0"), ["wrong"]);
-    let is_accepted = bench.send(correction(wrong, "right")).is_ok();
-    assert!(is_accepted, "open bug: rota-late-original");
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["wrong", "right"]);
 }

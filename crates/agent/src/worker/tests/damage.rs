@@ -168,3 +168,37 @@ fn a_page_that_is_ruined_under_a_running_agent_is_rebuilt_from_the_other_copy() 
     bench.drain();
     assert_eq!(bench.phones_with("park"), 200);
 }
+
+#[test]
+fn a_flipped_bit_in_the_index_hides_no_alert_and_frees_no_key() {
+    let mut bench = Bench::new(1);
+    let drafts = ["kept", "erased"].map(|it| steps::keyed(it, to_all(it)));
+    let [kept, erased] = drafts.clone().map(|it| bench.sent(it));
+    bench.drain();
+    bench.worker().erase(&[erased]).unwrap();
+    bench.worker().store.compact().unwrap();
+    bench.worker = None;
+    let path = bench.dir.path().join("agent.db");
+    let db = rusqlite::Connection::open(&path).unwrap();
+    let mut tags = db.prepare("SELECT tag FROM alert_tags").unwrap();
+    let found = tags.query_map([], |row| row.get(0)).unwrap();
+    let found: Vec<Vec<u8>> = found.map(Result::unwrap).collect();
+    drop(tags);
+    drop(db);
+    let sound = std::fs::read(&path).unwrap();
+    let places = (0..sound.len()).filter(|at| found.iter().any(|it| sound[*at..].starts_with(it)));
+    // The byte before a tag is the type of its number, which for 0 and 1 is all of it.
+    let places = Vec::from_iter(places.flat_map(|at| [at - 1, at + 15]));
+    assert!(places.len() >= 4);
+    for at in places {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1;
+        std::fs::write(&path, damaged).unwrap();
+        bench.restart();
+        assert_eq!(bench.alert(kept).text, "kept");
+        assert!(bench.send(drafts[0].clone()).unwrap().repeat);
+        let reused = bench.send(drafts[1].clone());
+        assert!(matches!(reused, Err(Error::Conflict(_))), "{reused:?}");
+        bench.worker = None;
+    }
+}

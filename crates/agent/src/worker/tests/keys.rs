@@ -215,8 +215,7 @@ fn an_alert_that_is_cancelled_once_a_cohort_has_it_says_that_some_may_have_seen_
 fn a_correction_goes_to_the_cohorts_that_saw_an_alert_and_to_no_others() {
     let mut bench = with_keys();
     let wrong = bench.sent(to_all("wrong"));
-    let mut pages = bench.offer(|_| true);
-    pages[1..].iter_mut().for_each(Vec::clear);
+    let pages = bench.offer_in([LANES, 0], |_| true);
     let receipts = bench.publish(pages);
     bench.receive(receipts);
     let status = bench.worker().cancel(wrong).unwrap();

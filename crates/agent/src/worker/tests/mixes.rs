@@ -252,11 +252,9 @@ fn a_correction_goes_to_no_reader_of_a_text_that_never_went() {
     // Each takes a column.
     let [hello, hola] = [(); 2].map(|()| Alphanumeric.sample_string(&mut bench.rng, 150));
     let alert = bench.sent(translated(to_all(&hello), &[("Spanish", &hola)]));
-    let mut lanes = 0;
-    bench.round(|_| {
-        lanes += 1;
-        lanes == 1
-    });
+    let pages = bench.offer_in([1, 0], |_| true);
+    let receipts = bench.publish(pages);
+    bench.receive(receipts);
     bench.worker().cancel(alert).unwrap();
     bench.drain();
     let had_it = Vec::from_iter((0..PEOPLE).map(|id| bench.shown(id)));

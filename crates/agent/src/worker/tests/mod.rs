@@ -240,17 +240,26 @@ impl Bench {
     }
 
     /// Makes the next round's offers, and returns the real columns in them by bucket.
-    fn offer(&mut self, mut publish: impl FnMut(&RealColumn) -> bool) -> Vec<Vec<u8>> {
+    fn offer(&mut self, publish: impl FnMut(&RealColumn) -> bool) -> Vec<Vec<u8>> {
+        self.offer_in([LANES; 2], publish)
+    }
+
+    /// With so many lanes in each shard, as when it is not her turn for all.
+    fn offer_in(
+        &mut self,
+        turns: [u16; 2],
+        mut publish: impl FnMut(&RealColumn) -> bool,
+    ) -> Vec<Vec<u8>> {
         self.work();
         self.round = self.round.next();
         let (settings, round) = (self.local.directory.settings.clone(), self.round);
         let (mut pages, directory) = (vec![Vec::new(); 4], self.local.directory.version);
-        for shard in settings.all_shards() {
+        for (shard, turn) in settings.all_shards().zip(turns).filter(|it| it.1 > 0) {
             let (offer, handoff) = ((shard, round, None), self.worker().dispatch.handoff.clone());
-            let plan = handoff.take(offer, LANES.into(), settings.column_bytes);
+            let plan = handoff.take(offer, turn.into(), settings.column_bytes);
             let buckets = plan.iter().flat_map(|plan| &plan.buckets);
             for (bucket, lanes) in settings.buckets_of(shard).zip(buckets) {
-                for lane in lanes {
+                for lane in lanes.iter().take(turn.into()) {
                     let is_new = self.offered.insert(ColumnHash::of(&lane.bytes));
                     assert!(is_new, "the same bytes twice");
                     if publish(lane) {
@@ -263,7 +272,7 @@ impl Bench {
                     shard,
                     round,
                     directory,
-                    lanes: LANES,
+                    lanes: turn,
                 }));
         }
         pages

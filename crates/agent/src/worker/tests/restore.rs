@@ -215,3 +215,93 @@ fn an_automatic_backup_that_is_overdue_is_a_warning() {
             .any(|it| it.text.contains("backup is overdue"))
     );
 }
+
+/// The organizer's entry gets this device, or is removed, from the next round on.
+fn list(bench: &mut Bench, device: Option<&Identity>) {
+    let activation = bench.local.directory.settings.round_at(now_ms()).next();
+    let mut next = bench.local.directory.successor(activation);
+    let mut entry = bench
+        .worker()
+        .listing
+        .directories
+        .iter()
+        .next()
+        .unwrap()
+        .organizers[0]
+        .clone();
+    device.inspect(|it| entry.card = it.card());
+    next.organizers = Vec::from_iter(device.map(|_| entry));
+    let next = next.sign(&bench.local.federation).unwrap();
+    bench.worker().hear(Notice::Directory(next.clone()));
+    let wait_ms = next
+        .settings
+        .round_start_ms(activation)
+        .saturating_sub(now_ms());
+    std::thread::sleep(Duration::from_millis(wait_ms + 1));
+    (bench.local.directory, bench.round) = (next, activation);
+    bench.work();
+}
+
+/// A new device keeps three scheduled alerts: one that was overdue at its review, one that then falls
+/// due before it takes over, and a later one.
+fn taken_over(is_revoked_first: bool) -> (Bench, crate::AlertId) {
+    let mut bench = Bench::new(1);
+    let [overdue, between, after] =
+        ["overdue", "between", "after"].map(|it| bench.sent(later(to_all(it), 3_600_000)));
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    restore(&mut bench, &backup, Some(&device));
+    bench.bring_forward(overdue);
+    let decisions = Decisions {
+        other_alerts: Some(AlertDecision::Send),
+        ..Decisions::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    if is_revoked_first {
+        list(&mut bench, None);
+    }
+    std::thread::sleep(Duration::from_millis(5));
+    bench.bring_forward(between);
+    list(&mut bench, Some(&device));
+    bench.restart();
+    bench.bring_forward(after);
+    bench.round(|_| true);
+    bench.drain();
+    (bench, between)
+}
+
+#[test]
+fn a_successor_sends_what_fell_due_under_the_old_device_only_if_she_renews_it() {
+    let (mut bench, between) = taken_over(false);
+    assert_eq!(bench.texts("0"), ["overdue", "after"]);
+    let warning = bench.warning(Concern::Handover).unwrap();
+    assert!(warning.contains(&between.to_string()), "{warning}");
+    assert!(bench.alert(between).slowed);
+    bench.worker().renew(between).unwrap();
+    bench.restart();
+    bench.round(|_| true);
+    bench.drain();
+    assert_eq!(bench.phones["0"].inbox[2].id, between);
+    assert_eq!(bench.warning(Concern::Handover), None);
+}
+
+#[test]
+fn a_new_device_sends_what_fell_due_after_the_old_one_was_revoked() {
+    let (bench, _) = taken_over(true);
+    assert_eq!(bench.texts("0"), ["overdue", "between", "after"]);
+}
+
+#[test]
+fn a_laptop_that_was_replaced_takes_no_code() {
+    let mut bench = Bench::new(1);
+    bench.put("new", "", &[]);
+    let invitation = bench.invite("new", false);
+    let reply = bench.answer("new", &invitation);
+    let successor = Identity::generate(&mut bench.rng);
+    list(&mut bench, Some(&successor));
+    let refusal = bench.worker().take_codes(find_codes(&reply)).err();
+    assert!(matches!(
+        refusal,
+        Some(Error::Refused(Refusal::NotInDirectory))
+    ));
+    assert_eq!(bench.status().enrolled, 1);
+}

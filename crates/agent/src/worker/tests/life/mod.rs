@@ -12,6 +12,7 @@ mod series;
 
 use std::collections::BTreeSet;
 
+use lantern_protocol::Bucket;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -139,9 +140,27 @@ impl Life {
     fn offer_with(&mut self, odds: f64) {
         let (permits, rng) = (self.model.permits(&self.facts), &mut self.rng);
         let mut coins = StdRng::seed_from_u64(rng.random());
-        let pages = self.bench.offer(|_| coins.random_bool(odds));
+        let mut pages = self.bench.offer(|_| true);
+        let width = usize::from(self.bench.local.directory.settings.column_bytes);
+        for (bucket, page) in (0..).map(Bucket).zip(&mut pages) {
+            let chosen = page.chunks(width).filter(|_| coins.random_bool(odds));
+            let chosen = Vec::from_iter(chosen.flatten().copied());
+            if std::mem::replace(page, chosen).len() > page.len() {
+                self.doubt_bucket(bucket, &permits);
+            }
+        }
         self.under_way = Some(Offers { pages, permits });
         self.tell("offers".into());
+    }
+
+    /// A rota's leader has had a column that its page lacks, and can publish that at any time.
+    fn doubt_bucket(&mut self, bucket: Bucket, permits: &BTreeSet<(String, String)>) {
+        for (text, phone) in permits {
+            if self.bucket(phone) == bucket {
+                let doubted = self.facts.doubted.entry(text.clone()).or_default();
+                doubted.insert(self.facts.owners[phone]);
+            }
+        }
     }
 
     fn round(&mut self) {
@@ -240,11 +259,14 @@ impl Life {
         );
     }
 
+    fn bucket(&self, phone: &str) -> Bucket {
+        let key = self.bench.phones[phone].key.public();
+        self.bench.local.directory.settings.bucket_of(&key)
+    }
+
     fn neighbours(&self, phone: &str) -> Humans {
-        let settings = &self.bench.local.directory.settings;
-        let bucket = |label: &str| settings.bucket_of(&self.bench.phones[label].key.public());
-        let there = bucket(phone);
-        let owners = self.facts.owners.iter().filter(|it| bucket(it.0) == there);
+        let (there, owners) = (self.bucket(phone), self.facts.owners.iter());
+        let owners = owners.filter(|it| self.bucket(it.0) == there);
         owners.map(|it| *it.1).collect()
     }
 
@@ -287,15 +309,19 @@ fn seeds(usual: &str) -> std::ops::Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
+fn assert_sound(seed: u64) {
+    println!("seed {seed}");
+    let life = Life::play(seed);
+    let story = life.story.join("\n");
+    assert!(life.breaches.is_empty(), "seed {seed}:\n{story}");
+}
+
 #[test]
 fn in_any_life_each_text_reaches_those_whom_it_is_for_and_nobody_else() {
-    for seed in seeds("0..12") {
-        println!("seed {seed}");
-        let life = Life::play(seed);
-        assert!(
-            life.breaches.is_empty(),
-            "seed {seed}:\n{}",
-            life.story.join("\n")
-        );
-    }
+    seeds("0..12").for_each(assert_sound);
+}
+
+#[test]
+fn so_it_does_where_a_leader_has_kept_a_column_of_a_cancelled_alert() {
+    [67, 71, 112, 140, 173].into_iter().for_each(assert_sound);
 }

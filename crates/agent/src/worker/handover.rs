@@ -1,0 +1,67 @@
+//! Scheduled alerts that a new device has from a backup, and that fell due while the old one was listed.
+//!
+//! The old device was to send them, and may have edited or cancelled them since the review. Nothing
+//! tells this one, so each waits for its organizer to renew or cancel it.
+
+use serde::{Deserialize, Serialize};
+
+use super::Worker;
+use crate::outbox::Stored;
+use crate::status::{Concern, Finding};
+use crate::store::{Row, Table, unless_damaged};
+use crate::{Error, State};
+
+/// The last review of a restore.
+#[derive(Serialize, Deserialize)]
+struct Reviewed {
+    at_ms: u64,
+    /// Alerts from this number on were written here.
+    next_number: u32,
+}
+
+impl Row for Reviewed {
+    const TABLE: Table = Table::Reviewed;
+}
+
+impl Worker {
+    pub(super) fn note_review(&self) -> Result<(), Error> {
+        let reviewed = Reviewed {
+            at_ms: self.clock.now_ms(),
+            next_number: self.outbox.open.next_number,
+        };
+        self.store.put(0, &reviewed)
+    }
+
+    /// What was overdue at the review, she chose to send knowing that.
+    pub(super) fn was_old_devices(&self, number: u32, alert: &Stored) -> Result<bool, Error> {
+        let then = self.listing.directories.at_time(alert.send_ms);
+        let is_anothers = (self.listing.entry(self.clock.wall_ms()))
+            .and_then(|mine| then.organizer(mine.id))
+            .is_some_and(|it| it.card.signing != self.listing.key);
+        if alert.state != State::Scheduled || !is_anothers {
+            return Ok(false);
+        }
+        let reviewed: Option<Reviewed> = unless_damaged(self.store.find(0))?.flatten();
+        Ok(reviewed.is_some_and(|it| number < it.next_number && alert.send_ms > it.at_ms))
+    }
+
+    /// It keeps its id, so a phone that has it from the old device drops it.
+    pub(super) fn adopt(&mut self, number: u32) -> Result<(), Error> {
+        let now_ms = self.clock.now_ms();
+        self.outbox.change(&self.store, number, |alert| {
+            (alert.send_ms, alert.waits.send) = (now_ms, None);
+        })?;
+        self.outbox.flush(&self.store)
+    }
+
+    pub(super) fn undecided(&self) -> Option<Finding> {
+        let (_, number) = self.outbox.undecided.first()?;
+        let alert = self.outbox.read(&self.store, *number).ok()?;
+        let text = format!(
+            "Scheduled alerts that fell due before this device took over, and wait for you: {}. The old device may have sent, edited or cancelled them, so ask, and cancel or renew each. The first, {}, was due on",
+            self.outbox.undecided.len(),
+            alert.id,
+        );
+        Some(Finding::new(Concern::Handover, text).at(Some(alert.send_ms)))
+    }
+}
