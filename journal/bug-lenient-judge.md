@@ -12,5 +12,8 @@ An alert that is never shown is lost unless, from within 10 s of its saving to t
 paused or cut off from phones. We first removed that excuse too. A replay whose workload leaves a phone offline then broke promise 1, which
 the brief does not say. What had made the excuse a hole was that hindered and rebooted relays counted towards it.
 
+A second model went through each outage that the checker opens, and found one more excuse. An alert that was in a phone's inbox and never printed had no deadline if
+that phone had ever been restarted. The next run now prints such alerts, so it counts as late.
+
 **Tests.** `another_phones_sleep_excuses_nothing`, `replicas_that_phones_can_reach_count_whatever_else_ails_them` and
 `a_phone_goes_without_only_if_it_never_again_reaches_a_majority` in `testbed/judge`.

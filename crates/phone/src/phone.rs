@@ -162,7 +162,7 @@ impl Phone {
         }
         let bookmark = self.store.as_ref().map(Store::bookmark).unwrap_or_default();
         let start = self.update(true, |state| {
-            (bookmark.get().into_iter()).for_each(|it| state.announcements.heard(it));
+            (bookmark.get()).for_each(|it| state.announcements.heard(it));
             control.set_proxy(state.preferences.parsed_proxy()?);
             Ok(state.begin_run(options.reads, Moment::now()))
         })?;

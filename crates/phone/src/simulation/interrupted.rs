@@ -41,9 +41,43 @@ fn alerts_that_were_stored_and_not_announced_are_announced_by_the_next_run() {
     trial
         .state
         .announcements
-        .heard(store.bookmark().get().unwrap());
+        .heard(store.bookmark().get().next().unwrap());
     trial.run_through(&world);
     assert_eq!(trial.shown_ids(), ids[1..]);
+}
+
+#[test]
+fn a_torn_note_of_what_the_app_has_heard_repeats_one_alert_at_most() {
+    let mut world = World::new(1, |_| {});
+    let ids = [(); 4].map(|()| {
+        let id = world.send(100);
+        world.publish(1);
+        id
+    });
+    for last in 1..ids.len() {
+        let (folder, mut events) = (stored_phone(&world), Vec::new());
+        let (mut store, mut state) = Store::open(folder.path()).unwrap();
+        let all = pages(&world, 0..4);
+        let apply = |state: &mut State| state.apply(all, at(BEGINS_MS), &mut events);
+        store.update(&mut state, true, apply).unwrap();
+        let heard = Vec::from_iter(events.iter().filter_map(Announcement::of));
+        let (bookmark, path) = (store.bookmark(), folder.path().join("announced"));
+        heard[..last].iter().for_each(|it| bookmark.set(Some(*it)));
+        let before = std::fs::read(&path).unwrap();
+        bookmark.set(Some(heard[last]));
+        let after = std::fs::read(&path).unwrap();
+        let torn =
+            (before.iter().zip(after)).map(|(old, new)| if *old == new { new } else { 0xA5 });
+        std::fs::write(&path, Vec::from_iter(torn)).unwrap();
+
+        let mut trial = Trial::new(&world, 0);
+        (store, trial.state) = Store::open(folder.path()).unwrap();
+        for heard in store.bookmark().get() {
+            trial.state.announcements.heard(heard);
+        }
+        trial.run_through(&world);
+        assert_eq!(trial.shown_ids(), ids[last..]);
+    }
 }
 
 #[test]

@@ -132,8 +132,8 @@ impl Testbed {
                     .shown
                     .push(shown(&sends, member, *organizer, text, Some(*at_ms)));
             }
-            // Only a phone that was killed between storing and printing is excused from the time.
-            let at_ms = (screen.pages.len() == 1).then(crate::time::now_ms);
+            // One that a crash left unprinted is the next run's to print, and no less late for that.
+            let at_ms = Some(crate::time::now_ms());
             for alert in unprinted {
                 self.record.shown.push(shown(
                     &sends,

@@ -17,6 +17,8 @@ pub(super) struct Screen {
     pub alerts: Vec<(u64, usize, String)>,
     /// For each process, the pages that its cursor passed.
     pub pages: Vec<Vec<u64>>,
+    /// The run that printed the last alert.
+    last_run: usize,
     /// Forks, and replicas that it left for serving a bad page.
     alarms: u64,
 }
@@ -59,13 +61,42 @@ impl Screen {
             "alert" => {
                 let organizer = event["organizer"].as_u64().unwrap_or(u64::MAX) as usize;
                 let text = event["text"].as_str().unwrap_or_default();
-                self.alerts
-                    .push((crate::time::now_ms(), organizer, text.into()));
+                // No phone can both print an alert and note that it has, in one step. So the last one
+                // before a crash may be the first after it. Its inbox must still hold it only once.
+                let is_after_crash = std::mem::replace(&mut self.last_run, run) != run;
+                let is_last =
+                    (self.alerts.last()).is_some_and(|it| (it.1, &*it.2) == (organizer, text));
+                if !(is_after_crash && is_last) {
+                    (self.alerts).push((crate::time::now_ms(), organizer, text.into()));
+                }
             }
             "page" => self.pages[run].extend(event["page"].as_u64()),
             "fork" => self.alarms += 1,
             "switched" => self.alarms += u64::from(event["lie"] == true),
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_alert_before_a_crash_may_be_printed_again_and_only_first() {
+        let counted = |runs: &[&str]| {
+            let mut screen = Screen::default();
+            for (run, texts) in runs.iter().enumerate() {
+                for text in texts.chars() {
+                    screen.take(run, &serde_json::json!({ "event": "alert", "text": text }));
+                }
+            }
+            String::from_iter(screen.alerts.into_iter().map(|it| it.2))
+        };
+        assert_eq!(counted(&["ab", "bc"]), "abc");
+        assert_eq!(counted(&["abb"]), "abb");
+        assert_eq!(counted(&["ab", "ab"]), "abab");
+        assert_eq!(counted(&["ab", "bb"]), "abb");
+        assert_eq!(counted(&["ab", "cb"]), "abcb");
     }
 }
