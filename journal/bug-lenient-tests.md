@@ -7,5 +7,17 @@
 | The check of a leader that gives no receipts | It passed with no try at all | Restored: it needs two tries in the ten rounds |
 | The light reader's false vouchers | Its faults | Restored beside its replacement, and passes |
 | Records that were published before their head was salted afresh | Its exact count | Restored for each member. Both copies of the head are published now, so those in it find two |
-| The twins' huge alert | It is never compared with audience keys | Not restored |
-| The control in `strain.rs` | It switches three things off at once | Not restored |
+| The twins' huge alert | It was never compared with audience keys | `privacy-keys` waits until all 50,000 have theirs, and fails if no alert used one |
+| The control in `strain.rs` | It switched three things off at once | A second control switches off only the votes to skip, and must miss the test's limit |
+
+A second model compared the first three with the commits that had weakened them, and found each as strict as before.
+
+Each of the three defences under strain, switched off alone at 40 frames a second. The test asks for 22% and at most 16 new leaders.
+
+| Off | Rounds with a page | New leaders |
+| --- | --- | --- |
+| Nothing | 28% | 10 |
+| The votes to skip | 11% | 22 |
+| A crawling round's extra time | 21% | 8 |
+| The leader's wait for it | 24% | 11 |
+| All three | 0% | 30 |

@@ -14,6 +14,8 @@ pub enum Flaw {
     TakesHeldRounds,
     /// Relays begin every round, however far behind they are, and give a slow one no extra time.
     Unthrottled,
+    /// Only a part of that: relays never vote to skip a round for their own sake.
+    NeverSkips,
     /// An agent gives a leader three offers past the last that was published, and then one in ten.
     Credit,
     /// An agent offers whatever is unsaved in every round.

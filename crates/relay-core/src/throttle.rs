@@ -59,7 +59,8 @@ impl Throttle {
         if std::mem::replace(&mut self.period, period) == period {
             return;
         }
-        let next = if self.crawling > self.quick + self.slow && !Flaw::Unthrottled.is_planted() {
+        let is_off = Flaw::Unthrottled.is_planted() || Flaw::NeverSkips.is_planted();
+        let next = if self.crawling > self.quick + self.slow && !is_off {
             self.percent * DECREASE
         } else if self.quick > 0 && self.slow + self.crawling == 0 {
             self.percent * RECOVERY

@@ -8,6 +8,8 @@ mod testbed;
 
 use std::path::{Path, PathBuf};
 
+use lantern_protocol::Selection;
+
 pub use scenario::check;
 
 #[derive(Clone)]
@@ -30,8 +32,7 @@ pub struct Options {
     pub uplink_mbit: Option<f64>,
     /// Whether the phones use light reads.
     pub light: bool,
-    /// Whether a rota fills the pages, and no committee.
-    pub rota: bool,
+    pub selection: Selection,
 }
 
 impl Options {
@@ -44,12 +45,18 @@ impl Options {
         self.minutes * 60_000 / self.trial_ms() as usize / pairings
     }
 
-    /// For scenarios that play a part of the protocol themselves, and know only its default form.
+    /// For scenarios that play a part of the protocol themselves, and know no budget or light reads.
     fn plain(&self) -> Self {
         Self {
             epsilon: 0.0,
             light: false,
-            rota: false,
+            ..self.clone()
+        }
+    }
+
+    fn on(&self, selection: Selection) -> Self {
+        Self {
+            selection,
             ..self.clone()
         }
     }

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use lantern_judge::Report;
 use lantern_judge::replay::{self, Facts};
+use lantern_protocol::Selection;
 use lantern_workload::Workload;
 
 use crate::check::Options;
@@ -14,9 +15,8 @@ use anyhow::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, altered, budget, control), or
-    /// faults such as
-    /// `kill-leader+slow-disk,old-disk`. Default: all of them.
+    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, collusion, altered, budget,
+    /// control), or faults such as `kill-leader+slow-disk,old-disk`. Default: all of them.
     only: Vec<String>,
     /// Judge the result of `lantern replay` instead of running anything.
     #[arg(long, num_args = 2, value_names = ["WORKLOAD", "RESULT"], conflicts_with = "only")]
@@ -33,7 +33,7 @@ pub struct Args {
     /// Relays in each cluster.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(6..=96))]
     relays: u16,
-    /// The round in `privacy` and `altered`. Longer rounds take fewer cores, and give fewer trials.
+    /// The round in `privacy`, `collusion` and `altered`. Longer rounds take fewer cores, and give fewer trials.
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(500..=4000))]
     trial_round_ms: u64,
     /// Scenarios to run at one time. Default: two for each core.
@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long, default_value = "whole", value_parser = ["whole", "light"])]
     reads: String,
     /// How each page's columns are chosen.
-    #[arg(long, default_value = "committee", value_parser = ["committee", "rota"])]
+    #[arg(long, default_value = "rota", value_parser = ["rota", "committee"])]
     selection: String,
     /// Tell the relays this uplink, and with --lossy hold them to it.
     #[arg(long, value_name = "MBIT_PER_S")]
@@ -106,7 +106,10 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         epsilon: args.epsilon,
         uplink_mbit: args.uplink_mbit,
         light: args.reads == "light",
-        rota: args.selection == "rota",
+        selection: match &*args.selection {
+            "rota" => Selection::Rota,
+            _ => Selection::Committee,
+        },
     };
     let report = crate::check::check(&options, &args.only, &folder)?;
     fs::write(folder.join("report.txt"), format!("Seed {seed}\n{report}"))?;

@@ -46,9 +46,29 @@ fn plan(seed: u64) -> Plan {
     }
 }
 
+/// Turns come every three or four rounds.
+fn crowded_rota(seed: u64) -> Plan {
+    Plan {
+        relays: [7, 6, 5][seed as usize % 3],
+        selection: Selection::Rota,
+        lanes: vec![2, 2, 3, 2, 6, 1, 2, 2],
+        ..Plan::default()
+    }
+}
+
 #[test]
 fn everything_is_saved_and_shown_under_any_schedule_of_faults() {
-    for_each_seed("0..12", |seed| {
+    saves_and_shows_everything(plan, "0..12", 200);
+}
+
+#[test]
+fn so_it_is_on_a_rota_with_more_lanes_than_fit_in_a_page() {
+    // The one with a single lane has a twentieth of the columns.
+    saves_and_shows_everything(crowded_rota, "0..6", 600);
+}
+
+fn saves_and_shows_everything(plan: fn(u64) -> Plan, seeds: &str, rounds: u64) {
+    for_each_seed(seeds, |seed| {
         let (mut world, load) = (
             running(&plan(seed), seed),
             &mut StdRng::seed_from_u64(!seed),
@@ -58,13 +78,13 @@ fn everything_is_saved_and_shown_under_any_schedule_of_faults() {
                 surge(world, load);
             }
         });
-        assert!(world.drains_within(200 * ROUND_MS));
+        assert!(world.drains_within(rounds * ROUND_MS));
         assert_saved_is_shown(&world);
         assert!(!world.has_repeated_a_column());
     });
 }
 
-fn traffic(seed: u64, is_busy: bool) -> Vec<(u64, Party, Party, usize)> {
+fn traffic(plan: fn(u64) -> Plan, seed: u64, is_busy: bool) -> Vec<(u64, Party, Party, usize)> {
     let (mut world, load) = (
         running(&plan(seed), seed),
         &mut StdRng::seed_from_u64(!seed),
@@ -80,15 +100,19 @@ fn traffic(seed: u64, is_busy: bool) -> Vec<(u64, Party, Party, usize)> {
 #[test]
 fn silence_and_a_surge_send_the_same_sizes_at_the_same_times() {
     for_each_seed("100..103", |seed| {
-        let silence = traffic(seed, false);
-        assert!(silence.len() > 2000);
-        assert!(silence == traffic(seed, true));
+        for plan in [plan, crowded_rota] {
+            let silence = traffic(plan, seed, false);
+            assert!(silence.len() > 2000);
+            assert!(silence == traffic(plan, seed, true));
+        }
     });
 }
 
 #[test]
 fn the_comparison_catches_an_agent_that_offers_later_when_it_is_busy() {
     planted::with(&[Flaw::SlowWhenBusy], || {
-        assert!(traffic(100, false) != traffic(100, true));
+        for plan in [plan, crowded_rota] {
+            assert!(traffic(plan, 100, false) != traffic(plan, 100, true));
+        }
     });
 }

@@ -112,6 +112,11 @@ fn relays_short_of_processor_time_slow_down_and_do_not_stop() {
 }
 
 #[test]
+fn without_their_votes_to_skip_they_would_fail_that_test() {
+    assert!(planted::with(&[Flaw::NeverSkips], || starved(40)).0 < 22);
+}
+
+#[test]
 fn a_handover_loses_no_round() {
     for_each_seed("0..8", |seed| {
         let plan = Plan {

@@ -21,9 +21,20 @@ fn lantern(folder: &Path, arguments: &str) -> (bool, String) {
 
 #[test]
 fn a_cluster_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caught() {
+    survives_and_catches("rota");
+}
+
+#[test]
+fn so_does_one_with_committees() {
+    survives_and_catches("committee");
+}
+
+fn survives_and_catches(selection: &str) {
     let folder = crate::support::folder();
-    let arguments = "check all-lose-power forgery control-keys --relays 6 --seed 1";
-    let (passed, report) = lantern(folder.path(), arguments);
+    let arguments = format!(
+        "check all-lose-power forgery control-keys --relays 6 --seed 1 --selection {selection}"
+    );
+    let (passed, report) = lantern(folder.path(), &arguments);
     assert!(passed, "{report}");
     assert_eq!(report.matches(": HELD").count(), 6, "{report}");
     for rule in [

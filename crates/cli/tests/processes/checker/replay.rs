@@ -165,6 +165,15 @@ fn each_member_is_shown_her_own_merged_text() {
 
 #[test]
 fn every_kind_of_fault_costs_time_and_nothing_else() {
+    suffer_every_kind_of_fault("rota");
+}
+
+#[test]
+fn so_it_does_with_committees() {
+    suffer_every_kind_of_fault("committee");
+}
+
+fn suffer_every_kind_of_fault(selection: &str) {
     let folder = crate::support::folder();
     let root = folder.path();
     succeed(
@@ -185,7 +194,10 @@ fn every_kind_of_fault_costs_time_and_nothing_else() {
     ];
     let fault = |(at_ms, fault, relay)| json!({"at_ms": at_ms, "fault": fault, "relays": [relay]});
     write_lines(&root.join("faults.jsonl"), &faults.map(fault));
-    succeed(root, &format!("replay . --out result --phones 30 {SMALL}"));
+    succeed(
+        root,
+        &format!("replay . --out result --phones 30 --selection {selection} {SMALL}"),
+    );
 
     let rows = table(&root.join("result/deliveries.csv"));
     assert_eq!(rows.len(), 600);

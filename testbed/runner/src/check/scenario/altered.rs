@@ -16,7 +16,8 @@ use lantern_committee::Class;
 use lantern_judge::record::{Comparison, Record, Tampering, View};
 use lantern_notification::{Columns, Contact, Layout};
 use lantern_protocol::committee::SEATS;
-use lantern_protocol::{RelayId, Round, Shard};
+use lantern_protocol::{RelayId, Round, Selection, Shard};
+use lantern_round::Task;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +25,7 @@ use rand_chacha::ChaCha8Rng;
 use super::interceptor::{Arrival, Arrivals, Fate, Interceptor, Meddling};
 use super::rogue;
 use super::shares::{Known, Share};
+use super::view::add;
 use crate::check::Options;
 use crate::check::testbed::{AgentClient, MARKER, Shape, Testbed};
 use crate::time::{now_ms, sleep_until_ms};
@@ -99,7 +101,7 @@ fn attack(options: &Options, folder: &Path, trials: usize, seats_held: usize) ->
         extra_members: 0,
         phones: 0,
     };
-    let mut testbed = Testbed::found(&options.plain(), folder, shape)?;
+    let mut testbed = Testbed::found(&options.plain().on(Selection::Committee), folder, shape)?;
     let interceptor = Interceptor::start(&testbed, Some(MEDDLING))?;
     testbed.start_all()?;
     let agents = [0, 1, 2].map(|organizer| AgentClient::new(&testbed, organizer));
@@ -193,11 +195,14 @@ fn probe(
 ) -> impl Future<Output = Result<()>> + use<> {
     rogue::play(
         testbed.cluster.federation().clone(),
-        move |federation, duty| {
+        move |federation, _, task| {
+            let Task::Committee(duty) = task else {
+                return Vec::new();
+            };
             let column = rogue::random_column(federation);
             let shares = rogue::shares(federation, duty, Class::LAST, &column);
             (probes.lock()).insert((duty.shard, duty.round), (column, shares.clone()));
-            shares.map(Some)
+            rogue::deal(duty, shares.map(Some))
         },
     )
 }
@@ -304,8 +309,4 @@ impl Attacker<'_> {
             .scan(&members.key(self.target.her), device, &page, &[])
             .is_empty()
     }
-}
-
-fn add(view: &mut View, channel: String, count: f64) {
-    view.entry(channel).or_default().entry(0).or_default().count += count;
 }

@@ -9,12 +9,12 @@ use lantern_judge::record::{Node, Record, Tampering};
 use lantern_local_federation::founding::Local;
 use lantern_protocol::committee::{Duty, MIN_COLUMNS, Seats};
 use lantern_protocol::{
-    Certificate, CertifiedReceipt, ColumnHash, PageNumber, Receipt, RelayId, Round, Shard,
+    Certificate, CertifiedReceipt, ColumnHash, PageNumber, Receipt, RelayId, Round, Selection,
+    Shard,
 };
 use lantern_round::{Invite, Refusal, Task, ToAgent};
 
-use super::interceptor::{Arrival, Interceptor};
-use super::shares::Known;
+use super::interceptor::{self, Arrival, Interceptor};
 use crate::check::Options;
 use crate::check::testbed::{Action, AgentClient, MARKER, Shape, TIMEOUT, Testbed};
 use crate::shim::{Control, Loss};
@@ -31,7 +31,7 @@ type Invites = Vec<(RelayId, Task)>;
 type Trick = fn(&Impostors, Duty) -> Invites;
 
 /// A name, the most offers that it may get, and the trick.
-const TRICKS: [(&str, usize, Trick); 13] = [
+const COMMITTEE_TRICKS: [(&str, usize, Trick); 13] = [
     ("one helper alone", 0, |_, duty| from_seats(duty, &[1])),
     ("one helper twice", 0, |_, duty| from_seats(duty, &[1, 1])),
     ("the leader and one helper", 0, |_, duty| {
@@ -80,19 +80,7 @@ const TRICKS: [(&str, usize, Trick); 13] = [
         })
     }),
     ("a rota, whose columns are not in shares", 0, |all, duty| {
-        let Duty {
-            shard,
-            round,
-            directory,
-            ..
-        } = duty;
-        let rota = Task::Rota {
-            shard,
-            round,
-            directory,
-            lanes: 1,
-        };
-        all.relays().map(|relay| (relay, rota)).collect()
+        all.relays().map(|relay| (relay, turn(duty, 1))).collect()
     }),
     ("repeated invites", 1, |_, duty| {
         [from_helpers(duty), from_helpers(duty)].concat()
@@ -105,6 +93,45 @@ const TRICKS: [(&str, usize, Trick); 13] = [
         [from_helpers(duty), from_helpers(rival)].concat()
     }),
 ];
+
+/// Here a duty stands only for its round and its leader.
+const ROTA_TRICKS: [(&str, usize, Trick); 6] = [
+    ("relays that are no replicas", 0, |all, duty| {
+        let replicas = all.federation.directory.replicas(duty.shard);
+        let others = all.relays().filter(|relay| !replicas.contains(relay));
+        others.map(|relay| (relay, turn(duty, 1))).collect()
+    }),
+    ("another directory", 0, |_, duty| {
+        from_leader(Duty {
+            directory: 2,
+            ..duty
+        })
+    }),
+    ("a committee", 0, |_, duty| from_helpers(duty)),
+    ("a turn with no lanes", 0, |_, duty| {
+        vec![(duty.seats.leader(), turn(duty, 0))]
+    }),
+    ("repeated invites", 1, |_, duty| {
+        [from_leader(duty), from_leader(duty)].concat()
+    }),
+    ("two leaders in one round", 1, |all, duty| {
+        let rival = all.federation.directory.replicas(duty.shard)[1];
+        [from_leader(duty), vec![(rival, turn(duty, 1))]].concat()
+    }),
+];
+
+fn turn(duty: Duty, lanes: u16) -> Task {
+    Task::Rota {
+        shard: duty.shard,
+        round: duty.round,
+        directory: duty.directory,
+        lanes,
+    }
+}
+
+fn from_leader(duty: Duty) -> Invites {
+    vec![(duty.seats.leader(), turn(duty, duty.columns))]
+}
 
 fn from_seats(duty: Duty, seats: &[usize]) -> Invites {
     let invite = |&seat: &usize| (duty.seats.0[seat], Task::Committee(duty));
@@ -143,28 +170,36 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
         tricks: Vec::new(),
     };
     testbed.start(AGENT)?;
-    for (what, allowed, trick) in TRICKS {
+    let tricks = match options.selection {
+        Selection::Committee => &COMMITTEE_TRICKS[..],
+        Selection::Rota => &ROTA_TRICKS[..],
+    };
+    for &(what, allowed, trick) in tricks {
         // An agent that answers nothing would pass every trick.
-        let (duty, _) = all.honest_round()?;
-        all.publish(duty, &[]);
+        let (duty, columns) = all.honest_round()?;
+        all.publish(duty, &columns);
         let arrivals = all.collect(trick(&all, all.next_duty()));
         all.note(what, offers(&arrivals) <= allowed);
     }
-    all.shorten_page()?;
-    all.forge_receipts(&AgentClient::new(&testbed, 0))?;
-    all.lose_pages(&AgentClient::new(&testbed, 0))?;
-    all.repeat_after_restart(&mut testbed)?;
+    let agent = &AgentClient::new(&testbed, 0);
+    if all.is_rota() {
+        all.forge_receipts(agent)?;
+        all.drop_columns(agent)?;
+    } else {
+        all.shorten_page()?;
+        all.forge_receipts(agent)?;
+        all.lose_pages(agent)?;
+        all.repeat_after_restart(&mut testbed)?;
+    }
     Ok(Record {
         tricks: all.tricks,
         ..testbed.stop()?
     })
 }
 
-/// How many times the agent answered: the most that one relay got, or else her committees.
+/// How many times the agent answered: the most that one relay got, or else her committees and turns.
 fn offers(arrivals: &[Arrival]) -> usize {
-    let seats = arrivals
-        .iter()
-        .map(|one| one.share.as_ref().map(|(seats, _)| *seats));
+    let seats = (arrivals.iter()).map(|one| one.share.as_ref().map(|it| it.0).ok_or(one.relay));
     let got = |one: &Arrival| arrivals.iter().filter(|it| it.relay == one.relay).count();
     (arrivals.iter().map(got).max().unwrap_or(0)).max(BTreeSet::from_iter(seats).len())
 }
@@ -269,6 +304,34 @@ impl Impostors {
         Ok(())
     }
 
+    /// A rota's leader that leaves her columns out, or loses their pages, must see none twice, and she must say so.
+    fn drop_columns(&mut self, agent: &AgentClient) -> Result<()> {
+        let is_left_out = || {
+            let problems = agent.status()?["problems"].take();
+            let mut problems = problems.as_array().into_iter().flatten();
+            anyhow::Ok(problems.any(|it| it["kind"] == "left_out"))
+        };
+        wait_for(TIMEOUT, || {
+            let (duty, columns) = self.honest_round()?;
+            self.publish(duty, &columns);
+            anyhow::ensure!(!is_left_out()?, "she blames a leader that publishes her");
+            Ok(())
+        })?;
+        agent.send("lost", Some(&[0]), MARKER)?.context("refused")?;
+        let (mut seen, mut is_fresh, mut is_reported) = (HashSet::new(), true, false);
+        for nth in 0..20 {
+            let (duty, columns) = self.honest_round()?;
+            is_fresh &= columns.into_iter().all(|it| seen.insert(it));
+            if nth % 3 != 0 {
+                self.publish(duty, &[]);
+            }
+            is_reported |= is_left_out()?;
+        }
+        self.note("a column that comes back after it was dropped", is_fresh);
+        self.note("a leader that drops her columns", is_reported);
+        Ok(())
+    }
+
     /// The agent loses power after an offer, and comes back with its clock set to before it.
     fn repeat_after_restart(&mut self, testbed: &mut Testbed) -> Result<()> {
         self.publish(self.next_duty(), &[]);
@@ -288,6 +351,10 @@ impl Impostors {
     fn note(&mut self, what: &str, detected: bool) {
         let what = what.into();
         self.tricks.push(Tampering { what, detected });
+    }
+
+    fn is_rota(&self) -> bool {
+        self.federation.directory.selection() == Selection::Rota
     }
 
     fn relays(&self) -> impl Iterator<Item = RelayId> {
@@ -339,12 +406,11 @@ impl Impostors {
         arrivals.unwrap_or_default()
     }
 
+    /// On a rota, any may be real.
     fn real_columns(&self, arrivals: &[Arrival]) -> Vec<Vec<u8>> {
-        let known = Known::of(arrivals.iter().filter_map(Arrival::seated), |_| true);
-        let lanes = known.lanes(1, self.federation.directory.settings.column_bytes.into());
-        let real = lanes
-            .into_iter()
-            .filter(|(class, _)| *class <= Class::LAST.number());
+        let column_bytes = self.federation.directory.settings.column_bytes;
+        let lanes = interceptor::lanes(arrivals, column_bytes.into()).into_iter();
+        let real = lanes.filter(|(class, _)| *class <= Some(Class::LAST.number()));
         real.map(|(_, column)| column).collect()
     }
 
@@ -352,8 +418,14 @@ impl Impostors {
     fn honest_round(&self) -> Result<(Duty, Vec<Vec<u8>>)> {
         wait_for(TIMEOUT, || {
             let duty = self.next_duty();
-            let arrivals = self.collect(from_helpers(duty));
-            anyhow::ensure!(arrivals.len() == 4, "the agent answers no honest invite");
+            let (arrivals, expected) = match self.is_rota() {
+                true => (self.collect(from_leader(duty)), 1),
+                false => (self.collect(from_helpers(duty)), 4),
+            };
+            anyhow::ensure!(
+                arrivals.len() == expected,
+                "the agent answers no honest invite"
+            );
             Ok((duty, self.real_columns(&arrivals)))
         })
     }
@@ -383,7 +455,7 @@ impl Impostors {
                     .collect(),
             ],
             key: None,
-            seats: Some(duty.seats),
+            seats: (!self.is_rota()).then_some(duty.seats),
             absent: None,
         }
     }

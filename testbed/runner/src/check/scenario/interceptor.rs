@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use lantern_link::{Acceptor, Credentials, Link, Sender, connect};
 use lantern_local_federation::founding::Local;
 use lantern_protocol::committee::Seats;
@@ -15,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep_until};
 
-use super::shares::Share;
+use super::shares::{Known, Share};
 use crate::check::testbed::{Testbed, mesh_listener};
 use crate::network::INTERCEPTOR;
 use crate::time::now_ms;
@@ -27,6 +28,8 @@ pub struct Arrival {
     pub relay: RelayId,
     /// `None` for columns that are not in shares.
     pub share: Option<(Seats, Share)>,
+    /// Those on a rota.
+    pub columns: Option<Bytes>,
     /// Whether the relay pretended that it never came.
     pub ignored: bool,
 }
@@ -36,7 +39,7 @@ pub type Arrivals = BTreeMap<(Shard, Round), Vec<Arrival>>;
 /// What the relays behind the interceptor do differently.
 #[derive(Clone, Copy)]
 pub struct Meddling {
-    /// Whether this seat ignores this agent's offer in this round.
+    /// Whether this seat ignores this agent's offer in this round. A rota's leader is seat 0.
     pub ignores: fn(usize, usize, Round) -> bool,
     /// What becomes of this relay's receipt to this agent for this round.
     pub receipt: fn(RelayId, usize, Round) -> Fate,
@@ -185,17 +188,18 @@ impl Shared {
         else {
             return true;
         };
-        let share = match offer {
-            Offer::Shares(seats, offer) => Some((*seats, Share::of(offer))),
-            Offer::Columns(_) => None,
+        let (share, columns) = match offer {
+            Offer::Shares(seats, offer) => (Some((*seats, Share::of(offer))), None),
+            Offer::Columns(columns) => (None, Some(columns.clone())),
         };
-        let seat = share.as_ref().and_then(|(seats, _)| seats.position(relay));
+        let seat = (share.as_ref()).map_or(Some(0), |(seats, _)| seats.position(relay));
         let ignored =
             (self.meddling.zip(seat)).is_some_and(|(how, seat)| (how.ignores)(seat, agent, *round));
         let arrival = Arrival {
             agent,
             relay,
             share,
+            columns,
             ignored,
         };
         self.arrivals
@@ -205,6 +209,18 @@ impl Shared {
             .push(arrival);
         !ignored
     }
+}
+
+/// What all relays together read in one agent's offer to a shard of one bucket: each lane's column, and
+/// with a committee its class.
+pub fn lanes(offer: &[Arrival], column_bytes: usize) -> Vec<(Option<u8>, Vec<u8>)> {
+    let known = Known::of(offer.iter().filter_map(Arrival::seated), |_| true);
+    let shared = known.lanes(1, column_bytes).into_iter();
+    let plain = offer.iter().filter_map(|it| it.columns.as_ref());
+    let plain = plain.flat_map(|it| it.chunks(column_bytes));
+    (shared.map(|(class, column)| (Some(class), column)))
+        .chain(plain.map(|column| (None, column.to_vec())))
+        .collect()
 }
 
 impl Arrival {

@@ -1,6 +1,7 @@
 //! What is run, and for how long.
 
 mod altered;
+mod collusion;
 mod fake_replicas;
 mod faults;
 mod forgery;
@@ -13,6 +14,7 @@ mod scripts;
 mod sealer;
 mod shares;
 mod skipped;
+mod twin;
 mod twins;
 mod view;
 
@@ -24,6 +26,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lantern_audit::{Flaw, Plan};
+use lantern_protocol::Selection;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -38,8 +41,15 @@ use scripts::FAULTS;
 
 /// The faults are dealt out to this many clusters.
 const FAULT_MESHES: usize = 4;
-/// These look for leaks of milliseconds, which the other scenarios' load would hide. They run last.
+/// These look for leaks of milliseconds, which the other scenarios' load would hide. They run last, and
+/// so many at a time.
 const TIMED: [&str; 2] = ["privacy", "control-leaky"];
+const TIMED_JOBS: usize = 2;
+/// These test what only one selection promises. A whole check leaves out the other's.
+const ONLY_ON: [(&str, Selection); 2] = [
+    ("collusion", Selection::Rota),
+    ("altered", Selection::Committee),
+];
 
 type Play = dyn Fn(&Options, &Path) -> Result<Record> + Send;
 
@@ -110,6 +120,8 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
             Breaks(&[Promise::Traffic, Promise::Seizure]),
             twins::leaky,
         ),
+        scenario("privacy-keys", Tests(twins::RULES), twins::keyed),
+        scenario("privacy-hindered", Tests(twins::RULES), twins::hindered),
         scenario(
             "control-disks",
             Breaks(&[Promise::Saved, Promise::Refusal, Promise::Seizure]),
@@ -128,6 +140,12 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
             forgery::backlog,
         ),
         scenario("impostors", Tests(&[Rule::Wary]), impostors::run),
+        scenario("collusion", Tests(twins::RULES), collusion::run),
+        scenario(
+            "control-collusion",
+            Breaks(&[Promise::Traffic, Promise::Seizure]),
+            collusion::control,
+        ),
         scenario("altered", Tests(twins::RULES), altered::run),
         scenario(
             "control-altered",
@@ -207,27 +225,33 @@ fn select(options: &Options, wanted: &str) -> Result<Vec<Scenario>> {
 /// Runs the scenarios named in `only`, or all of them, and leaves the evidence in `folder`.
 pub fn check(options: &Options, only: &[String], folder: &Path) -> Result<Report> {
     ensure!(cfg!(target_os = "linux"), "the checker's faults need Linux");
-    let mut chosen = if only.is_empty() {
-        scenarios(options)
-    } else {
-        Vec::new()
+    let applies = |scenario: &Scenario| {
+        (ONLY_ON.iter())
+            .all(|(name, on)| *on == options.selection || !scenario.name.ends_with(name))
     };
+    let mut chosen = scenarios(options);
+    chosen.retain(|scenario| only.is_empty() && applies(scenario));
     for wanted in only {
         chosen.extend(select(options, wanted)?);
     }
-    let is_timed = |scenario: &Scenario| TIMED.contains(&scenario.name.as_str());
+    let is_timed = |scenario: &Scenario| TIMED.iter().any(|it| scenario.name.starts_with(it));
     let (timed, others) = chosen.into_iter().partition(is_timed);
-    let mut runs = play_all(options, others, folder);
-    runs.extend(play_all(options, timed, folder));
+    let mut runs = play_all(options, others, options.jobs, folder);
+    runs.extend(play_all(
+        options,
+        timed,
+        options.jobs.min(TIMED_JOBS),
+        folder,
+    ));
     runs.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Report { runs })
 }
 
-fn play_all(options: &Options, scenarios: Vec<Scenario>, folder: &Path) -> Vec<Run> {
+fn play_all(options: &Options, scenarios: Vec<Scenario>, jobs: usize, folder: &Path) -> Vec<Run> {
     let (queue, runs) = (Mutex::new(scenarios.into_iter()), Mutex::new(Vec::new()));
     let next = || queue.lock().next();
     thread::scope(|scope| {
-        for _ in 0..options.jobs {
+        for _ in 0..jobs {
             scope.spawn(|| {
                 while let Some(scenario) = next() {
                     let run = play(options, scenario, folder);

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use lantern_committee::{Class, split};
 use lantern_link::{Credentials, connect};
 use lantern_local_federation::founding::Local;
+use lantern_protocol::RelayId;
 use lantern_protocol::committee::{Duty, SEATS};
 use lantern_round::{Offer, Task, ToAgent, ToRelay};
 use tokio::sync::mpsc;
@@ -14,10 +15,13 @@ use tokio::task::JoinSet;
 use super::shares::Share;
 use crate::check::testbed::mesh_listener;
 
-/// Answers each committee's first invite with `offer`'s share for each seat. Ends only if a link does.
+/// What each relay is sent.
+pub type Offers = Vec<(RelayId, Offer)>;
+
+/// Answers the first invite to each task with what `offer` makes of its sender and the task. Ends only if a link does.
 pub async fn play(
     federation: Local,
-    mut offer: impl FnMut(&Local, &Duty) -> [Option<Share>; SEATS],
+    mut offer: impl FnMut(&Local, RelayId, &Task) -> Offers,
 ) -> Result<()> {
     let me = Credentials::new(federation.organizers.last().context("nobody")?);
     let (mut senders, mut readers) = (HashMap::new(), JoinSet::<Result<()>>::new());
@@ -33,38 +37,41 @@ pub async fn play(
             .send(&ToRelay::Hello { directory, release })
             .await?;
         senders.insert(relay.id, link.sender);
-        let invited = invited.clone();
+        let (invited, from) = (invited.clone(), relay.id);
         readers.spawn(async move {
             loop {
                 if let ToAgent::Invite(invite) = link.receiver.receive().await? {
-                    invited.send(invite.task)?;
+                    invited.send((from, invite.task))?;
                 }
             }
         });
     }
     let mut answered = BTreeSet::new();
     loop {
-        let task = tokio::select! {
-            Some(task) = invites.recv() => task,
+        let (from, task) = tokio::select! {
+            Some(invite) = invites.recv() => invite,
             Some(ended) = readers.join_next() => return ended?,
         };
-        let (Task::Committee(duty), true) = (task, answered.insert(task)) else {
+        if !answered.insert(task) {
             continue;
-        };
-        for (relay, share) in duty.seats.0.iter().zip(offer(&federation, &duty)) {
-            if let Some((sender, share)) = senders.get_mut(relay).zip(share) {
-                let (shard, round) = (duty.shard, duty.round);
-                let offer = Offer::Shares(duty.seats, share.offer());
-                sender
-                    .send(&ToRelay::Offer {
-                        shard,
-                        round,
-                        offer,
-                    })
-                    .await?;
-            }
+        }
+        for (relay, offer) in offer(&federation, from, &task) {
+            let frame = ToRelay::Offer {
+                shard: task.shard(),
+                round: task.round(),
+                offer,
+            };
+            let sender = senders.get_mut(&relay).context("an unlisted relay")?;
+            sender.send(&frame).await?;
         }
     }
+}
+
+/// Each seat that has a share is sent it.
+pub fn deal(duty: &Duty, shares: [Option<Share>; SEATS]) -> Offers {
+    let dealt = duty.seats.0.into_iter().zip(shares);
+    let offer = |share: Share| Offer::Shares(duty.seats, share.offer());
+    Vec::from_iter(dealt.filter_map(|(relay, share)| Some((relay, offer(share?)))))
 }
 
 /// A sound offer of one lane, with this column in each of the shard's buckets.
@@ -81,7 +88,33 @@ pub fn random_column(federation: &Local) -> Vec<u8> {
 }
 
 /// Each shard gets one kind of garbage in every round, so a kind that aborts rounds stalls it.
-pub fn garbage(federation: &Local, duty: &Duty) -> [Option<Share>; SEATS] {
+pub fn garbage(federation: &Local, inviter: RelayId, task: &Task) -> Offers {
+    match task {
+        Task::Committee(duty) => deal(duty, garbage_shares(federation, duty)),
+        Task::Rota { .. } => garbage_columns(federation, inviter, task),
+    }
+}
+
+fn garbage_columns(federation: &Local, leader: RelayId, task: &Task) -> Offers {
+    let column = random_column(federation);
+    let offer = |to, bytes: &[u8]| (to, Offer::Columns(bytes.to_vec().into()));
+    let relays = federation.directory.relays.iter();
+    match task.shard().0 % 6 {
+        // Noise, and nothing.
+        0 => vec![offer(leader, &column)],
+        1 => vec![offer(leader, &[])],
+        // Not a whole column.
+        2 => vec![offer(leader, &column[1..])],
+        // Two offers.
+        3 => vec![offer(leader, &column), offer(leader, &column)],
+        // To every relay but the one that waits for it.
+        4 => Vec::from_iter((relays.filter(|it| it.id != leader)).map(|it| offer(it.id, &column))),
+        // More lanes than she has.
+        _ => vec![offer(leader, &[column, random_column(federation)].concat())],
+    }
+}
+
+fn garbage_shares(federation: &Local, duty: &Duty) -> [Option<Share>; SEATS] {
     let sound = || shares(federation, duty, Class::FIRST, &random_column(federation));
     let (mut offer, other) = (sound().map(Some), sound());
     let seat = duty.round.0 as usize % SEATS;

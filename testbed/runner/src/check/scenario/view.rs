@@ -78,9 +78,7 @@ impl Viewer {
 
     /// A kind of log line or a metric is a channel, whose count is how much it grew.
     fn add_logs_and_metrics(&mut self, testbed: &Testbed, view: &mut View) -> Result<()> {
-        let mut add = |channel, count| {
-            view.entry(channel).or_default().entry(0).or_default().count += count;
-        };
+        let mut add = |channel, count| add(view, channel, count);
         for relay in 0..testbed.directory().relays.len() {
             let log = std::fs::read(testbed.log(Node::Relay(relay)))?;
             let read = self
@@ -111,6 +109,11 @@ impl Viewer {
         }
         Ok(())
     }
+}
+
+/// For a channel that has no sizes or times.
+pub fn add(view: &mut View, channel: String, count: f64) {
+    view.entry(channel).or_default().entry(0).or_default().count += count;
 }
 
 fn pooled(node: Node) -> String {

@@ -1,6 +1,7 @@
 //! A cluster of real relay, agent and phone processes, each under a shim and wired through one proxy.
 
 mod administrator;
+mod app;
 mod cause;
 mod fault;
 mod history;
@@ -30,6 +31,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
 pub use administrator::Change;
+pub use app::App;
 pub use cause::Cut;
 pub use fault::Action;
 pub use history::History;
@@ -70,6 +72,8 @@ pub struct Testbed {
     /// This organizer makes no audience keys, and so is idle unless she is told to send.
     pub keyless: Option<usize>,
     pub phone_argument: Option<String>,
+    /// These members' phones print only alerts and warnings, and to no screen.
+    pub apps: BTreeMap<usize, App>,
     /// How far ahead all the right clocks in the cluster are.
     ahead_s: u64,
     pub options: Options,
@@ -136,6 +140,7 @@ impl Testbed {
             keyless: None,
             ahead_s: 0,
             phone_argument: None,
+            apps: BTreeMap::new(),
             snapshot: BTreeMap::new(),
             cluster,
             history,
@@ -267,11 +272,15 @@ impl Testbed {
             .open(self.log(node))?;
         let mut command = Command::new(self.folder.join(INSTALLED));
         match node {
-            Node::Phone(_) => command
-                .args(["member", "run", "--json"])
-                .args(self.options.light.then_some("--reads=light"))
-                .args(&self.phone_argument)
-                .stdout(Stdio::piped()),
+            Node::Phone(member) => {
+                let app = self.apps.get(&member);
+                command
+                    .args(["member", "run"])
+                    .args(app.is_none().then_some("--json"))
+                    .args(self.options.light.then_some("--reads=light"))
+                    .args(&self.phone_argument)
+                    .stdout(app.map_or(Ok(Stdio::piped()), App::output)?)
+            }
             _ => command
                 .args([
                     "org",

@@ -1,7 +1,7 @@
 //! The size of a cluster, and the settings that follow from it.
 
 use lantern_cluster::Plan;
-use lantern_protocol::{Budget, Selection, Settings, sizing};
+use lantern_protocol::{Budget, Settings, sizing};
 
 use crate::check::Options;
 
@@ -27,7 +27,7 @@ impl Shape {
         settings.round_ms = self.round_ms;
         settings.pace = sizing::pace(&settings);
         settings.budget = (epsilon > 0.0).then(|| Budget::new((epsilon * 1000.0) as u32));
-        settings.selection = options.rota.then_some(Selection::Rota);
+        settings.selection = Some(options.selection);
         let mut lanes = vec![settings.pace.div_ceil(2).max(2); self.organizers];
         // The last organizer has no agent: the checker may play her itself.
         lanes.push(1);

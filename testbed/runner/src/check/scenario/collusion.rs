@@ -1,0 +1,208 @@
+//! Twin clusters in which all relays and an organizer compare notes during a citywide alert.
+//!
+//! The organizers have more lanes than fit in a page, and all send at once. Hers offers columns that she
+//! can recognise, and counts those that a page leaves out. The relays put together all that each was
+//! sent. A rota must show them nothing. A committee shows both, and is the control.
+
+use std::collections::{BTreeMap, HashSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use lantern_committee::Class;
+use lantern_judge::record::{Comparison, Record, View};
+use lantern_protocol::{Round, Selection, Shard};
+use lantern_round::{Offer, Task};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::task::JoinHandle;
+
+use super::interceptor::{self, Fate, Interceptor, Meddling};
+use super::rogue;
+use super::twin::{Setting, Twin, Workload, both};
+use super::twins::next_trial_ms;
+use super::view::add;
+use crate::check::Options;
+use crate::time::{now_ms, sleep_until_ms};
+
+const FEWEST_TRIALS: usize = 50;
+const WORKLOADS: [Workload; 2] = [Workload::Merged, Workload::Silence];
+/// Those that are looked into. An hour of all shards' columns would not fit in memory.
+const SHARDS: u16 = 6;
+const PUBLISHED: &str = "her columns that were published";
+
+const PASSING: Meddling = Meddling {
+    ignores: |_, _, _| false,
+    receipt: |_, _, _| Fate::Sent,
+};
+
+/// The column that she offered to each shard in each round.
+type Probes = BTreeMap<(Shard, Round), Vec<u8>>;
+
+struct Insiders {
+    twin: Twin,
+    interceptor: Interceptor,
+    probes: Arc<Mutex<Probes>>,
+    probing: JoinHandle<Result<()>>,
+    /// The first bytes of each column that a relay has been offered.
+    seen: HashSet<Vec<u8>>,
+    /// When each trial began, and what the relays made of it.
+    trials: Vec<(u64, View)>,
+}
+
+pub fn run(options: &Options, folder: &Path) -> Result<Record> {
+    let trials = options.trials(2).max(FEWEST_TRIALS);
+    compare(&options.plain().on(Selection::Rota), folder, trials)
+}
+
+pub fn control(options: &Options, folder: &Path) -> Result<Record> {
+    let options = Options {
+        relays: 6,
+        ..options.plain().on(Selection::Committee)
+    };
+    let mut record = compare(&options, folder, 40)?;
+    // Only their guesses may count as catching it, and not alerts that a busy machine held up.
+    (record.comparisons.iter_mut()).for_each(|it| it.alerts = it.alerts_published);
+    Ok(record)
+}
+
+fn compare(options: &Options, folder: &Path, trials: usize) -> Result<Record> {
+    let start = |name| Insiders::start(options, &folder.join(name));
+    let (mut left, mut right) = both(|| start("left"), || start("right"))?;
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let coins = Vec::from_iter((0..trials).map(|_| usize::from(rng.random::<bool>())));
+    for &coin in &coins {
+        let start_ms = next_trial_ms(options);
+        both(
+            || left.trial(WORKLOADS[coin], start_ms),
+            || right.trial(WORKLOADS[1 - coin], start_ms),
+        )?;
+    }
+    sleep_until_ms(now_ms() + options.trial_ms());
+    let mut hers = Comparison {
+        name: "an organizer, a citywide alert against silence".into(),
+        of_load: true,
+        ..Comparison::default()
+    };
+    for Insiders { twin, .. } in [&left, &right] {
+        for (organizer, alert) in twin.alerts.iter().flatten() {
+            hers.alerts += 1;
+            hers.alerts_published += usize::from(twin.agents[*organizer].saved(alert)? > 0);
+        }
+    }
+    let mut theirs = Comparison {
+        name: "all relays and an organizer, a citywide alert against silence".into(),
+        alerts: hers.alerts,
+        alerts_published: hers.alerts_published,
+        ..Comparison::default()
+    };
+    let pages = left.pages()?.into_iter().zip(right.pages()?);
+    for (trial, (pages, coin)) in pages.zip(coins).enumerate() {
+        let mut pages: [View; 2] = pages.into();
+        let mut all = [&mut left, &mut right].map(|it| std::mem::take(&mut it.trials[trial].1));
+        (all.iter_mut().zip(&pages)).for_each(|(all, pages)| all.extend(pages.clone()));
+        pages.swap(0, coin);
+        all.swap(0, coin);
+        hers.trials.push(pages);
+        theirs.trials.push(all);
+    }
+    let [left, right] = [left, right].map(|it| it.twin.testbed.stop());
+    Ok(Record {
+        comparisons: vec![hers, theirs],
+        failures: [left?.failures, right?.failures].concat(),
+        ..Record::default()
+    })
+}
+
+impl Insiders {
+    fn start(options: &Options, folder: &Path) -> Result<Self> {
+        let mut twin = Twin::found(options, folder, Setting::Crowded)?;
+        let interceptor = Interceptor::start(&twin.testbed, Some(PASSING))?;
+        twin.start()?;
+        let probes = Arc::new(Mutex::new(Probes::new()));
+        let (federation, offered) = (twin.testbed.cluster.federation().clone(), probes.clone());
+        let probing = rogue::play(federation, move |federation, inviter, task| {
+            let column = rogue::random_column(federation);
+            if task.shard().0 < SHARDS {
+                (offered.lock()).insert((task.shard(), task.round()), column.clone());
+            }
+            match task {
+                Task::Rota { .. } => vec![(inviter, Offer::Columns(column.into()))],
+                Task::Committee(duty) => {
+                    let shares = rogue::shares(federation, duty, Class::LAST, &column);
+                    rogue::deal(duty, shares.map(Some))
+                }
+            }
+        });
+        Ok(Self {
+            probing: interceptor.runtime.spawn(probing),
+            twin,
+            interceptor,
+            probes,
+            seen: HashSet::new(),
+            trials: Vec::new(),
+        })
+    }
+
+    /// Adds what is in each agent's offers to what is seen of them from outside.
+    fn trial(&mut self, workload: Workload, start_ms: u64) -> Result<()> {
+        self.interceptor.take_arrivals();
+        let mut view = self.twin.trial(workload, start_ms, None)?;
+        let column_bytes = self.twin.testbed.directory().settings.column_bytes.into();
+        let arrivals = self.interceptor.take_arrivals().into_iter();
+        for (_, mut arrivals) in arrivals.filter(|((shard, _), _)| shard.0 < SHARDS) {
+            arrivals.sort_by_key(|it| it.agent);
+            for offer in arrivals.chunk_by(|a, b| a.agent == b.agent) {
+                for (class, column) in interceptor::lanes(offer, column_bytes) {
+                    let ones: u32 = column.iter().map(|it| it.count_ones()).sum();
+                    let is_new = self.seen.insert(column[..16].to_vec());
+                    for (what, count) in [
+                        ("lanes", 1.0),
+                        ("classes", class.map_or(0.0, f64::from)),
+                        (
+                            "ones over zeros",
+                            f64::from(2 * ones) - 8.0 * column.len() as f64,
+                        ),
+                        ("columns seen before", f64::from(!is_new)),
+                    ] {
+                        add(
+                            &mut view,
+                            format!("agent {}'s {what}", offer[0].agent),
+                            count,
+                        );
+                        add(&mut view, format!("all agents' {what}"), count);
+                    }
+                }
+            }
+        }
+        self.trials.push((start_ms, view));
+        Ok(())
+    }
+
+    /// For each trial, what the pages say of her own columns.
+    fn pages(&self) -> Result<Vec<View>> {
+        ensure!(!self.probing.is_finished(), "her organizer lost a link");
+        let (testbed, probes) = (&self.twin.testbed, self.probes.lock().clone());
+        let mut views = vec![View::new(); self.trials.len()];
+        for shard in (0..SHARDS).map(Shard) {
+            let pages = testbed.columns_by_round(shard.0.into())?;
+            let at = |unix_ms| (shard, testbed.directory().next_round(shard, unix_ms));
+            for ((start_ms, _), view) in self.trials.iter().zip(&mut views) {
+                let end_ms = start_ms + testbed.options.trial_ms();
+                for ((_, round), column) in probes.range(at(*start_ms)..at(end_ms)) {
+                    let what = match pages.get(&round.0).map(|page| page.contains(column)) {
+                        Some(true) => PUBLISHED,
+                        Some(false) => "her columns that a page left out",
+                        None => "her columns whose round was lost",
+                    };
+                    add(view, what.into(), 1.0);
+                }
+            }
+        }
+        let found = views.iter().filter(|it| it.contains_key(PUBLISHED)).count();
+        // Otherwise she would learn nothing because her probes never worked.
+        ensure!(4 * found >= views.len(), "she seldom found her own columns");
+        Ok(views)
+    }
+}

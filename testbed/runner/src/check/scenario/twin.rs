@@ -1,0 +1,197 @@
+//! One of two twin clusters: its workloads, and what is seen of each trial.
+
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lantern_judge::record::{Node, View};
+
+use super::view::Viewer;
+use crate::check::Options;
+use crate::check::testbed::{Action, AgentClient, App, GROUPS, MARKER, NAME, Shape, Testbed};
+use crate::shim::Control;
+use crate::time::sleep_until_ms;
+
+const MEMBERS: usize = 300;
+/// Told any uplink, the twins get this one, and a crowd of phones on each relay that overfills it.
+const THIN_UPLINK_MBIT: f64 = 0.1;
+const CROWD: usize = 4;
+/// An alert's few syncs still fit in a trial.
+const SLOW_SYNC_MS: i64 = 100;
+
+/// What sets one pair of twins apart from the usual.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Setting {
+    /// The last organizer has so many more members, and makes no audience keys.
+    Roster(usize),
+    /// The same, and the trials begin once they all have her keys.
+    KeyedRoster(usize),
+    /// Agents and phones have slow disks. One recipient's app takes nothing until a trial is over, and
+    /// the other's has gone.
+    Hindered,
+    /// The organizers' lanes would fill three pages.
+    Crowded,
+    /// The control: the wire holds back a busy agent's records for a moment.
+    Leaky,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Workload {
+    Silence,
+    /// Every organizer alerts every member.
+    Surge,
+    /// The same, with each member's name in the text.
+    Merged,
+    /// One organizer moves members between groups, and so delivers new audience keys.
+    NewKeys,
+    /// The last organizer alerts a very long roster, which keeps her agent signing.
+    Huge,
+    /// One alert to one member: by this organizer, to this of two buckets, after this many rounds.
+    One(usize, usize, u64),
+}
+
+pub struct Twin {
+    pub testbed: Testbed,
+    pub agents: Vec<AgentClient>,
+    viewer: Viewer,
+    /// Members with phones, in different buckets.
+    members: [usize; 2],
+    setting: Setting,
+    /// For each trial, the organizer and the id of each alert.
+    pub alerts: Vec<Vec<(usize, String)>>,
+}
+
+impl Twin {
+    /// Starts nothing.
+    pub fn found(options: &Options, folder: &Path, setting: Setting) -> Result<Self> {
+        let (peak, organizers, extra_members) = match setting {
+            Setting::Roster(roster) => (2_400, 3, roster),
+            // Larger pages get the keys out sooner.
+            Setting::KeyedRoster(roster) => (12_000, 3, roster),
+            Setting::Crowded => (2_400, 6, 0),
+            Setting::Hindered | Setting::Leaky => (2_400, 3, 0),
+        };
+        let shape = Shape {
+            relays: options.relays,
+            round_ms: options.trial_round_ms as u32,
+            peak: peak * u32::from(options.relays),
+            organizers,
+            members: MEMBERS,
+            extra_members,
+            phones: options
+                .uplink_mbit
+                .map_or(4, |_| CROWD * usize::from(options.relays)),
+        };
+        let options = &Options {
+            uplink_mbit: options.uplink_mbit.and(Some(THIN_UPLINK_MBIT)),
+            ..options.clone()
+        };
+        let mut testbed = Testbed::found(options, folder, shape)?;
+        // A light reader's usual tick is longer than a trial.
+        testbed.phone_argument = options
+            .light
+            .then(|| format!("--tick-ms={}", 2 * options.trial_round_ms));
+        // The long roster's keys would keep her agent signing for minutes, in "silence" too.
+        testbed.keyless = (!matches!(setting, Setting::KeyedRoster(_))).then_some(2);
+        let agents: Vec<AgentClient> = (0..shape.organizers)
+            .map(|index| AgentClient::new(&testbed, index))
+            .collect();
+        let apart = (1..MEMBERS)
+            .find(|&member| testbed.members.buckets[member] != testbed.members.buckets[0]);
+        let members = [0, apart.context("all members share a bucket")?];
+        if setting == Setting::Hindered {
+            ensure!(members[1] < shape.phones, "all phones share a bucket");
+            testbed.apps = members.into_iter().zip([App::slow()?, App::Gone]).collect();
+        }
+        Ok(Self {
+            viewer: Viewer::default(),
+            testbed,
+            agents,
+            members,
+            setting,
+            alerts: Vec::new(),
+        })
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        let testbed = &mut self.testbed;
+        testbed.start_all()?;
+        testbed.wait_for_keys(0..self.agents.len())?;
+        if self.setting == Setting::Hindered {
+            let clients = [testbed.nodes(Node::Agent), testbed.nodes(Node::Phone)].concat();
+            testbed.apply(&Action::Set(clients, Control::SyncDelayMs, SLOW_SYNC_MS))?;
+        }
+        testbed.proxy.change(|rules| rules.watched = true);
+        Ok(())
+    }
+
+    /// The view is taken on the clock, however long the agents take to answer.
+    pub fn trial(
+        &mut self,
+        workload: Workload,
+        start_ms: u64,
+        fault: Option<&[Action; 2]>,
+    ) -> Result<View> {
+        let everyone: Vec<usize> = (0..MEMBERS).collect();
+        let (senders, members, rounds) = match workload {
+            Workload::Silence | Workload::NewKeys => (0..0, None, 0),
+            Workload::Surge | Workload::Merged => (0..self.agents.len(), Some(&everyone[..]), 0),
+            Workload::Huge => (2..3, None, 0),
+            Workload::One(by, to, rounds) => (by..by + 1, Some(&self.members[to..=to]), rounds),
+        };
+        self.testbed.apps.values().try_for_each(App::catch_up)?;
+        let is_leaky = self.setting == Setting::Leaky;
+        let delay = |sender| (Node::Agent(sender), Duration::from_millis(2));
+        let delays = senders.clone().filter(|_| is_leaky).map(delay).collect();
+        self.testbed.proxy.change(|rules| rules.delays = delays);
+        let greeting = if workload == Workload::Merged {
+            NAME
+        } else {
+            ""
+        };
+        let text = format!("{greeting}{}", MARKER.repeat(8));
+        let round_ms = self.testbed.options.trial_round_ms;
+        let end_ms = start_ms + self.testbed.options.trial_ms();
+        let organize = || {
+            sleep_until_ms(start_ms + rounds * round_ms);
+            if workload == Workload::NewKeys {
+                let group = GROUPS + self.alerts.len() % 2;
+                (0..8).try_for_each(|_| {
+                    self.agents[1].regroup(rand::random_range(0..MEMBERS), group)
+                })?;
+            }
+            let (agents, key) = (&self.agents[senders.clone()], start_ms.to_string());
+            let send = |agent: &AgentClient| agent.send(&key, members, &text)?.context("refused");
+            let alerts: Vec<String> = agents.iter().map(send).collect::<Result<_>>()?;
+            // What is still unsent near the end would blur the next trial.
+            sleep_until_ms(end_ms - round_ms / 2);
+            for (agent, alert) in agents.iter().zip(&alerts) {
+                agent.cancel(alert)?;
+            }
+            Ok(senders.zip(alerts).collect())
+        };
+        let observe = || {
+            fault
+                .map(|[strike, _]| self.testbed.apply(strike))
+                .transpose()?;
+            sleep_until_ms(end_ms);
+            let view = self.viewer.view(&mut self.testbed, start_ms, end_ms)?;
+            fault.map(|[_, end]| self.testbed.apply(end)).transpose()?;
+            Ok(view)
+        };
+        let (view, alerts) = both(observe, organize)?;
+        self.alerts.push(alerts);
+        Ok(view)
+    }
+}
+
+pub fn both<A, B: Send>(
+    one: impl FnOnce() -> Result<A>,
+    other: impl FnOnce() -> Result<B> + Send,
+) -> Result<(A, B)> {
+    thread::scope(|scope| {
+        let other = scope.spawn(other);
+        Ok((one()?, other.join().expect("a twin does not panic")?))
+    })
+}
