@@ -154,16 +154,18 @@ pub(super) fn prepare(store: &Store, options: &mut Options) -> Result<Profile, E
             options.route.get_or_insert(profile.route.clone());
         }
     }
-    if let Some(route) = options.route.clone().filter(|it| *it != profile.route) {
-        profile.change(store, |it| it.route = route)?;
-    }
-    let may_have_proxy =
-        profile.route != Route::default() || !profile.knows_route(options.route.as_ref());
+    let route = options.route.clone().unwrap_or(profile.route.clone());
+    let may_have_proxy = route != Route::default() || !profile.knows_route(options.route.as_ref());
     // A full disk must not stop what was accepted.
     if let Some(folder) = &options.witness_folder
         && let Err(error) = store.keep_witness(folder, may_have_proxy)
     {
         tracing::warn!(%error, folder = %folder.display(), "no witness of the folder is kept");
+    }
+    // Only now, so that the witness counts it.
+    if route != profile.route {
+        store.sync_witness_next();
+        profile.change(store, |it| it.route = route)?;
     }
     Ok(profile)
 }

@@ -112,7 +112,7 @@ impl Store {
     }
 
     /// The next commit must be witnessed through a power cut too.
-    pub(super) fn sync_witness_next(&self) {
+    pub fn sync_witness_next(&self) {
         self.access.syncs_witness.set(true);
     }
 

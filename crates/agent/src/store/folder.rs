@@ -44,13 +44,12 @@ pub fn label(folder: &Path) -> io::Result<()> {
     staging::save(&mut LABEL_TEXT.as_bytes(), &folder.join(LABEL), true)
 }
 
-/// With `only_over`, it replaces only a backup that was made at one of those times, and gives `None`
-/// for any other.
+/// It replaces a backup only if `may_replace` the time of its making, and otherwise gives `None`.
 pub fn write(
     folder: &Path,
     serial: u32,
     backup: &mut File,
-    only_over: Option<&[u64]>,
+    may_replace: impl FnOnce(Option<u64>) -> bool,
 ) -> io::Result<Option<Written>> {
     // A folder that release 0.3 chose has only its backups to show for it.
     let is_ours =
@@ -61,8 +60,7 @@ pub fn write(
     }
     let path = folder.join(format!("lantern-{serial:08x}.backup"));
     let made_ms = || backup::made_ms(&File::open(&path).ok()?);
-    let is_among = |times: &[u64]| made_ms().is_some_and(|it| times.contains(&it));
-    if path.try_exists()? && !only_over.is_none_or(is_among) {
+    if path.try_exists()? && !may_replace(made_ms()) {
         return Ok(None);
     }
     staging::save(backup, &path, true)?;

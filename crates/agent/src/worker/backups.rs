@@ -28,7 +28,7 @@ const MADE: u32 = 1;
 const REMEMBERED: usize = 256;
 
 /// The times of this store's own automatic backups. Any other in its file may be of a later state.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Made {
     written: Vec<u64>,
     begun: u64,
@@ -43,6 +43,12 @@ impl Made {
         Ok(unless_damaged(store.find(MADE))?
             .flatten()
             .unwrap_or_default())
+    }
+
+    /// Until the first is listed, the store knows only the time of its last backup of any kind.
+    fn has(&self, made_ms: u64, last_ms: Option<u64>) -> bool {
+        let is_unlisted = self.written.is_empty() && Some(made_ms) <= last_ms;
+        is_unlisted || self.begun == made_ms || self.written.contains(&made_ms)
     }
 }
 
@@ -173,15 +179,16 @@ impl Backups {
         self.not_before =
             Some(started + (100 * stopwatch.elapsed()).clamp(BACKUP_PAUSE, LONGEST_BACKUP_PAUSE));
         let mut made = Made::load(of.store)?;
-        let last = of.profile.last_backup.map(|it| it.at_ms);
-        let own = [&made.written[..], &[made.begun], last.as_slice()].concat();
+        let (known, last_ms) = (made.clone(), of.profile.last_backup.map(|it| it.at_ms));
         // Until relays have answered this may be an old copy, which must not replace a newer backup.
-        let only_over = of.store.is_in_doubt().then_some(own);
+        let is_sure = !of.store.is_in_doubt();
+        let may_replace =
+            move |made_ms: Option<u64>| is_sure || made_ms.is_some_and(|it| known.has(it, last_ms));
         made.begun = mark.at_ms;
         of.store.put(MADE, &made)?;
         let write = move || {
             let backup = &mut snapshot.into_backup(mark.at_ms)?;
-            let file = folder::write(&folder, serial, backup, only_over.as_deref());
+            let file = folder::write(&folder, serial, backup, may_replace);
             let file = file.map_err(|it| Error::Invalid(format!("{}: {it}", folder.display())))?;
             Ok(file.map(|file| Kept {
                 file,
@@ -221,5 +228,16 @@ impl Backups {
     /// What kept the last from being made has been put right.
     pub fn try_again(&mut self) {
         self.not_before = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_with_no_list_owns_a_backup_from_before_its_last_and_none_from_after() {
+        let owns = |made_ms| Made::default().has(made_ms, Some(20));
+        assert_eq!([10, 20, 30].map(owns), [true, true, false]);
     }
 }

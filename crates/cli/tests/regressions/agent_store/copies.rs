@@ -77,6 +77,18 @@ fn a_folder_that_is_put_back_needs_a_review_and_dials_nobody() {
 }
 
 #[test]
+fn a_copy_that_lacks_only_the_proxy_dials_nobody() {
+    let world = World::new();
+    assert_eq!(after_start(&world), (false, true));
+    copy(&world, "first", "first.old");
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    kill(world.start("first", &["--proxy", &address]).0);
+    put_back(&world, "first");
+    assert_eq!(after_start(&world), (true, false));
+}
+
+#[test]
 fn a_copy_that_lacks_nothing_needs_no_review() {
     let world = World::new();
     assert_eq!(after_start(&world), (false, true));
