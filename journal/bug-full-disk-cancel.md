@@ -6,6 +6,8 @@
 
 **Fix.** The row is written first. If that fails, the cancel is refused and the alert is listed as it is.
 
-**Cost.** On a full disk an alert cannot be cancelled until there is room. A cancel takes two commits.
+At first the alert then went out, which a model testing a record of requests found worse than 0.4.0. Now the running agent holds it back, warns, and writes the cancel when it can.
 
-**Test.** `worker/tests/whole.rs`: `a_cancel_that_is_not_on_disk_has_not_happened`.
+**Cost.** A restart before there is room sends it. A cancel takes two commits.
+
+**Test.** `worker/tests/whole.rs`: `a_cancel_that_is_not_on_disk_is_refused_*`.

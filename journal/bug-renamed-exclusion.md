@@ -12,6 +12,8 @@ and is more like it than like any other that has gone, is left out too (`outbox/
 That first applied only once nobody had the old name, and a model testing a record of requests found that one straggler let all the others in. While the old name lasts, a new one is now its heir if it has over half of the
 former members, or is at least half made of those who have left.
 
+The same model found the same for a field. An alert now keeps the fields' names, and who failed a filter that passes blanks (format 10). Once there is a new field, those do not pass as blank.
+
 **Cost.** This is an inference, and it errs toward leaving out. The status still warns that the alert names what is gone. A group that is merged into one that existed keeps out only its own earlier members.
 
-**Tests.** `worker/tests/whole.rs`: `a_group_is_left_out_under_a_later_name_*`, `renaming_a_field_makes_nobody_blank`.
+**Tests.** `worker/tests/whole.rs`: `a_group_is_left_out_under_a_later_name_*`, `renaming_a_field_makes_nobody_blank`, `a_field_that_is_renamed_for_some_*`.

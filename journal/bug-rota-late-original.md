@@ -10,7 +10,7 @@ Our first guess, that `Stored::start` doubts up to 16 people, was not the cause.
 
 **Fix.** The third fate is gone: whatever a relay has had may be published. So is the separate list of those whose offers a leader had had.
 
-**Cost.** If an offer came late, and the alert is cancelled before her next turn, those in it get the correction although they lack the original. The model now doubts a bucket in which a column was left out.
+**Cost.** If an offer came late, and the alert is cancelled before her next turn, those in it get the correction although they lack the original. The model first doubted a whole bucket in which a column was left out, which a checking model found too loose. Now copies of the phones read the whole offer, and only those whom it shows a text, or half of one, may get a correction. None of those whom it shows one may get that as a plain alert.
 Two tests made "never sent" by having the leader drop columns. They now give her fewer turns, and assert the same.
 
 **Tests.** `a_cancelled_alert_that_a_rotas_leader_publishes_late_can_be_corrected`, and the five seeds in `worker/tests/life/mod.rs`.

@@ -11,6 +11,6 @@ her next start. So her time is held between the newest receipt's, carried on by 
 lease does not cover is counted in `invites_rejected`.
 
 **Cost.** On a rota an agent now syncs every 4 s, as with a committee, and waits up to 10 s after a crash.
-A disk that stalls for over 6 s still stops her offers, which is K32.
+A disk that stalled for over 6 s still stopped her offers, which is [K32](bug-stalled-disk.md).
 
 **Tests.** `rota::turns::a_slow_disk_costs_no_turn`, and the one in `crates/sending/src/lease.rs`.

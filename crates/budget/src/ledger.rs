@@ -44,6 +44,15 @@ impl Ledger {
         claim
     }
 
+    /// What was charged since `since_ms` has been lost, so each window from then on counts as spent.
+    pub fn write_off(&mut self, cap_epsilon: u32, since_ms: u64, now_ms: u64) {
+        let (limit, last) = (u64::from(cap_epsilon) * MICRO, now_ms / CAP_WINDOW_MS);
+        for window in (since_ms / CAP_WINDOW_MS).max(self.cap.window).min(last)..=last {
+            let unknown = self.cap.take(window, limit, u64::MAX, 1);
+            self.lifetime_micro = self.lifetime_micro.saturating_add(unknown);
+        }
+    }
+
     /// The ε that counts against the cap.
     pub fn spent(&self, now_ms: u64) -> f64 {
         self.cap.used_in(now_ms / CAP_WINDOW_MS) as f64 / MICRO as f64

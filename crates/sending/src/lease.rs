@@ -1,6 +1,6 @@
 //! When to ask for a longer lease.
 //!
-//! It is renewed by the clock and well ahead, so that no offer waits for a disk that real work also uses.
+//! It is renewed by the clock and well ahead, so that it covers her offers unless the disk stalls.
 //! Her own clock may be wrong, and a lease far ahead would silence her next start, so it is held to the
 //! time that the newest receipt and the steady clock give.
 
@@ -11,7 +11,7 @@ use crate::links::Now;
 
 /// How far ahead a lease reaches, and so the longest that a crashed agent waits to offer again.
 const LEASE_MS: u64 = 10_000;
-/// Renewal starts when this much is left, so a disk may stall this long without costing a round.
+/// Renewal starts when this much is left, so a disk may stall this long before the lease falls behind.
 const RENEW_WITHIN_MS: u64 = 6_000;
 
 pub(crate) struct Lease {

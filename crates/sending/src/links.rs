@@ -62,8 +62,8 @@ pub enum Output {
     Offer(RelayId, ToRelay),
     Notice(Notice),
     /// Write to the disk that she may have offered up to this round, and then call
-    /// [`Links::handle_lease`]. She answers no committee past the lease, and after a restart none
-    /// within it, so she answers at most one for a shard and round.
+    /// [`Links::handle_lease`]. No offer waits for it. After a restart she offers in no round within the
+    /// lease that she is given, which must cover any that the disk has missed.
     Lease(Round),
     /// The time for whatever else goes by the clock, such as dialling.
     Tick,
@@ -337,11 +337,6 @@ impl Links {
     fn make(&mut self, assignment: Assignment, now: Now, rng: &mut impl CryptoRng) {
         let task = *assignment.task();
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
-        // A second offer tells a rota's leader nothing. One that waited for the disk would let it time that.
-        if matches!(task, Task::Committee(_)) && task.round() > self.lease.through {
-            let rejected = &mut self.shared.traffic.lock().invites_rejected;
-            return count(rejected, "this machine's disk was too slow".into());
-        }
         let directory = self.directories.at(task.round());
         let listed = directory.organizer_with_key(&self.key);
         let listed = listed.map_or(1, |it| directory.counted_lanes(it.lanes));

@@ -12,6 +12,7 @@ use crate::outbox::series::Copied;
 use crate::profile::{BackupMark, Profile, Route, Unreviewed};
 use crate::roster::Roster;
 use crate::roster::rows::Summary;
+use crate::sending::budget;
 use crate::store::Store;
 use crate::{Error, Lock, Options, links, now_ms};
 
@@ -138,6 +139,7 @@ fn hold_for_review(
         profile.unreviewed = Some(Unreviewed { backup_ms });
         profile.backup_serial = None;
     })?;
+    budget::note_gap(store, backup_ms)?;
     // This state does not know which of them have been retired since.
     store.delete::<Cohort>(0..=u32::MAX)?;
     store.leave_witness().map(|()| backup_ms)

@@ -1,7 +1,8 @@
 //! Offering at most once for a shard and round, across restarts, with no disk write on the path.
 //!
-//! The file names a round some seconds ahead, and the agent offers in no round past the one on
-//! disk. A restarted agent offers only in later rounds, whatever its clock now says.
+//! The file names a round some seconds ahead, and a restarted agent offers only in later rounds, whatever
+//! its clock now says. No offer waits for a renewal, since real work uses the same disk. So after a crash
+//! the lease may be behind, and the agent also sits out every round that its clock would have let it answer.
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -16,13 +17,17 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use crate::Error;
 
 const FILE_NAME: &str = "offers.lease";
-const FORMAT: &[u8; 8] = b"lease 1\n";
+/// The agent has stopped, and offered in no later round.
+const CLOSED: &[u8; 8] = b"lease 1\n";
+const OPEN: &[u8; 8] = b"lease 2\n";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lease {
     pub through: Round,
     /// When the agent had last offered, or 0 for never.
     pub offered_ms: u64,
+    /// The agent may have offered past `through`.
+    is_open: bool,
 }
 
 /// The file, and its writing off the links' path.
@@ -44,7 +49,7 @@ pub fn create(dir: &Path) -> Result<(), Error> {
 impl Lease {
     fn encode(&self) -> Vec<u8> {
         let fields = [
-            *FORMAT,
+            if self.is_open { *OPEN } else { *CLOSED },
             self.through.0.to_be_bytes(),
             self.offered_ms.to_be_bytes(),
         ];
@@ -52,33 +57,50 @@ impl Lease {
         [fields, &Hash::of(&[fields]).0[..8]].concat()
     }
 
+    /// In place, which takes one sync and works on a full disk.
+    fn overwrite(&self, path: &Path) -> io::Result<()> {
+        let mut file = OpenOptions::new().write(true).open(path)?;
+        file.write_all(&self.encode())?;
+        file.sync_data()
+    }
+
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let [_, through, offered_ms, _] = bytes.as_chunks().0 else {
+        let [format, through, offered_ms, _] = bytes.as_chunks().0 else {
             return None;
         };
         let lease = Self {
             through: Round(u64::from_be_bytes(*through)),
             offered_ms: u64::from_be_bytes(*offered_ms),
+            is_open: format == OPEN,
         };
         (lease.encode() == bytes).then_some(lease)
     }
 }
 
 impl Leases {
-    /// If the file is missing or torn, as after a restore, a new lease covers any round that it may have.
+    /// Also gives a lease that covers every round in which she may have offered. A file that is missing
+    /// or torn, as after a restore, counts as a crash.
     pub fn open(dir: &Path, settings: &Settings, now_ms: u64) -> Result<(Self, Lease), Error> {
         let path = dir.join(FILE_NAME);
         let read = std::fs::read(&path).ok().and_then(|it| Lease::decode(&it));
-        let lease = read.unwrap_or(Lease {
-            through: settings.round_at(now_ms + CLOCK_TOLERANCE_MS).next(),
-            offered_ms: 0,
-        });
-        if read.is_none() {
-            files::replace(&path, &lease.encode())?;
+        let stored = Lease {
+            is_open: true,
+            ..read.unwrap_or_default()
+        };
+        match read {
+            Some(it) if it.is_open => {}
+            // A disk that takes no write must not stop what was accepted.
+            Some(_) => (stored.overwrite(&path)).or_else(|_| std::fs::remove_file(&path))?,
+            None => _ = files::replace(&path, &stored.encode()),
+        }
+        let mut lease = stored;
+        if read.is_none_or(|it| it.is_open) {
+            let answerable = settings.round_at(now_ms + CLOCK_TOLERANCE_MS).next();
+            lease.through = lease.through.max(answerable);
         }
         let leases = Self {
             path,
-            through: Arc::new(lease.through.0.into()),
+            through: Arc::new(stored.through.0.into()),
             renewal: None,
         };
         Ok((leases, lease))
@@ -91,7 +113,7 @@ impl Leases {
     /// Does nothing while the last write is under way, or if it has got this far.
     pub fn renew(&mut self, through: Round, offered_ms: u64) {
         if through > self.through() && self.renewal.as_ref().is_none_or(JoinHandle::is_finished) {
-            self.renewal = Some(self.write(through, offered_ms));
+            self.renewal = Some(self.write(through, offered_ms, true));
         }
     }
 
@@ -100,24 +122,19 @@ impl Leases {
         if let Some(renewal) = self.renewal.take() {
             let _ended = renewal.await;
         }
-        let _ended = self.write(through, offered_ms).await;
+        let _ended = self.write(through, offered_ms, false).await;
     }
 
-    /// Overwrites in place, which takes one sync and works on a full disk.
-    fn write(&self, through: Round, offered_ms: u64) -> JoinHandle<()> {
+    fn write(&self, through: Round, offered_ms: u64, is_open: bool) -> JoinHandle<()> {
         let (path, written) = (self.path.clone(), self.through.clone());
         let lease = Lease {
             through,
             offered_ms,
+            is_open,
         };
-        let write = move || -> io::Result<()> {
-            let mut file = OpenOptions::new().write(true).open(path)?;
-            file.write_all(&lease.encode())?;
-            file.sync_data()
-        };
-        spawn_blocking(move || match write() {
+        spawn_blocking(move || match lease.overwrite(&path) {
             Ok(()) => written.store(through.0, Ordering::Release),
-            Err(error) => tracing::error!(%error, "offers stop until the lease can be written"),
+            Err(error) => tracing::warn!(%error, "the lease was not written"),
         })
     }
 }
@@ -139,7 +156,29 @@ mod tests {
             assert_eq!([leases.through(), open().through()], [Round(expected); 2]);
         }
         std::fs::write(dir.path().join(FILE_NAME), b"torn").unwrap();
-        assert_eq!(open().through(), Round(106));
+        assert_eq!(
+            Leases::open(dir.path(), &settings, 200_000)
+                .unwrap()
+                .1
+                .through,
+            Round(106)
+        );
+    }
+
+    #[tokio::test]
+    async fn a_crash_rules_out_what_a_stalled_disk_may_have_missed_and_a_clean_stop_does_not() {
+        let (dir, settings) = (tempfile::tempdir().unwrap(), Settings::sized_for(1, 100));
+        let open = |now_ms| Leases::open(dir.path(), &settings, now_ms).unwrap();
+        create(dir.path()).unwrap();
+        assert_eq!(open(100_000).1.through, Round(0));
+        let (mut leases, lease) = open(200_000);
+        assert_eq!(lease.through, Round(106));
+        leases.renew(Round(120), 0);
+        leases.renewal.take().unwrap().await.unwrap();
+        let (leases, with_the_clock_set_back) = open(100_000);
+        assert_eq!(with_the_clock_set_back.through, Round(120));
+        leases.hand_back(Round(121), 0).await;
+        assert_eq!(open(400_000).1.through, Round(121));
     }
 
     #[test]
@@ -147,6 +186,7 @@ mod tests {
         let lease = Lease {
             through: Round(77),
             offered_ms: 123_456,
+            is_open: true,
         };
         let bytes = lease.encode();
         assert_eq!(Lease::decode(&bytes), Some(lease));

@@ -233,7 +233,7 @@ impl Checker<'_> {
             None => self.audience(&draft.to)?,
         };
         let kept = original.as_ref().filter(|it| it.1.to == alert.to);
-        self.note_excepted(&mut alert, kept.map(|it| &it.1));
+        self.note_excepted(&mut alert, kept.map(|it| &it.1))?;
         if let Some(send_ms) = send_ms {
             (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(self.basis));
         }

@@ -42,7 +42,7 @@ impl Checker<'_> {
             (alert.send_ms, alert.waits.send) = (original.send_ms, original.waits.send);
             alert.place = Place {
                 series: Some(series.number),
-                line,
+                line: line.filter(|_| follows),
                 follows: follows && original.place.follows,
                 due: original.place.due.clone(),
             };

@@ -1,4 +1,4 @@
-//! Knowing a group that a scheduled alert leaves out under a later name.
+//! Knowing a group that a scheduled alert leaves out, or a field that it wants blank, under a later name.
 //!
 //! A group is only a name that people have, so renaming one is many changes to people. Its *heir* is a
 //! name that is new since the alert was accepted, has most of its members, and is more like it than like
@@ -9,8 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::audience::Filter;
 use crate::roster::Roster;
-use crate::roster::names::group_key;
+use crate::store::Store;
+use crate::{Error, group_key, value_key};
 
 /// The groups as they were when the alert was accepted, by [`group_key`].
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,6 +64,52 @@ impl FormerGroups {
         }
         heirs
     }
+}
+
+/// The fields as they were when the alert was accepted, by [`group_key`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct FormerFields {
+    names: BTreeSet<String>,
+    /// For each field whose filter passes blanks, those whom it did not pass.
+    failed: BTreeMap<String, RoaringBitmap>,
+}
+
+impl FormerFields {
+    pub fn new(roster: &Roster, store: &Store, only: &[Filter]) -> Result<Self, Error> {
+        let mut former = Self::default();
+        let passes_blanks = |it: &&Filter| it.values.iter().any(|it| value_key(it).is_empty());
+        for Filter { field, values } in only.iter().filter(passes_blanks) {
+            let failed = roster.present() - roster.holders(store, field, values)?;
+            former.failed.insert(group_key(field), failed);
+            former.names = fields(roster).collect();
+        }
+        Ok(former)
+    }
+
+    /// Those who may be blank under `field` only because it is being renamed, and whether that is most
+    /// of those who were not. It takes a field that is new.
+    pub fn blanked(
+        &self,
+        roster: &Roster,
+        store: &Store,
+        field: &str,
+    ) -> Result<(RoaringBitmap, bool), Error> {
+        let has_new_field = || fields(roster).any(|it| !self.names.contains(&it));
+        let Some(failed) = self
+            .failed
+            .get(&group_key(field))
+            .filter(|_| has_new_field())
+        else {
+            return Ok(Default::default());
+        };
+        let blanked = failed & roster.holders(store, field, &[String::new()])?;
+        let is_most = 2 * blanked.len() > failed.intersection_len(roster.present());
+        Ok((blanked, is_most))
+    }
+}
+
+fn fields(roster: &Roster) -> impl Iterator<Item = String> {
+    roster.fields().into_iter().map(|it| group_key(&it))
 }
 
 fn has_most_of(group: &RoaringBitmap, people: &RoaringBitmap) -> bool {

@@ -5,7 +5,7 @@ use roaring::RoaringBitmap;
 use super::alert::State;
 use super::audience::{Audience, Filter, Mix};
 use super::check::Checker;
-use super::heirs::FormerGroups;
+use super::heirs::{FormerFields, FormerGroups};
 use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
 use crate::error::Error;
@@ -79,10 +79,15 @@ impl Checker<'_> {
         for Filter { field, values } in &mix.only {
             people &= self.roster.holders(self.store, field, values)?;
             // Everyone is blank under a field that has been renamed.
-            if let Some(earlier) = earlier
-                && !self.roster.has_field(self.store, field)?
-            {
-                people &= &earlier.recipients;
+            if let Some(earlier) = earlier {
+                let (blanked, is_most) =
+                    earlier
+                        .former_fields
+                        .blanked(self.roster, self.store, field)?;
+                people -= blanked;
+                if is_most || !self.roster.has_field(self.store, field)? {
+                    people &= &earlier.recipients;
+                }
             }
         }
         Ok(people)
@@ -110,9 +115,13 @@ impl Checker<'_> {
     }
 
     /// Notes whom its mix leaves out. `earlier` is the alert that it has the mix from.
-    pub(super) fn note_excepted(&self, alert: &mut Stored, earlier: Option<&Stored>) {
+    pub(super) fn note_excepted(
+        &self,
+        alert: &mut Stored,
+        earlier: Option<&Stored>,
+    ) -> Result<(), Error> {
         let Some(mix) = alert.to.mix() else {
-            return;
+            return Ok(());
         };
         let is_half = self.roster.summary.importing;
         let is_renamed = |it: &Stored| {
@@ -130,6 +139,23 @@ impl Checker<'_> {
             .filter(|_| is_half)
             .and_then(|it| it.excepted.clone());
         alert.excepted = Some(kept.unwrap_or_else(|| self.excepted(mix, earlier)));
+        let mut is_kept = is_half;
+        for (it, filter) in earlier
+            .iter()
+            .flat_map(|it| mix.only.iter().map(move |filter| (it, filter)))
+        {
+            is_kept = is_kept
+                || !it
+                    .former_fields
+                    .blanked(self.roster, self.store, &filter.field)?
+                    .0
+                    .is_empty();
+        }
+        alert.former_fields = match earlier.filter(|_| is_kept) {
+            Some(it) => it.former_fields.clone(),
+            None => FormerFields::new(self.roster, self.store, &mix.only)?,
+        };
+        Ok(())
     }
 
     fn lacks_any(&self, groups: &[String]) -> bool {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::{AlertStatus, State};
 use super::audience::Audience;
-use super::heirs::FormerGroups;
+use super::heirs::{FormerFields, FormerGroups};
 use super::series::Place;
 use super::texts::{self, Readers, Texts};
 use super::threads::Threads;
@@ -66,6 +66,8 @@ pub struct Stored {
     pub threads: Threads,
     /// Those who are no longer among its recipients, and may have it.
     pub former: RoaringBitmap,
+    /// Only while it is scheduled.
+    pub former_fields: FormerFields,
 }
 
 impl Row for Stored {
@@ -109,6 +111,7 @@ impl Stored {
             place: Place::default(),
             threads: Threads::default(),
             former: RoaringBitmap::new(),
+            former_fields: FormerFields::default(),
         }
     }
 
@@ -120,7 +123,7 @@ impl Stored {
 
     pub fn start(&mut self, now_ms: u64) {
         (self.state, self.started_ms) = (State::Queued, Some(now_ms.max(self.after_ms + 1)));
-        self.former_groups = FormerGroups::default();
+        (self.former_groups, self.former_fields) = Default::default();
         if self.recipients.len() <= FEW_PEOPLE {
             self.unsure = self.recipients.clone();
         }

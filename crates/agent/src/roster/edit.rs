@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use lantern_notification::{Notice, Pair};
+use lantern_protocol::Bucket;
 use roaring::RoaringBitmap;
 
 use super::cut_offs::{CutOffs, LeaveCheck};
@@ -44,6 +45,8 @@ pub struct Edit<'a> {
 pub struct Changes {
     /// Their phone gets nothing more: they were removed, cut off or opted out, or have a new one.
     pub lost_phone: RoaringBitmap,
+    /// Where those phones were.
+    pub former_buckets: BTreeMap<u32, Bucket>,
     pub gained_phone: RoaringBitmap,
     /// Their name, fields or groups changed.
     pub details: RoaringBitmap,
@@ -412,6 +415,10 @@ impl<'a> Edit<'a> {
             also()
         })?;
         self.roster.summary = self.summary;
+        let lost = self.changes.lost_phone.iter();
+        self.changes.former_buckets = lost
+            .filter_map(|it| Some((it, self.roster.bucket(it)?)))
+            .collect();
         if let Some(roles) = self.roles {
             self.changes.has_new_roles = roles != self.roster.roles;
             (self.roster.roles, self.roster.values) = (roles, Values::default());

@@ -18,7 +18,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-pub(super) const LATEST: u32 = 9;
+pub(super) const LATEST: u32 = 10;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -51,6 +51,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up_with_hook("", hook(alerts::give_waits)),
         M::up_with_hook("", hook(series::gather)),
         M::up(FORMAT_9),
+        M::up_with_hook("", hook(to_format_10)),
     ];
     let outcome = Migrations::new(steps).to_latest(db);
     outcome.map_err(|error| match error {
@@ -124,4 +125,9 @@ fn to_format_3(db: &Transaction, vault: &Vault) -> HookResult {
 /// Alerts gain four fields at the end, for mixed audiences and several texts. Each is empty.
 fn to_format_5(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, ALERTS, |_, it| Some([it, &[0; 4]].concat()))
+}
+
+/// Alerts gain their former fields at the end, which are two empty lists.
+fn to_format_10(db: &Transaction, vault: &Vault) -> HookResult {
+    rewrite(db, vault, ALERTS, |_, it| Some([it, &[0; 2]].concat()))
 }

@@ -21,7 +21,8 @@ impl Worker {
     fn due(&self, now: Certified) -> impl Iterator<Item = u32> {
         let until = ..=(now.reached_ms(), u32::MAX);
         let starts = (self.outbox.starts.range(until))
-            .filter(|it| !self.outbox.doubts.waiting.contains(it.1));
+            .filter(|it| !self.outbox.doubts.waiting.contains(it.1))
+            .filter(|it| !self.dispatch.held_back.contains_key(&it.1));
         let starts = starts.take(DEADLINE_SLICE * usize::from(!self.dispatch.paused));
         let expiries = self.outbox.expiries.range(until).take(DEADLINE_SLICE);
         starts.chain(expiries).map(|(_, number)| *number)

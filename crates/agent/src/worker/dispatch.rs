@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use lantern_notification::AlertId;
 use lantern_protocol::{Receipt, fresh};
 use lantern_sending::{Exposure, Handoff, Notification, Sender};
 use roaring::RoaringBitmap;
@@ -26,6 +27,8 @@ pub struct Dispatch {
     unsure: Vec<Exposure>,
     /// The sender was given nothing, so that only cover is offered.
     pub paused: bool,
+    /// Alerts whose cancel could not be written. They are kept from the sender until it is.
+    pub held_back: BTreeMap<u32, AlertId>,
     /// For each merged alert, those whose text has changed while it is unsaved for them.
     pub stale_texts: BTreeMap<u32, RoaringBitmap>,
 }
@@ -46,6 +49,7 @@ impl Dispatch {
             saved: Vec::new(),
             unsure: Vec::new(),
             paused: true,
+            held_back: BTreeMap::new(),
             stale_texts: BTreeMap::new(),
         }
     }
@@ -74,8 +78,9 @@ impl Dispatch {
 
     /// Under a budget, pays for the alerts that have started, and lets the links claim for them.
     /// The ledger's windows never go back, and a charge to one that has ended is forgotten.
-    pub fn pay_claims(&mut self, store: &Store, now: Certified) {
-        match (self.claims).charge(store, self.sender.directory(), now.reached_ms()) {
+    pub fn pay_claims(&mut self, store: &Store, listing: &Listing, now: Certified) {
+        let directories = (&**self.sender.directory(), &listing.directories);
+        match (self.claims).charge(store, directories, now.reached_ms()) {
             Ok(units) => _ = self.paid_claims.fetch_add(units, Ordering::Relaxed),
             Err(error) => {
                 tracing::error!(%error, "the ledger was not written, so nothing is claimed")

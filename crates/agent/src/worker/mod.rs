@@ -196,6 +196,7 @@ impl Worker {
             || self.next_chore().is_some()
             || (flush_due
                 && (self.outbox.holds_rows()
+                    || !self.dispatch.held_back.is_empty()
                     || self.keys.is_unwritten()
                     || self.health.store_error.is_some()))
     }
@@ -259,6 +260,7 @@ impl Worker {
         if self.check_sound().is_err() {
             return;
         }
+        self.cancel_held_back();
         (self.outbox.booked).forget_past(self.dispatch.sender.directory(), self.clock.wall_ms());
         let flushed = (self.outbox.flush(&self.store)).and_then(|()| self.keys.flush(&self.store));
         let _unwritten = self.store.write_mended();

@@ -88,7 +88,7 @@ impl Worker {
         if self.health.troubled || self.dispatch.paused != self.must_pause() {
             return self.requeue();
         }
-        self.follow_phones(&changes.lost_phone)?;
+        self.follow_phones(changes)?;
         self.note_stale_texts(changes)
     }
 

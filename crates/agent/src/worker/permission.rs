@@ -8,6 +8,7 @@ use super::Worker;
 use crate::profile::Unreviewed;
 use crate::review::{NO_PROXY, REDO};
 use crate::roster::rows;
+use crate::sending::budget;
 use crate::store::unless_damaged;
 use crate::{
     AlertDecision, AlertId, AlertsQuery, Decisions, Error, InvitationDecision, Refusal, Review,
@@ -70,6 +71,7 @@ impl Worker {
         self.keys.cohorts.retire_if(|_| true);
         self.keys.note_change(self.clock.instant());
         self.keys.flush(&self.store)?;
+        self.note_ledger_gap(backup_ms)?;
         self.profile.change(&self.store, |it| {
             it.unreviewed.get_or_insert(Unreviewed { backup_ms });
             it.backup_serial = None;
@@ -77,6 +79,11 @@ impl Worker {
         self.upkeep.backups = Default::default();
         self.store.write_off_losses()?;
         self.requeue()
+    }
+
+    pub(super) fn note_ledger_gap(&mut self, since_ms: Option<u64>) -> Result<(), Error> {
+        self.dispatch.claims.handle_gap();
+        budget::note_gap(&self.store, since_ms)
     }
 
     pub fn review(&self) -> Result<Option<Review>, Error> {

@@ -35,9 +35,16 @@ impl Worker {
                 ended_ms: Some(self.ended_ms(&alert)),
                 ..alert
             };
-            self.outbox.get(&self.store, number)?;
-            (self.store).marked_transaction(|| self.store.put(number, &cancelled))?;
+            let written = self.outbox.get(&self.store, number).and_then(|_| {
+                (self.store).marked_transaction(|| self.store.put(number, &cancelled))
+            });
+            if written.is_err() && self.dispatch.held_back.insert(number, id) != Some(id) {
+                let (sender, now_ms) = (&mut self.dispatch.sender, self.clock.wall_ms());
+                sending::withdraw(sender, &cancelled, &self.roster, now_ms);
+            }
+            written?;
         }
+        self.dispatch.held_back.remove(&number);
         self.end(number, State::Cancelled)?;
         self.release(number)?;
         self.attempt(Self::close_up);
@@ -45,6 +52,15 @@ impl Worker {
         // It would only narrow who may have it. The next flush reports a failure.
         let _unwritten = self.outbox.flush(&self.store);
         self.alert(id)
+    }
+
+    /// One that has since been edited or corrected is left to that.
+    pub(super) fn cancel_held_back(&mut self) {
+        for (number, id) in self.dispatch.held_back.clone() {
+            if let Err(Error::Conflict(_) | Error::UnknownAlert) = self.cancel(id) {
+                self.dispatch.held_back.remove(&number);
+            }
+        }
     }
 
     pub(super) fn end(&mut self, number: u32, state: State) -> Result<(), Error> {

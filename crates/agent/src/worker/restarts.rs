@@ -16,20 +16,26 @@ use crate::{Error, Person, State};
 
 impl Worker {
     /// What is unsaved for these goes to a new phone, or is dropped if there is none.
-    pub(super) fn follow_phones(&mut self, lost: &RoaringBitmap) -> Result<(), Error> {
+    pub(super) fn follow_phones(&mut self, changes: &Changes) -> Result<(), Error> {
+        let lost = &changes.lost_phone;
         if lost.is_empty() {
             return Ok(());
         }
         self.settle()?;
         let mut outdated = RoaringBitmap::new();
-        // The roster no longer says where their phones were.
-        let everywhere = BTreeSet::from_iter((0..self.settings().buckets).map(Bucket));
         for number in self.outbox.open.numbers.clone() {
             if let Some(alert) = self
                 .queued(number)?
                 .filter(|it| !it.unsaved.is_disjoint(lost))
             {
-                (self.dispatch.sender).abandon(alert.id, &everywhere, self.clock.wall_ms());
+                let places = |it| {
+                    [
+                        self.roster.bucket(it),
+                        changes.former_buckets.get(&it).copied(),
+                    ]
+                };
+                let buckets = BTreeSet::from_iter(alert.unsaved.iter().flat_map(places).flatten());
+                (self.dispatch.sender).abandon(alert.id, &buckets, self.clock.wall_ms());
                 self.outbox.held.remove(&number);
                 outdated.insert(number);
             }

@@ -122,7 +122,7 @@ impl Worker {
         self.recover();
         self.attempt(Self::work);
         if let Some(now) = self.clock.certified() {
-            self.dispatch.pay_claims(&self.store, now);
+            self.dispatch.pay_claims(&self.store, &self.listing, now);
         }
         for call in calls {
             self.clock.read();

@@ -195,6 +195,10 @@ impl Worker {
             );
             Finding::new(Concern::Held, text)
         });
+        let held_back = (!self.dispatch.held_back.is_empty()).then(|| {
+            let text = "An alert could not be cancelled, since the disk takes no writes. It is held back, and is cancelled once the disk does. Until then a restart would send it.";
+            Finding::new(Concern::Held, text)
+        });
         // Relays that stall also make offers late, through no fault of this computer's.
         let is_theirs =
             |it: &Finding| matches!(it.kind, Concern::StalledShards | Concern::NoRelays);
@@ -227,6 +231,7 @@ impl Worker {
             handover,
             self.undecided(),
             held,
+            held_back,
             self.damage(),
             self.backup_warning(),
         ];

@@ -33,7 +33,9 @@ impl Worker {
             Some(timetables) => timetables,
             None => self.book(number, alert, &buckets, alert.send_ms)?,
         };
-        if (alert.expires_ms).is_some_and(|it| it <= self.outbox.lapsed_ms) {
+        if (alert.expires_ms).is_some_and(|it| it <= self.outbox.lapsed_ms)
+            || self.dispatch.held_back.get(&number) == Some(&alert.id)
+        {
             return Ok(());
         }
         let members = buckets

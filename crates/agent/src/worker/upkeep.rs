@@ -1,5 +1,7 @@
 //! Keeping the store: its settings, erasing old alerts, and clearing damage.
 
+use lantern_budget::Ledger;
+
 use super::Worker;
 use super::backups::{Backups, Original};
 use super::erasing::{Erasing, erase_slice};
@@ -130,6 +132,9 @@ impl Worker {
         self.store.find_damage()?;
         for number in self.store.damaged::<Stored>() {
             self.outbox.open.numbers.remove(number);
+        }
+        if self.profile.salvaged || !self.store.damaged::<Ledger>().is_empty() {
+            self.note_ledger_gap(None)?;
         }
         self.edit(|edit| edit.erase_damaged())?;
         self.store.transaction(|| {

@@ -305,3 +305,26 @@ fn a_laptop_that_was_replaced_takes_no_code() {
     ));
     assert_eq!(bench.status().enrolled, 1);
 }
+
+#[test]
+fn a_restored_ledger_counts_as_spent_until_the_next_window() {
+    let budget = Some(lantern_protocol::Budget::new(1000));
+    let mut bench = Bench::with_settings(1, |it| it.budget = budget);
+    let backup = bench.backup().unwrap();
+    let spending = |bench: &mut Bench| bench.status().budget.unwrap();
+    assert_eq!(spending(&mut bench).spent, 0.0);
+    restore(&mut bench, &backup, None);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    let cap = f64::from(spending(&mut bench).cap);
+    assert_eq!(spending(&mut bench).spent, cap);
+    let worker = bench.worker();
+    worker.clock.handle_receipt(now_ms());
+    worker.step(Vec::new());
+    bench.restart();
+    assert!(spending(&mut bench).spent == cap && spending(&mut bench).lifetime >= cap);
+    let worker = bench.worker();
+    worker.clock.advance(30 * backups::DAY_MS);
+    worker.clock.handle_receipt(worker.clock.wall_ms());
+    let status = worker.status(Traffic::new(0, 10_000, now_ms())).unwrap();
+    assert_eq!(status.budget.unwrap().spent, 0.0);
+}

@@ -409,3 +409,27 @@ fn with_a_committee_what_waited_through_an_outage_goes_at_once() {
     let wait_ms = wait_after_an_outage(Selection::Committee);
     assert!(wait_ms < 30_000, "open bug: slow-after-outage");
 }
+
+/// It compares this thread's own processor time, which other programs do not add to.
+#[test]
+fn removing_people_who_each_await_an_alert_costs_little_more_than_a_start() {
+    let mut bench = Bench::with_settings(2000, |it| {
+        (it.buckets, it.shards, it.selection) = (256, 64, Some(Selection::Rota));
+    });
+    let ids = Vec::from_iter(bench.phones.keys().cloned());
+    let mailing = Vec::from_iter(ids.iter().map(|id| to(id, "Your arrears")));
+    assert!(bench.worker().accept(mailing).iter().all(Result::is_ok));
+    let spent = || {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        Duration::try_from(time).unwrap()
+    };
+    let began = spent();
+    bench.restart();
+    let start = spent() - began;
+    bench.work();
+    let started = spent();
+    bench.worker().remove(ids).unwrap();
+    let removal = spent() - started;
+    assert_eq!(bench.status().queued, 0);
+    assert!(removal < 8 * start, "{removal:?} against {start:?}");
+}

@@ -155,6 +155,49 @@ fn a_group_is_left_out_under_a_later_name_while_some_keep_the_old_one() {
 }
 
 #[test]
+fn a_field_that_is_renamed_for_some_makes_nobody_blank() {
+    let cases: [([&str; 5], &[&str]); 3] = [
+        (["Paid", "Paid", "Paid on", "", ""], &["3", "4"]),
+        (["Paid", "Paid on", "Paid on", "", ""], &["3", "4"]),
+        (["Paid", "", "", "", ""], &["1", "2", "3", "4"]),
+    ];
+    for (fields, unpaid) in cases {
+        let mut bench = Bench::new(5);
+        let post = |bench: &mut Bench, fields: [&str; 5]| {
+            let people = fields.iter().enumerate().map(|(id, field)| {
+                let mut her = person(id, &[]);
+                her.fields
+                    .extend((!field.is_empty()).then(|| (field.to_string(), "May".into())));
+                her
+            });
+            bench.worker().upsert(people.collect()).unwrap();
+        };
+        post(&mut bench, ["Paid", "Paid", "Paid", "", ""]);
+        let (field, values) = ("Paid".into(), vec![String::new()]);
+        let mix = Mix {
+            everyone: true,
+            only: vec![Filter { field, values }],
+            ..Mix::default()
+        };
+        let draft = Draft {
+            to: Audience::Mix(mix.into()),
+            ..to_all("Pay")
+        };
+        let id = bench.sent(later(draft.clone(), 3_600_000));
+        post(&mut bench, fields);
+        let edited = bench
+            .worker()
+            .accept(vec![Submission::edit(id, draft)])
+            .remove(0);
+        bench.restart();
+        bench.bring_forward(edited.unwrap().alert);
+        bench.round(|_| true);
+        bench.drain();
+        assert_eq!(holders(&bench, "Pay"), unpaid);
+    }
+}
+
+#[test]
 fn renaming_a_field_makes_nobody_blank() {
     let mut bench = Bench::new(2);
     let pay = |bench: &mut Bench, field: &str| {
@@ -199,15 +242,29 @@ fn a_list_of_people_reads_back_whole_and_can_be_written_back() {
 }
 
 #[test]
-fn a_cancel_that_is_not_on_disk_has_not_happened() {
-    let mut bench = Bench::new(1);
-    let id = bench.sent(later(to_all("Leave"), 3_600_000));
-    let full = BadDisk::new(bench.dir.path(), 0..u32::MAX, rustix::io::Errno::NOSPC);
-    assert!(bench.worker().cancel(id).is_err());
-    drop(full);
-    bench.worker().step(Vec::new());
-    assert_eq!(bench.alert(id).state, State::Scheduled);
-    assert_eq!(bench.worker().cancel(id).unwrap().state, State::Cancelled);
-    bench.restart();
-    assert_eq!(bench.alert(id).state, State::Cancelled);
+fn a_cancel_that_is_not_on_disk_is_refused_and_holds_the_alert_back_until_it_is() {
+    for state in [State::Scheduled, State::Queued] {
+        let mut bench = Bench::new(1);
+        bench.round(|_| true);
+        let id = bench.sent(later(to_all("Leave"), 3_600_000));
+        bench.bring_forward(id);
+        if state == State::Queued {
+            bench.work();
+        }
+        let full = BadDisk::new(bench.dir.path(), 0..u32::MAX, rustix::io::Errno::NOSPC);
+        assert!(bench.worker().cancel(id).is_err());
+        bench.round(|_| true);
+        bench.worker().requeue().unwrap();
+        bench.round(|_| true);
+        assert_eq!(
+            (bench.alert(id).state, bench.phones_with("Leave")),
+            (state, 0)
+        );
+        assert!(bench.warning(crate::Concern::Held).is_some());
+        drop(full);
+        bench.worker().flush();
+        assert_eq!(bench.warning(crate::Concern::Held), None);
+        bench.restart();
+        assert_eq!(bench.alert(id).state, State::Cancelled);
+    }
 }

@@ -87,7 +87,6 @@ fn a_clock_that_is_briefly_a_month_ahead_renews_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: restore-forgets-spending")]
 fn a_restore_does_not_understate_what_was_spent() {
     let (office, agent) = Office::new();
     office.run("org --dir first backup early.backup");
@@ -95,10 +94,10 @@ fn a_restore_does_not_understate_what_was_spent() {
     kill(agent);
     office.run("org --dir second restore early.backup");
     let agent = office.start("second");
-    let after = office.spending("second").unwrap();
+    assert!(office.spending("second").unwrap().spent >= before.spent);
+    office.run("org --dir second review --confirm");
+    let is_charged = |it: &Spending| it.lifetime >= before.lifetime && it.spent >= before.spent;
+    let after = within(LIMIT, || office.spending("second").filter(is_charged));
     kill(agent);
-    assert!(
-        after.spent >= before.spent,
-        "open bug: restore-forgets-spending"
-    );
+    assert!(after.is_some());
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lantern_agent::{Concern, Status};
+use lantern_protocol::Selection;
 use lantern_protocol::clock::now_ms;
 use lantern_testbed::shim::Control;
 
@@ -48,17 +49,20 @@ fn estimates_count_the_turns() {
     assert!(alert["expected_ms"].as_u64().unwrap() >= sent_ms + cycle_ms - ROUND_MS);
 }
 
+/// Each lease has run out before it is on the disk.
+fn offers_go_on_while_the_disk_stalls(selection: Selection) {
+    let rota = Rota::with_selection(0, false, selection);
+    rota.shim.set(Control::SyncDelayMs, 12_000).unwrap();
+    let past_ms = now_ms() + 25_000;
+    rota.wait("an offer", |it| it.traffic.last_offer_ms > Some(past_ms));
+}
+
 #[test]
 fn a_disk_that_stalls_costs_no_offer() {
-    let rota = Rota::new(0, false);
-    let missed = || {
-        let rejected = rota.status().traffic.invites_rejected.into_iter();
-        let by_the_disk = rejected.filter(|it| it.0.contains("disk"));
-        by_the_disk.map(|it| it.1).sum::<u64>()
-    };
-    let before = missed();
-    rota.shim.set(Control::SyncDelayMs, 15_000).unwrap();
-    std::thread::sleep(Duration::from_secs(25));
-    rota.shim.set(Control::SyncDelayMs, 0).unwrap();
-    assert_eq!(missed(), before);
+    offers_go_on_while_the_disk_stalls(Selection::Rota);
+}
+
+#[test]
+fn nor_does_it_with_a_committee() {
+    offers_go_on_while_the_disk_stalls(Selection::Committee);
 }

@@ -29,11 +29,15 @@ pub struct Rota {
 impl Rota {
     /// So many `others` have a lane each, and take their turns if they `run`.
     pub fn new(others: u16, run: bool) -> Self {
+        Self::with_selection(others, run, Selection::Rota)
+    }
+
+    pub fn with_selection(others: u16, run: bool, selection: Selection) -> Self {
         let root = crate::support::folder();
         let mut plan = Plan::small(0);
         let settings = &mut plan.settings;
         (settings.buckets, settings.shards, settings.pace) = (1, 1, 1);
-        (settings.round_ms, settings.selection) = (ROUND_MS as u32, Some(Selection::Rota));
+        (settings.round_ms, settings.selection) = (ROUND_MS as u32, Some(selection));
         plan.lanes = vec![1; 1 + usize::from(others)];
         let mut cluster = Cluster::found(LANTERN, root.path(), plan).unwrap();
         cluster.start_all().unwrap();

@@ -77,6 +77,7 @@ impl Life {
             except_groups: mix.except_groups.clone(),
             except_people: excepted.0,
             once_excepted: Humans::new(),
+            heirs: Vec::new(),
         };
         let aim = self.model.accept(Aim::Mixed(mixed));
         (Audience::Mix(Box::new(mix)), aim)

@@ -31,6 +31,8 @@ struct Life {
     /// Numbers humans, phones and texts.
     serial: usize,
     under_way: Option<Offers>,
+    /// The buckets in which the leader has kept a column.
+    robbed: BTreeSet<Bucket>,
     /// How much of each phone's inbox has been judged.
     judged: BTreeMap<String, usize>,
     open_person: Option<people::Form>,
@@ -86,6 +88,7 @@ impl Life {
             facts: Facts::default(),
             serial: 0,
             under_way: None,
+            robbed: BTreeSet::new(),
             judged: BTreeMap::new(),
             open_person: None,
             open_alert: None,
@@ -145,20 +148,68 @@ impl Life {
         for (bucket, page) in (0..).map(Bucket).zip(&mut pages) {
             let chosen = page.chunks(width).filter(|_| coins.random_bool(odds));
             let chosen = Vec::from_iter(chosen.flatten().copied());
-            if std::mem::replace(page, chosen).len() > page.len() {
-                self.doubt_bucket(bucket, &permits);
+            let offered = std::mem::replace(page, chosen);
+            self.robbed
+                .extend((offered.len() > page.len()).then_some(bucket));
+            if self.robbed.contains(&bucket) {
+                self.read_offer(bucket, offered, &permits);
             }
         }
         self.under_way = Some(Offers { pages, permits });
         self.tell("offers".into());
     }
 
-    /// A rota's leader has had a column that its page lacks, and can publish that at any time.
-    fn doubt_bucket(&mut self, bucket: Bucket, permits: &BTreeSet<(String, String)>) {
-        for (text, phone) in permits {
-            if self.bucket(phone) == bucket {
-                let doubted = self.facts.doubted.entry(text.clone()).or_default();
-                doubted.insert(self.facts.owners[phone]);
+    /// A rota's leader can publish what it has kept at any time. So copies of the phones read the whole
+    /// offer, and whoever that shows a text, or leaves with half of one, may have it.
+    fn read_offer(
+        &mut self,
+        bucket: Bucket,
+        offered: Vec<u8>,
+        permits: &BTreeSet<(String, String)>,
+    ) {
+        let device = self.bench.worker().listing.device.verifying_key();
+        let (settings, log) = (
+            &self.bench.local.directory.settings,
+            &self.bench.pages[usize::from(bucket.0)],
+        );
+        let time_ms = settings.round_start_ms(self.bench.round);
+        let page = Columns::new(
+            log.len() as u64,
+            time_ms,
+            Layout::of(settings),
+            offered.into(),
+        );
+        let earlier = &log[log.len().saturating_sub(LOOKBACK_PAGES as _)..];
+        for (label, phone) in &self.bench.phones {
+            let Some(&human) = self
+                .facts
+                .owners
+                .get(label)
+                .filter(|_| self.bucket(label) == bucket)
+            else {
+                continue;
+            };
+            let mut contact = phone.contact.clone();
+            let found = contact.scan(&phone.key, &device, &page, earlier);
+            let mut texts = Vec::from_iter(
+                found
+                    .iter()
+                    .map(|it| audiences::original(&it.content().text).0),
+            );
+            for text in &texts {
+                self.facts
+                    .exposed
+                    .entry(text.clone())
+                    .or_default()
+                    .insert(human);
+            }
+            let hers = permits
+                .iter()
+                .filter(|it| it.1 == *label && contact.pending() > 0);
+            texts.extend(hers.map(|it| it.0.clone()));
+            for text in texts {
+                let people = self.spoken_for(label);
+                self.facts.doubted.entry(text).or_default().extend(people);
             }
         }
     }
@@ -208,13 +259,12 @@ impl Life {
             .entry(text.clone())
             .or_default()
             .insert(human);
-        // One receipt can speak for a whole bucket, as a cohort's does.
-        let neighbours = self.neighbours(phone);
+        let people = self.spoken_for(phone);
         self.facts
             .doubted
             .entry(text.clone())
             .or_default()
-            .extend(neighbours);
+            .extend(people);
         let Some(alert) = self.model.alerts.get(text).cloned() else {
             return;
         };
@@ -240,6 +290,7 @@ impl Life {
     }
 
     /// A phone knows a series by its first alert, or by a correction that it got in that one's place.
+    /// That is only for someone whom no offer of an earlier version could show that.
     fn judge_thread(&mut self, phone: &str, content: &Content, text: &str, alert: &model::Alert) {
         let series = || {
             self.model
@@ -252,7 +303,21 @@ impl Life {
         let thread = |it: &Content| it.corrects.unwrap_or(it.id);
         let is_one_thread = theirs.all(|it| thread(it) == thread(content));
         let first = (alert.first != text).then(|| self.model.alerts[&alert.first].id);
-        let in_place = series().any(|it| it.is_in_place && it.id == thread(content));
+        let has = |facts: &BTreeMap<String, Humans>, text: &String| {
+            (facts.get(text)).is_some_and(|it| it.contains(&self.facts.owners[phone]))
+        };
+        let versions = || {
+            self.model
+                .alerts
+                .iter()
+                .filter(|it| it.1.first == alert.first)
+        };
+        let in_place = versions().any(|(head, it)| {
+            let mut earlier = versions().filter(|it| it.0 < head);
+            (it.is_in_place && it.id == thread(content) && has(&self.facts.doubted, head))
+                && !earlier
+                    .any(|it| has(&self.facts.exposed, it.0) || has(&self.facts.holders, it.0))
+        });
         self.require(
             is_one_thread && (content.corrects == first || in_place),
             "a correction did not name its series",
@@ -264,7 +329,11 @@ impl Life {
         self.bench.local.directory.settings.bucket_of(&key)
     }
 
-    fn neighbours(&self, phone: &str) -> Humans {
+    /// Her alone, unless she has audience keys: a cohort's record speaks for all cohorts in its bucket.
+    fn spoken_for(&self, phone: &str) -> Humans {
+        if self.bench.options.key_delay.is_none() {
+            return [self.facts.owners[phone]].into();
+        }
         let (there, owners) = (self.bucket(phone), self.facts.owners.iter());
         let owners = owners.filter(|it| self.bucket(it.0) == there);
         owners.map(|it| *it.1).collect()
@@ -292,6 +361,11 @@ impl Life {
             let holders = self.facts.holders.get(&text).cloned().unwrap_or_default();
             let is_kept = alert.phase != Phase::Going || alert.owed.is_subset(&holders);
             self.require(is_kept, "someone never got an alert that was for her");
+            if !is_kept {
+                let missed = alert.owed.difference(&holders);
+                let missed = Vec::from_iter(missed.map(|it| &self.model.tenants[it].person));
+                self.tell(format!("that was {text:.5}, for {missed:?}"));
+            }
         }
         for phone in self.bench.phones.values() {
             let ids = BTreeSet::from_iter(phone.inbox.iter().map(|it| it.id));
@@ -319,6 +393,18 @@ fn assert_sound(seed: u64) {
 #[test]
 fn in_any_life_each_text_reaches_those_whom_it_is_for_and_nobody_else() {
     seeds("0..12").for_each(assert_sound);
+}
+
+#[test]
+fn a_form_is_stale_once_a_phone_has_come_and_gone() {
+    assert_sound(4440);
+}
+
+#[test]
+fn so_it_does_where_a_group_that_is_left_out_is_renamed_and_its_name_used_again() {
+    [2071, 3122, 3607, 3766, 4195]
+        .into_iter()
+        .for_each(assert_sound);
 }
 
 #[test]

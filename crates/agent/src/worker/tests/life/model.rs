@@ -44,6 +44,8 @@ pub struct Mixed {
     pub except_people: Humans,
     /// They stay out if their group is renamed.
     pub once_excepted: Humans,
+    /// The later names of the groups that it leaves out.
+    pub heirs: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -89,6 +91,8 @@ pub struct Facts {
     /// By text: who has it, and who might as far as the agent can know.
     pub holders: BTreeMap<String, Humans>,
     pub doubted: BTreeMap<String, Humans>,
+    /// Those whom a leader that has kept a column could show it.
+    pub exposed: BTreeMap<String, Humans>,
     /// The alerts whose time has come.
     pub due: BTreeSet<String>,
     /// Of those who have changed theirs.
@@ -123,6 +127,7 @@ impl Model {
         let groups = &mixed.except_groups;
         mixed.except_people.contains(human)
             || self.tenants[human].is_in(groups)
+            || self.tenants[human].is_in(&mixed.heirs)
             || (mixed.once_excepted.contains(human)
                 && !self.tenants.values().any(|it| it.is_in(groups)))
     }

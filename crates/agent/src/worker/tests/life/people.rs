@@ -5,7 +5,7 @@ use super::*;
 use crate::{Change, Listed, Person, Renamed, Upsert};
 
 /// A person's details and phone as the colleague last saw them.
-pub struct Form(Human, Listed, Option<String>);
+pub struct Form(Human, Listed, (Option<String>, usize));
 
 impl Life {
     fn someone(&mut self) -> Option<(Human, Tenant)> {
@@ -128,6 +128,13 @@ impl Life {
                 changes.push(Change::Put(person.clone()));
             }
         }
+        for alert in self.model.alerts.values_mut() {
+            if let Aim::Mixed(mixed) = &mut alert.aim
+                && mixed.except_groups.iter().any(|it| it == old)
+            {
+                mixed.heirs.push(new.clone());
+            }
+        }
         self.tell(format!("{old} becomes {new}"));
         self.apply(changes);
     }
@@ -162,22 +169,29 @@ impl Life {
         self.require(!inherits, "a new tenant inherited an opt-out");
     }
 
+    /// Her phone, and how many she has had: one that came and went is a change too.
+    fn phones_of(&self, human: Human) -> (Option<String>, usize) {
+        let all = self.facts.owners.values().filter(|it| **it == human);
+        (self.model.tenants[&human].phone.clone(), all.count())
+    }
+
     pub(super) fn open_person_form(&mut self) {
         if let Some((human, tenant)) = self.someone() {
             let listed = self.bench.worker().person(&tenant.person.id).unwrap();
-            self.open_person = Some(Form(human, listed, tenant.phone));
+            self.open_person = Some(Form(human, listed, self.phones_of(human)));
         }
     }
 
     pub(super) fn save_person_form(&mut self) {
-        let Some(Form(human, seen, phone)) = self.open_person.take() else {
+        let Some(Form(human, seen, phones)) = self.open_person.take() else {
             return;
         };
         // The model has no invitations.
         let now = self.bench.worker().person(&seen.uid);
         let is_current = now.is_ok_and(|it| it.has_invitation == seen.has_invitation)
             && (self.model.tenants.get(&human)).is_some_and(|it| {
-                (&it.person, &it.phone, it.opted_out) == (&seen.person, &phone, seen.opted_out)
+                (&it.person, self.phones_of(human), it.opted_out)
+                    == (&seen.person, phones, seen.opted_out)
             });
         let mut person = seen.person;
         person.groups.insert(GROUPS[2].into());

@@ -229,3 +229,8 @@ fn in_any_life_of_a_series_whoever_has_a_wrong_text_gets_the_last_word() {
         Series::play(seed).judge();
     }
 }
+
+#[test]
+fn an_audience_that_replaces_a_scheduled_corrections_holds_for_later_ones() {
+    Series::play(2004).judge();
+}
