@@ -13,4 +13,4 @@ A write with no sync, which outlasts a crash of the process, was set aside on pa
 
 **Cost.** After a crash she always waits 10 to 12 s, where a long-stopped agent offered at once. A clock that is under a minute fast at that start adds its error. One more sync at a start.
 
-**Tests.** `a_disk_that_stalls_costs_no_offer` and the one for a committee beside it, in `regressions/rota/turns.rs`. They now wait for an offer, since the count that the first read is gone. `a_crash_rules_out_*` in `links/lease.rs`.
+**Tests.** `a_disk_that_stalls_costs_no_offer` and the one for a committee beside it, in `regressions/rota/turns.rs`. They now look for an offer past any lease, since the count that the first read is gone. `a_crash_rules_out_*` in `links/lease.rs`.

@@ -49,12 +49,16 @@ fn estimates_count_the_turns() {
     assert!(alert["expected_ms"].as_u64().unwrap() >= sent_ms + cycle_ms - ROUND_MS);
 }
 
-/// Each lease has run out before it is on the disk.
+/// Each lease has run out before it is on the disk. The status waits for the disk too, so the relays
+/// are stopped before it is asked.
 fn offers_go_on_while_the_disk_stalls(selection: Selection) {
-    let rota = Rota::with_selection(0, false, selection);
-    rota.shim.set(Control::SyncDelayMs, 12_000).unwrap();
-    let past_ms = now_ms() + 25_000;
-    rota.wait("an offer", |it| it.traffic.last_offer_ms > Some(past_ms));
+    let mut rota = Rota::with_selection(0, false, selection);
+    rota.shim.set(Control::SyncDelayMs, 15_000).unwrap();
+    let past_any_lease_ms = now_ms() + 13_000;
+    std::thread::sleep(Duration::from_secs(40));
+    (0..6).for_each(|relay| rota.cluster.kill(relay).unwrap());
+    rota.shim.set(Control::SyncDelayMs, 0).unwrap();
+    assert!(rota.status().traffic.last_offer_ms > Some(past_any_lease_ms));
 }
 
 #[test]
