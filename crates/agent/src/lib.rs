@@ -42,6 +42,7 @@ pub use outbox::texts::{Texts, Variant};
 pub use profile::Login;
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
+pub use roster::choices::{Choice, Role};
 pub use roster::headings;
 pub use roster::names::{group_key, id_key, is_within, search_key, value_key};
 pub use roster::person::{

@@ -3,6 +3,7 @@
 //! A person's number is never given to another, because alerts name recipients by number. Callers
 //! know her by a uid that is made from it. Her id is only a label, which can change or pass on.
 
+pub mod choices;
 mod cut_offs;
 mod edit;
 mod enrolment;

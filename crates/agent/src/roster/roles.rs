@@ -1,13 +1,15 @@
 //! What the headings of imported lists stand for.
 //!
 //! A person's id, name and groups are each stored once. A heading such as "Member number" or "Block"
-//! is only another way to ask for them. The parts of a name are fields, since no rule takes a name
-//! apart, and [`Roles::settle`] keeps them in step with it.
+//! is only another way to ask for them, and never hides or erases a value that someone has of her
+//! own. The parts of a name are fields, since no rule takes a name apart, and [`Roles::settle`] keeps
+//! them in step with it.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::choices::ListChoices;
 use super::headings::{NameHeading, name_heading};
 use super::names::{group_key, is_within, look_different};
 use super::person::{Listed, Person};
@@ -17,17 +19,21 @@ use crate::store::{Row, Table};
 /// The headings that were used longest ago make room.
 const MOST_HEADINGS: usize = 1_024;
 
-/// The parts of a name come in the order in which they are joined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Roles(Vec<Heading>);
+pub struct Roles {
+    /// The parts of a name come in the order in which they are joined.
+    headings: Vec<Heading>,
+    pub lists: ListChoices,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heading {
     /// Its [`group_key`].
     pub key: String,
     pub meaning: Meaning,
-    /// The organizer said so, and no later guess overrules her.
-    pub is_chosen: bool,
+    /// Another list has it for a plain field. It then gives nobody her id or name unasked: those
+    /// for whom it means that have a copy.
+    pub is_field: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,9 +43,6 @@ pub enum Meaning {
     NamePart,
     /// With the keys of the groups that it has given.
     Groups(BTreeSet<String>),
-    OptOut,
-    Field,
-    Skip,
 }
 
 impl Row for Roles {
@@ -47,64 +50,59 @@ impl Row for Roles {
 }
 
 impl Roles {
-    pub fn all(&self) -> &[Heading] {
-        &self.0
-    }
-
     pub fn find(&self, heading: &str) -> Option<&Heading> {
         let key = group_key(heading);
-        self.0.iter().find(|it| it.key == key)
+        self.headings.iter().find(|it| it.key == key)
     }
 
     /// Forgets what this heading meant, and notes any meaning that it has now.
-    pub fn set(&mut self, heading: &str, meaning: Option<Meaning>, is_chosen: bool) {
-        let key = group_key(heading);
-        self.0.retain(|it| it.key != key);
-        self.0.extend(meaning.map(|meaning| Heading {
+    pub fn set(&mut self, heading: &str, meaning: Option<Meaning>, is_field: bool) {
+        let (key, all) = (group_key(heading), &mut self.headings);
+        all.retain(|it| it.key != key);
+        all.extend(meaning.map(|meaning| Heading {
             key,
             meaning,
-            is_chosen,
+            is_field,
         }));
-        self.0.drain(..self.0.len().saturating_sub(MOST_HEADINGS));
+        all.drain(..all.len().saturating_sub(MOST_HEADINGS));
     }
 
-    /// Whether the heading with this key stands for groups.
+    /// Whether the heading with this key stands for groups, and for nothing else.
     pub(super) fn is_groups(&self, key: &str) -> bool {
-        (self.0.iter()).any(|it| it.key == key && matches!(it.meaning, Meaning::Groups(_)))
+        (self.find(key)).is_some_and(|it| !it.is_field && matches!(it.meaning, Meaning::Groups(_)))
     }
 
     /// Her values under the heading with this key, if it stands for the id, the name or groups.
     pub(super) fn view<'a>(&self, person: &'a Person, key: &str) -> Option<Vec<&'a str>> {
         let gave = |it: &Heading, group: &str| matches!(&it.meaning, Meaning::Groups(given) if given.contains(group));
-        let heading = self.0.iter().find(|it| it.key == key)?;
+        let heading = self.headings.iter().find(|it| it.key == key)?;
         // A plain "Group" has those that were given by hand, too.
         let is_under = |group: &&String| {
             let group = group_key(group);
-            let is_free = || !self.0.iter().any(|it| gave(it, &group));
+            let is_free = || !self.headings.iter().any(|it| gave(it, &group));
             gave(heading, &group) || (matches!(key, "group" | "groups") && is_free())
         };
         match heading.meaning {
+            Meaning::Id | Meaning::Name if heading.is_field => None,
             Meaning::Id => Some(vec![&person.id]),
             Meaning::Name => Some(vec![&person.name]),
             Meaning::Groups(_) => {
                 let groups = person.groups.iter().filter(is_under);
                 Some(groups.map(String::as_str).collect())
             }
-            _ => None,
+            Meaning::NamePart => None,
         }
     }
 
     /// As [`Self::view`], in one text. Merging has its own words for these three.
-    fn shown(&self, person: &Person, key: &str) -> Option<String> {
+    pub fn shown(&self, person: &Person, key: &str) -> Option<String> {
         let view = self.view(person, key)?;
         (!matches!(key, "id" | "name" | "groups")).then(|| view.join(", "))
     }
 
     /// Her details for merging, with a field for each heading that stands for something else.
     pub(crate) fn expand(&self, mut person: Person) -> Person {
-        let is_view =
-            |it: &&Heading| matches!(it.meaning, Meaning::Id | Meaning::Name | Meaning::Groups(_));
-        for Heading { key, .. } in self.0.iter().filter(is_view) {
+        for Heading { key, .. } in &self.headings {
             if let Some(value) = self.shown(&person, key)
                 && field(&person, key).is_empty()
             {
@@ -112,6 +110,22 @@ impl Roles {
             }
         }
         person
+    }
+
+    /// Whether `value` says only what this heading stands for in her details.
+    pub fn is_copy(&self, person: &Person, heading: &Heading, value: &str) -> bool {
+        let value = group_key(value);
+        let given = match &heading.meaning {
+            Meaning::Id => return value == group_key(&person.id),
+            Meaning::Name => return value == group_key(&person.name),
+            Meaning::NamePart => return false,
+            Meaning::Groups(given) => given,
+        };
+        let view = self.view(person, &heading.key).unwrap_or_default();
+        let hers = BTreeSet::from_iter(view.into_iter().map(group_key));
+        let listed = BTreeSet::from_iter(value.split(", ").map(group_key));
+        let mut spellings = [listed, [value].into()].into_iter();
+        spellings.any(|it| it == hers || it == &hers & given)
     }
 
     fn is_remembered_part(&self, field: &str) -> bool {
@@ -134,9 +148,10 @@ impl Roles {
         parts.filter_map(|(name, new)| {
             let (old, new) = (field(before, &group_key(name)), new.trim());
             // Her "Organization" may be her employer.
-            let is_hers = name_heading(name).is_none_or(|it| it <= NameHeading::Last)
+            let is_hers = name_heading(name).is_some_and(|it| it <= NameHeading::Last)
                 || is_within(old, &before.name);
-            let has_changed = !old.is_empty() && !new.is_empty() && look_different(old, new);
+            let is_word = old.contains(char::is_alphabetic) || is_within(old, &before.name);
+            let has_changed = is_word && !new.is_empty() && look_different(old, new);
             (is_hers && has_changed).then_some((old, new))
         })
     }
@@ -164,49 +179,71 @@ impl Roles {
         let is_related = |part: &str, name: &str| {
             name.contains(part) || is_within(part, name) || is_within(name, part)
         };
-        let mut dropped = Vec::new();
+        let mut fields = after.fields.clone();
         for (name, value) in after.fields.iter().filter(|it| !it.1.trim().is_empty()) {
             let key = group_key(name);
-            let is_new = look_different(field(before, &key), value);
-            let (disagrees, is_outdated, what) = match self.shown(after, &key) {
-                Some(shown) if group_key(&shown) == group_key(value) => (false, true, ""),
-                Some(shown) => {
-                    let was = self.shown(before, &key);
-                    let has_moved = before.groups != after.groups || was != Some(shown);
-                    let what = match self.is_groups(&key) {
-                        true => "the groups, so change those",
-                        false => "the id or the name, so change that",
-                    };
-                    (is_new, has_moved, what)
-                }
-                None if (is_new || before.name != after.name)
-                    && self.is_part(name)
-                    && !is_related(value, &after.name) =>
-                {
-                    let is_remembered = self.is_remembered_part(name);
-                    let was_in = is_remembered || is_related(value, &before.name);
-                    let what = "a part of the name, so change that";
-                    (is_new && is_remembered, !is_new && was_in, what)
-                }
-                None => continue,
-            };
-            if disagrees {
-                return Err(Error::Invalid(format!(
+            let (old, heading) = (field(before, &key), self.find(name));
+            let is_new = look_different(old, value);
+            let refusal = |what: &str| {
+                Err(Error::Invalid(format!(
                     "{:?} cannot have {value:?} under {name:?}, which stands for {what}",
                     after.id
-                )));
+                )))
+            };
+            let Some(heading) = heading.filter(|it| it.meaning != Meaning::NamePart) else {
+                let was_in = !old.is_empty() && is_related(old, &before.name);
+                let may_differ = was_in && (is_new || before.name != after.name);
+                if may_differ && self.is_part(name) && !is_related(value, &after.name) {
+                    match is_new {
+                        true if heading.is_none() => {}
+                        true => return refusal("a part of the name, so change that"),
+                        false => drop(fields.remove(name)),
+                    }
+                }
+                continue;
+            };
+            let was_copy = self.is_copy(before, heading, old);
+            let is_copy = self.is_copy(after, heading, value);
+            let is_own = !old.is_empty() && !was_copy;
+            match heading.meaning {
+                _ if matches!(&*key, "id" | "name" | "groups") => {}
+                Meaning::Id | Meaning::Name if heading.is_field => {
+                    if was_copy && !is_new && !is_copy {
+                        let is_id = heading.meaning == Meaning::Id;
+                        let now = if is_id { &after.id } else { &after.name };
+                        fields.insert(name.clone(), now.clone());
+                    }
+                }
+                _ if heading.is_field || (is_own && !is_new) => {}
+                _ if is_copy || !is_new => drop(fields.remove(name)),
+                _ if is_own => {}
+                Meaning::Groups(_) => return refusal("the groups, so change those"),
+                // Someone who is added by hand need not have an address for her id.
+                _ if before.id.is_empty() || (value.contains('@') && !after.id.contains('@')) => {}
+                _ => return refusal("the id or the name, so change that"),
             }
-            dropped.extend(is_outdated.then(|| name.clone()));
         }
-        after.fields.retain(|name, _| !dropped.contains(name));
+        after.fields = fields;
         Ok(())
     }
 
     fn name_from_parts(&self, before: &Person, after: &Person) -> String {
-        if after.name.is_empty() && (before.fields.is_empty() || !before.name.is_empty()) {
-            let parts = self.0.iter().filter(|it| it.meaning == Meaning::NamePart);
-            let words = parts.flat_map(|it| field(after, &it.key).split_whitespace());
-            return Vec::from_iter(words).join(" ");
+        let joined = |person| {
+            let parts =
+                (self.headings.iter()).filter(|it| it.meaning == Meaning::NamePart && !it.is_field);
+            let words = parts.flat_map(|it| field(person, &it.key).split_whitespace());
+            Vec::from_iter(words).join(" ")
+        };
+        // A part that she lacked joins a name that is made of the others.
+        let is_completed = || {
+            let is_unchanged = self.changed_parts(before, after).next().is_none();
+            let longer = joined(after);
+            is_unchanged && joined(before) == before.name && is_within(&before.name, &longer)
+        };
+        match after.name.is_empty() {
+            true if before.fields.is_empty() || !before.name.is_empty() => return joined(after),
+            false if is_completed() => return joined(after),
+            _ => {}
         }
         let words = Vec::from_iter(after.name.split_whitespace());
         let mut replacements = vec![None; words.len()];
@@ -244,10 +281,10 @@ mod tests {
     fn roles() -> Roles {
         let mut roles = Roles::default();
         roles.set("Member number", Some(Meaning::Id), false);
-        roles.set("Given", Some(Meaning::NamePart), true);
+        roles.set("Given", Some(Meaning::NamePart), false);
         roles.set("Last name", Some(Meaning::NamePart), false);
         let blocks = Meaning::Groups(["elm".into(), "oak".into()].into());
-        roles.set("Block", Some(blocks), true);
+        roles.set("Block", Some(blocks), false);
         roles
     }
 
@@ -279,6 +316,32 @@ mod tests {
         assert_eq!(swapped.unwrap(), "Lee Mary Ann/Lee/Mary Ann");
         assert_eq!(edited("Di Lee", &[]).unwrap(), "Di Lee/Lee");
         assert!(edited("Di Wu", &[("Given", "Nora")]).is_err());
+    }
+
+    #[test]
+    fn a_part_that_she_lacked_joins_her_name() {
+        let mut before = mary();
+        before.fields.remove("Last name");
+        before.name = "Mary Ann".into();
+        let mut after = before.clone();
+        after.fields.insert("Last name".into(), "Lee".into());
+        roles().settle(&before, &mut after, false).unwrap();
+        assert_eq!(after, mary());
+    }
+
+    #[test]
+    fn a_value_that_is_no_copy_outlasts_every_edit() {
+        let mut before = mary();
+        let own = [("Block", "Ash"), ("Member number", "8"), ("Given", "Polly")];
+        (before.fields).extend(own.map(|(name, it)| (name.into(), it.into())));
+        let mut after = before.clone();
+        (after.id, after.name) = ("9".into(), "Di Lee".into());
+        after.groups.clear();
+        roles().settle(&before, &mut after, false).unwrap();
+        assert_eq!(after.fields, before.fields);
+        after.fields.insert("Block".into(), "Yew".into());
+        roles().settle(&before, &mut after, false).unwrap();
+        assert_eq!(after.fields["Block"], "Yew");
     }
 
     #[test]

@@ -1,20 +1,7 @@
 //! What a column of the file is taken for.
 
+pub use lantern_agent::Role;
 use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Id,
-    Name,
-    Groups,
-    /// Says who has opted out.
-    OptOut,
-    Field,
-    Skip,
-    /// The organizer must say.
-    Undecided,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {

@@ -41,8 +41,17 @@ pub fn id_rank(heading: &str, choices: Choices) -> Option<u8> {
     if let Some(id) = &choices.options.id {
         return same(heading, id).then_some(0);
     }
-    let is_remembered = (choices.roles.find(heading)).is_some_and(|it| it.meaning == Meaning::Id);
-    is_remembered.then_some(0).or(usual_id_rank(heading))
+    let known = choices.roles.find(heading);
+    match known.filter(|it| it.meaning == Meaning::Id) {
+        Some(known) if !known.is_field => Some(0),
+        // It has the ids of only some on the roster.
+        Some(_) => Some(usual_id_rank(heading).unwrap_or(3).min(3)),
+        None => usual_id_rank(heading),
+    }
+}
+
+pub fn is_plain_id(heading: &str) -> bool {
+    usual_id_rank(heading) == Some(1)
 }
 
 pub fn usual_id_rank(heading: &str) -> Option<u8> {
@@ -50,7 +59,7 @@ pub fn usual_id_rank(heading: &str) -> Option<u8> {
     match () {
         () if heading == "id" || after_subject(&heading, IDS_OF_SUBJECTS) => Some(1),
         () if is_among(&heading, IDS_OF_PROGRAMS) => Some(2),
-        () => is_among(&heading, EMAILS).then_some(3),
+        () => is_among(&heading, EMAILS).then_some(4),
     }
 }
 

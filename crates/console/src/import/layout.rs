@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use lantern_agent::{EXPORT_HEADINGS, Meaning, Roles, group_key, is_within};
+use lantern_agent::{Choice, EXPORT_HEADINGS, Meaning, Roles, group_key, is_within};
 
+use super::assigned::{self, Assigned, Source};
 use super::cell::{self, FAULT_MARK};
 use super::consent::has_opted_out;
-use super::headings::{self, Consent, id_rank, same};
+use super::headings::{self, Consent, id_rank};
 use super::options::Choices;
 use super::table::{Row, STATUS_HEADING, Table};
 use super::{Column, Role};
@@ -46,8 +47,7 @@ pub struct Layout {
     pub other_fields: Option<usize>,
     /// The columns that can say that someone has opted out.
     pub consents: Vec<(usize, Consent)>,
-    /// For each column, whether its role is her choice, now or at an earlier import.
-    is_chosen: Vec<bool>,
+    pub sources: Vec<Source>,
 }
 
 /// The first row near the top that has the id column's heading. A title may be one such word alone.
@@ -73,7 +73,7 @@ impl Layout {
             None => (guess(columns, choices), None),
         };
         let mut assigned = Assigned {
-            is_chosen: vec![false; columns.len()],
+            sources: vec![Source::Guessed; columns.len()],
             columns,
             names,
         };
@@ -81,7 +81,7 @@ impl Layout {
             assigned.remember(choices);
         }
         assigned.choose(choices)?;
-        let (names, mut is_chosen) = (assigned.names, assigned.is_chosen);
+        let (names, mut sources) = (assigned.names, assigned.sources);
         let headed = header.map_or(columns.len(), Row::filled_width);
         let mut questions = Vec::new();
         for (index, column) in columns.iter_mut().enumerate() {
@@ -92,7 +92,17 @@ impl Layout {
                 None => group_key(given(it)) == group_key(given(index)),
             };
             let question = match headings::sense(given(index)) {
-                _ if is_chosen[index] || column.example.is_empty() => continue,
+                _ if column.example.is_empty() => continue,
+                _ if sources[index] == Source::Contested => "had another role in another list",
+                _ if sources[index] == Source::Remembered
+                    && usual_consent(given(index), column.role).is_some_and(|consent| {
+                        (cells.clone())
+                            .any(|it| has_opted_out(cell::value(it), consent) == Some(true))
+                    }) =>
+                {
+                    "says who has opted out"
+                }
+                _ if sources[index] != Source::Guessed => continue,
                 _ if index >= headed && cells.any(|it| !it.is_empty()) => {
                     "has values and no heading"
                 }
@@ -134,13 +144,14 @@ impl Layout {
         let is_spare = |it: &usize| columns[*it].role == Role::Field && export.is_none();
         let rank = |it: usize| Some((headings::spare_name_rank(&columns[it].heading)?, it));
         let spare_names = BTreeSet::from_iter((0..columns.len()).filter(is_spare).filter_map(rank));
-        let was_part = |heading| {
-            let known = choices.roles.find(heading);
-            options.name.is_empty()
-                && known.is_some_and(|it| it.is_chosen && it.meaning == Meaning::NamePart)
+        let was_part = |index: usize| {
+            let known = choices.roles.find(given(index));
+            options.name.is_empty() && known.is_some_and(|it| it.meaning == Meaning::NamePart)
         };
         // A column with no heading is known only by its place, which says nothing of another file.
-        (0..columns.len()).for_each(|it| is_chosen[it] &= !given(it).is_empty());
+        for index in (0..columns.len()).filter(|it| given(*it).is_empty()) {
+            sources[index] = Source::Guessed;
+        }
         Ok(Self {
             first,
             header_row: report.header_row,
@@ -148,9 +159,7 @@ impl Layout {
             headed,
             id,
             has_name_parts: match names[..] {
-                [only] if export.is_none() => {
-                    headings::is_name_part(given(only)) || was_part(given(only))
-                }
+                [only] if export.is_none() => headings::is_name_part(given(only)) || was_part(only),
                 _ => names.len() > 1,
             },
             may_be_whole: (names.first()).is_some_and(|it| headings::is_plain_name(given(*it))),
@@ -160,7 +169,7 @@ impl Layout {
             field_names,
             other_fields: other_fields.filter(|it| columns[*it].role == Role::Field),
             consents: ((0..columns.len()).filter_map(|it| Some((it, consent(it)?)))).collect(),
-            is_chosen,
+            sources,
         })
     }
 
@@ -187,19 +196,37 @@ impl Layout {
     /// Notes this file's roles among those that are remembered. `groups` gives a column's.
     pub fn note_roles(&self, roles: &mut Roles, groups: impl Fn(usize) -> BTreeSet<String>) {
         let others = (0..self.columns.len()).filter(|it| !self.names.contains(it));
+        let mut choices = Vec::new();
         for index in others.chain(self.names.iter().copied()) {
-            let (column, is_chosen) = (&self.columns[index], self.is_chosen[index]);
-            let meaning = match column.role {
+            let (Column { heading, role, .. }, source) =
+                (&self.columns[index], self.sources[index]);
+            if !matches!(source, Source::Guessed | Source::Contested) {
+                choices.push(Choice {
+                    key: group_key(heading),
+                    role: *role,
+                    is_implied: source == Source::Implied,
+                });
+            }
+            let meaning = match role {
                 Role::Id => Some(Meaning::Id),
                 Role::Name if self.has_name_parts => Some(Meaning::NamePart),
                 Role::Name => Some(Meaning::Name),
                 Role::Groups => Some(Meaning::Groups(groups(index))),
-                Role::OptOut => is_chosen.then_some(Meaning::OptOut),
-                Role::Field => is_chosen.then_some(Meaning::Field),
-                Role::Skip | Role::Undecided => is_chosen.then_some(Meaning::Skip),
+                Role::Field => roles.find(heading).map(|it| it.meaning.clone()),
+                Role::OptOut | Role::Skip | Role::Undecided => continue,
             };
-            roles.set(&column.heading, meaning, is_chosen);
+            roles.set(heading, meaning, *role == Role::Field);
         }
+        roles.lists.set(assigned::keys(&self.columns), choices);
+    }
+}
+
+/// How the column would say who has opted out, if this role did not stand in the way.
+fn usual_consent(heading: &str, role: Role) -> Option<Consent> {
+    match role {
+        Role::Skip | Role::Field if headings::is_opt_out(heading) => headings::sense(heading),
+        Role::Skip => headings::is_status(heading).then_some(Consent::Status),
+        _ => None,
     }
 }
 
@@ -296,88 +323,7 @@ fn guess(columns: &mut [Column], choices: Choices) -> Vec<usize> {
     names
 }
 
-/// The organizer's choices, as they are put over the guesses.
-struct Assigned<'a> {
-    columns: &'a mut [Column],
-    names: Vec<usize>,
-    is_chosen: Vec<bool>,
-}
-
-impl Assigned<'_> {
-    fn remember(&mut self, choices: Choices) {
-        let mut has_names = false;
-        for known in choices.roles.all().iter().filter(|it| it.is_chosen) {
-            let is_it = |it: &Column| group_key(&it.heading) == known.key;
-            let Some(index) = self.columns.iter().position(is_it) else {
-                continue;
-            };
-            let role = match known.meaning {
-                _ if self.columns[index].role == Role::Id && known.meaning == Meaning::Id => {
-                    Role::Id
-                }
-                Meaning::Id => continue,
-                Meaning::Name | Meaning::NamePart => Role::Name,
-                Meaning::Groups(_) => Role::Groups,
-                Meaning::OptOut => Role::OptOut,
-                Meaning::Field => Role::Field,
-                Meaning::Skip => Role::Skip,
-            };
-            // A file that has nothing else to tell people apart by needs its guess.
-            if self.columns[index].role == Role::Id && role != Role::Id {
-                continue;
-            }
-            if role == Role::Name && !std::mem::replace(&mut has_names, true) {
-                self.clear(Role::Name);
-            }
-            self.set(index, role);
-        }
-    }
-
-    fn choose(&mut self, Choices { options, .. }: Choices) -> Result<(), Error> {
-        let chosen = [
-            (Role::Field, &options.field[..]),
-            (Role::Skip, &options.skip),
-            (Role::OptOut, &options.opt_out),
-            (Role::Groups, &options.groups),
-            (Role::Name, &options.name),
-            (Role::Id, options.id.as_slice()),
-        ];
-        for (role, wanted) in chosen.into_iter().filter(|it| !it.1.is_empty()) {
-            if matches!(role, Role::Id | Role::Name | Role::Groups) {
-                self.clear(role);
-            }
-            for heading in wanted {
-                let is_it = |it: &Column| same(&it.heading, heading);
-                let Some(index) = self.columns.iter().position(is_it) else {
-                    let (heading, all) = (quote(heading), list_headings(self.columns));
-                    return Err(Error::Ambiguous(format!(
-                        "no column is headed {heading}; choose from {all}"
-                    )));
-                };
-                self.set(index, role);
-            }
-        }
-        Ok(())
-    }
-
-    /// She has given this role to other columns.
-    fn clear(&mut self, role: Role) {
-        for (column, is_chosen) in self.columns.iter_mut().zip(&mut self.is_chosen) {
-            if column.role == role {
-                (column.role, *is_chosen) = (Role::Field, role == Role::Groups);
-            }
-        }
-        self.names.retain(|_| role != Role::Name);
-    }
-
-    fn set(&mut self, index: usize, role: Role) {
-        (self.columns[index].role, self.is_chosen[index]) = (role, true);
-        self.names.retain(|it| *it != index || role == Role::Id);
-        self.names.extend((role == Role::Name).then_some(index));
-    }
-}
-
-fn list_headings(columns: &[Column]) -> String {
+pub fn list_headings(columns: &[Column]) -> String {
     Vec::from_iter(columns.iter().map(|it| quote(&it.heading))).join(", ")
 }
 

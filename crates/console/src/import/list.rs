@@ -26,6 +26,8 @@ pub struct List {
     pub(super) roles: Roles,
     /// The columns that replace a field, by [`field_key`]. That of the id, say, leaves none.
     pub(super) columns: HashMap<String, usize>,
+    /// The columns of the id, the name or groups that are kept as fields too.
+    pub(super) copied: Vec<usize>,
     index: Index,
 }
 
@@ -63,7 +65,7 @@ impl List {
     pub(super) fn gather(
         table: Table,
         layout: Layout,
-        Choices { options, roles }: Choices,
+        Choices { options, roles, .. }: Choices,
         known: &[Group],
         report: &mut Report,
     ) -> Result<Self, Error> {
@@ -73,6 +75,7 @@ impl List {
             table,
             layout,
             options: options.clone(),
+            copied: Vec::new(),
             index: Index::default(),
         };
         list.index = list.index(known, report)?;
@@ -113,6 +116,20 @@ impl List {
 
     pub(super) fn has(&self, id: &str) -> bool {
         self.index.ids.get(id).is_some()
+    }
+
+    /// The first row of the person at this index.
+    pub(super) fn first_row(&self, index: usize) -> Row<'_> {
+        self.table.row(self.index.first_rows[index] as usize)
+    }
+
+    /// Whether another column gives one of its groups too, as "Block" and "Floor" may both give "1".
+    /// Her groups then do not say what she had under each.
+    pub(super) fn shares_a_group(&self, column: usize) -> bool {
+        let (all, heading) = (&self.index.groups, &self.layout.columns[column].heading);
+        let mut others = all.iter().filter(|it| *it.0 != column);
+        let given = all.get(&column).filter(|_| !headings::is_groups(heading));
+        given.is_some_and(|given| others.any(|it| !it.1.is_disjoint(given)))
     }
 
     pub(super) fn note_with(&self, id: &str) -> Option<u32> {
@@ -266,8 +283,8 @@ impl List {
             let is_part = layout.has_name_parts
                 && columns[*column].role == Role::Name
                 && !headings::same(&columns[*column].heading, "name");
-            let is_kept =
-                (is_part || columns[*column].role == Role::Field) && !value(*column).is_empty();
+            let is_field = columns[*column].role == Role::Field || self.copied.contains(column);
+            let is_kept = (is_part || is_field) && !value(*column).is_empty();
             is_kept.then(|| (layout.field_names[*column].clone(), value(*column).into()))
         };
         let add_to = self.options.add_to.as_deref().map(str::trim);

@@ -5,6 +5,7 @@
 //! is written, or nothing is. A guess may only raise a question: reading then stops with the row, the
 //! value and the option that settles it.
 
+mod assigned;
 mod cell;
 mod column;
 mod consent;
@@ -21,6 +22,7 @@ mod layout;
 mod limits;
 mod list;
 mod options;
+mod others;
 mod quotes;
 mod report;
 mod roster;

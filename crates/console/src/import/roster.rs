@@ -5,17 +5,18 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use lantern_agent::{
-    Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Renamed, Stage,
+    Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Renamed, Roles, Stage,
     group_key,
 };
 
 use super::identity::Twins;
 use super::list::{Entry, List};
+use super::others::own_value;
 use super::report::{Cause, CutOff, LISTED, Missing, Rename, Update};
 use super::{Error, Report, differences, quote};
 
 /// People who are held unpacked at one time.
-const SLICE: usize = 4_000;
+pub(super) const SLICE: usize = 4_000;
 
 struct Comparison<'a> {
     agent: &'a Agent,
@@ -37,7 +38,7 @@ struct Comparison<'a> {
 /// Fills in `report`, and with `write` makes its changes. A preview fails wherever the import would.
 pub async fn import(
     agent: &Agent,
-    list: &List,
+    mut list: List,
     write: bool,
     report: &mut Report,
 ) -> Result<(), Error> {
@@ -46,7 +47,12 @@ pub async fn import(
         false => None,
     };
     let some = agent.people(PeopleQuery::default()).await?;
-    check_id_column(list, &some.people, report)?;
+    if some.total > 0 {
+        list.check_id_column(agent, report.people as usize).await?;
+    }
+    let earlier = agent.roles().await?;
+    list.keep_fields(agent, &earlier).await?;
+    let list = &list;
     let mut it = Comparison {
         is_known: vec![false; report.people as usize],
         agent,
@@ -59,11 +65,12 @@ pub async fn import(
         successors: 0,
     };
     if let Some(import) = &mut it.import
-        && list.roles != agent.roles().await?
+        && list.roles != earlier
     {
         import.push(vec![Change::Roles(list.roles.clone())]).await?;
     }
     if some.total > 0 {
+        it.keep_shown(&earlier).await?;
         let found = it.update_known().await?;
         if found < some.total {
             it.note_missing().await?;
@@ -80,6 +87,37 @@ pub async fn import(
 }
 
 impl Comparison<'_> {
+    /// Where a heading stops giving everyone's id or name, those who are not in the file keep what
+    /// it gave as a field.
+    async fn keep_shown(&mut self, earlier: &Roles) -> Result<(), Error> {
+        let (list, columns) = (self.list, &self.list.layout.columns);
+        let ended = (0..columns.len()).filter(|it| list.ends(earlier, *it));
+        let ended = Vec::from_iter(ended.map(|it| &columns[it].heading));
+        let mut next = Some(0);
+        while let Some(from) = next.filter(|_| !ended.is_empty()) {
+            let others;
+            (others, next) = list.others(self.agent, from).await?;
+            for before in others {
+                let mut after = before.clone();
+                for heading in &ended {
+                    let key = group_key(heading);
+                    let shown = earlier.shown(&before, &key);
+                    let shown =
+                        shown.filter(|it| !it.is_empty() && own_value(&before, &key).is_none());
+                    after
+                        .fields
+                        .extend(shown.map(|it| ((*heading).clone(), it)));
+                }
+                if after != before {
+                    after.check()?;
+                    self.changes.push(Change::Put(after));
+                }
+            }
+            self.push().await?;
+        }
+        Ok(())
+    }
+
     /// Returns how many of the file's ids are on the roster.
     async fn update_known(&mut self) -> Result<u64, Error> {
         let (mut entries, mut index, mut found) = (self.list.entries().peekable(), 0, 0);
@@ -380,30 +418,6 @@ fn check_whole(list: &List, report: &Report) -> Result<(), Error> {
             "nothing was imported, because the roster, the file or the options have changed since \
              that preview; look at a new one"
                 .into(),
-        ))),
-    }
-}
-
-/// With the wrong column guessed for ids, everyone would be added a second time.
-fn check_id_column(list: &List, some: &[Listed], report: &Report) -> Result<(), Error> {
-    if list.options.id.is_some() || some.iter().any(|it| list.has(&it.person.id)) {
-        return Ok(());
-    }
-    let holds_ids = |heading: &String| {
-        let is_known = |it: &&Person| {
-            let is_her = |known: &Listed| {
-                it.fields.get(heading) == Some(&known.person.id) && it.name == known.person.name
-            };
-            some.iter().any(is_her)
-        };
-        2 * report.sample.iter().filter(is_known).count() > report.sample.len()
-    };
-    match list.layout.columns.iter().find(|it| holds_ids(&it.heading)) {
-        None => Ok(()),
-        Some(column) => Err(Error::Ambiguous(format!(
-            "the roster's ids are under {}, and not {}; choose the id column",
-            quote(&column.heading),
-            quote(&list.layout.columns[list.layout.id].heading),
         ))),
     }
 }

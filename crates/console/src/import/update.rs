@@ -1,7 +1,8 @@
 //! What a row makes of someone who is on the roster already, and whether it may be another's.
 
-use lantern_agent::{Listed, Person, Stage, group_key, is_within};
+use lantern_agent::{Listed, Meaning, Person, Stage, group_key, is_within};
 
+use super::assigned::Source;
 use super::list::field_key;
 use super::{Entry, Error, List, Role, consent, headings};
 
@@ -44,23 +45,47 @@ impl List {
             was_blank || !value.is_empty()
         });
         after.fields.extend(added);
-        let mut groups = layout.with_role(Role::Groups).peekable();
-        if !self.options.keep_groups && groups.peek().is_some() && groups.all(is_read) {
-            after.groups.clear();
+        if !self.options.keep_groups && layout.with_role(Role::Groups).all(is_read) {
+            let replaces = |group: &str| {
+                layout
+                    .with_role(Role::Groups)
+                    .any(|it| self.replaces(it, group))
+            };
+            after.groups.retain(|it| !replaces(it));
         }
         after.groups.extend(person.groups.iter().cloned());
         if after != *before {
             let is_name_given = !is_kept && !layout.is_export;
-            self.roles.settle(before, &mut after, is_name_given)?;
+            self.settle(before, &mut after, is_name_given)?;
         }
         Ok(after)
+    }
+
+    /// A column that has groups only by an earlier choice speaks only of the groups that it gives.
+    fn replaces(&self, column: usize, group: &str) -> bool {
+        let heading = &self.layout.columns[column].heading;
+        if self.layout.sources[column] != Source::Remembered || headings::is_groups(heading) {
+            return true;
+        }
+        let meaning = self.roles.find(heading).map(|it| &it.meaning);
+        matches!(meaning, Some(Meaning::Groups(given)) if given.contains(&group_key(group)))
+    }
+
+    fn settle(
+        &self,
+        before: &Person,
+        after: &mut Person,
+        is_name_given: bool,
+    ) -> Result<(), Error> {
+        let settled = self.roles.settle(before, after, is_name_given);
+        settled.map_err(|why| Error::Ambiguous(format!("{why}, or choose to skip that column")))
     }
 
     /// The row as someone new. What the file has no column for was `before`'s.
     pub(super) fn newcomer(&self, before: &Person, entry: Entry) -> Result<Person, Error> {
         let mut person = entry.person;
         if self.layout.is_export {
-            self.roles.settle(before, &mut person, false)?;
+            self.settle(before, &mut person, false)?;
         }
         Ok(person)
     }

@@ -83,7 +83,8 @@ pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
         let head = postcard::to_stdvec(&(PRESENT, id, name, hers, groups)).ok()?;
         Some([&head, rest].concat())
     })?;
-    let plain = postcard::to_stdvec(&meanings).expect("they are plain data");
+    let no_lists: &[u8] = &[];
+    let plain = postcard::to_stdvec(&(meanings, no_lists)).expect("they are plain data");
     file::write_row(db, ROLES, &vault.seal(&ROLES.to_be_bytes(), plain))?;
     Ok(())
 }

@@ -36,6 +36,95 @@ fn roles_that_she_chose_are_remembered() {
     assert_eq!(ruth.person.groups, ["Oak".into()].into());
 }
 
+impl Organizer {
+    #[track_caller]
+    fn assert_merges(&self, id: &str, text: &str, expected: &str) {
+        if self.person(id).stage != Stage::Enrolled {
+            self.enrol(id);
+        }
+        let preview = self.previewed(json!({"to": {"people": [id]}, "text": text, "merge": true}));
+        assert_eq!(preview["sample"], expected);
+    }
+
+    fn groups_of(&self, id: &str) -> String {
+        Vec::from_iter(self.person(id).person.groups).join("/")
+    }
+}
+
+#[test]
+fn a_small_list_does_not_change_what_the_main_one_means() {
+    let her = Organizer::start();
+    let main = "Member no,Name,Email,Block\n1,Ana Ruiz,ana@x.org,Elm\n2,Bo Li,,Elm\n";
+    her.import(main, "").unwrap();
+    her.import("Email,Name\ncy@x.org,Cy Dunn\n", "").unwrap();
+    her.import("Member no,Name,Block\n4,Di Wu,Oak\n", "--groups Block")
+        .unwrap();
+    her.run("add 1 --group Stewards");
+    her.run("add 2 --field Email=bo@x.org");
+    her.run("add cy@x.org --new-id cy@y.org");
+    her.assert_merges("1", "{{Email}} {{Block}}", "ana@x.org Elm");
+    her.assert_merges("2", "{{Email}} {{Block}}", "bo@x.org Elm");
+    her.assert_merges("cy@y.org", "{{Email}}", "cy@y.org");
+    her.assert_merges("4", "{{Block}}", "Oak");
+    let wider = "Member no,Name,Block,Rent\n1,Ana Ruiz,Ash,600\n";
+    assert!(her.import(wider, "").unwrap_err().contains("another list"));
+    her.import(main, "").unwrap();
+    assert_eq!(her.groups_of("1"), "Stewards");
+    her.assert_merges("4", "{{Block}}", "Oak");
+}
+
+#[test]
+fn those_who_came_by_their_addresses_keep_them() {
+    let her = Organizer::start();
+    her.import("Email,Name\ncy@x.org,Cy Dunn\n", "").unwrap();
+    her.import("ID,Name,Email\n1,Ana Ruiz,ana@x.org\n", "--id ID")
+        .unwrap();
+    her.assert_merges("cy@x.org", "{{Email}}", "cy@x.org");
+}
+
+#[test]
+fn the_id_column_is_the_one_that_matches_the_roster() {
+    let her = Organizer::start();
+    her.run("add 1 --name Ana");
+    her.run("add 2 --name Bo");
+    her.import("Email,Name\ncy@x.org,Cy\n", "").unwrap();
+    let rows = "1,Ana,ana@x.org\n2,Bo,bo@x.org\n3,Cy,cy@x.org\n";
+    let complaint = her.import(&format!("Ref,Name,Email\n{rows}"), "");
+    assert!(complaint.unwrap_err().contains("ids are under “Ref”"));
+    let said = her.import(&format!("ID,Name,Email\n{rows}"), "").unwrap();
+    assert!(said.contains("1 new, 2 updated"), "{said}");
+}
+
+#[test]
+fn an_earlier_choice_takes_away_no_other_group_and_hides_no_opt_out() {
+    let her = Organizer::start();
+    let first = "ID,Name,Block,Tags,Status\n1,Ana,Elm,x,new\n";
+    her.import(first, "--groups Block --skip Status").unwrap();
+    her.run("add 1 --group Stewards");
+    her.import(first, "").unwrap();
+    her.import("ID,Name,Block,Arrears\n1,Ana,Oak,50\n", "")
+        .unwrap();
+    her.import("ID,Name,Tags\n3,Cy,Stewards\n", "").unwrap();
+    assert_eq!(
+        ["1", "3"].map(|it| her.groups_of(it)),
+        ["Oak/Stewards", "Stewards"]
+    );
+    for list in [
+        "ID,Status\n1,Unsubscribed\n",
+        &first.replace("new", "Unsubscribed"),
+    ] {
+        assert!(her.import(list, "").unwrap_err().contains("opted out"));
+    }
+}
+
+#[test]
+fn two_columns_that_give_one_group_keep_their_own_values() {
+    let her = Organizer::start();
+    let list = "ID,Block,Floor\n7,1,2\n8,2,1\n";
+    her.import(list, "--groups Block --groups Floor").unwrap();
+    her.assert_merges("7", "{{Block}} {{Floor}}", "1 2");
+}
+
 #[test]
 fn a_phone_is_never_inherited_unasked_whatever_the_headings() {
     let her = Organizer::start();
@@ -187,7 +276,7 @@ fn of_the_fields_that_0_4_0_stored_only_true_copies_go() {
     assert_eq!(values, json!([one("North"), one("South")]));
     let list = "Member number,First name,Last name,Group\n2,Bo,Li,North\n07700900123,Di,Wu,\n";
     let said = her.import(list, "").unwrap();
-    assert!(said.contains("1 new, 1 updated"), "{said}");
-    assert_eq!(fields("2").get("Member number"), None);
+    assert!(said.contains("1 new, 0 updated, 1 unchanged"), "{said}");
+    assert_eq!([fields("2"), fields("9")], [whole, differing]);
     assert!(her.person("07700900123").opted_out);
 }

@@ -1,0 +1,141 @@
+//! A file's roles must not change what its headings mean for those on the roster who are not in it.
+
+use lantern_agent::{Agent, Meaning, PeopleQuery, Person, Roles, group_key, is_within};
+
+use super::roster::SLICE;
+use super::{Error, List, Role, cell, headings, quote};
+
+/// So many of a file's people show which of its columns has the roster's ids.
+const SAMPLE: usize = 200;
+
+impl List {
+    /// Leaves a field what others have as one, though this file has it for ids, names or groups.
+    pub(super) async fn keep_fields(
+        &mut self,
+        agent: &Agent,
+        earlier: &Roles,
+    ) -> Result<(), Error> {
+        if self.layout.is_export {
+            return Ok(());
+        }
+        let fields = Vec::from_iter(agent.fields().await?.iter().map(|it| group_key(it)));
+        let (mut open, mut shared) = (Vec::new(), Vec::new());
+        for (index, column) in self.layout.columns.iter().enumerate() {
+            let has_role = matches!(column.role, Role::Id | Role::Name | Role::Groups);
+            let heading = self.roles.find(&column.heading).filter(|it| {
+                let is_reserved = matches!(&*it.key, "id" | "name" | "groups");
+                has_role && it.meaning != Meaning::NamePart && !is_reserved
+            });
+            let Some(heading) = heading.cloned() else {
+                continue;
+            };
+            // "Email" is no name for the ids of people who came by another list.
+            let is_strange = heading.meaning == Meaning::Id
+                && !headings::is_plain_id(&heading.key)
+                && earlier.find(&heading.key) != Some(&heading);
+            if self.shares_a_group(index) {
+                self.copied.push(index);
+                shared.push(heading);
+            } else if is_strange || fields.contains(&heading.key) || self.ends(earlier, index) {
+                open.push((index, heading, is_strange));
+            }
+        }
+        let mut next = Some(0);
+        while let Some(from) = next.filter(|_| !open.is_empty()) {
+            let others;
+            (others, next) = self.others(agent, from).await?;
+            for person in others {
+                let differing = open.extract_if(.., |(_, heading, is_strange)| {
+                    let own = own_value(&person, &heading.key).cloned();
+                    let value = own.or_else(|| earlier.shown(&person, &heading.key));
+                    match value.filter(|it| !it.is_empty()) {
+                        Some(value) => !self.roles.is_copy(&person, heading, &value),
+                        None => *is_strange,
+                    }
+                });
+                for (index, heading, _) in differing {
+                    let is_groups = matches!(heading.meaning, Meaning::Groups(_));
+                    self.copied.extend((!is_groups).then_some(index));
+                    shared.push(heading);
+                }
+            }
+        }
+        for heading in shared {
+            self.roles.set(&heading.key, Some(heading.meaning), true);
+        }
+        Ok(())
+    }
+
+    /// Whether the column's heading gave everyone's id or name, and will not after this import.
+    pub(super) fn ends(&self, earlier: &Roles, column: usize) -> bool {
+        let heading = &self.layout.columns[column].heading;
+        let (before, after) = (earlier.find(heading), self.roles.find(heading));
+        before.is_some_and(|it| !it.is_field && matches!(it.meaning, Meaning::Id | Meaning::Name))
+            && after.is_none_or(|it| it.meaning != Meaning::NamePart)
+            && before != after
+    }
+
+    /// A page of those on the roster whose ids are not in the file, and where the next begins.
+    pub(super) async fn others(
+        &self,
+        agent: &Agent,
+        from: u32,
+    ) -> Result<(Vec<Person>, Option<u32>), Error> {
+        let query = PeopleQuery {
+            from,
+            limit: SLICE,
+            ..PeopleQuery::default()
+        };
+        let page = agent.people(query).await?;
+        let people = page.people.into_iter().map(|it| it.person);
+        Ok((people.filter(|it| !self.has(&it.id)).collect(), page.next))
+    }
+
+    /// With the wrong column taken for ids, people would be added a second time.
+    pub(super) async fn check_id_column(&self, agent: &Agent, count: usize) -> Result<(), Error> {
+        if self.options.id.is_some() {
+            return Ok(());
+        }
+        let (columns, indices) = (
+            &self.layout.columns,
+            (0..count).step_by(count.div_ceil(SAMPLE)),
+        );
+        let mut matches = vec![0; columns.len()];
+        for index in indices {
+            let (Person { id, name, .. }, row) = (self.entry(index)?.person, self.first_row(index));
+            let cells = (0..columns.len()).map(|it| cell::value(row.cell(it)).to_owned());
+            let mut ids = Vec::from_iter(cells);
+            ids[self.layout.id] = id;
+            let known = agent.details(ids).await?;
+            if known[self.layout.id].is_some() {
+                matches[self.layout.id] += 1;
+                continue;
+            }
+            for (count, known) in matches.iter_mut().zip(known) {
+                let Some(known) = known else { continue };
+                let hers = &known.person.name;
+                let is_named = is_within(hers, &name) || is_within(&name, hers);
+                // An opt-out that would be lost is reason enough.
+                *count += match is_named && known.opted_out {
+                    true => 2 * SAMPLE,
+                    false => usize::from(is_named || hers.is_empty() || name.is_empty()),
+                };
+            }
+        }
+        let least = std::mem::take(&mut matches[self.layout.id]).max(1);
+        match matches.iter().position(|it| *it >= least) {
+            None => Ok(()),
+            Some(column) => Err(Error::Ambiguous(format!(
+                "the roster's ids are under {}, and not {}; choose the id column",
+                quote(&columns[column].heading),
+                quote(&columns[self.layout.id].heading),
+            ))),
+        }
+    }
+}
+
+pub(super) fn own_value<'a>(person: &'a Person, key: &str) -> Option<&'a String> {
+    let mut fields = person.fields.iter();
+    let field = fields.find(|(name, value)| !value.is_empty() && group_key(name) == key);
+    field.map(|it| it.1)
+}
