@@ -70,6 +70,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         file,
         &options,
         &[],
+        &[],
         &Default::default(),
         &mut Report::default(),
     );

@@ -154,6 +154,37 @@ step("a change to an alert that was cancelled meanwhile becomes a new alert, for
   await reaches("ada", "Bins on Tuesday.");
 });
 
+step("a change to an alert that a colleague has sent to others stays with her audience", async () => {
+  const alert = send("--group", "north", "--at", "2h", "Keys on Monday.");
+  await go("Sent");
+  await press("Keys on Monday", "Edit");
+  await see("Goes to 1 person");
+  org("edit", alert, "--group", "south", "--at", "1s");
+  await reaches("chen", "Keys on Monday.");
+  await message().fill("North: your keys.");
+  await see(/Your draft is now a new alert.*It is now for the group .south/s);
+  await now();
+  await button("Send").click();
+  await reaches("ada", "North: your keys.");
+  await settle();
+  assert.doesNotMatch(inbox("chen"), /your keys/);
+});
+
+step("a change that becomes a correction asks about the colleague's text", async () => {
+  const alert = send("--group", "north", "--at", "2h", "Post at one.");
+  await go("Sent");
+  await press("Post at one", "Edit");
+  await see("Goes to 1 person");
+  org("edit", alert, "--at", "1s", "Post at two.");
+  await reaches("ada", "Post at two.");
+  await message().fill("Post at three.");
+  await see("Your draft is now a correction");
+  await button("Send").click();
+  await page.getByRole("alertdialog").getByText("Post at two").waitFor();
+  await answer("Yes, use mine");
+  await reaches("ada", "Post at three.");
+});
+
 step("two tabs stay logged in, and a copy of a tab sends its own alert", async () => {
   await go("Send");
   await write("Everyone", "");
@@ -229,6 +260,8 @@ step("an alert that expires unsent gives a warning", async () => {
 step("a scheduled alert is on the first page of Sent once it has gone", async () => {
   const alert = send("--to", "ada", "--at", "2h", "Made long before.");
   for (let n = 0; n < 30; n++) send("--to", "chen", `Filler ${n}`);
+  // Sent shows the twenty that ended last, so these must not end after it.
+  await settle();
   org("edit", alert, "--at", "1s");
   await reaches("ada", "Made long before.");
   await settle();

@@ -111,3 +111,10 @@ step("the form has one id, one name and one list of groups", async () => {
   );
   await reaches("ann", "Ann Newby is Ann Newby, 501, South.");
 });
+
+step("a choice for one column leaves the order of a name's parts", async () => {
+  await chooseList("Member number,Last name,First name,Shoe\n502,Ray,Bob,9\n");
+  await assign("Shoe", "skip");
+  await finish();
+  assert.match(org("people"), /Bob Ray/);
+});

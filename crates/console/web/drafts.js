@@ -106,7 +106,9 @@ export function turnTo(purpose, { original, seen }, values) {
  * @param {Written} written @param {Alert | undefined} original */
 export function repurpose(written, original) {
   const name = original ? `correct ${original.alert}` : NEW;
-  Object.assign(written, { purpose: original ? "correct" : "new", original, seen: undefined });
+  // What she saw stays, so that she is asked about whatever has changed since.
+  const seen = original && (written.seen ?? written.original);
+  Object.assign(written, { purpose: original ? "correct" : "new", original, seen });
   if (!(name in state.all && isWritten(state.all[name]))) {
     delete state.all[nameOf(written)];
     [state.all[name], state.active] = [written, name];

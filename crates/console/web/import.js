@@ -14,7 +14,7 @@ const ROLES = {
   field: "A detail to keep",
   skip: "Leave out",
 };
-const NAMED_TOGETHER = ["id", "name", "groups"];
+const NAMED_TOGETHER = ["name", "groups"];
 /** Options that change what the columns are. */
 const RESHAPING = ["sheet", "encoding", "separator", "header_row"];
 /** How a problem points to one of the folded options. */
@@ -145,7 +145,9 @@ form.addEventListener("input", ({ target }) => {
     }
     target.dataset.chosen = "";
     // What she chooses is remembered, so a guess goes with it only where the options name a whole set.
-    const hers = menus.filter((it) => "chosen" in it.dataset || NAMED_TOGETHER.includes(it.value));
+    const touched = menus.filter((it) => "chosen" in it.dataset);
+    const sets = ["id", ...NAMED_TOGETHER.filter((role) => touched.some((it) => it.value === role))];
+    const hers = menus.filter((it) => touched.includes(it) || sets.includes(it.value));
     chosen = hers.filter((it) => it.value !== "undecided").map((menu) => [menu.value, menu.title]);
   }
   [go.disabled, caution] = [true, ""];

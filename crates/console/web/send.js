@@ -154,19 +154,23 @@ function pinAudience({ original, values }) {
 }
 
 /** If she is changing an alert that is no longer scheduled, keeps her words as a draft of another kind.
- * Returns whether it did. @param {Written} written @param {Alert | undefined} now */
-async function hasMissedItsTime(written, now) {
+ * A correction goes to those who got the alert, so it is one only if that is whom she wrote for.
+ * Returns whether it did. @param {Written} written @param {Alert | undefined} now @param {string} [unseen] */
+async function hasMissedItsTime(written, now, unseen) {
   if (written.purpose !== "edit" || !now || now.state === "scheduled") return false;
   const last = await lastWord(now);
   const isLive = ["scheduled", "queued"].includes(last.state) || last.saved > 0 || last.unsure;
+  const isHers = written.values.to === "same" && hasSameAudience(written.original ?? now, now);
+  const corrects = isLive && isHers;
   pinAudience(written);
-  drafts.repurpose(written, isLive ? last : undefined);
+  drafts.repurpose(written, corrects ? last : undefined);
   restore();
   showSend();
   const what =
     { cancelled: "was cancelled", replaced: "was corrected" }[String(now.state)] ?? "is past its time";
   $("p", "send-notice").textContent =
-    `That alert ${what}, and has not been changed. Your draft is now ${isLive ? "a correction" : "a new alert"}.`;
+    `That alert ${what}, and has not been changed. Your draft is now ${corrects ? "a correction" : "a new alert"}.` +
+    (unseen && !corrects ? ` ${unseen}` : "");
   return true;
 }
 
@@ -193,7 +197,7 @@ const showPreview = coalesced(form, async () => {
     const begun = drafts.active();
     const { original, last, unseen } = await catchUp(begun);
     const isAtRest = begun === drafts.active() && !begun.tried && !form.ariaBusy;
-    if (isAtRest && (await hasMissedItsTime(begun, original))) return;
+    if (isAtRest && (await hasMissedItsTime(begun, original, unseen))) return;
     const written = { ...begun, original, seen: last };
     const wanted = draft(written);
     const it = await preview(written, wanted);
@@ -275,7 +279,7 @@ function update() {
   $("div", "to-person").hidden = radios("to").value !== "person";
   $("label", "to-group").hidden = radios("to").value !== "group";
   $("div", "to-mix").hidden = radios("to").value !== "mix";
-  const later = radios("when").value === "later";
+  const later = purpose !== "correct" && radios("when").value === "later";
   $("div", "when-later").hidden = !later;
   $("button", "send").textContent = later ? (purpose === "edit" ? "Save changes" : "Schedule") : "Send";
   const staysUrgent = Boolean(original?.urgent && (purpose === "correct" || original.corrects));
@@ -427,7 +431,7 @@ async function isTaken(written) {
 async function send(written) {
   if (await isTaken(written)) return;
   const { original, last, unseen } = await catchUp(written);
-  if (await hasMissedItsTime(written, original)) return;
+  if (await hasMissedItsTime(written, original, unseen)) return;
   if (unseen && original && written.original) {
     const [mine, theirs] = ["Yes, use mine", "Start again from theirs"];
     const answer = await asked("Put yours in its place?", unseen, [theirs, mine]);

@@ -164,7 +164,8 @@ async function card(alert, quoted) {
   if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
     element.append(make("p", { className: "warning" }, "Nobody that it is for is enrolled now. Edit it."));
   if (alert.held) element.append(heldTexts(alert.held));
-  if (alert.slowed) element.append(make("p", { className: "warning" }, alert.state === "queued" ? SLOWED : LEFT_OVER));
+  if (alert.slowed)
+    element.append(make("p", { className: "warning" }, alert.state === "queued" ? SLOWED : LEFT_OVER));
   if (alert.state === "queued") element.append(make("progress", { ariaLabel: "Saved so far" }));
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [

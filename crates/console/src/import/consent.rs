@@ -12,6 +12,7 @@ const YES: &str = "yes y true t 1 x on si sí sim oui ja vrai wahr verdadero";
 const NO: &str = "no n false f 0 off non não nein nee faux falsch falso never";
 const NOTHING: &str = "none na nil null";
 const OUT: &str = "unsubscribed unsubscribe optedout optout donotcontact spamcomplaint";
+const BEFORE_DATES: &str = "asked confirmed checked since";
 const IN: &str = "subscribed optedin optin";
 
 /// `None` if the value says neither.
@@ -28,7 +29,11 @@ pub fn has_opted_out(value: &str, consent: Consent) -> Option<bool> {
         let breaks = value.match_indices([' ', ',', ':', '(']).take(4);
         let mut splits = breaks.map(|(at, _)| value.split_at(at));
         splits.find_map(|(start, date)| {
-            let is_dated = dates::read(date) == Some(Date::Real);
+            let date = date.trim_start_matches([' ', ',', ':', '(']);
+            let worded = date
+                .split_once(' ')
+                .filter(|it| is_among(&simplify(it.0), BEFORE_DATES));
+            let is_dated = dates::read(worded.map_or(date, |it| it.1)) == Some(Date::Real);
             word(start).filter(|_| is_dated && start.contains(char::is_alphabetic))
         })
     };

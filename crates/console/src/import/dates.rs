@@ -20,7 +20,8 @@ const MONTHS: [&str; 12] = [
 ];
 const DAYS: &str = "monday tuesday wednesday thursday friday saturday sunday";
 const FILLERS: &str = "st nd rd th er of on at de t z am pm utc gmt bst cet cest est edt cst cdt \
-    mst mdt pst pdt";
+    mst mdt pst pdt akst akdt hst ast adt nst ndt wet west eet eest mez mesz msk ist sast wat cat \
+    eat brt sgt hkt pht jst kst awst acst acdt aest aedt nzst nzdt";
 /// Programs count time from these years, so they are what a zero shows as, in any time zone.
 const YEARS_OF_ZERO: [u64; 9] = [1, 1601, 1753, 1899, 1900, 1904, 1969, 1970, 9999];
 /// The same with two digits, as a year, a month and a day.
@@ -47,6 +48,7 @@ pub enum Date {
 
 pub fn read(text: &str) -> Option<Date> {
     let text = search_key(text.get(..100).unwrap_or(text));
+    let text = with_minutes(&text.replace("a.m.", "am").replace("p.m.", "pm"));
     let (date, time) = without_time(&text)?;
     let mut month = None;
     let words = text.split(|it: char| !it.is_alphabetic());
@@ -61,7 +63,7 @@ pub fn read(text: &str) -> Option<Date> {
     let parts = Vec::from_iter(digits(date));
     let number = |it: &str| it.parse::<u64>().ok();
     let numbers: Vec<_> = parts.iter().map(|it| number(it)).collect::<Option<_>>()?;
-    let is_long = parts.iter().any(|it| it.len() == 4);
+    let is_long = parts.iter().any(|it| matches!(it.len(), 4 | 8));
     let judge = |orders: &[[u64; 3]]| {
         let is_zero = |it: &[u64; 3]| match is_long {
             true => YEARS_OF_ZERO.contains(&it[0]) && (it[0] > 1 || it[1..] == [1, 1]),
@@ -84,17 +86,34 @@ pub fn read(text: &str) -> Option<Date> {
     // Its parts are set apart in one way, unlike those of "2-4, 6".
     let mut marks = date.matches(['/', '-']);
     let is_even = matches!((marks.next(), marks.next(), marks.next()), (a, b, None) if a == b);
+    let is_month = is_long && date.len() == 7 && date.contains(['/', '-']);
     match (&numbers[..], month) {
         ([], None) => matches!(time?, "00:00" | "0:00" | "12:00").then_some(Date::Zero),
         (all, None) if all.iter().all(|it| *it == 0) => Some(Date::Zero),
         // Days since 1900, and seconds or milliseconds since 1970, from the year 2000 on.
         ([36_526..73_051 | 946_684_800..4_102_444_800], None) => Some(Date::Real),
         ([946_684_800_000..4_102_444_800_000], None) => Some(Date::Real),
+        (&[all], None) if parts[0].len() == 8 => {
+            judge(&[[all / 10_000, all / 100 % 100, all % 100]])
+        }
+        (&[a, b], None) if is_month => judge(&[[a, b, 1], [b, a, 1]]),
         (&[a, b, c], None) if is_even => judge(&[[a, b, c], [c, a, b], [c, b, a]]),
         (&[a, b], Some(month)) => judge(&[[a, month, b], [b, month, a]]),
         (&[year], Some(month)) if is_long => judge(&[[year, month, 1]]),
         (&[day], Some(month)) => judge(&[[28, month, day]]),
         _ => None,
+    }
+}
+
+/// Makes "3:00" of a final "3pm".
+fn with_minutes(text: &str) -> String {
+    let hour = text.strip_suffix("am").or(text.strip_suffix("pm"));
+    match hour
+        .map(str::trim_end)
+        .filter(|it| !it.contains(':') && it.ends_with(char::is_numeric))
+    {
+        Some(hour) => format!("{hour}:00"),
+        None => text.into(),
     }
 }
 

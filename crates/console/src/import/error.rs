@@ -16,7 +16,7 @@ pub enum Error {
     #[error("row {0}: {1}; correct it, or choose to skip bad rows")]
     BadRow(u32, String),
     #[error(
-        "row {0}: {1}; correct it, or choose to skip bad rows or to keep doubtful rows as people"
+        "row {0}: {1}; correct it, or choose to keep doubtful rows as people or to skip bad rows"
     )]
     DoubtfulRow(u32, String),
     #[error(transparent)]

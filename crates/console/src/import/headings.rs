@@ -16,12 +16,17 @@ const OPT_OUTS: &str =
 const OPT_INS: &str = "subscribed optin optedin";
 /// Parts of headings and values that speak of leaving a list, and of joining one.
 const OUT_STEMS: &str =
-    "optout optedout optsout optingout unsub donotcontact dontcontact nocontact";
-const NEGATIONS: &str = "donot noalert notsub nonsub notopted noconsent withdr";
+    "optout optedout optsout optingout unsubscri unsubbed donotcontact dontcontact";
+const NEGATIONS: &str = "donot noalert notsub nonsub notopted noconsent nocontact withdrawn withdrew \
+    unsubdate unsubtime";
+/// What else one may consent or subscribe to.
+const OTHER_CONSENTS: &str = "photo video film paid amount price";
 const IN_STEMS: &str = "subscri optin optedin consent";
 /// Parts of headings that speak of a name, which may be a person's.
 const NAME_STEMS: &str = "name naam nombre family household";
-const OTHERS_NAMES: &str = "street road building block group branch campaign city town";
+const OTHERS_NAMES: &str = "street road building block group branch campaign city town landlord agent \
+    agency employer emergency nextofkin doctor lawyer solicitor steward organizer organiser";
+const IMPERSONAL: &str = "email mail phone language status hearing date";
 /// Words in the headings of columns that say where someone was.
 const WHEREABOUTS: &str = "ip ipaddress latitude longitude lat lon lng coordinates geolocation gps";
 
@@ -97,11 +102,22 @@ pub fn is_plain_name(heading: &str) -> bool {
 }
 
 pub fn speaks_of_a_name(heading: &str) -> bool {
-    has_stem(heading, NAME_STEMS) && !has_stem(heading, OTHERS_NAMES)
+    has_stem(heading, NAME_STEMS)
 }
 
+/// "Unsubsidized" does not, nor does "No contact yet".
 pub fn speaks_of_leaving(text: &str) -> bool {
+    let mut words = text.split(|it: char| !it.is_alphabetic());
     has_stem(text, OUT_STEMS)
+        || words.any(|it| it.eq_ignore_ascii_case("unsub"))
+        || simplify(text).ends_with("nocontact")
+}
+
+/// Its values do not say who the row's person is.
+pub fn is_impersonal(heading: &str) -> bool {
+    let mut words = heading.split(|it: char| !it.is_alphabetic());
+    let is_detail = words.any(|it| is_among(&it.to_lowercase(), IMPERSONAL));
+    (is_detail && !speaks_of_a_name(heading)) || has_stem(heading, OTHERS_NAMES)
 }
 
 pub fn is_groups(heading: &str) -> bool {
@@ -120,6 +136,10 @@ pub fn is_opt_out(heading: &str) -> bool {
 
 pub fn is_status(heading: &str) -> bool {
     simplify(heading).ends_with("status")
+}
+
+pub fn is_about_something_else(heading: &str) -> bool {
+    has_stem(heading, OTHER_CONSENTS)
 }
 
 /// Which way round a column of opt-outs is, if its heading says.

@@ -112,6 +112,8 @@ impl Layout {
                 Some(sense)
                     if column.role == Role::Field
                         && export.is_none()
+                        && !headings::is_about_something_else(given(index))
+                        && !cells.clone().any(|it| is_amount(it, sense))
                         && cells.any(|it| opts_out_by_sense(it, sense, given(index))) =>
                 {
                     "may say who has opted out"
@@ -230,6 +232,12 @@ fn usual_consent(heading: &str, role: Role) -> Option<Consent> {
     }
 }
 
+/// Under "Subscription", a 0 among such numbers is no refusal.
+fn is_amount(cell: &str, sense: Consent) -> bool {
+    let is_number = cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic);
+    sense == Consent::OptIn && is_number && has_opted_out(cell, sense).is_none()
+}
+
 /// Whether the cell would opt someone out if its column were taken at its word, and not as it is.
 fn opts_out_by_sense(cell: &str, sense: Consent, heading: &str) -> bool {
     let is_out = |sense| has_opted_out(cell::value(cell), sense) == Some(true);
@@ -313,7 +321,15 @@ fn read_export(
 /// Marks the columns of the name, which it returns, and the likeliest for ids. She must choose if
 /// there are several of those.
 fn guess(columns: &mut [Column], choices: Choices) -> Vec<usize> {
-    let names = headings::names(&Vec::from_iter(columns.iter().map(|it| &*it.heading)));
+    // "First" and "Last" may be years.
+    let is_number = |it: &Column| {
+        it.example.contains(char::is_numeric) && !it.example.contains(char::is_alphabetic)
+    };
+    let is_named = |it: &Column| !(headings::is_name_part(&it.heading) && is_number(it));
+    let headings = columns
+        .iter()
+        .map(|it| if is_named(it) { &*it.heading } else { "" });
+    let names = headings::names(&Vec::from_iter(headings));
     names.iter().for_each(|it| columns[*it].role = Role::Name);
     let rank = |column: &Column| id_rank(&column.heading, choices);
     if let Some(best) = columns.iter().filter_map(rank).min() {

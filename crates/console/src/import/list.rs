@@ -7,7 +7,9 @@ use lantern_agent::{Group, Meaning, Person, Roles, group_key, id_key};
 use string_interner::{DefaultStringInterner, Symbol};
 
 use super::Role;
+use super::assigned::Source;
 use super::groups::{self, Spellings};
+use super::headings::Consent;
 use super::layout::Layout;
 use super::options::Choices;
 use super::report::LISTED;
@@ -312,13 +314,22 @@ impl List {
         let mut opted_out = false;
         for (column, consent) in &self.layout.consents {
             let (heading, value) = (&columns[*column].heading, value(*column));
-            opted_out |= consent::has_opted_out(value, *consent).ok_or_else(|| {
-                format!(
-                    "{} is neither yes nor no, under {}",
-                    quote(value),
-                    quote(heading)
-                )
-            })?;
+            let is_status = *consent == Consent::Status;
+            opted_out |= match consent::has_opted_out(value, *consent) {
+                Some(is_out) => is_out,
+                None if is_status && layout.sources[*column] == Source::Chosen => false,
+                None => {
+                    let (value, heading) = (quote(value), quote(heading));
+                    let how = if is_status {
+                        ", unless you choose that as a field"
+                    } else {
+                        ""
+                    };
+                    return Err(format!(
+                        "{value} is neither yes nor no, under {heading}{how}"
+                    ));
+                }
+            };
         }
         Ok(Entry {
             person,

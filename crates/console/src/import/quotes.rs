@@ -60,6 +60,13 @@ impl<'a> Survey<'a> {
             _ if self.overflows(row) => true,
             _ if *headed == 1 => row.number != self.layout.header_row,
             _ if separators == 0 => false,
+            // As in an address. Between cells there is no space.
+            _ if !is_who
+                && column > 0
+                && text.matches(&format!("{separator} ")).count() == separators =>
+            {
+                false
+            }
             _ if is_who || (count > 1 && in_row == (count + 1) * in_one_row) => true,
             Some(cell) => {
                 let is_id = self.shapes.contains_key(&shape(cell::value(cell.trim())));

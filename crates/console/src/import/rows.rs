@@ -15,13 +15,14 @@ use super::{Error, cell, dates, quote};
 
 /// How totals and notes begin, as `simplify` leaves them.
 const LABELS: &str = "total totals subtotal grandtotal count sum note notes footnote footnotes key \
-    legend remarks comments source sources updated lastupdated printed checked contact";
+    legend remarks comments source sources updated lastupdated printed checked contact exported generated";
 /// Words of a sentence, which no name has.
 const PROSE: &str = "is are was were be being by in up all per see please not for from to with \
     updated printed checked";
 /// Written without a capital in names too.
 const PARTICLES: &str = "and of the de del la las los le y e da do dos di van von der den al el \
-    bin binti bint ibn family household";
+    bin binti bint ibn ben abu ul ud ap ab af av du des ter ten te op het zu zum zur vom dal dei \
+    della delle degli das lo li mac nic ní ó family household";
 
 pub enum Kind {
     Person,
@@ -41,12 +42,16 @@ pub struct Survey<'a> {
     pub(super) layout: &'a Layout,
     /// How many of the ids that have something beside them have each.
     pub(super) shapes: HashMap<Shape, usize>,
+    /// How many of them have each length.
+    lengths: HashMap<usize, usize>,
     /// Most ids are codes, and not words or names.
     is_coded: bool,
     /// Most names read as notes would.
     has_odd_names: bool,
     /// How many cells the middle row fills.
     filled: usize,
+    /// How many cells each row has, if all have as many.
+    width: Option<usize>,
     /// The number of the first row that is set apart below the last full one.
     footer: u32,
     /// The number of the first row from there on that says "Notes" or the like.
@@ -63,9 +68,11 @@ impl<'a> Survey<'a> {
         let full =
             (body.clone()).filter(|row| has_id(row) && (layout.headed == 1 || !row.is_lone()));
         let (mut shapes, mut counts, mut codes, mut odd) = (HashMap::new(), Vec::new(), 0, 0);
+        let mut lengths = HashMap::new();
         for row in full.clone() {
             let id = cell::value(row.cell(layout.id));
             *shapes.entry(shape(id)).or_default() += 1;
+            *lengths.entry(id.len()).or_default() += 1;
             codes += usize::from(is_code(id));
             odd += usize::from(has_odd_name(layout, row));
             counts.push(row.filled().count() as u16);
@@ -76,9 +83,11 @@ impl<'a> Survey<'a> {
             .map_or(0, |it| usize::from(*it));
         let people = full.filter(|row| row.filled().count() >= filled.max(3));
         let mut last = people.last().map(|row| row.number);
-        for row in body.clone().filter(|row| !row.is_lone()) {
-            if last.is_none_or(|it| it.checked_add(1) == Some(row.number)) {
-                last = Some(row.number);
+        let mut reached = last;
+        for row in (body.clone()).filter(|row| !row.is_lone() || is_code(row.cell(layout.id))) {
+            if reached.is_none_or(|it| it.checked_add(1) == Some(row.number)) {
+                reached = Some(row.number);
+                last = if row.is_lone() { last } else { reached };
             }
         }
         let footer = last.unwrap_or(layout.header_row).saturating_add(1);
@@ -89,6 +98,8 @@ impl<'a> Survey<'a> {
             table,
             layout,
             shapes,
+            lengths,
+            width: common_width(table, layout),
             is_coded: 2 * codes >= counts.len() && codes > 0,
             has_odd_names: 2 * odd > counts.len(),
             filled,
@@ -106,7 +117,14 @@ impl<'a> Survey<'a> {
             true if layout.headed == 1 && is_code(id) => true,
             true => return None,
             false if is_marked(label) || is_label(label) => false,
-            false if id.is_empty() => !layout.names.is_empty() && is_named,
+            // Headings over groups of columns leave gaps.
+            false if id.is_empty() => {
+                let has_gap = (layout.id + 1..row.filled_width()).any(|it| row.cell(it).is_empty());
+                !layout.names.is_empty() && is_named && !has_gap
+            }
+            false if !self.is_usual(id) && !cell::is_number(id) && dates::read(id).is_some() => {
+                false
+            }
             false => is_code(id) || (is_named && !self.is_coded) || self.is_usual(id),
         };
         Some(match may_be_person {
@@ -143,7 +161,9 @@ impl<'a> Survey<'a> {
             return Ok(Kind::Aside(format!("{} is a note", quote(label))));
         };
         let separator = self.table.separator;
-        let is_uneven = !(self.layout.headed..=headings.len()).contains(&row.width());
+        // A separator at the end of every row shifts nothing.
+        let is_padded = row.width() > headings.len() && self.width == Some(row.width());
+        let is_uneven = !(self.layout.headed..=headings.len()).contains(&row.width()) && !is_padded;
         Ok(match (self.stray_mark(row), separator) {
             (Some(value), _) => Kind::Bad(format!("{} has a stray quotation mark", quote(value))),
             (_, Some(separator)) if self.overflows(row) => Kind::Bad(format!(
@@ -186,7 +206,13 @@ impl<'a> Survey<'a> {
                 || header.filled().any(|it| it.eq_ignore_ascii_case(cell))
         };
         let is_id = usual_id_rank(id).is_some() || same(id, header.cell(self.layout.id));
-        match !row.is_lone() && (is_id || row.filled().filter(is_heading).count() > 1) {
+        // A member's floor may be "First", and her way of contact "Email". Her id and name are hers.
+        let mut who = self.layout.names.iter().chain([&self.layout.id]);
+        let is_numbered = |shape: &Shape| shape[0] || shape[3];
+        let is_nobody = who.any(|it| is_heading(&row.cell(*it)))
+            || (!is_numbered(&shape(id)) && self.shapes.keys().any(is_numbered));
+        let has_headings = is_nobody && row.filled().filter(is_heading).count() > 1;
+        match !row.is_lone() && (is_id || has_headings) {
             false => Ok(false),
             true => Err(Error::Ambiguous(format!(
                 "row {} has headings that differ from those in row {}; make them the same, or \
@@ -217,6 +243,9 @@ impl<'a> Survey<'a> {
             _ if self.layout.headed == 1 => Some(is_label(id) || self.is_coded && !is_code(id)),
             (true, _) if self.shapes.is_empty() => Some(false),
             (true, true) if self.layout.headed == 2 => Some(row.number > self.footer),
+            (true, true) => {
+                Some(row.number >= self.footer || !self.lengths.contains_key(&id.len()))
+            }
             (_, true) => Some(true),
             (true, false) if dates::read(id).is_none() => Some(true),
             _ => self.shapes.is_empty().then_some(true),
@@ -231,6 +260,21 @@ impl<'a> Survey<'a> {
         let mut names = self.layout.names_in(row).iter().map(|it| row.cell(*it));
         let is_near_code = id.split_whitespace().count() <= 2 && id.contains(char::is_numeric);
         let is_wordy = self.is_coded && !is_code(id) && !is_near_code;
+        // Blank cells and a blank row above say nothing against an id and a name like the others'.
+        let is_phrase = |it: &str| it.contains(' ') && !it.split(' ').any(is_label);
+        let is_plain = !is_odd
+            && !is_rare
+            && match self.layout.names_in(row) {
+                [] => false,
+                [name] => is_phrase(row.cell(*name)) && (id == row.cell(*name) || is_near_code),
+                parts => {
+                    self.lengths.get(&id.len()) > Some(&1)
+                        && parts.iter().all(|it| !row.cell(*it).is_empty())
+                }
+            };
+        let is_apart = is_apart && !is_plain;
+        let has_word = |it: &usize| row.cell(*it).contains(char::is_alphabetic);
+        let is_remark = is_odd && self.layout.names.iter().any(has_word);
         (is_marked(label) && !is_code(id))
             || is_label(id)
             || (is_wordy && (id.contains(' ') || is_apart || is_odd))
@@ -238,7 +282,7 @@ impl<'a> Survey<'a> {
             || (is_rare && is_sparse && filled == 2 && dates::read(id).is_some())
             || (names.any(is_prose) && (is_short || !self.has_odd_names))
             || (is_sparse && is_apart && (filled == 2 || 2 * filled <= self.filled))
-            || (is_short && is_odd && !self.has_odd_names && (is_sparse || !self.is_coded))
+            || (filled == 2 && is_remark && !self.has_odd_names && (is_sparse || !self.is_coded))
             || (filled == 2 && is_apart && (is_odd || !self.is_coded))
             || (filled == 2 && row.number > self.notes)
             || (filled == 2 && is_sparse && row.filled().any(is_prose))
@@ -247,6 +291,14 @@ impl<'a> Survey<'a> {
     fn is_usual(&self, id: &str) -> bool {
         self.shapes.contains_key(&shape(id))
     }
+}
+
+/// One row alone may as well have a stray separator.
+fn common_width(table: &Table, layout: &Layout) -> Option<usize> {
+    let rows = table.rows().skip(layout.first).filter(|row| !row.is_lone());
+    let mut widths = rows.map(Row::width).peekable();
+    let first = widths.next()?;
+    (widths.peek().is_some() && widths.all(|it| it == first)).then_some(first)
 }
 
 fn is_marked(text: &str) -> bool {

@@ -122,6 +122,7 @@ impl List {
             let was_known = is_within(new, &before.name)
                 || old.map_or(before.fields.values().any(|it| it == new), |it| it == new);
             let is_telling = !is_compared || (old.is_some() && headings::speaks_of_a_name(heading));
+            let is_telling = is_telling && !headings::is_impersonal(heading);
             (!was_known && is_telling && may_be_a_name(new)).then(|| {
                 let old = old.map_or(before.name.clone(), |it| format!("{heading}: {it}"));
                 [old, format!("{heading}: {new}")]

@@ -1,6 +1,7 @@
 //! Reading spreadsheets, without an agent.
 
 mod meaning;
+mod ordinary;
 mod questions;
 mod reading;
 mod support;

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 
 use lantern_console::import::{MAX_COLUMNS, MAX_FILE_BYTES, MAX_GROUPS, MAX_ROWS};
 
-use crate::support::{KEEP, SKIP, assert_stops, people, read, report};
+use crate::support::{SKIP, assert_stops, people, read, report};
 
 const TIDY: &str = "Member ID,Name,Flat,Groups\n007,Inés Muñoz,3B,north\n012,Chen Wei,,north\n";
 const TIDY_PEOPLE: [&str; 2] = ["007/Inés Muñoz/Flat=3B/north", "012/Chen Wei/north"];
@@ -188,9 +188,8 @@ fn notes_and_section_headings_are_named_and_are_not_people() {
 #[test]
 fn a_person_with_an_odd_row_is_not_taken_for_a_note() {
     let file = format!("{TIDY}013,,,\nFlat 9,Bo,,\nada,Ada,,\n#14,Cy,,\n\n015,Di,,\n");
-    assert_stops(&file, "", "may be a note or a person");
     assert_eq!(
-        people(file, KEEP)[2..],
+        people(file, "")[2..],
         ["013/", "Flat 9/Bo", "ada/Ada", "#14/Cy", "015/Di"]
     );
     let by_name = "Name,Flat\nAna Ruiz,3B\nMaria de la Cruz,1A\nCher,2\n";

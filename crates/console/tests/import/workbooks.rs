@@ -8,7 +8,7 @@ use rust_xlsxwriter::{ExcelDateTime, Format, Workbook};
 use zip::write::SimpleFileOptions;
 use zip::{ZipArchive, ZipWriter};
 
-use crate::support::{KEEP, assert_stops, people, read, report};
+use crate::support::{assert_stops, people, read, report};
 
 const ODS_SHEETS: &str = r#"
 <style:style style:name="off"><style:table-properties table:display="false"/></style:style>
@@ -329,11 +329,8 @@ fn a_formula_with_no_result_is_not_a_value() {
     for (cell, words) in cells {
         let row = format!("<row><c/><c><v>13</v></c><c><v>5</v></c>{cell}</row></sheetData>");
         let file = edited("sheet2.xml", "</sheetData>", &row);
-        assert_eq!(people(&file, KEEP)[3], "13/5");
-        assert!(
-            report(&file, KEEP).unread.first[0].contains(words),
-            "{cell}"
-        );
+        assert_eq!(people(&file, "")[3], "13/5");
+        assert!(report(&file, "").unread.first[0].contains(words), "{cell}");
     }
 }
 

@@ -162,6 +162,27 @@ fn a_phone_is_never_inherited_unasked_whatever_the_headings() {
 }
 
 #[test]
+fn details_that_are_not_her_name_change_unasked() {
+    let her = Organizer::start();
+    her.run("add 1 --name Ana");
+    her.enrol("1");
+    for (headings, old, new) in [
+        ("Email", "ana@x.org", "ruiz@y.org"),
+        ("Language", "English", "Spanish"),
+        ("Status", "Active", "Lapsed"),
+        ("Hearing", "Postponed", "Next week"),
+        ("Name,Landlord name", "Ana,Al Roy", "Ana,Jo Kay"),
+        ("Name,Emergency contact name", "Ana,Bo Li", "Ana,Di Wu"),
+    ] {
+        for row in [old, new] {
+            her.import(&format!("ID,{headings}\n1,{row}\n"), "")
+                .unwrap();
+        }
+    }
+    assert_eq!(her.person("1").stage, Stage::Enrolled);
+}
+
+#[test]
 fn a_surname_that_was_a_field_joins_the_name_unasked() {
     let her = Organizer::start();
     her.run("add 1 --name Maria --field Surname=Garcia");

@@ -1,0 +1,100 @@
+//! Lists that need no question.
+
+use crate::support::{assert_stops, people};
+
+const TOP: &str = "ID,Name,Flat,Phone,Notes\n1,Ana Ruiz,3B,555,a key\n2,Bo Li,1A,556,none\n";
+
+#[test]
+fn a_person_whose_details_are_like_headings_is_a_person() {
+    for (list, id) in [
+        (
+            "Flat,Name,Floor,Contact by\nFlat 1,Ana,Ground,Phone\nFlat 2,Bo,First,Email",
+            "Flat",
+        ),
+        (
+            "ID,Name,Kind,Contact by\nAB 101,Ana,Single,Phone\nAB 102,Bo,Household,Email",
+            "ID",
+        ),
+        (
+            "Name,Steward,Volunteer,Flat\nAna Ruiz,,,1\nBo Li,Steward,Volunteer,2",
+            "Name",
+        ),
+    ] {
+        assert_eq!(people(list, &format!("id={id}")).len(), 2, "{list}");
+    }
+}
+
+#[test]
+fn a_person_with_few_details_or_below_a_gap_is_a_person() {
+    for row in [
+        "3,cy dunn,4B,,",
+        "3,Jan ter Horst,,,",
+        "3,Marie du Pont,4B,,",
+        "3,Rhys ap Owen,,,",
+        "\n3,Di Wu,,,",
+        "\n10,Di Wu,,,",
+    ] {
+        assert_eq!(people(format!("{TOP}{row}\n"), "").len(), 3, "{row}");
+    }
+    for (list, id) in [
+        (
+            "Flat,Name\nFlat 1,Ana Ruiz\n\nFlat 2,Bo Li\nFlat 3,Cy Dale",
+            "Flat",
+        ),
+        ("Name,Block\nAna Ruiz,Elm\n\nBo Li,Oak\nCy Dale,Oak", "Name"),
+    ] {
+        assert_eq!(people(list, &format!("id={id}")).len(), 3, "{list}");
+    }
+    assert_stops(format!("{TOP}\n3,Total Members,,,\n"), "", "may be a note");
+}
+
+#[test]
+fn titles_and_a_separator_after_every_row_change_nothing() {
+    let titles = [
+        ",Personal Details,,Contact",
+        "01/03/2030,Member list",
+        "Exported,2030-03-01",
+    ];
+    for title in titles {
+        assert_eq!(people(format!("{title}\n{TOP}"), ""), people(TOP, ""));
+    }
+    assert_stops(
+        format!(",Cy Dale,2C,557\n{TOP}"),
+        "",
+        "is above the headings",
+    );
+    let padded = TOP.replace('\n', ",\n").replacen(",\n", "\n", 1);
+    assert_eq!(people(padded, ""), people(TOP, ""));
+}
+
+#[test]
+fn only_words_about_leaving_are_taken_for_opt_outs() {
+    for (heading, value) in [
+        ("Housing status", "Unsubsidized"),
+        ("Status", "Unsubmitted"),
+        ("Status", "No contact yet"),
+        ("Photo consent", "no"),
+        ("Subscription paid", "no"),
+        ("Last withdrawal", "3 May 2030"),
+    ] {
+        let read = people(format!("id,{heading}\n1,{value}\n"), "");
+        assert_eq!(read, [format!("1//{heading}={value}")]);
+    }
+    assert_eq!(people("id,Subscription\n1,0\n2,12.50\n", "").len(), 2);
+    for unclear in ["No contact", "unsub", "may unsubscribe"] {
+        let list = format!("id,Status\n1,{unclear}\n");
+        assert_stops(&list, "", "choose that as a field");
+        assert_eq!(
+            people(list, "field=Status"),
+            [format!("1//Status={unclear}")]
+        );
+    }
+}
+
+#[test]
+fn an_address_of_several_lines_and_a_span_of_years_are_fields() {
+    let list = "ID,Name,Address\n1,Ana,\"Flat 2\n14, High St, London\"\n2,Bo,Leeds\n";
+    assert_eq!(people(list, "").len(), 2);
+    let years = people("ID,Name,First,Last\n1,Ana,2019,2029\n", "");
+    assert_eq!(years, ["1/Ana/First=2019/Last=2029"]);
+}
