@@ -12,7 +12,6 @@ All were known from earlier reviews by models. No fix was tried this time. Each 
 | K15: short hashes | `a_receipts_hashes_are_too_long_to_search` | Longer receipts. The test checks the length, and does not search |
 | K22: a liar stops a shard | `followers_that_were_each_told_another_page_go_on_by_themselves` | A view change |
 | K22: empty entries | `a_leader_cannot_make_its_followers_sync_empty_entries_without_end` | A limit on terms as well as on entries |
-| K22: a dawdling helper | `a_helper_that_delays_every_message_costs_one_round_in_ten_at_most` | A way to tell which seat was slow |
 
 The random liar also fails on about 1 seed in 2,000 (3124 is one), before the changes to elections and after. A round that one replica had called committed is missing
 after the repair, while every certified page is there. We take it for the liar's split of its followers, and did not trace it.

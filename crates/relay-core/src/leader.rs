@@ -28,6 +28,9 @@ pub(crate) struct Leader {
     is_hurried: bool,
     /// Its committees that have lately failed.
     failures: Vec<(Round, Seats)>,
+    /// Earlier committees that are still at work. They count as failed meanwhile, or a helper that holds
+    /// its messages would spoil the next rounds too before the first had expired.
+    pub unfinished: Vec<(Round, Seats)>,
     /// Where the rota goes on.
     pub next_lane: Option<usize>,
 }
@@ -64,6 +67,7 @@ impl Leader {
             probe: None,
             is_hurried: false,
             failures: Vec::new(),
+            unfinished: Vec::new(),
             next_lane: None,
         }
     }
@@ -164,7 +168,8 @@ impl Leader {
         let probe = self.probe.as_ref().filter(|it| it.has_waited(now_ms))?;
         let (round, own) = (probe.round, (agents, pace.columns, schedule.eighth_ms));
         (self.failures).retain(|(failed, _)| round.0.abs_diff(failed.0) < SUSPECT_ROUNDS);
-        let helpers = probe.best(directory, own, &self.failures, now_ms)?;
+        let suspects = [&self.failures[..], &self.unfinished].concat();
+        let helpers = probe.best(directory, own, &suspects, now_ms)?;
         let head_start_ms = schedule.start_ms.saturating_sub(probe.sent_ms);
         let is_tight =
             |it: &(_, Answer)| it.1.last_ms < now_ms + head_start_ms + schedule.eighth_ms;
@@ -205,7 +210,7 @@ impl Probe {
         &self,
         directory: &Directory,
         (agents, columns, slack_ms): (usize, u16, u64),
-        failures: &[(Round, Seats)],
+        suspects: &[(Round, Seats)],
         now_ms: u64,
     ) -> Option<[(RelayId, Answer); HELPERS]> {
         let can_sit =
@@ -216,13 +221,18 @@ impl Probe {
         let slow_ms = 2 * times.get(times.len() / 2)? + slack_ms;
         let enough = (agents * REACH_TENTHS).div_ceil(10);
         answers.sort_by_key(|(relay, Answer { ready, .. })| {
-            let failed = failures.iter().filter(|(_, seats)| seats.0.contains(relay));
+            let failed = suspects.iter().filter(|(_, seats)| seats.0.contains(relay));
+            // The last round's committee is often at work still, with nothing amiss.
+            let overdue = failed
+                .clone()
+                .filter(|(round, _)| round.next() < self.round);
             let unreached = enough.saturating_sub(ready.agents as usize);
             (
                 unreached,
-                failed.count(),
+                overdue.count(),
                 u64::from(ready.took_ms) > slow_ms,
                 ready.columns.max(columns),
+                failed.count(),
             )
         });
         answers.first_chunk().copied()

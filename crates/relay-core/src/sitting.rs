@@ -209,6 +209,14 @@ impl Sitting {
         matches!(&self.work, Work::Seat(seat) if seat.duty().seats.leader() != self.me)
     }
 
+    /// Those of a committee.
+    pub fn seats(&self) -> Option<Seats> {
+        match &self.work {
+            Work::Seat(seat) => Some(seat.duty().seats),
+            Work::Rota(_) => None,
+        }
+    }
+
     pub fn is_crawling(&self) -> bool {
         self.is_crawling
     }

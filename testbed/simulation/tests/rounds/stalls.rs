@@ -85,7 +85,6 @@ fn a_committee_sits_with_two_wrong_clocks_of_five() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: dawdling-helper")]
 fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
     struct Delaying(u64, Flights<Output>);
     impl Alteration for Delaying {
@@ -109,7 +108,7 @@ fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
         world.alter(helper, Delaying(world.now_ms, Flights::default()));
         pages_in(&mut world, 30)
     });
-    assert!(fewest.min() >= Some(27), "open bug: dawdling-helper");
+    assert!(fewest.min() >= Some(27));
 }
 
 /// Two seats that collude can try pages until one has a column with the hash of one that was left out.
