@@ -9,3 +9,15 @@ Its twin with prompt receipts failed at 6,034 and 6,322, on a record that was pu
 The runs with 49 pending had timetables that were old, by a clock a day behind or by 460 s of faults, so that tries were further apart than the checker waited. That is a stall, and no loss.
 
 We did find two races on who is unsure, both in the agent: [a cut-off](bug-correction-skips-reenrolled.md) and [a full disk](bug-full-disk-correction.md).
+
+## A second attempt
+
+`lantern check` on a machine with 25 runnable threads for each core ended with 119 notifications pending, and 116 of them shown. All were one agent's. It had answered too slowly
+for 45 s, so the checker stopped asking, and 22 lone alerts were shown 20 to 45 s after that, while the logs were being read. We did not time the two lists among them.
+So "shown and never called saved" needs no lost token: the record's outcomes end before its pages do. The check rightly fails such a run, for the stall.
+
+The senders' seeded test had run only on a committee, with texts of up to 400 bytes. It now also runs on a rota, with one to four lanes, turns up to 30 rounds apart and texts of up to 1,500 bytes.
+In 320 seeds all was saved in the end, and every correction reached all who were shown the original, which is what a race on the unsure lists would break. A group is changed only by the
+thread that holds its table, so `Group::missed` can race only with the links' taking of a column, and the test's starved agents play that. We changed nothing.
+
+**Test.** `so_it_is_on_a_rota_however_far_apart_her_turns_are`.

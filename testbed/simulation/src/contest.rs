@@ -50,6 +50,8 @@ pub struct Contest {
     pub mishaps: Mishaps,
     /// The real columns in each round's page, or `None` if the round was lost.
     pub rounds: Vec<Option<usize>>,
+    /// On a rota, the rounds from one of an organizer's turns to the next.
+    cycle: Option<u64>,
     directory: SignedDirectory,
     pages: Vec<Columns>,
     last_round: Round,
@@ -65,12 +67,22 @@ pub struct Contest {
 impl Contest {
     /// Each organizer has so many lanes, and so many members in the bucket.
     pub fn new(pace: u16, organizers: &[(u16, usize)], seed: u64) -> Self {
+        Self::with_turns(None, pace, organizers, seed)
+    }
+
+    /// With a `cycle` it is a rota, on which each organizer has one turn in so many rounds.
+    pub fn with_turns(
+        cycle: Option<u64>,
+        pace: u16,
+        organizers: &[(u16, usize)],
+        seed: u64,
+    ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let settings = Settings {
             shards: 1,
             buckets: 1,
             pace,
-            selection: Some(Selection::Committee),
+            selection: Some(cycle.map_or(Selection::Committee, |_| Selection::Rota)),
             ..Settings::sized_for(7, 1000)
         };
         let addresses = Vec::from_iter((0..7).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
@@ -91,6 +103,7 @@ impl Contest {
             agents: organizers.iter().enumerate().map(agent).collect(),
             mishaps: Mishaps::default(),
             rounds: Vec::new(),
+            cycle,
             directory: keys.directory,
             pages: Vec::new(),
             last_round: Round(0),
@@ -151,13 +164,20 @@ impl Contest {
             seats: Seats(std::array::from_fn(|it| RelayId(it as u16))),
             columns: settings.pace,
         };
+        let task = self.cycle.map_or(Task::Committee(duty), |_| Task::Rota {
+            shard: Shard(0),
+            round,
+            directory: duty.directory,
+            lanes: duty.columns,
+        });
         let take = |handoff: &Handoff| {
-            let place = (Shard(0), round, Some(duty.seats));
+            let place = (Shard(0), round, self.cycle.is_none().then_some(duty.seats));
             handoff.take(place, usize::MAX, settings.column_bytes)
         };
         let mut offered = Vec::new();
         for (nth, agent) in self.agents.iter_mut().enumerate() {
-            let mut plan = None;
+            let is_turn = |cycle| (round.0 + nth as u64).is_multiple_of(cycle);
+            let (mut plan, is_offer) = (None, is_offer && self.cycle.is_none_or(is_turn));
             if is_offer && !self.starved[nth] {
                 plan = take(agent.handoff());
             }
@@ -172,7 +192,7 @@ impl Contest {
             }
             if is_offer {
                 let plan = plan.or_else(|| self.starved[nth].then(|| take(agent.handoff()))?);
-                agent.hear(Notice::Offered(Task::Committee(duty)), now_ms);
+                agent.hear(Notice::Offered(task), now_ms);
                 let lanes = plan.iter().flat_map(|it| &it.buckets[0]);
                 let counts = !self.rng.random_bool(self.mishaps.late_offer);
                 offered.extend(
@@ -219,7 +239,7 @@ impl Contest {
             directory: duty.directory,
             buckets: vec![PageHashes::of(None, columns.iter().map(|it| &it[..]))],
             key: None,
-            seats: Some(duty.seats),
+            seats: self.cycle.is_none().then_some(duty.seats),
             absent: None,
         };
         let (mishaps, rng) = (self.mishaps, &mut self.rng);

@@ -33,9 +33,16 @@ fn shown(agent: &Agent, alert: u32) -> BTreeSet<u32> {
 }
 
 /// An alert is corrected once it has been cancelled, for those who may have it by then.
-fn play(seed: u64, mishaps: Mishaps) -> (Contest, Vec<(usize, u32, BTreeSet<u32>)>) {
+/// On a rota, whose `cycle` is given, some texts take several turns, and she has fewer lanes.
+fn play(
+    seed: u64,
+    mishaps: Mishaps,
+    cycle: Option<u64>,
+) -> (Contest, Vec<(usize, u32, BTreeSet<u32>)>) {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut contest = Contest::new(20, &[(6, MEMBERS as usize); 2], seed);
+    let (lanes, longest) = cycle.map_or((6, 400), |_| (1 + seed as u16 % 4, 1500));
+    let mut contest = Contest::with_turns(cycle, 20, &[(lanes, MEMBERS as usize); 2], seed);
+    let cycle = cycle.unwrap_or(1);
     let (mut sent, mut cancelled, mut corrected) = ([0; 2], Vec::new(), Vec::new());
     contest.mishaps = mishaps;
     contest.run(rng.random_range(0..20 * ROUND_MS));
@@ -44,7 +51,7 @@ fn play(seed: u64, mishaps: Mishaps) -> (Contest, Vec<(usize, u32, BTreeSet<u32>
         let agent = &mut contest.agents[nth];
         match rng.random_range(0..20) {
             0..4 => {
-                let most = [20, 110, 150, 400][rng.random_range(0..4)];
+                let most = [20, 110, 150, longest][rng.random_range(0..4)];
                 let text = noise(rng.random_range(1..most), rng);
                 let priorities = [Priority::Express, Priority::Urgent, Priority::Bulk];
                 let priority = priorities[rng.random_range(0..6).min(2)];
@@ -64,10 +71,13 @@ fn play(seed: u64, mishaps: Mishaps) -> (Contest, Vec<(usize, u32, BTreeSet<u32>
             9 if mishaps.skipped_receipt > 0.0 => contest.restart(nth),
             _ => {}
         }
-        contest.run(rng.random_range(0..ROUND_MS));
+        contest.run(rng.random_range(0..cycle * ROUND_MS));
     }
     while !contest.agents.iter().all(Agent::is_done) {
-        assert!(contest.rounds.len() < 3000, "it does not finish");
+        assert!(
+            contest.rounds.len() < 3000 * cycle as usize,
+            "it does not finish"
+        );
         contest.run(ROUND_MS);
     }
     contest.run(20 * ROUND_MS);
@@ -79,14 +89,23 @@ fn play(seed: u64, mishaps: Mishaps) -> (Contest, Vec<(usize, u32, BTreeSet<u32>
 
 #[test]
 fn all_is_saved_in_the_end_saved_means_shown_and_a_correction_reaches_all_who_were_shown() {
-    for_each_seed("0..40", |seed| {
-        let (contest, corrected) = play(seed, mishaps(&mut StdRng::seed_from_u64(!seed)));
-        contest.agents.iter().for_each(assert_saved_was_shown);
-        for (nth, alert, people) in corrected {
-            let missed = &shown(&contest.agents[nth], alert) - &people;
-            assert!(missed.is_empty(), "shown, and not corrected: {missed:?}");
-        }
+    for_each_seed("0..40", |seed| play_and_judge(seed, None));
+}
+
+#[test]
+fn so_it_is_on_a_rota_however_far_apart_her_turns_are() {
+    for_each_seed("0..20", |seed| {
+        play_and_judge(seed, Some([1, 2, 5, 15, 30][seed as usize % 5]))
     });
+}
+
+fn play_and_judge(seed: u64, cycle: Option<u64>) {
+    let (contest, corrected) = play(seed, mishaps(&mut StdRng::seed_from_u64(!seed)), cycle);
+    contest.agents.iter().for_each(assert_saved_was_shown);
+    for (nth, alert, people) in corrected {
+        let missed = &shown(&contest.agents[nth], alert) - &people;
+        assert!(missed.is_empty(), "shown, and not corrected: {missed:?}");
+    }
 }
 
 /// Returns how many were published again, which the packer does once for a text that is just too far back.
@@ -95,7 +114,7 @@ fn play_with_prompt_receipts(seed: u64) -> usize {
         late_offer: 0.3,
         ..Mishaps::default()
     };
-    let (mut contest, corrected) = play(seed, mishaps);
+    let (mut contest, corrected) = play(seed, mishaps, None);
     let repeats = contest.repeats();
     assert!(repeats.iter().all(|it| *it == (2, true)), "{repeats:?}");
     for (nth, alert, _) in corrected {

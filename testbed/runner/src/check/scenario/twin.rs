@@ -17,6 +17,8 @@ const MEMBERS: usize = 300;
 /// Told any uplink, the twins get this one, and a crowd of phones on each relay that overfills it.
 const THIN_UPLINK_MBIT: f64 = 0.1;
 const CROWD: usize = 4;
+/// With a committee, 50,000 keys take about five minutes.
+const ROSTER_KEYS_TIMEOUT: Duration = Duration::from_secs(900);
 /// An alert's few syncs still fit in a trial.
 const SLOW_SYNC_MS: i64 = 100;
 
@@ -117,6 +119,9 @@ impl Twin {
     pub fn start(&mut self) -> Result<()> {
         let testbed = &mut self.testbed;
         testbed.start_all()?;
+        if let Setting::KeyedRoster(_) = self.setting {
+            testbed.wait_for_keys_within(ROSTER_KEYS_TIMEOUT, 2..3)?;
+        }
         testbed.wait_for_keys(0..self.agents.len())?;
         if self.setting == Setting::Hindered {
             let clients = [testbed.nodes(Node::Agent), testbed.nodes(Node::Phone)].concat();

@@ -155,7 +155,8 @@ fn compare(
         comparisons[index].trials.push(views);
     }
     for twin in &twins {
-        if let Setting::KeyedRoster(_) = setting {
+        let is_keyed = matches!(setting, Setting::KeyedRoster(_));
+        if is_keyed {
             let keys = &twin.agents[2].status()?["audience_keys"];
             let has_used_keys = keys["records_saved"].as_u64() > Some(0);
             ensure!(has_used_keys, "no alert went by an audience key");
@@ -164,8 +165,9 @@ fn compare(
             let comparison = &mut comparisons[trial % pairings.len()];
             for (organizer, alert) in alerts {
                 comparison.alerts += 1;
-                comparison.alerts_published +=
-                    usize::from(twin.agents[*organizer].saved(alert)? > 0);
+                let agent = &twin.agents[*organizer];
+                let got_out = agent.saved(alert)? > 0 || (is_keyed && agent.may_have(alert)? > 0);
+                comparison.alerts_published += usize::from(got_out);
             }
         }
     }

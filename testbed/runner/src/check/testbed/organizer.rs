@@ -41,9 +41,13 @@ pub struct AgentClient {
 impl Testbed {
     /// Waits until these organizers' agents have delivered all their audience keys.
     pub fn wait_for_keys(&self, organizers: Range<usize>) -> Result<()> {
+        self.wait_for_keys_within(KEYS_TIMEOUT, organizers)
+    }
+
+    pub fn wait_for_keys_within(&self, limit: Duration, organizers: Range<usize>) -> Result<()> {
         let mut agents = organizers.map(|organizer| AgentClient::new(self, organizer));
         agents.try_for_each(|agent| {
-            wait_for(KEYS_TIMEOUT, || {
+            wait_for(limit, || {
                 let keys = &agent.status()?["audience_keys"];
                 ensure!(
                     keys["settled"] == true,
@@ -104,10 +108,17 @@ impl AgentClient {
     }
 
     pub fn saved(&self, alert: &str) -> Result<usize> {
+        self.count(alert, "saved")
+    }
+
+    /// Of an alert that has ended. A cohort's record shows it to members for whom it is not saved.
+    pub fn may_have(&self, alert: &str) -> Result<usize> {
+        self.count(alert, "may_have")
+    }
+
+    fn count(&self, alert: &str, field: &str) -> Result<usize> {
         let (_, answer) = self.call(Method::GET, &format!("alerts/{alert}"), &Value::Null)?;
-        Ok(answer["saved"]
-            .as_u64()
-            .with_context(|| answer.to_string())? as usize)
+        Ok(answer[field].as_u64().with_context(|| answer.to_string())? as usize)
     }
 
     /// Takes a member out of her groups and puts her in this one, so that cohorts need new keys.
