@@ -13,3 +13,5 @@ Over 30 runs, with each place for the helper, three seeds and delays of 0.9 and 
 So the liar is found by elimination, which takes up to two rounds, and again once those are forgotten after 256.
 
 **Test.** `a_helper_that_delays_every_message_costs_one_round_in_ten_at_most`.
+
+**Cost.** Starved relays keep 67 and 27% of their rounds, where they kept 69 and 28%. The control `Unthrottled` has to ignore committees that are at work here too, or it keeps 3%.

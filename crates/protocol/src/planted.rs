@@ -12,7 +12,7 @@ pub enum Flaw {
     KeepsIdleLeader,
     /// Replicas take a round however long its leader has held it.
     TakesHeldRounds,
-    /// Relays begin every round, however far behind they are, and give a slow one no extra time.
+    /// Relays begin every round with no regard to those under way, and give a slow one no extra time.
     Unthrottled,
     /// Only a part of that: relays never vote to skip a round for their own sake.
     NeverSkips,
