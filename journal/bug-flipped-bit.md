@@ -24,6 +24,8 @@ went round for ever. Mended rows are now written after the structure has been ch
 A flip inside the index of ids that left its order whole at first went unnoticed: it hid an ended alert, and freed its idempotency key. Making the index again from the alerts would not
 bring back an erased alert's key, so it too has a second copy (`store/index.rs`, format 9), and a search asks both.
 
+A flip in the header's count of commits can make the store seem older than its witness. That asks for a needless review, and loses nothing.
+
 **Cost.** The store and its backups are twice as large, each row is written twice, and a start reads the file once more. There are no more syncs.
 
 **Tests.** `any_flipped_bit_in_the_file_loses_nothing`, which used to allow a loss that was reported, `a_flipped_bit_in_the_index_*` and

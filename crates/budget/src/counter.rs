@@ -18,6 +18,7 @@ pub struct Counter {
     me: RelayId,
     rng: StdRng,
     drawn: Option<Noise>,
+    last_round: Option<Round>,
     /// This relay's attempts, kept until they end so that none begins twice.
     duties: BTreeMap<Round, Sum>,
     sums: Sums,
@@ -48,6 +49,7 @@ impl Counter {
             me,
             rng: StdRng::from_rng(rng),
             drawn: None,
+            last_round: None,
             duties: BTreeMap::new(),
             sums,
         }
@@ -86,6 +88,10 @@ impl Counter {
             }
         }
         let round = directories.latest().settings.round_at(now_ms);
+        // It may have been resumed from a snapshot, and then has used this noise in another life.
+        if (self.last_round.replace(round)).is_some_and(|last| round > last.next()) {
+            self.drawn = None;
+        }
         if let Some((terms, attempt)) = Terms::open_attempt(directories, round, now_ms) {
             effects.extend(self.begin(&terms, attempt).map(|effect| (attempt, effect)));
         }

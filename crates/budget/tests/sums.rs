@@ -337,3 +337,22 @@ fn the_audit_passes_the_product_and_catches_repeated_claims() {
     assert!(report.holds() && report.sums_abandoned > 0, "{report:?}");
     assert!(!audit::run(&plan(Some(Flaw::RepeatedClaims))).holds());
 }
+
+#[test]
+fn noise_that_a_snapshot_may_hold_is_drawn_again() {
+    let (directories, rng) = (loud(), &mut StdRng::seed_from_u64(1));
+    let terms = Terms::of(directories.latest()).unwrap();
+    let start_ms = |round: u64| directories.latest().settings.round_start_ms(Round(round));
+    for (last_round, is_used) in [(PERIOD.0 - 1, true), (PERIOD.0 - 2, false)] {
+        let mut counter = Counter::new(terms.attempt(PERIOD).relays[0], Sums::default(), rng);
+        counter.handle_round(&directories, start_ms(last_round));
+        draw_noise(&mut counter, &directories, start_ms(last_round), rng);
+        counter.handle_round(&directories, start_ms(PERIOD.0));
+        assert_eq!(counter.own_noise(PERIOD).is_some(), is_used);
+        assert!(
+            counter
+                .wanted_noise(&directories, start_ms(PERIOD.0))
+                .is_some()
+        );
+    }
+}

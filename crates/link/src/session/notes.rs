@@ -214,3 +214,36 @@ fn route(connection: &Connection) -> Transmit {
         src_ip: connection.local_ip(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two sealers in one state stand for a machine and its snapshot. QUIC's packets are sealed likewise.
+    #[test]
+    #[should_panic(expected = "open bug: resumed-link-reuses-nonces")]
+    fn a_copy_of_a_links_memory_seals_under_another_keystream() {
+        let [zeros, ones] = [0u8, 0xff].map(|fill| {
+            let destination = ([192, 0, 2, 1], 7000).into();
+            let mut sealer = Sealer {
+                id: [1; 4],
+                key: LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &[7; 32]).unwrap()),
+                counter: 5,
+                proved: [192, 0, 2, 1].into(),
+                route: Transmit {
+                    destination,
+                    ecn: None,
+                    size: 0,
+                    segment_size: None,
+                    src_ip: None,
+                },
+            };
+            let mut datagram = Vec::new();
+            (sealer.seal([(1, &[fill; 32][..])].into_iter(), &mut datagram)).unwrap();
+            datagram
+        });
+        let difference = Vec::from_iter(zeros.iter().zip(ones).map(|(a, b)| a ^ b));
+        let shows_both = difference.windows(32).any(|it| it == [0xff; 32]);
+        assert!(!shows_both, "open bug: resumed-link-reuses-nonces");
+    }
+}

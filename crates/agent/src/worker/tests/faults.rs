@@ -162,3 +162,17 @@ fn an_erased_row_is_overwritten_before_its_blocks_are_freed() {
     assert!(!holds_it(&bench.disk()));
     assert!(!holds_it(&disk.freed()), "open bug: freed-blocks");
 }
+
+#[test]
+#[should_panic(expected = "open bug: backup-holds-alerts")]
+fn no_step_of_a_backup_grows_with_the_store() {
+    let takes_many_calls = |people| {
+        let mut bench = Bench::new(people);
+        bench.worker().flush();
+        let disk = BadDisk::new(bench.dir.path(), 300..300, Errno::IO);
+        bench.worker().snapshot().unwrap();
+        disk.has_failed()
+    };
+    assert!(!takes_many_calls(1));
+    assert!(!takes_many_calls(10_000), "open bug: backup-holds-alerts");
+}

@@ -387,6 +387,30 @@ fn a_starved_worker_keeps_what_it_has_signed_and_a_resumed_machine_does_not() {
     assert_eq!([true, false].map(offered_after_a_minute), [1, 0]);
 }
 
+/// Whether an alert is in the first offer that is asked for, if the worker has not run for five rounds.
+fn is_offered_while_starved(selection: Selection) -> bool {
+    let mut bench = Bench::with_selection(1, selection);
+    bench.sent(to("0", "Leave"));
+    bench.work();
+    let settings = bench.local.directory.settings.clone();
+    let round = Round(settings.round_at(now_ms()).0 + 5);
+    let handoff = bench.worker().dispatch.handoff.clone();
+    let take = |it| handoff.take((it, round, None), LANES.into(), settings.column_bytes);
+    settings.all_shards().filter_map(take).count() == 1
+}
+
+#[test]
+fn on_a_rota_a_starved_worker_misses_no_turn_for_what_it_has_signed() {
+    assert!(is_offered_while_starved(Selection::Rota));
+}
+
+#[test]
+#[should_panic(expected = "open bug: starved-agent-misses-tries")]
+fn with_a_committee_a_starved_worker_misses_no_try() {
+    let is_offered = is_offered_while_starved(Selection::Committee);
+    assert!(is_offered, "open bug: starved-agent-misses-tries");
+}
+
 fn wait_after_an_outage(selection: Selection) -> u64 {
     let mut bench = Bench::with_selection(400, selection);
     let id = bench.sent(to_all("Meeting"));

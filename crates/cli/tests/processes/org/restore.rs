@@ -97,6 +97,8 @@ fn a_folder_that_is_copied_back_asks_for_a_review_and_a_crash_does_not() {
     std::fs::create_dir(world.path("safe")).unwrap();
     world.run("org --dir first settings --backup-folder safe", &[]);
     wait("a backup", || status(&client).backup.last_ms);
+    // A store notes its time only once the relays have answered, which an alert waits for too.
+    world.run("org --dir first send --to ana --wait First", &[]);
     kill(agent);
     let database = world.path("first/agent.db");
     let copy = std::fs::read(&database).unwrap();
@@ -127,7 +129,7 @@ fn a_folder_that_is_copied_back_asks_for_a_review_and_a_crash_does_not() {
     world.run("org --dir first remove bo", &[]);
     world.run("org --dir first review --confirm --alerts cancel", &[]);
     world.run("org --dir first send --all --wait Reviewed", &[]);
-    world.shows("ana", &["Crashed", "Reviewed"]);
+    world.shows("ana", &["First", "Crashed", "Reviewed"]);
     world.shows("bo", &[]);
     wait("a backup", || backups(&world, "safe").get(1).cloned());
     assert_eq!(std::fs::read(&newer).unwrap(), newer_bytes);
