@@ -10,6 +10,6 @@
 Asking in every run was rejected, since phones that return in a crowd are short of handshakes. If no majority answers, the phone goes on with the relay that it has.
 
 **Cost.** Up to three more handshakes once for each restart, and 1.5 s for each of those replicas that is silent. A new phone with a slow clock reads up to two more days of pages.
-Simulated phones, and the tests in `simulation::relays` that count dials, stand for phones that have run since their restart, so their figures leave that out.
+[bug-phone-slow-proxy.md](bug-phone-slow-proxy.md) has what that did behind a proxy and in a crowd.
 
 **Test.** Three in `simulation::clocks`: `nor_does_one_that_is_slow_by_just_as_much_as_they_lag`, `a_phone_whose_clocks_both_stood_still_…` and `…_does_not_trust_keys_from_a_fast_clock`. One older test demanded that a phone a day slow start late, and now demands the opposite.

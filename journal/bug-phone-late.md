@@ -1,11 +1,20 @@
-# K21, K26 and K29, open: a phone shows an alert late
+# K21, K26 and K29: a phone shows an alert late
 
-**Found by** models that measured light reads and the choice of relays. No fix was tried.
+**Found by** models that measured light reads and the choice of relays.
 
-| Bug | Cause | Test, expected to fail |
-| --- | --- | --- |
-| K26: the longest text, and a burst, are late with light reads | Columns are fetched at a fixed rate, so that relays cannot tell what came | `a_light_reader_shows_the_longest_text_in_time`, `a_light_reader_shows_a_burst_in_time` |
-| K29: a relay that lags just after the network was full delays pages by 27 s | After two slow relays in a row the phone gives the next 30 s | `a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late` |
-| K21: on a link below the pace, gaps are never filled | New pages go before the backlog | `a_phone_on_a_link_below_the_pace_gets_an_early_alert_in_the_end` |
+## K21, fixed: on a link below the pace, gaps were never filled
 
-For K29, a relay that doubles its gaps or falls 30 s behind at once was left in time. It has to fall behind gently.
+New pages always went first. Now a backlog that has waited five minutes for late pages on a thin link is asked for too, oldest first, and TCP shares the link. Such a link cannot carry every page, so new alerts are then later still.
+A first try gave those requests the usual 4 s, and wasted half-read pages. The test is `a_phone_on_a_link_below_the_pace_gets_an_early_alert_in_the_end`.
+
+## K29, open: a relay that lags just after the network was full delays pages by 27 s
+
+After two slow relays in a row the phone gives the next 30 s. The relay has to fall behind gently: one that doubles its gaps or falls 30 s behind at once is left in time.
+
+We tried 7 s with no doubling. That leaves the liar in time, but on a link at half the pace the phone then wastes 51% of its bytes on moves, for under 10%, and reads 55 pages for 94.
+Being patient only when pages come slowly would pass the test and fix nothing, since a liar can send slowly. Heads do not help, since on a full network the replicas have newer pages too.
+Only a page from another relay tells the two apart, and one every 6 s adds a third to a load that is already too much. The test is `a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late`.
+
+## K26, open: the longest text, and a burst, are late with light reads
+
+[light-limits.md](light-limits.md) has the price of the one, and why the other cannot be mended. The tests are `a_light_reader_shows_the_longest_text_in_time` and `a_light_reader_shows_a_burst_in_time`.

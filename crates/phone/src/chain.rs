@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use lantern_notification::{Columns, Layout};
+use lantern_notification::{Columns, LOOKBACK_PAGES, Layout};
 use lantern_protocol::light::{BareRun, Digest, Run};
 use lantern_protocol::page::HEADER_BYTES;
 use lantern_protocol::{
@@ -13,6 +13,8 @@ use lantern_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::error::Trouble;
+
+const REREAD_STEP_PAGES: u64 = 2048;
 
 /// A page of the expected bucket that a majority of its replicas signed. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -279,6 +281,12 @@ impl Cursor {
             previous: None,
             round: Round(0),
         }
+    }
+
+    /// For reading `page` again, with its look-back. A replica learns only roughly which it is.
+    pub fn well_before(page: PageNumber) -> Self {
+        let step = page.0.saturating_sub(LOOKBACK_PAGES) / REREAD_STEP_PAGES;
+        Self::starting_at(PageNumber(step * REREAD_STEP_PAGES))
     }
 
     pub fn after(link: &Link) -> Self {

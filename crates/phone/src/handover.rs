@@ -1,7 +1,8 @@
 //! The queue from the reader to the keeper.
 //!
 //! The keeper's speed depends on what it finds, so the reader never waits for it. If the queue is full,
-//! what the reader has read is dropped, and a later run reads it again.
+//! what the reader has read is dropped, and is read again: with whole reads by a new reader, once the
+//! keeper has got to the gap.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -54,7 +55,10 @@ impl ReportSender {
             report,
             Report::Placed(_) | Report::Level | Report::Directory(_)
         );
-        if is_vital {
+        if matches!(report, Report::WentBack) {
+            self.is_dropping = false;
+            self.send(report);
+        } else if is_vital {
             self.send(report);
         } else if self.queued_bytes.load(Ordering::Relaxed) < QUEUED_BYTES {
             self.is_dropping = false;

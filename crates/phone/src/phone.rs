@@ -3,7 +3,7 @@
 use std::io;
 use std::panic::resume_unwind;
 use std::path::Path;
-use std::sync::mpsc::RecvTimeoutError;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
@@ -31,6 +31,9 @@ use crate::verdict::Verdict;
 const VERDICT_STEP_MS: u64 = 500;
 /// A run that gets no reports still looks this often for what other handles changed.
 const LOOK_AGAIN_MS: u64 = 2000;
+/// A reader goes back for dropped pages only as one of these begins on its own clock, so that the
+/// time spent on an alert does not show there either.
+const GO_BACK_STEP_MS: u64 = 2000;
 
 /// One member's cursor and inbox.
 pub struct Phone {
@@ -167,12 +170,18 @@ impl Phone {
             Ok(state.begin_run(options.reads, Moment::now()))
         })?;
         let ((sender, reports), (teller, mut heard, listener)) = (handover(), telling());
+        let (go_back, starts) = mpsc::channel();
         thread::scope(|scope| {
             let _stop = StopOnDrop(control);
-            let read = move || read(start, options, control, (events, sockets), sender);
+            let read = move || read((start, starts), options, control, (events, sockets), sender);
             let keep = || {
                 let _stop = StopOnDrop(control);
-                self.keep(reports, control, lock.as_ref(), (teller, &mut heard))
+                self.keep(
+                    (reports, go_back),
+                    control,
+                    lock.as_ref(),
+                    (teller, &mut heard),
+                )
             };
             let named = |name: &str| thread::Builder::new().name(name.into());
             let reader = named("phone reader").spawn_scoped(scope, read)?;
@@ -187,7 +196,7 @@ impl Phone {
 
     fn keep(
         &mut self,
-        reports: ReportReceiver,
+        (reports, go_back): (ReportReceiver, Sender<Start>),
         control: &Control,
         lock: Option<&RunLock>,
         (teller, heard): (Teller, &mut Heard),
@@ -213,6 +222,10 @@ impl Phone {
             level_ms = level_ms.or(level.map(|(_, at)| at.uptime_ms));
             heard.strike_from(&mut self.state.announcements);
             let mut events = self.apply(batch, control)?;
+            if let Some(start) = self.state.go_back(Moment::now()) {
+                // The reader goes away only after the run is stopped.
+                _ = go_back.send(start);
+            }
             events.extend(self.state.storage_event());
             if let Some((lock, run_status)) = lock.zip(self.state.own_run_status()) {
                 lock.publish(run_status);
@@ -284,22 +297,32 @@ impl Phone {
 
 /// The reader's thread.
 fn read(
-    start: Start,
+    (start, starts): (Start, Receiver<Start>),
     options: &Options,
     control: &Control,
     (mut events, sockets): (EventLoop, Sockets),
     mut sender: ReportSender,
 ) -> io::Result<()> {
-    let resources = Resources {
-        reads: options.reads,
-        cached: options.cache.is_some(),
-        network: Box::new(sockets),
-        rng: Box::new(lantern_protocol::fresh::rng()),
-        pool: Pool::NONE,
+    let new_reader = |start| {
+        let resources = Resources {
+            reads: options.reads,
+            cached: options.cache.is_some(),
+            network: Box::new(sockets.clone()),
+            rng: Box::new(lantern_protocol::fresh::rng()),
+            pool: Pool::NONE,
+        };
+        Reader::new(start, resources, control.now_ms())
     };
-    let mut reader = Reader::new(start, resources, control.now_ms());
+    let (mut reader, mut step) = (new_reader(start), 0);
     control.set_reader(Some(events.waker(0)));
     while !control.is_stopped() {
+        let last_step = std::mem::replace(&mut step, control.now_ms() / GO_BACK_STEP_MS);
+        if step > last_step
+            && let Ok(start) = starts.try_recv()
+        {
+            reader = new_reader(start);
+            sender.give(Report::WentBack);
+        }
         if control.take_push() {
             reader.push();
         }

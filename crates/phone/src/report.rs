@@ -17,6 +17,10 @@ pub(crate) struct Start {
     pub cursor: Option<Cursor>,
     /// Whether the keeper has the pages before the cursor, in which a record's text may lie.
     pub has_lookback: bool,
+    /// Whether it takes over from a reader whose reports were dropped.
+    pub goes_back: bool,
+    /// The federation's time, if pages have shown it since the phone was last restarted, and else 0.
+    pub known_ms: u64,
     /// Whether pages have borne its wall clock out since it was last restarted.
     pub trusts_clock: bool,
     /// How long ago the phone was set up, as far as its clocks can tell.
@@ -70,6 +74,8 @@ pub(crate) enum Report {
     Level,
     /// The keeper was too far behind, so reports are missing here.
     Dropped,
+    /// What follows is from the reader that has gone back for them.
+    WentBack,
     Directory(SignedDirectory),
     Left(Source, Trouble),
 }

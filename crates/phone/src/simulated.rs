@@ -27,7 +27,7 @@ pub struct SimulatedPhone {
 
 impl SimulatedPhone {
     /// It will read from page `first`, or else all that is saved from `now_ms` on. It is offline,
-    /// and trusts its clock as a phone does that has run since it was last restarted.
+    /// and has just been restarted, so its first run asks a majority for the time.
     pub fn new(
         directories: Directories,
         member: Member,
@@ -35,13 +35,17 @@ impl SimulatedPhone {
         pool: Pool,
         now_ms: u64,
     ) -> Self {
-        let mut record = Record::new(first.map(Cursor::starting_at), moment(now_ms));
-        record.time = Some((now_ms, moment(now_ms)));
+        let record = Record::new(first.map(Cursor::starting_at), moment(now_ms));
         Self {
             state: State::new(directories, member, record),
             pool,
             run: None,
         }
+    }
+
+    /// As a phone that has run since it was last restarted.
+    pub fn trust_clock(&mut self, now_ms: u64) {
+        self.state.record.time = Some((now_ms, moment(now_ms)));
     }
 
     pub fn directories(&self) -> &Directories {

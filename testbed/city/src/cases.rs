@@ -66,6 +66,7 @@ impl Case {
             absence: None,
             away_sixths: 2,
             dials_within_ms: None,
+            restarted_tenths: 0,
             networks: None,
             is_mixed: self == Self::Mixed,
             greed: None,

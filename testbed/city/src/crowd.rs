@@ -106,14 +106,13 @@ impl<'a> Crowd<'a> {
         };
         let shard = self.world.shard_of(member.bucket(self.world.directory()));
         let directories = Directories::clone(&self.world.directories);
+        let first = Some(PageNumber(next));
+        let mut phone = SimulatedPhone::new(directories, member, first, pool, BEGINS_MS);
+        if index % 10 >= scenario.restarted_tenths {
+            phone.trust_clock(BEGINS_MS);
+        }
         self.phones.push(Handset {
-            phone: SimulatedPhone::new(
-                directories,
-                member,
-                Some(PageNumber(next)),
-                pool,
-                BEGINS_MS,
-            ),
+            phone,
             network,
             shard,
             group,

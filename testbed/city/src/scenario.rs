@@ -45,6 +45,8 @@ pub struct Scenario {
     pub away_sixths: u32,
     /// They all count as back at once, and dial within this time, as when a tower is slow to admit them.
     pub dials_within_ms: Option<u64>,
+    /// So many phones in ten have just been restarted, and ask a majority for the time.
+    pub restarted_tenths: usize,
     /// The phones share so many source networks, as behind carriers. Otherwise each has its own.
     pub networks: Option<u32>,
     /// A tenth of the phones poll, and a tenth doze.

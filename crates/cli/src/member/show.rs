@@ -25,6 +25,7 @@ pub struct Events {
     /// Why the last source was left.
     cause: Option<String>,
     said_waiting: bool,
+    said_revoked: bool,
     said_missed: bool,
 }
 
@@ -93,6 +94,7 @@ impl Events {
             json,
             cause: None,
             said_waiting: false,
+            said_revoked: false,
             said_missed: false,
         }
     }
@@ -102,11 +104,15 @@ impl Events {
         if status.pruned_pages > 0 && !self.said_missed {
             pruned(out, status.pruned_pages)?;
         }
-        warnings(out, status)
+        let mut status = status.clone();
+        (status.organizers)
+            .retain(|it| !(self.said_revoked && it.state == OrganizerState::Removed));
+        warnings(out, &status)
     }
 
     pub fn print(&mut self, out: &mut impl Write, event: &Event) -> io::Result<()> {
         self.said_waiting |= matches!(event, Event::Overflow);
+        self.said_revoked |= matches!(event, Event::Revoked { .. });
         self.said_missed |= matches!(event, Event::Pruned(_));
         match event {
             _ if self.json => json(out, &event_json(event)),

@@ -262,22 +262,26 @@ fn every_way_of_reading_survives_two_bad_replicas_and_being_cut_off_shows() {
         "phone --reads light-doze --wake-every 2",
         &cache,
     ];
-    let mut sent = Vec::new();
+    let (mut sent, mut last) = (Vec::new(), Value::Null);
     for way in ways.into_iter().chain(["phone"]) {
         let phone = world.start(way);
         if way == cache {
             assert_eq!(phone.next("switched")["lie"], true);
         }
-        let announced = || fs::read(world.root.path().join("phone/announced")).ok();
-        let before = within(TIMEOUT, || announced().filter(|it| !it.is_empty()));
         sent.push(format!("Alert-{}", sent.len()));
         world.run(&format!(
             "org send --dir org0 --to ada {}",
             sent[sent.len() - 1]
         ));
-        assert_eq!(phone.next("alert")["text"], sent[sent.len() - 1], "{way}");
-        // Killed before it has noted that, it would announce the alert again.
-        within(TIMEOUT, || (announced() != before).then_some(())).expect(way);
+        // The last run was killed as it announced its alert. That one alone may come again, once and
+        // as itself.
+        let first = phone.next("alert");
+        let is_same = |field: &&str| first[field] == last[field];
+        last = match ["organizer", "enrolment", "id", "text"].iter().all(is_same) {
+            true => phone.next("alert"),
+            false => first,
+        };
+        assert_eq!(last["text"], sent[sent.len() - 1], "{way}");
     }
     assert_eq!(world.texts("phone"), sent);
 

@@ -14,7 +14,8 @@ use crate::transport::Source;
 /// Something that a running phone has stored, or has noticed.
 #[derive(Debug)]
 pub enum Event {
-    /// A new alert is in the inbox. If a run dies before its callback has returned, the next has this again.
+    /// A new alert is in the inbox. If a run dies before its callback has returned, or just after, the next
+    /// has this again, with the same organizer, enrolment and id.
     Shown(InboxEntry),
     /// So is this one, but its kind is muted or these are quiet hours. For a correction,
     /// [`Event::Shown`] follows if something that it corrects comes later and is announced.
@@ -25,8 +26,8 @@ pub enum Event {
         organizer_name: String,
         enrolment: EnrolmentStatus,
     },
-    /// The federation no longer lists this organizer, so none of her alerts can come. If it lists her
-    /// again, [`Event::Enrolment`] follows for each enrolment.
+    /// The federation no longer lists this organizer, so none of her alerts can come. Each run repeats it
+    /// with its first recent page. If it lists her again, [`Event::Enrolment`] follows for each enrolment.
     Revoked {
         organizer: OrganizerId,
         organizer_name: String,
@@ -39,7 +40,8 @@ pub enum Event {
     /// All that [`Event::CannotStore`] held up is stored.
     Stored,
     /// The cursor passed this page. These come in order, each after the alerts that it completed.
-    /// None comes twice, so a run after a crash leaves out those that the last may have had.
+    /// None comes twice, so a run after a crash leaves out those that the last may have had. So are
+    /// any left out while the app has 16,384 of them still to hear.
     Page(VerifiedPage),
     /// No recent page has come. Until the next [`Event::Current`], silence means nothing.
     CutOff,

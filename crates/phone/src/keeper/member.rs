@@ -191,6 +191,7 @@ impl Member {
             let Some((name, device)) = devices.get(organizer) else {
                 continue;
             };
+            let earlier = &devices.before_revocation(organizer, earlier);
             let scan = |contact: &mut Contact| contact.scan(&self.key, device, page, earlier);
             let completed = match pass {
                 Pass::InOrder => scan(&mut enrolment.contact),

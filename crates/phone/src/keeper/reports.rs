@@ -6,13 +6,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::{CertifiedPage, PageNumber};
 
 use super::digests::Digests;
 use super::event::{Event, Fork};
 use super::member::{Found, Pass};
-use super::state::{Run, State};
+use super::state::{Gap, Run, State};
 use super::window::Preview;
 use crate::chain::{ChainedDigest, Cursor, VerifiedPage};
 use crate::clock::Moment;
@@ -26,9 +25,6 @@ const CHECKPOINT_PAGES: u64 = 512;
 const BACKLOG_CHECKPOINT_PAGES: u64 = 16 * CHECKPOINT_PAGES;
 /// Enough to prove the point. Replicas that fork at will must not fill the phone.
 const MAX_FORKS: usize = 8;
-/// Whole reads that make up for light ones start at a multiple of this, so that a replica learns
-/// only roughly when the member had a burst.
-const REREAD_STEP_PAGES: u64 = 2048;
 
 impl From<Track> for Pass {
     fn from(track: Track) -> Self {
@@ -46,6 +42,7 @@ impl State {
         self.member.forget_ahead();
         self.announcements.begin_run();
         self.note_revocations(now, &mut Vec::new());
+        self.run.told_revoked = false;
         self.follow_repairs(self.directories.latest().version);
         if std::mem::replace(&mut self.record.may_be_ahead, true) {
             let stored = self.record.checkpoint.cursor.map_or(0, |it| it.next.0);
@@ -54,15 +51,27 @@ impl State {
         }
         self.record.pause_ms = reads.pause().as_millis() as u64;
         self.run.dozes = matches!(reads, Reads::Light(light) if light.doze);
-        let is_whole = !matches!(reads, Reads::Light(_));
-        if let Some(page) = self.record.overflow.take_if(|_| is_whole) {
-            let step = page.0.saturating_sub(LOOKBACK_PAGES) / REREAD_STEP_PAGES;
-            self.progress.cursor = Some(Cursor::starting_at(PageNumber(step * REREAD_STEP_PAGES)));
+        self.run.is_whole = !matches!(reads, Reads::Light(_));
+        if let Some(page) = self.record.overflow.take_if(|_| self.run.is_whole) {
+            self.progress.cursor = Some(Cursor::well_before(page));
             self.progress.as_of_ms = None;
             self.checkpoint();
         }
         let first = self.progress.cursor.map(|it| it.next).unwrap_or_default();
         self.run.digests[Track::InOrder as usize] = Digests::with_records_from(first);
+        self.start(now)
+    }
+
+    /// What a new reader must start from, if reports of whole pages have just been found missing.
+    pub fn go_back(&mut self, now: Moment) -> Option<Start> {
+        self.run.gap.take_if(|gap| *gap == Gap::Found)?;
+        (self.run.gap, self.run.level, self.run.heard) = (Some(Gap::Asked), false, now);
+        self.run.preview = Preview::default();
+        self.member.forget_ahead();
+        Some(self.start(now))
+    }
+
+    fn start(&self, now: Moment) -> Start {
         // A virtual machine that is paused stops its time since boot, and then sets its clock.
         let created = self.record.created;
         let by_wall_ms = now.wall_ms.saturating_sub(created.wall_ms);
@@ -70,7 +79,9 @@ impl State {
             directories: self.directories.clone(),
             bucket: self.bucket(),
             cursor: self.progress.cursor,
-            has_lookback: is_whole && self.has_lookback(),
+            has_lookback: self.run.is_whole && self.has_lookback(),
+            goes_back: self.run.gap.is_some(),
+            known_ms: self.known_time_ms(now).unwrap_or(0),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
             trusts_clock: self.trusts_clock(now),
             created_ms: created.wall_ms,
@@ -110,6 +121,8 @@ impl State {
     ) -> Result<(), Error> {
         let is_reading = matches!(report, Report::Pages(_) | Report::Columns { .. });
         match report {
+            Report::WentBack => self.run.gap = Some(Gap::Closing),
+            _ if matches!(self.run.gap, Some(Gap::Found | Gap::Asked)) => {}
             Report::Placed(first) => {
                 self.progress.cursor = Some(Cursor::starting_at(first));
                 (self.progress.as_of_ms, self.progress.last_page) = (None, None);
@@ -120,10 +133,10 @@ impl State {
                 let ahead_ms = self.clock_ahead_ms(now);
                 events.extend(ahead_ms.map(|ahead_ms| Event::WrongClock { ahead_ms }));
             }
-            Report::Pages(pages) if !self.run.has_gap => {
+            Report::Pages(pages) => {
                 (pages.into_iter()).for_each(|it| self.advance(it, now, events))
             }
-            Report::Pages(pages) | Report::Preview(pages) => {
+            Report::Preview(pages) => {
                 for page in pages {
                     // Only the backlog's progress puts off the warning that the phone is cut off.
                     if self.run.preview.newest() > Some(page.header().number.0) {
@@ -160,10 +173,12 @@ impl State {
                     self.settle(pages, now, events);
                 }
             }
-            Report::Dropped => {
-                self.run.has_gap = true;
-                self.read_again_from(self.next_page().unwrap_or_default(), events);
+            Report::Dropped if self.run.is_whole => {
+                self.run.gap = Some(Gap::Found);
+                // In case the run ends first.
+                self.read_again_from(self.next_page().unwrap_or_default(), &mut Vec::new());
             }
+            Report::Dropped => self.read_again_from(self.next_page().unwrap_or_default(), events),
             Report::Level => self.run.level = true,
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
             Report::Directory(directory) => {
@@ -229,6 +244,10 @@ impl State {
         if self.progress.cursor.is_some_and(|it| number < it.next) {
             let found = self.member.search(&self.window, Pass::Back);
             return self.keep(found, now, events);
+        }
+        if self.run.gap.take().is_some() {
+            self.record.overflow = None;
+            self.checkpoint();
         }
         let found = self.member.search(&self.window, Pass::InOrder);
         self.keep(found, now, events);

@@ -59,8 +59,8 @@ pub(super) struct Run {
     /// Whether it reads lightly, and only when it is woken.
     pub dozes: bool,
     pub level: bool,
-    /// The reader has had to drop reports, so the cursor cannot pass whole pages any more.
-    pub has_gap: bool,
+    pub is_whole: bool,
+    pub gap: Option<Gap>,
     pub heard: Moment,
     /// The time of the newest page that light reads have reached in order, and when they did.
     pub reached: Option<(u64, Moment)>,
@@ -69,8 +69,20 @@ pub(super) struct Run {
     /// The versions of the directory, in force and latest, by which `revoked` are so.
     pub versions: (u32, u32),
     pub revoked: Vec<OrganizerId>,
+    /// Whether this run has told the app of those.
+    pub told_revoked: bool,
     /// The app has been told that the storage fails.
     pub told_unstored: bool,
+}
+
+/// How far a run with whole reads has got in making up for reports that were dropped.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Gap {
+    Found,
+    /// A new reader has been asked for. Until it begins, nothing that comes follows the cursor.
+    Asked,
+    /// It has yet to bring the page at the cursor.
+    Closing,
 }
 
 /// What the phone has noted about its reading.
@@ -231,7 +243,7 @@ impl State {
     }
 
     /// The federation's time, unless no page has shown it since the phone was last restarted.
-    fn known_time_ms(&self, now: Moment) -> Option<u64> {
+    pub(super) fn known_time_ms(&self, now: Moment) -> Option<u64> {
         let (then_ms, then) = self.record.time?;
         Some(then_ms + now.since(then)?)
     }

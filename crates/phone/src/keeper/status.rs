@@ -137,11 +137,12 @@ impl State {
     }
 
     /// Tells of each organizer who has left the directory since the last call, or has come back. A
-    /// version can come long before it is in force.
+    /// version can come long before it is in force. Each run tells of all, since the last may have ended first.
     pub(super) fn note_revocations(&mut self, now: Moment, events: &mut Vec<Event>) {
         let in_force = self.directories.at_time(self.time_ms(now)).version;
         let versions = (in_force, self.directories.latest().version);
-        if std::mem::replace(&mut self.run.versions, versions) == versions {
+        let has_told = std::mem::replace(&mut self.run.told_revoked, true);
+        if std::mem::replace(&mut self.run.versions, versions) == versions && has_told {
             return;
         }
         let known = std::mem::take(&mut self.run.revoked);
@@ -149,7 +150,7 @@ impl State {
             let is_revoked = it.state == OrganizerState::Removed;
             self.run.revoked.extend(is_revoked.then_some(it.id));
             match (known.contains(&it.id), is_revoked) {
-                (false, true) => events.push(Event::Revoked {
+                (was, true) if !(was && has_told) => events.push(Event::Revoked {
                     organizer: it.id,
                     organizer_name: it.name,
                 }),

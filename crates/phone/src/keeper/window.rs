@@ -1,5 +1,6 @@
 //! Pages and organizers' keys, prepared once for any number of members to scan.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
@@ -29,6 +30,8 @@ pub(super) struct Preview {
 #[derive(Default)]
 pub(super) struct Devices {
     directory: Option<SignedDirectory>,
+    /// Every version that has been set.
+    seen: Vec<SignedDirectory>,
     keys: Vec<OnceLock<Option<Box<VerifyingKey>>>>,
 }
 
@@ -87,6 +90,31 @@ impl Devices {
         {
             self.keys = vec![OnceLock::new(); directory.organizers.len()];
             self.directory = Some(directory.clone());
+            if self.seen.iter().all(|it| it.version != directory.version) {
+                self.seen.push(directory.clone());
+            }
+        }
+    }
+
+    /// Those of `others` in which the organizer's present key had not yet been revoked. Out of order
+    /// they may be later than the page in hand, and must then have been set before.
+    pub fn before_revocation<'a>(
+        &self,
+        id: OrganizerId,
+        others: &'a [Columns],
+    ) -> Cow<'a, [Columns]> {
+        let key = |it: &SignedDirectory| it.organizer(id).map(|entry| entry.card.signing);
+        let revokes = |it: &&SignedDirectory| {
+            (self.directory.iter()).any(|own| own.version < it.version && key(own) != key(it))
+        };
+        let start_ms = |it: &SignedDirectory| it.settings.round_start_ms(it.activation);
+        match self.seen.iter().filter(revokes).map(start_ms).min() {
+            Some(ms) => others
+                .iter()
+                .filter(|it| it.time_ms() < ms)
+                .cloned()
+                .collect(),
+            None => Cow::Borrowed(others),
         }
     }
 

@@ -12,6 +12,7 @@ use crate::error::Error;
 use crate::transport::{Connection, Network};
 
 /// TLS connections that wake a phone through an [`EventLoop`].
+#[derive(Clone)]
 pub struct Sockets {
     waker: Waker,
     control: Control,

@@ -14,10 +14,14 @@ use crate::error::Trouble;
 use crate::transport::{Network, Request, Source};
 
 /// What a server gets once a slow look-up or proxy has reached it.
-const AFTER_EXCUSE_MS: u64 = 3000;
+pub(super) const AFTER_EXCUSE_MS: u64 = 3000;
 /// What a look-up or proxy gets at least, before another relay is tried. A proxy that cannot reach a
 /// relay may wait for minutes.
 const LEAST_PATIENCE_MS: u64 = 2500;
+/// The least that one gets to itself in a race, where it is not given up for the next.
+const LEAST_HEAD_START_MS: u64 = 700;
+/// What one gets in a race, as it does from the dialler.
+const RACE_MS: u64 = 30_000;
 /// Long enough to bridge two stalls with one page between. Each takes a relay's room for a phone.
 const SPARE_MS: u64 = 8000;
 const MAX_SPARES: usize = 4;
@@ -31,6 +35,9 @@ pub(super) struct Deadline {
     pub latest_ms: u64,
 }
 
+/// With whoever gave it.
+type Answer = (Source, Result<Vec<u8>, Trouble>);
+
 pub(super) struct Connections {
     network: Box<dyn Network>,
     clock: Rc<Clock>,
@@ -40,9 +47,11 @@ pub(super) struct Connections {
     /// Idle ones, each with the time at which it is closed.
     spares: Vec<(Source, BufferedConnection, u64)>,
     /// Dials that got no answer.
-    unanswered: HashMap<RelayId, usize>,
+    unanswered: HashMap<Source, usize>,
     /// Twice what the last look-up or proxy took, or was given in vain.
     patience_ms: u64,
+    /// What the last took that got through.
+    reached_in_ms: u64,
     pub requests: u64,
     /// When bytes last came.
     pub heard_ms: u64,
@@ -57,6 +66,7 @@ impl Connections {
             open: Vec::new(),
             spares: Vec::new(),
             patience_ms: LEAST_PATIENCE_MS,
+            reached_in_ms: 0,
             requests: 0,
             unanswered: HashMap::new(),
             heard_ms: 0,
@@ -70,6 +80,63 @@ impl Connections {
         let connection = self.send_on(kept, directories, source, request);
         self.open.drain(..self.open.len().saturating_sub(1));
         self.open.push((source, connection));
+    }
+
+    /// A dialogue with whichever of `sources` is reached first. The next is dialled only while all
+    /// before it wait for a name or a proxy. Also returns the others that failed or were overtaken.
+    pub async fn race(
+        &mut self,
+        directories: &Directories,
+        sources: &[Source],
+        request: Request<'_>,
+        max_bytes: usize,
+    ) -> (Answer, Vec<(Source, Trouble)>) {
+        self.send(directories, sources[0], request);
+        let (mut racing, mut failed) = (Vec::from_iter(self.open.pop()), Vec::new());
+        let (mut others, mut dialled_ms) = (sources[1..].iter(), self.clock.now_ms.get());
+        let (index, outcome) = loop {
+            let now_ms = self.clock.now_ms.get();
+            let news =
+                (racing.iter_mut().enumerate()).find_map(
+                    |(index, (_, connection))| match connection.body(max_bytes, now_ms) {
+                        Poll::Ready(outcome) => Some((index, Some(outcome))),
+                        Poll::Pending if !connection.is_excused() => Some((index, None)),
+                        Poll::Pending => (self.clock.has_come(connection.asked_ms + RACE_MS))
+                            .then(|| (index, Some(Err(timed_out())))),
+                    },
+                );
+            let next_ms = dialled_ms + LEAST_HEAD_START_MS.max(2 * self.reached_in_ms);
+            match news {
+                Some((index, Some(Err(trouble)))) if racing.len() > 1 => {
+                    let (source, connection) = racing.remove(index);
+                    self.note_end(source, &connection);
+                    failed.push((source, trouble));
+                }
+                Some(news) => break news,
+                None if self.clock.has_come(next_ms)
+                    && let Some(&source) = others.next() =>
+                {
+                    racing.push((source, self.send_on(None, directories, source, request)));
+                    dialled_ms = now_ms;
+                }
+                None => self.clock.next_step().await,
+            }
+        };
+        let (source, connection) = racing.remove(index);
+        for (source, _) in racing.drain(..index) {
+            *self.unanswered.entry(source).or_default() += 1;
+            failed.push((source, timed_out()));
+        }
+        drop(racing);
+        if outcome.is_some() {
+            self.heard_ms = self.heard_ms.max(connection.heard_ms);
+            self.note_end(source, &connection);
+        }
+        self.open.push((source, connection));
+        match outcome {
+            Some(outcome) => ((source, outcome), failed),
+            None => ((source, self.body(max_bytes).await), failed),
+        }
     }
 
     /// On `kept` if it takes the request, or else on a spare connection or a new one.
@@ -99,7 +166,7 @@ impl Connections {
             Source::Cache => None,
             Source::Relay(id) => {
                 let entries = listings(directories, id, self.clock.now_ms.get());
-                let unanswered = self.unanswered.get(&id).copied().unwrap_or(0);
+                let unanswered = self.unanswered.get(&source).copied().unwrap_or(0);
                 entries.iter().copied().cycle().nth(unanswered % 2)
             }
         };
@@ -127,15 +194,23 @@ impl Connections {
         connection.is_excused() && self.clock.has_come(connection.asked_ms + self.patience_ms)
     }
 
-    fn note_end(&mut self, source: Source, connection: &BufferedConnection) {
-        let took_ms = connection.excused_ms.checked_sub(connection.asked_ms);
-        if let Some(took_ms) =
-            took_ms.filter(|ms| connection.heard_ms > 0 || *ms >= self.patience_ms)
-        {
+    /// Learns how long a look-up or proxy takes.
+    pub fn note_dial(&mut self, connection: &BufferedConnection) {
+        let Some(took_ms) = connection.excused_ms.checked_sub(connection.asked_ms) else {
+            return;
+        };
+        if connection.heard_ms > 0 {
+            self.reached_in_ms = took_ms;
+        }
+        if connection.heard_ms > 0 || took_ms >= self.patience_ms {
             self.patience_ms = LEAST_PATIENCE_MS.max(2 * took_ms);
         }
-        if let (Source::Relay(id), 0) = (source, connection.heard_ms) {
-            *self.unanswered.entry(id).or_default() += 1;
+    }
+
+    fn note_end(&mut self, source: Source, connection: &BufferedConnection) {
+        self.note_dial(connection);
+        if connection.heard_ms == 0 {
+            *self.unanswered.entry(source).or_default() += 1;
         }
     }
 

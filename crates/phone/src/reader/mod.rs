@@ -8,6 +8,7 @@ mod clock;
 mod congestion;
 mod connections;
 mod light;
+mod opinions;
 mod order;
 mod pages;
 mod start;

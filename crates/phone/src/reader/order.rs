@@ -87,6 +87,10 @@ impl Order {
         Some((best.listed.source, best.rests_until_ms.max(now_ms)))
     }
 
+    pub fn rests(&self, source: Source, now_ms: u64) -> bool {
+        (self.0.iter()).any(|it| it.listed.source == source && it.rests_until_ms > now_ms)
+    }
+
     /// One that comes before `source` in the order, to drift back to. Its silence is no reason not
     /// to, since the phone keeps `source` until the other answers.
     pub fn better(&self, source: Source, now_ms: u64) -> Option<Source> {

@@ -5,12 +5,14 @@
 //! phone's clock may be wrong, so its error is learnt. That falls with any page that would be from the
 //! future, and rises only when enough sources have been tried and none did better.
 
+use std::ops::RangeInclusive;
+
 use lantern_protocol::{Directory, Header, Shard};
 
 /// How late a page may be. One lost round of 2 s must not send a whole shard's phones elsewhere.
 const GRACE_MS: i64 = 2500;
 /// The keeper is told the time again when the clock's error has changed by this much, and no more often.
-const RETELL_MS: u64 = 2000;
+pub(super) const RETELL_MS: u64 = 2000;
 
 /// A page's place on the federation's clock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,6 +33,10 @@ pub(super) struct Timetable {
     ahead_ms: i64,
     /// The error that the keeper was last told of, and when.
     told: Option<(i64, u64)>,
+    /// That error was in doubt, so the keeper was not told after all.
+    is_in_doubt: bool,
+    /// The errors that fit the newest page of a majority, when one was last asked.
+    by_majority: Option<RangeInclusive<i64>>,
     /// The least error that would excuse a page, since one was last on time.
     least_excuse_ms: Option<i64>,
     /// Sources that have failed since a page was last on time.
@@ -106,15 +112,31 @@ impl Timetable {
         self.ahead_ms > GRACE_MS
     }
 
+    pub fn saw_majority(&mut self, newest: Schedule, seen_ms: u64) {
+        let most_ms = newest.age_ms(seen_ms) + GRACE_MS;
+        self.by_majority = Some(most_ms - newest.gap_ms - newest.lag_ms - 2 * GRACE_MS..=most_ms);
+    }
+
+    /// Whether a source's lag cannot be what the error is made of.
+    pub fn is_borne_out(&self) -> bool {
+        !self.seems_fast() || (self.by_majority.iter()).any(|it| it.contains(&self.ahead_ms))
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
     pub fn has_told(&self) -> bool {
         self.told.is_some()
     }
 
     /// Whether the keeper should be told the time now. It is taken to be.
-    pub fn tell(&mut self, now_ms: u64) -> bool {
-        let is_news = self.told.is_none_or(|(ahead_ms, at_ms)| {
-            ahead_ms.abs_diff(self.ahead_ms) > RETELL_MS && now_ms >= at_ms + RETELL_MS
-        });
+    pub fn tell(&mut self, now_ms: u64, is_sure: bool) -> bool {
+        let was_in_doubt = std::mem::replace(&mut self.is_in_doubt, !is_sure);
+        let is_news = was_in_doubt
+            || self.told.is_none_or(|(ahead_ms, at_ms)| {
+                ahead_ms.abs_diff(self.ahead_ms) > RETELL_MS && now_ms >= at_ms + RETELL_MS
+            });
         if is_news {
             self.told = Some((self.ahead_ms, now_ms));
         }

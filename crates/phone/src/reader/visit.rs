@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use super::clock::Clock;
 use super::congestion::Congestion;
 use super::connections::Connections;
+use super::opinions::Opinions;
 use super::order::{Listed, Order};
 use super::timetable::{Schedule, Timetable};
 use crate::buffered::BufferedConnection;
@@ -61,6 +62,8 @@ pub(super) struct Reading {
     pub(super) cursor: Option<Cursor>,
     /// The keeper's cursor at the start, which any pages before it must lead up to.
     pub(super) anchor: Option<Cursor>,
+    /// Earlier pages are read only to hide where the keeper stood.
+    pub(super) needed_from: u64,
     /// The newest page seen in this run.
     pub(super) newest: Option<Header>,
     /// Replicas prune a page in every round. So many of their oldest are taken to be gone, or a
@@ -73,6 +76,9 @@ pub(super) struct Reading {
     pub(super) alive_from: Option<PageNumber>,
     /// If not, a relay that lags by as much as the clock is slow would seem to be on time.
     pub(super) trusts_clock: bool,
+    /// The federation's time at `began_ms`, as earlier runs since the last restart knew it, or 0.
+    pub(super) known_ms: u64,
+    pub(super) opinions: Option<Opinions>,
     pub(super) recheck_ms: Option<u64>,
     pub(super) congestion: Congestion,
     /// Where the pages of the source being visited ended, and when it said so.
@@ -95,6 +101,11 @@ impl Reading {
             Some(_) if !start.has_lookback => with_lookback(cursor),
             _ => cursor,
         });
+        let needed_from = cursor.map_or(0, |it| it.next.0);
+        let cursor = cursor.map(|it| match start.goes_back {
+            true => Cursor::well_before(it.next),
+            false => it,
+        });
         Self {
             age_ms: start.age_ms,
             began_ms: clock.now_ms.get(),
@@ -113,6 +124,7 @@ impl Reading {
             first_day_ms: start.first_day_ms,
             cursor,
             anchor: start.cursor,
+            needed_from,
             newest: None,
             forked_at: Cell::default(),
             directory_failures: 0,
@@ -122,6 +134,8 @@ impl Reading {
             timetable: Timetable::default(),
             alive_from: None,
             trusts_clock: start.trusts_clock,
+            known_ms: start.known_ms,
+            opinions: None,
             recheck_ms: None,
             congestion: Congestion::default(),
             announced: None,
@@ -156,6 +170,7 @@ impl Reading {
                 let why = io::Error::new(io::ErrorKind::ConnectionAborted, "the network changed");
                 self.report(Report::Left(self.source, why.into()));
             }
+            (self.opinions.iter_mut()).for_each(Opinions::hang_up);
             self.order = Order::default();
             self.connections.hang_up(None);
         }
@@ -233,13 +248,14 @@ impl Reading {
         if matches!(trouble, Trouble::Status(410)) {
             self.widen_the_edge();
         }
-        let not_held = matches!(trouble, Trouble::Status(404));
+        let not_held = matches!(trouble, Trouble::Status(404) | Trouble::NoPartner);
         let is_stuck = matches!(trouble, Trouble::Forked | Trouble::Stale);
         self.blame(source, trouble);
         let toured = self.timetable.source_failed(self.replicas().len());
         if not_held || (toured && is_stuck) {
-            // The shard may have been handed over or repaired, under a directory that no page will name.
-            let _ = self.fetch_directory(source).await;
+            // The shard may have been handed over, repaired or given a second replica, under a directory
+            // that no page will name.
+            self.look_for_directories(source).await;
         }
         if toured {
             self.look_for_new_replicas().await;
@@ -262,9 +278,13 @@ impl Reading {
         if (self.timetable.failures()).is_multiple_of(TOURS * self.replicas().len())
             && let Some(relay) = self.directories.latest().relays.choose(&mut self.rng)
         {
-            // Nearly always there is no newer version.
-            let _ = self.fetch_directory(Source::Relay(relay.id)).await;
+            self.look_for_directories(Source::Relay(relay.id)).await;
         }
+    }
+
+    /// Takes all the newer versions that `source` has. Nearly always there is none.
+    pub(super) async fn look_for_directories(&mut self, source: Source) {
+        while self.fetch_directory(source).await.is_ok() {}
     }
 
     pub(super) async fn fetch_directories(&mut self, up_to: u32) -> Result<(), Trouble> {
@@ -313,13 +333,14 @@ impl Reading {
         }
         self.cursor = self.anchor.map(with_lookback);
         self.forked_at.set(None);
-        (self.newest, self.alive_from) = (None, None);
+        (self.newest, self.alive_from, self.opinions) = (None, None, None);
+        self.needed_from = 0;
         self.connections.hang_up(None);
         true
     }
 
     /// Fetches the version after the newest that the phone has.
-    pub(super) async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
+    async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
         let answer = self.get_next_directory(source, "?changes=1").await?;
         let directory = match self.pool.next_directory(&self.directories, answer) {
             Ok(directory) => directory,
@@ -383,16 +404,35 @@ impl Reading {
         &self.directories.latest().settings
     }
 
-    pub(super) async fn ask_for_head(&mut self) -> Result<Head, Trouble> {
-        self.get("head");
-        Head::parse(&self.connections.body(Head::MAX_BYTES).await?)
-    }
-
+    /// Makes the first replica that can be reached the source.
     pub(super) async fn head(&mut self) -> Result<Head, Trouble> {
-        let mut head = self.ask_for_head().await?;
+        let path = format!("/v1/buckets/{}/head", self.bucket);
+        let asked = self.ask_any(self.source, &[], Request::Get(&path), Head::MAX_BYTES);
+        let body;
+        (self.source, body) = asked.await;
+        let mut head = Head::parse(&body?)?;
         head.first = self.past_the_edge(head);
         self.announce(head.next);
         Ok(head)
+    }
+
+    /// Begins a dialogue with `first`. While that waits for a name or a proxy, other replicas that are
+    /// not `barred` are dialled too, and the first to be reached is kept.
+    pub(super) async fn ask_any(
+        &mut self,
+        first: Source,
+        barred: &[Source],
+        request: Request<'_>,
+        max_bytes: usize,
+    ) -> (Source, Result<Vec<u8>, Trouble>) {
+        let now_ms = self.now_ms();
+        let mut sources = self.replicas();
+        sources.retain(|it| *it != first && !barred.contains(it) && !self.order.rests(*it, now_ms));
+        sources.insert(0, first);
+        let race = (self.connections).race(&self.directories, &sources, request, max_bytes);
+        let (answer, failed) = race.await;
+        (failed.into_iter()).for_each(|(source, trouble)| self.blame(source, trouble));
+        answer
     }
 
     pub(super) fn announce(&mut self, next: u64) {
@@ -428,6 +468,7 @@ impl Reading {
         }
         self.newest = Some(*header);
         let now_ms = self.now_ms();
+        (self.opinions.iter_mut()).for_each(|it| it.add((*header, now_ms)));
         let on_time = self.timetable.saw_page(self.schedule(header), now_ms);
         if on_time && self.bears_out_the_clock(header) {
             self.tell_the_time();
@@ -449,19 +490,6 @@ impl Reading {
         });
         self.alive_from.is_none_or(|first| first <= page.number)
             && (is_fresh || !self.timetable.seems_fast())
-    }
-
-    pub(super) fn must_check_clock_again(&self) -> bool {
-        (self.recheck_ms).is_some_and(|at_ms| at_ms <= self.now_ms())
-    }
-
-    pub(super) fn tell_the_time(&mut self) {
-        // A cache that lags looks just like a fast clock, and no replica can be asked which it is.
-        let is_in_doubt = self.cached && self.timetable.seems_fast();
-        if self.timetable.tell(self.now_ms()) && !is_in_doubt {
-            let federation_ms = self.timetable.federation_ms(self.now_ms());
-            self.report(Report::Time { federation_ms });
-        }
     }
 
     pub(super) fn schedule(&self, page: &Header) -> Schedule {

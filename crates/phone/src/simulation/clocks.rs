@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Content, Pair, RATCHET_MS};
+use lantern_protocol::PageNumber;
 
 use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
@@ -184,4 +185,79 @@ fn nor_does_one_that_is_slow_by_just_as_much_as_they_lag() {
         trial.run(&world, saved_ms..saved_ms + 10_000, 0);
         assert_eq!(trial.shown_ids(), [alert], "seed {seed}");
     }
+}
+
+#[test]
+fn relays_that_lag_while_the_others_are_down_never_make_a_right_clock_wrong() {
+    let mut world = World::new(1, |_| {});
+    world.publish(200);
+    let dozing = Reads::Light(Light::dozing(Duration::from_secs(20)));
+    let replicas = world.local.directory.replicas(SHARD);
+    for (seed, reads) in (0..2).flat_map(|seed| {
+        every_way()
+            .into_iter()
+            .chain([dozing])
+            .map(move |it| (seed, it))
+    }) {
+        for from_ms in [0, BEGINS_MS + 100_000] {
+            let mut trial = Trial::new(&world, seed);
+            let fault = |relay: &lantern_protocol::RelayEntry| FaultPeriod {
+                relay: relay.id,
+                during: from_ms..BEGINS_MS + 300_000,
+                fault: match replicas[..2].contains(&relay.id) {
+                    true => Fault::Late { ms: 30_000 },
+                    false => Fault::Dead,
+                },
+            };
+            trial.periods = world.local.directory.relays.iter().map(fault).collect();
+            trial.reads = reads;
+            trial.run(&world, BEGINS_MS + 60_000..world.now_ms(), 0);
+            let is_warning = |(_, event): &(_, Event)| matches!(event, Event::WrongClock { .. });
+            assert!(!trial.events.iter().any(is_warning), "{reads:?}");
+            assert!(!trial.state.status(at(world.now_ms())).cut_off, "{reads:?}");
+        }
+    }
+}
+
+#[test]
+fn a_cache_that_lags_does_not_change_what_a_phone_knows_of_its_slow_clock() {
+    let mut world = World::new(1, |_| {});
+    world.publish(90);
+    let mut trial = Trial::new(&world, 0);
+    trial.phone_ahead_ms = -HOUR_MS;
+    trial.run(&world, BEGINS_MS + 10_000..BEGINS_MS + 20_000, 0);
+    let cache = world.local.directory.replicas(SHARD)[0];
+    (trial.reads, trial.link.cache) = (Reads::Poll, Some(cache));
+    trial.periods.push(FaultPeriod {
+        relay: cache,
+        during: 0..u64::MAX,
+        fault: Fault::Late { ms: 27_000 },
+    });
+    trial.run(&world, BEGINS_MS + 100_000..world.now_ms(), 0);
+    let status = trial.state.status(skewed(world.now_ms(), -HOUR_MS));
+    assert!(status.cut_off && status.next_page > Some(PageNumber(70)));
+    assert!(status.clock_ahead_ms.unwrap().abs_diff(-HOUR_MS) < 3000);
+}
+
+#[test]
+fn a_new_phone_whose_clock_is_weeks_slow_reads_from_the_first_day_of_its_keys() {
+    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
+    let (joined, day_pages) = (world.round, RATCHET_MS as usize / 60_000);
+    world.round.0 -= 4 * day_pages as u64;
+    world.publish(4 * day_pages);
+    assert_eq!(world.round, joined);
+    let alert = world.send(100);
+    world.publish(4);
+    let slow_ms = -20 * 24 * HOUR_MS;
+    let mut trial = Trial::new(&world, 0);
+    let record = Record::new(None, skewed(BEGINS_MS, slow_ms));
+    trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+    (trial.phone_ahead_ms, trial.first_held) = (slow_ms, day_pages as u64);
+    trial.run(
+        &world,
+        world.pages[4 * day_pages + 1].saved_ms..world.now_ms(),
+        0,
+    );
+    assert_eq!(trial.shown_ids(), [alert]);
+    assert!(trial.state.has_caught_up() && trial.read_ms.len() < 2 * day_pages + 10);
 }

@@ -1,18 +1,20 @@
 //! What a run that was cut short, or held up, leaves to the next.
 
+use ed25519_dalek::SigningKey;
 use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::PageNumber;
 
 use super::pieces::History;
 use super::scenarios::verified;
 use super::storage::{read, restart, stored_phone};
-use super::world::{BEGINS_MS, World};
+use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
 use crate::chain::Cursor;
 use crate::keeper::{Announcement, State};
 use crate::report::Report;
 use crate::store::Store;
-use crate::{Event, Reads};
+use crate::telling::telling;
+use crate::{Control, Event, Reads};
 
 fn pages(world: &World, numbers: std::ops::Range<usize>) -> Report {
     let pages = world.pages[numbers].iter();
@@ -155,7 +157,7 @@ fn the_upgrade_has_a_phone_read_again_only_if_a_record_waits_for_a_text_that_it_
 }
 
 #[test]
-fn a_keeper_that_has_missed_pages_says_so_shows_new_alerts_and_gets_the_rest_next_time() {
+fn a_keeper_that_has_missed_pages_says_so_and_leaves_them_to_the_next_run_if_it_is_stopped() {
     let mut world = World::new(1, |_| {});
     let [missed, new] = [(); 2].map(|()| {
         world.publish(10);
@@ -168,14 +170,154 @@ fn a_keeper_that_has_missed_pages_says_so_shows_new_alerts_and_gets_the_rest_nex
     for report in [pages(&world, 0..5), Report::Dropped, pages(&world, 15..30)] {
         state.apply(report, now, &mut events).unwrap();
     }
-    let [.., Event::Page(last), Event::Overflow, Event::Shown(entry)] = &events[..] else {
+    let [.., Event::Page(last)] = &events[..] else {
         panic!("{events:?}");
     };
-    assert_eq!((last.header().number, entry.alert.id), (PageNumber(4), new));
+    assert_eq!(last.header().number, PageNumber(4));
     assert_eq!(state.progress.cursor, Some(Cursor::after(last.link())));
-    assert!(state.status(now).cut_off);
+    assert!(state.status(now).cut_off && state.status(now).overflowed);
     state.announcements.heard_all();
     state.end_run();
     trial.run_through(&world);
-    assert_eq!(trial.shown_ids(), [missed]);
+    assert_eq!(trial.shown_ids(), [missed, new]);
+}
+
+#[test]
+fn a_run_that_was_held_up_reads_what_it_missed_and_shows_no_relay_where_that_began() {
+    let mut world = World::new(1, |_| {});
+    world.publish(2200);
+    let from_ms = world.now_ms();
+    for _ in 0..12 {
+        world.send(100);
+        world.publish(10);
+    }
+    world.publish(15);
+    let every = std::time::Duration::from_secs(20);
+    for reads in [Reads::Stream, Reads::Poll, Reads::Doze { every }] {
+        // Its queue fills at one alert, or at another. The second time it has hardly got further.
+        let [early, late] = [30_000, 90_000].map(|after_ms| {
+            let mut trial = Trial::with_trusted_clock(&world, 0);
+            trial.reads = reads;
+            trial.held_up_ms = vec![
+                from_ms + after_ms..from_ms + 150_000,
+                from_ms + 150_500..from_ms + 190_000,
+            ];
+            trial.run(&world, from_ms - 20_000..world.now_ms(), 0);
+            let status = trial.state.status(at(world.now_ms()));
+            assert!(status.is_healthy() && status.alerts == 12, "{status:?}");
+            assert_eq!(trial.shown().len(), 12);
+            let told = trial.events.iter().filter_map(|(_, event)| match event {
+                Event::Page(page) => Some(page.header().number.0),
+                _ => None,
+            });
+            assert!(told.eq(0..trial.state.next_page().unwrap().0));
+            trial.requests
+        });
+        assert!(early == late, "{reads:?}");
+    }
+}
+
+#[test]
+fn an_app_that_is_busy_never_holds_the_keeper_up_and_misses_only_pages() {
+    let mut world = World::new(1, |_| {});
+    world.publish(1);
+    let (page, (teller, _, listener)) = (verified(&world, &world.pages[0].bytes), telling());
+    (0..20_000).for_each(|_| teller.tell(Event::Page(page.clone()), true));
+    teller.tell(Event::Current, true);
+    drop(teller);
+    let mut events = Vec::new();
+    listener.listen(&Control::default(), &Default::default(), |it| {
+        events.push(it)
+    });
+    assert!(matches!(events[16_383..], [Event::Page(_), Event::Current]));
+}
+
+/// The next run cannot tell whether the app had heard: journal/announce-at-least-once.md.
+#[test]
+fn an_alert_that_a_crash_has_announced_twice_has_the_same_organizer_enrolment_and_id() {
+    let mut world = World::new(1, |_| {});
+    world.enrol_again();
+    (0..2).for_each(|_| _ = world.send(100));
+    world.publish(2);
+    let (folder, mut events) = (stored_phone(&world), Vec::new());
+    let (mut store, mut state) = Store::open(folder.path()).unwrap();
+    let apply = |state: &mut State| state.apply(pages(&world, 0..2), at(BEGINS_MS), &mut events);
+    store.update(&mut state, true, apply).unwrap();
+    let key = |event: &Event| match event {
+        Event::Shown(it) => Some((it.alert.organizer, it.alert.enrolment, it.alert.id)),
+        _ => None,
+    };
+    let heard = Vec::from_iter(events.iter().filter_map(key));
+    assert!(heard.len() == 2 && heard[0] != heard[1]);
+    let next = restart(folder.path(), &world);
+    assert!(next.events.iter().filter_map(|it| key(&it.1)).eq(heard));
+    assert_eq!(next.state.inbox.iter().len(), 2);
+}
+
+#[test]
+fn a_run_that_is_stopped_just_after_a_revoking_directory_leaves_the_warning_to_the_next() {
+    let mut world = World::new(1, |_| {});
+    world.publish(5);
+    world.amend(|directory| directory.organizers[0].id.0 += 1);
+    world.publish(10);
+    let (mut trial, now) = (Trial::new(&world, 0), at(world.pages[5].saved_ms));
+    let (report, mut events) = (
+        Report::Directory(world.directories.latest().clone()),
+        Vec::new(),
+    );
+    trial.state.begin_run(Reads::Stream, now);
+    trial.state.apply(report, now, &mut events).unwrap();
+    trial.state.end_run();
+    trial.run(&world, now.wall_ms..world.now_ms(), 0);
+    events.extend(trial.events.into_iter().map(|(_, event)| event));
+    let is_revoked = |event: &&Event| matches!(event, Event::Revoked { .. });
+    assert_eq!(events.iter().filter(is_revoked).count(), 1);
+}
+
+#[test]
+fn a_voucher_from_after_its_devices_revocation_counts_in_no_order_of_reading() {
+    let shown = |revokes: bool, split: usize, ahead: bool| {
+        let mut world = super::light::bundled_world();
+        world.round.0 += 200;
+        // A simulator's pair cannot go back to its device, as one that was agreed on can.
+        for seed in [&[1; 32], world.local.organizers[0].seed()] {
+            (world.pair.bind_as_organizer(&SigningKey::from_bytes(seed))).unwrap();
+        }
+        world.member.leave(ORGANIZER, None).unwrap();
+        world.member.add_contact(ORGANIZER, world.pair.clone());
+        world.send_in_bundle();
+        let time_ms = world.now_ms();
+        let pack = || world.packer.pack(time_ms, &mut world.rng);
+        let mut columns = Vec::from_iter(std::iter::from_fn(pack).map(|it| it.column));
+        // One column comes a page after the others.
+        let last = columns.remove(split % columns.len());
+        let first = columns.concat();
+        world.publish_altered(|body| body[..first.len()].copy_from_slice(&first));
+        let card = lantern_protocol::Identity::generate(&mut world.rng).card();
+        world.amend(|directory| match revokes {
+            true => directory.organizers[0].card = card,
+            false => directory.name.push('!'),
+        });
+        world.publish_altered(|body| body[..last.len()].copy_from_slice(&last));
+        let (mut state, now) = (Trial::new(&world, 0).state, at(world.now_ms()));
+        let backwards = world
+            .pages
+            .iter()
+            .rev()
+            .map(|it| verified(&world, &it.bytes));
+        let previews = ahead.then(|| Report::Preview(backwards.collect()));
+        for report in previews.into_iter().chain([pages(&world, 0..2)]) {
+            state.apply(report, now, &mut Vec::new()).unwrap();
+        }
+        state.inbox.iter().len()
+    };
+    assert!((0..12).all(|split| shown(false, split, true) == 1));
+    assert!((0..12).any(|split| shown(true, split, false) == 0));
+    for split in 0..12 {
+        assert_eq!(
+            shown(true, split, true),
+            shown(true, split, false),
+            "{split}"
+        );
+    }
 }

@@ -1,4 +1,4 @@
-//! Open bugs, in each of which a phone shows an alert late.
+//! Alerts that are hard to show in time.
 
 use lantern_protocol::RelayId;
 
@@ -6,6 +6,7 @@ use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::light::{light_trial, longest_wait_ms};
 use super::world::{BEGINS_MS, ORDINARY, World};
+use crate::{Light, Reads};
 
 const PROMISED_MS: u64 = 10_000;
 
@@ -27,6 +28,30 @@ fn a_light_reader_shows_the_longest_text_in_time() {
         wait_ms <= PROMISED_MS,
         "open bug: light-long-text, {wait_ms} ms"
     );
+}
+
+/// journal/light-limits.md has these prices.
+#[test]
+fn the_longest_text_is_in_time_from_seven_columns_a_tick_at_nearly_three_times_the_bytes() {
+    let mut world = super::light::bundled_world();
+    for _ in 0..6 {
+        world.publish(31);
+        world.send(4096);
+    }
+    world.publish(40);
+    let [one, six, seven] = [1, 6, 7].map(|columns| {
+        let light = Light {
+            columns,
+            ..Light::default()
+        };
+        let mut trial = Trial::new(&world, 0);
+        trial.reads = Reads::Light(light);
+        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+        let price = light.wire_bytes_per_s(&world.local.directory.settings, 22, 2000);
+        (longest_wait_ms(&world, &trial), price)
+    });
+    assert!(seven.0 <= PROMISED_MS && six.0 > PROMISED_MS);
+    assert!((2.5..3.0).contains(&(seven.1 / one.1)));
 }
 
 #[test]
@@ -72,7 +97,6 @@ fn a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: thin-link-gaps")]
 fn a_phone_on_a_link_below_the_pace_gets_an_early_alert_in_the_end() {
     let mut world = World::new(1, |settings| settings.pace = 25);
     for _ in 0..80 {
@@ -86,5 +110,5 @@ fn a_phone_on_a_link_below_the_pace_gets_an_early_alert_in_the_end() {
     trial.link.bytes_per_s = Some(world.pages[0].bytes.len() as u64 * 500 / round_ms);
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     assert!(trial.read_ms.len() > 150);
-    assert_eq!(trial.shown().len(), 80, "open bug: thin-link-gaps");
+    assert_eq!(trial.shown().len(), 80);
 }

@@ -15,6 +15,7 @@ mod light_faults;
 mod network;
 mod pieces;
 mod pool;
+mod proxies;
 mod relays;
 mod replicas;
 mod scenarios;
@@ -37,7 +38,7 @@ use crate::clock::Moment;
 use crate::keeper::{Record, State};
 use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
-use crate::report::Report;
+use crate::report::{Report, Start};
 use crate::store::Store;
 use crate::{AlertId, Event, Reads};
 use faults::FaultPeriod;
@@ -59,6 +60,8 @@ struct Trial {
     moves_ms: Option<u64>,
     /// When it is handed every version of the directory.
     updated_ms: Option<u64>,
+    /// When the keeper's queue is full.
+    held_up_ms: Vec<Range<u64>>,
     link: Link,
     /// With their true times.
     events: Vec<(u64, Event)>,
@@ -103,6 +106,7 @@ impl Trial {
             first_held: 0,
             moves_ms: None,
             updated_ms: None,
+            held_up_ms: Vec::new(),
             link: Link::default(),
             events: Vec::new(),
             requests: Vec::new(),
@@ -121,15 +125,8 @@ impl Trial {
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
         let (mut true_ms, ahead_ms) = (online.start, self.phone_ahead_ms);
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
-        let resources = Resources {
-            reads: self.reads,
-            cached: wires.borrow().link.cache.is_some(),
-            network: Box::new(Simulated(wires.clone())),
-            rng: Box::new(StdRng::seed_from_u64(self.rng.random())),
-            pool: Pool::NONE,
-        };
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
-        let mut reader = Reader::new(start, resources, skewed(true_ms, ahead_ms).wall_ms);
+        let mut reader = self.reader(start, &wires, true_ms);
         while true_ms < online.end {
             let now = skewed(true_ms, ahead_ms);
             wires.borrow_mut().now_ms = true_ms;
@@ -140,7 +137,18 @@ impl Trial {
                 self.state.directories = world.directories.clone();
                 reader.offer(world.directories.clone());
             }
-            let (reports, wake_ms) = reader.step(now.wall_ms);
+            if (self.held_up_ms.extract_if(.., |it| it.end <= true_ms)).count() > 0 {
+                self.state
+                    .apply(Report::Dropped, now, &mut Vec::new())
+                    .unwrap();
+                let start = self.state.go_back(now).unwrap();
+                reader = self.reader(start, &wires, true_ms);
+                self.state
+                    .apply(Report::WentBack, now, &mut Vec::new())
+                    .unwrap();
+            }
+            let (mut reports, wake_ms) = reader.step(now.wall_ms);
+            reports.retain(|_| !self.held_up_ms.iter().any(|it| it.contains(&true_ms)));
             assert!(wake_ms > now.wall_ms, "the reader spins");
             let mut events = Vec::new();
             for report in reports
@@ -167,6 +175,21 @@ impl Trial {
         (self.link, self.link.made_up) = (wires.link, wires.replicas.made_up);
         self.requests.extend(wires.requests);
         self.state.record.may_be_ahead = false;
+    }
+
+    fn reader(&mut self, start: Start, wires: &Rc<RefCell<Wires>>, true_ms: u64) -> Reader {
+        let resources = Resources {
+            reads: self.reads,
+            cached: wires.borrow().link.cache.is_some(),
+            network: Box::new(Simulated(wires.clone())),
+            rng: Box::new(StdRng::seed_from_u64(self.rng.random())),
+            pool: Pool::NONE,
+        };
+        Reader::new(
+            start,
+            resources,
+            skewed(true_ms, self.phone_ahead_ms).wall_ms,
+        )
     }
 
     fn wires(&mut self, world: &World, until_ms: u64) -> Wires {

@@ -40,6 +40,9 @@ pub struct Link {
     pub senders: Vec<(u64, RelayId)>,
     /// When each connection was opened, and to whom.
     pub dials: Vec<(u64, RelayId)>,
+    /// If it is `Some`, the dials for heads in the second after the first page are counted here instead.
+    /// They ask for opinions of the time.
+    pub opinions: Option<usize>,
 }
 
 /// What a relay saw.
@@ -147,6 +150,14 @@ impl Connection for Wire {
         };
         if let Some(Ask::FetchAndFollow(fetch, after_ms)) = &ask {
             self.owed = Some((Follow::after(fetch), wires.now_ms + u64::from(*after_ms)));
+        }
+        let is_first = self.received_bytes == 0
+            && (wires.link.senders.first()).is_some_and(|(at_ms, _)| wires.now_ms < at_ms + 1000);
+        if let Some(opinions) =
+            (wires.link.opinions.as_mut()).filter(|_| is_first && path.ends_with("head"))
+        {
+            *opinions += 1;
+            wires.link.dials.pop();
         }
         wires.requests.push(Request {
             at_ms: wires.now_ms,

@@ -150,6 +150,35 @@ fn a_phone_that_was_away_while_its_shard_moved_asks_the_new_replica_at_once() {
 }
 
 #[test]
+fn a_light_reader_follows_the_directory_while_its_shard_has_one_replica_and_then_reads_on() {
+    let mut world = World::new(1, |_| {});
+    let all = world.directories.latest().replicas(SHARD).to_vec();
+    let have = |replicas: &[RelayId], directory: &mut lantern_protocol::Directory| {
+        (directory.settings.replicas, directory.shards[0]) = (replicas.len() as _, replicas.into());
+    };
+    world.publish(5);
+    for count in [3, 1] {
+        world.amend(|directory| have(&all[..count], directory));
+        world.publish(1);
+    }
+    world.publish(5);
+    let alone_ms = world.now_ms();
+    for _ in 0..20 {
+        world.amend(|directory| directory.name.push('!'));
+        world.publish(1);
+    }
+    world.amend(|directory| have(&all[..3], directory));
+    let alert = world.send(ORDINARY);
+    world.publish(10);
+    let mut trial = light_trial(&world, 0);
+    for version in world.directories.iter().take(3) {
+        trial.state.directories.add(version.clone()).unwrap();
+    }
+    trial.run(&world, alone_ms..world.now_ms(), 0);
+    assert_eq!(trial.shown_ids(), [alert]);
+}
+
+#[test]
 fn through_a_proxy_a_dark_replica_makes_no_light_reader_late() {
     let mut world = World::new(1, |_| {});
     world.publish(12);

@@ -83,7 +83,9 @@ impl Reading {
     async fn read_light(&mut self, light: Light, progress: &mut Progress) -> Result<(), Trouble> {
         let head = self.find_start(light, progress).await?;
         progress.reach.iter_mut().for_each(Reach::begin_visit);
-        let mut blamed = match self.meet(&progress.dialling).await {
+        let met = self.meet(&progress.dialling).await;
+        self.await_opinions().await;
+        let mut blamed = match met {
             Ok(mut pairing) => self.ticks(light, head, progress, &mut pairing).await?,
             Err(Blame(blamed)) => blamed,
         };
@@ -156,10 +158,14 @@ impl Reading {
     async fn find_start(&mut self, light: Light, progress: &mut Progress) -> Result<Head, Trouble> {
         self.allow_dial(&progress.dialling);
         let head = self.head().await?;
-        self.check_clock(head).await?;
+        if self.must_check_clock() && head.next > head.first {
+            let newest = self.newest_page(head).await?;
+            (self.check_clock(newest, self.congestion.is_suspected())).await;
+        }
         let [reach, preview] = &mut progress.reach;
         // A query covers pages before the cursor, which are pruned first.
         if self.cursor.is_none() || head.first > reach.first().unwrap_or(self.next()) {
+            self.await_opinions().await;
             self.allow(ANSWER_MS);
             self.preview(head).await?;
             // An old page would start the phone needlessly far back.

@@ -59,15 +59,17 @@ impl Reading {
         };
         let outside = |source| cooperative(source) != cooperative(self.source);
         let best = (self.order).best(self.now_ms(), |it| it.is_replica && outside(it.source));
-        let Some((source @ Source::Relay(partner), rested_ms)) = best else {
+        let barred = Vec::from_iter(self.replicas().into_iter().filter(|it| !outside(*it)));
+        let Some((first, rested_ms)) = best else {
             return Err(Blame::one(self.source, Trouble::NoPartner));
         };
         self.clock.sleep_until(rested_ms).await;
         self.allow_dial(dialling);
         let meet = Request::Light(self.bucket, &Ask::Meet);
-        let (ticket, key) = match self.reply_to(source, meet).await {
-            Ok(Reply::Met(ticket, key)) => (ticket, key),
-            other => {
+        let (source, body) = self.ask_any(first, &barred, meet, Reply::MAX_BYTES).await;
+        let (partner, ticket, key) = match (source, body.and_then(|it| parse_reply(&it))) {
+            (Source::Relay(partner), Ok(Reply::Met(ticket, key))) => (partner, ticket, key),
+            (_, other) => {
                 return Err(Blame::one(
                     source,
                     other.err().unwrap_or(Trouble::Malformed),
@@ -97,10 +99,6 @@ impl Reading {
         request: Request<'_>,
     ) -> Result<Reply, Trouble> {
         self.allow(TICK_ANSWER_MS);
-        self.reply_to(source, request).await
-    }
-
-    async fn reply_to(&mut self, source: Source, request: Request<'_>) -> Result<Reply, Trouble> {
         (self.connections).send(&self.directories, source, request);
         parse_reply(&self.connections.body(Reply::MAX_BYTES).await?)
     }

@@ -107,7 +107,9 @@ impl Held {
         match extended {
             Ok(()) => {
                 reading.cursor = Some(cursor);
-                reading.report(Report::Pages(vec![page]));
+                if page.header().number.0 >= reading.needed_from {
+                    reading.report(Report::Pages(vec![page]));
+                }
                 return Ok(());
             }
             Err(Trouble::Forked) => {

@@ -24,7 +24,7 @@ use lantern_protocol::feed::{MAX_NEWEST, Signal};
 use lantern_protocol::{CertifiedPage, Round};
 use rand::RngExt;
 
-use super::start::RECHECK_MS;
+use super::opinions::RECHECK_MS;
 use super::visit::Reading;
 use crate::error::Trouble;
 use crate::options::Reads;
@@ -48,6 +48,9 @@ const BELIEVE_MS: u64 = 60_000;
 /// What a feed that brings new pages gets for each page of the backlog. When many phones return
 /// together, their first pages leave no room for any.
 const WITHHELD_MS: Range<u64> = 30_000..60_000;
+/// How long a backlog waits for a link that cannot keep up, before it shares that with new pages.
+/// A crowd of returning phones has passed by then.
+const STARVED_MS: u64 = 300_000;
 /// For feeds that are opened only to ask for another part of the backlog.
 const RENEWALS: Backoff = Backoff::new(2, 2000, 30_000);
 /// For a directory that no page names.
@@ -67,6 +70,8 @@ struct Whole<'a> {
     renewals: Backoff,
     /// Drawn from [`WITHHELD_MS`].
     withheld_ms: u64,
+    /// When the present backlog first had to wait for new pages that were late.
+    starved_ms: Option<u64>,
 }
 
 /// Returns after a repair, a change of network, or a dozing phone's sleep.
@@ -82,6 +87,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         looks: LOOKS,
         renewals: RENEWALS,
         withheld_ms: reading.rng.random_range(WITHHELD_MS),
+        starved_ms: None,
     };
     reading.list_sources();
     while reading.heed_repair().is_ok() && !reading.clock.has_new_network.get() {
@@ -90,6 +96,12 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
             |reading: &Reading| (reading.clock.steps.get(), reading.connections.requests);
         let before = activity(reading);
         whole.take_pages(reading).await;
+        if reading.opinions.is_some() && Box::pin(reading.hear_opinions()).await {
+            reading.announce(whole.held.top(reading));
+            // It has seen the page that it asked about.
+            _ = reading.place();
+            whole.release(reading);
+        }
         if whole.is_level(reading)
             && reading.report_if_level()
             && let Reads::Doze { every } = reading.reads
@@ -111,7 +123,10 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
 impl Whole<'_> {
     fn is_level(&self, reading: &Reading) -> bool {
         let is_reached = |feed: &Feed| feed.next <= Some(reading.next());
-        reading.cursor.is_some() && self.held.is_empty() && self.feeds.answered().any(is_reached)
+        reading.cursor.is_some()
+            && reading.opinions.is_none()
+            && self.held.is_empty()
+            && self.feeds.answered().any(is_reached)
     }
 
     async fn take_pages(&mut self, reading: &mut Reading) {
@@ -173,6 +188,7 @@ impl Whole<'_> {
                         self.grace_ms = reading.now_ms() + NEW_FEED_MS;
                     }
                     reading.announce(next);
+                    reading.connections.note_dial(feed.connection());
                     self.pull.note_progress(reading.now_ms());
                     feed = self.feeds.started(reading, feed, top)?;
                     feed.is_successor = false;
@@ -234,7 +250,7 @@ impl Whole<'_> {
         let is_link_full = self.feeds.timeouts.is_congested() || self.feeds.timeouts.is_link_thin();
         let is_newest = Some(header.number.next().0) >= feed.next;
         if is_newest && reading.must_check_clock() {
-            Box::pin(reading.judge_clock((header, seen_ms), is_link_full)).await;
+            Box::pin(reading.check_clock((header, seen_ms), is_link_full)).await;
             reading.announce(header.number.next().0);
         }
         if reading.clock.steps.get() > steps {
@@ -266,8 +282,7 @@ impl Whole<'_> {
             && reading.clock.has_come(self.looks.at_ms)
             && let Some(source) = self.suggests_directory.take()
         {
-            // Nearly always there is no newer version.
-            let _ = Box::pin(reading.fetch_directory(source)).await;
+            Box::pin(reading.look_for_directories(source)).await;
             reading.connections.hang_up(None);
             // A fork ends only by a repair, and no alert comes until the phone has heard of that.
             if self.held.is_contradicted {
@@ -286,7 +301,9 @@ impl Whole<'_> {
             + self.feeds.timeouts.late_ms(is_sending, reading.settings()))
         .max(self.grace_ms);
         let late_ms = self.vouched.put_off(reading, top, late_ms);
-        let is_late = reading.clock.has_come(late_ms) && !self.feeds.are_connecting(reading);
+        let is_late = reading.clock.has_come(late_ms)
+            && !self.feeds.are_connecting(reading)
+            && !reading.may_blame_clock();
         if is_late && is_sending && !std::mem::replace(&mut self.feeds.must_move, true) {
             self.feeds.timeouts.left_slow_feed();
             self.grace_ms = reading.now_ms() + NEW_FEED_MS;
@@ -337,11 +354,20 @@ impl Whole<'_> {
         let Some(newest) = gaps.last() else {
             (self.pull, self.renewals) = (Pull::default(), RENEWALS);
             self.pull.note_progress(reading.now_ms());
+            self.starved_ms = None;
             return;
         };
         if reading.is_overdue() && self.feeds.are_sending_pages(reading) {
-            // The link has no room even for new pages.
+            // The link has no room even for new pages. If that lasts, old alerts must get their part of it.
             self.pull.note_progress(reading.now_ms());
+            let since_ms = *self.starved_ms.get_or_insert(reading.now_ms());
+            let is_owed = (self.feeds.answered()).any(|feed| feed.owes(gaps[0].start, top));
+            if !is_owed
+                && self.feeds.timeouts.is_link_thin()
+                && reading.now_ms() >= since_ms + STARVED_MS
+            {
+                self.pull.ask_for_oldest(reading, &gaps[0], top);
+            }
         } else if self
             .feeds
             .answered()

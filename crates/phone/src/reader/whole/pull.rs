@@ -20,6 +20,7 @@ const CONNECT_MS: u64 = 1500;
 /// For the next page, after each timeout in a row. A backlog waits for spare room on the uplink, and
 /// a phone that leaves loses its place. Two sources may be faulty, but a third slow one is full.
 const PAGE_MS: [u64; 4] = [4000, 8000, 60_000, 120_000];
+const FULL_TIMEOUTS: u32 = 2;
 /// Or this many times what the last page took.
 const SLOWER: u64 = 4;
 /// Those that an alert in the next new page may begin in.
@@ -150,6 +151,18 @@ impl Pull {
             false if reading.cached => oldest.start..oldest.start + 1,
             false => oldest.start..oldest.end.min(oldest.start + BATCH_PAGES),
         };
+        self.ask_for(reading, all, top);
+    }
+
+    /// The link is known to be full, so it asks for few pages and gives each as long as a full one needs.
+    pub fn ask_for_oldest(&mut self, reading: &mut Reading, gap: &Range<u64>, top: u64) {
+        self.timeouts = self.timeouts.max(FULL_TIMEOUTS);
+        let pages = if reading.cached { 1 } else { FIRST_RUN_PAGES };
+        self.ask_for(reading, gap.start..gap.end.min(gap.start + pages), top);
+    }
+
+    fn ask_for(&mut self, reading: &mut Reading, all: Range<u64>, top: u64) {
+        let recent = top.saturating_sub(RECENT_PAGES);
         // Every relay keeps the recent pages, but may have been started since.
         let needs_replica = all.start < recent + FIRST_RUN_PAGES && recent > 0;
         let replicas = reading.replicas();
