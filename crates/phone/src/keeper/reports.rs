@@ -127,6 +127,7 @@ impl State {
                 self.progress.cursor = Some(Cursor::starting_at(first));
                 (self.progress.as_of_ms, self.progress.last_page) = (None, None);
                 self.forget_pages_from(first);
+                self.run.heard = now;
             }
             Report::Time { federation_ms } => {
                 (self.record.time, self.unsaved) = (Some((federation_ms, now)), true);
@@ -138,8 +139,11 @@ impl State {
             }
             Report::Preview(pages) => {
                 for page in pages {
-                    // Only the backlog's progress puts off the warning that the phone is cut off.
-                    if self.run.preview.newest() > Some(page.header().number.0) {
+                    // Only the backlog's progress puts off the warning that the phone is cut off, and a
+                    // new phone's first page.
+                    let newest = self.run.preview.newest();
+                    let is_first = newest.is_none() && self.progress.cursor.is_none();
+                    if is_first || newest > Some(page.header().number.0) {
                         self.run.heard = now;
                     }
                     let near = self.run.preview.add(&page, &self.window);

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::light::{light_trial, longest_wait_ms};
 use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
+use super::{Trial, at};
+use crate::keeper::{Record, State};
+use crate::verdict::Verdict;
 use crate::{Event, Light, Reads};
 
 #[test]
@@ -65,5 +67,24 @@ fn two_dark_replicas_make_no_light_reader_late() {
                 assert!(wait_ms <= 10_000, "{first} and {second}: {wait_ms} ms");
             }
         }
+    }
+}
+
+#[test]
+fn a_new_phone_that_waits_for_a_slow_proxy_twice_is_not_called_cut_off() {
+    let mut world = World::new(1, |_| {});
+    world.publish(10);
+    let (joined_ms, alert) = (world.now_ms(), world.send(ORDINARY));
+    world.publish(40);
+    let from_ms = joined_ms + 20_000;
+    for after_ms in (2000..=40_000).step_by(2000) {
+        let mut trial = Trial::new(&world, 0);
+        let record = Record::new(None, at(joined_ms));
+        trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+        trial.link.proxy_ms = Some(10_000);
+        trial.run(&world, from_ms..from_ms + after_ms, 0);
+        let (said, _) = Verdict::default().review(&trial.state, at(from_ms + after_ms));
+        assert!(!matches!(said, Some(Event::CutOff)), "after {after_ms} ms");
+        assert!(after_ms < 40_000 || (said.is_some() && trial.shown_ids() == [alert]));
     }
 }
