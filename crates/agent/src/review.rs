@@ -12,7 +12,8 @@ pub(crate) const REDO: [&str; 5] = [
     "Cut off again any phone that you cut off or replaced after the backup, and invite its owner again.",
     "Invite again anyone who enrolled after the backup, and import your latest list.",
     "Remove again any login that you removed after the backup.",
-    "Write again any alert that you scheduled, edited or corrected after the backup.",
+    "Write again any alert that you scheduled, edited or corrected after the backup. Alerts sent \
+     since then can no longer be corrected, so send a new one.",
 ];
 
 pub(crate) const NO_PROXY: &str = "The backup has no proxy, so once you confirm, relays see this \

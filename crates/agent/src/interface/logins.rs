@@ -30,10 +30,16 @@ impl Agent {
             None => self.call(|worker| worker.wrapped_key()).await?,
         };
         let opens = stretch(move || lock.opens(&verifier)).await?;
-        match opens && name.is_some() == credential.is_some() {
-            true => Ok(Login::new(credential)),
-            false => Err(Error::WrongPassphrase),
+        if !opens || name.is_some() != credential.is_some() {
+            return Err(Error::WrongPassphrase);
         }
+        // A backup brings back the logins that were removed after it.
+        if credential.is_some() && self.call(|worker| worker.review()).await?.is_some() {
+            return Err(Error::Conflict(
+                "Lantern was restored from a backup; you can log in once its owner has reviewed that".into(),
+            ));
+        }
+        Ok(Login::new(credential))
     }
 
     /// `false` once the login has been removed, or given another passphrase, or its session has ended.

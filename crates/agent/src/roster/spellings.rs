@@ -7,6 +7,8 @@ use super::names::{group_key, id_key};
 
 /// Past this many words, the rest are all tried in one case.
 const CASED_WORDS: usize = 4;
+/// An id with no more letters is tried in every mix of cases, which doubles with each.
+const MIXED_LETTERS: usize = 8;
 /// As long as a phone number, with its country.
 const LONGEST_SPACED: usize = 16;
 const MOST_SPACES: usize = 4;
@@ -15,11 +17,13 @@ const MOST_DIGITS: usize = 12;
 /// Each word in small letters, in capitals or with one, and a number with any leading zeros.
 pub fn cased(id: &str) -> BTreeSet<String> {
     let key = group_key(id);
-    let words = Vec::from_iter(key.split_inclusive(|it: char| !it.is_alphabetic()));
+    let is_short = key.matches(char::is_alphabetic).count() <= MIXED_LETTERS;
+    // Each letter of a short id counts as a word.
+    let words = key.split_inclusive(|it: char| is_short || !it.is_alphabetic());
     let (mut found, mut cased) = (vec![String::new()], 0);
     for word in words {
         let mut forms = BTreeSet::from([word.to_owned()]);
-        if word.contains(char::is_alphabetic) && cased < CASED_WORDS {
+        if word.contains(char::is_alphabetic) && (is_short || cased < CASED_WORDS) {
             cased += 1;
             forms.extend([capitalized(word), word.to_uppercase()]);
         }
@@ -87,6 +91,7 @@ mod tests {
         for id in typed {
             assert!(cased(&id.to_lowercase()).contains(id), "{id}");
         }
+        assert!(cased("003xabcdef").contains("003xAbCdEf"));
         assert!(cased("71").contains("00071"));
         assert!(spaced("+447700900123").contains("+44 7700 900 123"));
     }
@@ -95,7 +100,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "open bug: old-opt-out-in-odd-case")]
     fn any_mix_of_cases_is_tried() {
-        let is_tried = cased("003xabcdef").contains("003xAbCdEf");
+        let is_tried = cased("003xabcdefghij").contains("003xAbCdEfGhIj");
         assert!(is_tried, "open bug: old-opt-out-in-odd-case");
     }
 }

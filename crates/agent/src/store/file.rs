@@ -12,7 +12,7 @@ use super::vault::Vault;
 use super::{spares, staging};
 use crate::error::Error;
 
-const NAME: &str = "agent.db";
+pub(super) const NAME: &str = "agent.db";
 /// SQLite would apply any of these to a new database of the same name.
 const SIDE_FILES: [&str; 2] = ["agent.db-wal", "agent.db-journal"];
 

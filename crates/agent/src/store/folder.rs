@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use super::{backup, staging};
+use super::{backup, file, staging};
 
 const LABEL: &str = "lantern-backups.txt";
 const LABEL_TEXT: &str =
@@ -41,6 +41,11 @@ impl Written {
 }
 
 pub fn label(folder: &Path) -> io::Result<()> {
+    if folder.join(file::NAME).exists() {
+        return Err(io::Error::other(
+            "it is Lantern's own folder, so they would be lost with it",
+        ));
+    }
     staging::save(&mut LABEL_TEXT.as_bytes(), &folder.join(LABEL), true)
 }
 
@@ -65,4 +70,12 @@ pub fn write(
     }
     staging::save(backup, &path, true)?;
     Written::at(path).map(Some)
+}
+
+#[test]
+fn an_agents_own_folder_is_not_chosen_for_backups() {
+    let folder = tempfile::TempDir::new().unwrap();
+    label(folder.path()).unwrap();
+    File::create(folder.path().join("agent.db")).unwrap();
+    assert!(label(folder.path()).is_err());
 }

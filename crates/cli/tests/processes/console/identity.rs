@@ -281,6 +281,31 @@ fn an_opt_out_follows_her_and_nobody_else() {
     assert_eq!(["077900", "d1"].map(is_out), [true, true]);
 }
 
+/// It has copies of the id, the name and the groups, and Ana's are out of date.
+#[test]
+fn an_export_by_0_4_0_imports_after_the_upgrade() {
+    let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/imported.backup");
+    let her = Organizer::restore(&backup);
+    let export = |group| {
+        format!(
+            "id,name,groups,opted out,Lantern status,Member number,First name,Last name,Group,Flat\n\
+             9,Ana Vega,South,no,enrolled,1,Ana,Ruiz,{group},3B\n"
+        )
+    };
+    assert!(
+        her.import(&export("South"), "")
+            .unwrap()
+            .contains("1 unchanged")
+    );
+    let complaint = her.import(&export("North"), "").unwrap_err();
+    assert!(complaint.contains("skip that column"), "{complaint}");
+    assert!(
+        her.import(&export("North"), "--skip Group")
+            .unwrap()
+            .contains("1 unchanged")
+    );
+}
+
 /// The backup is from `stores/make-imported`.
 #[test]
 fn of_the_fields_that_0_4_0_stored_only_true_copies_go() {

@@ -399,6 +399,20 @@ fn logins_that_are_added_all_at_once_work_however_their_accents_are_typed() {
 }
 
 #[test]
+fn a_login_from_a_backup_waits_for_the_review() {
+    use serde_json::{Value, json};
+    let her = Organizer::start();
+    let login = json!({"name": "Bo", "passphrase": "a passphrase of his own"});
+    her.client.post::<Value>("logins", &login).unwrap();
+    her.run("backup with-bo.backup");
+    let her = Organizer::restore(&her.root.path().join("with-bo.backup"));
+    let log_in = || her.ask("POST /console/login", &[], &login.to_string()).0;
+    assert_eq!(log_in(), 409);
+    her.client.post::<Value>("review", &json!({})).unwrap();
+    assert_eq!(log_in(), 200);
+}
+
+#[test]
 fn guesses_made_all_at_once_are_held_to_five() {
     let her = Organizer::start();
     let mut statuses = std::thread::scope(|scope| {
