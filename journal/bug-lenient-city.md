@@ -1,7 +1,7 @@
 # T2 and T3: the city's tests had an easy crowd, and limits were raised after they failed
 
 **Found** by a model reading the history of the tests. Phones start within 10 s again, where that had been cut to 5. The old limits and the harder
-crowds are back as tests of their own. All of these fail, and are marked so. No fix to the product has been tried yet.
+crowds are back as tests of their own. All of these failed, and were marked so. Each bug's own file has what was done about it.
 
 | Open bug | Test | In the simulation |
 | --- | --- | --- |

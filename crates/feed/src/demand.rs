@@ -1,8 +1,9 @@
 //! Measuring what phones ask of the link to stay level, so that no one client can inflate it.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 
+use crate::credit::{Credit, Debts, SLEEP_S};
 use crate::load::Load;
 use crate::queue::Network;
 use crate::steady::SteadyBacklog;
@@ -12,19 +13,26 @@ use crate::uplink::Uplink;
 /// take more while there is room. Either way, it takes six networks to fill the spare sixth of a link.
 const NETWORK_AT_MOST: f64 = 1.0 / 32.0;
 const OTHERS: usize = 5;
+/// While all that is asked takes no more of the link than this, every feed of a network waits as a phone.
+const ROOMY: f64 = 0.9;
 /// A greedy network asks for over this many times what it counts for. Large ones differ a little by chance.
 const GREEDY_TIMES: u64 = 2;
 /// Rates are averaged over about this time: two rounds, since the mesh's traffic comes in lumps.
 const MEMORY_S: f64 = 4.0;
 /// The most lag that is put down to lead-ins, and the least part of the link that works it off.
 const MOST_LENT_S: f64 = 1.5;
-const LEAST_SPARE: f64 = 0.05;
+const LEAST_SPARE: f64 = 0.02;
+/// What backlog keeps of a full link, which works none of it off.
+const BACKLOG_PART: f64 = 1.0 / 32.0;
 /// Steady backlog is assured of this many times its rate, since it comes a bucket at a time, but of no
 /// more than this part of the room that the counted networks leave.
 const STEADY_TIMES: f64 = 3.0;
 const STEADY_OF_SPARE: f64 = 0.9;
-/// The longest sleep of a dozing phone that always counts in full.
-const SLEEP_S: f64 = 120.0;
+/// Whole backlogs are due while those of so many measurements, which outlast the 10 s, take at most this long
+/// of the link, and new pages wait less than this. A crowd's would make everyone late.
+const BACKLOG_WINDOW: usize = 12;
+const MOST_BACKLOG_S: f64 = 4.0;
+const MOST_LAG_MS: u32 = 2500;
 
 #[derive(Default)]
 pub(crate) struct Demand {
@@ -38,6 +46,12 @@ pub(crate) struct Demand {
     lent_bytes: usize,
     /// The link's time that they have taken from new pages, and that its spare room has not made up.
     lent_s: f64,
+    /// With that time.
+    whole_lag_ms: u32,
+    /// Whether all that is asked leaves the link some room.
+    pub is_roomy: bool,
+    /// Of backlogs that have credit, by measurement. The first are those since the last.
+    credited_bytes: VecDeque<u64>,
 }
 
 #[derive(Default)]
@@ -46,9 +60,38 @@ struct Asked {
     pulls: Rate,
     /// Answers that waited as backlog.
     backlog: Rate,
+    debts: Debts,
+    /// The first pages of feeds for which it had no credit.
+    redials: Rate,
     bytes_per_s: u64,
     /// Of anything in the newest class, since the last measurement.
-    longest_wait_us: Option<u64>,
+    waits: Waits,
+}
+
+impl Asked {
+    /// A carrier's phones redial too, but for far less than their new pages take.
+    fn with_redials(&self) -> u64 {
+        self.bytes_per_s.max(self.redials.bytes_per_s as u64)
+    }
+}
+
+#[derive(Default)]
+struct Waits {
+    count: u64,
+    total_us: u64,
+    longest_us: u64,
+}
+
+impl Waits {
+    /// The longest of many phones' waits would make a relay seem short sooner for serving carriers.
+    fn of_a_phone_us(self, streams: u32) -> Option<u64> {
+        let mean_us = self.total_us.checked_div(self.count)?;
+        Some(if streams > 1 {
+            mean_us
+        } else {
+            self.longest_us
+        })
+    }
 }
 
 #[derive(Default)]
@@ -83,8 +126,64 @@ impl Demand {
         asked.bytes_per_s + asked.backlog.bytes_per_s as u64 > self.most_bytes_per_s
     }
 
-    pub fn add_backlog(&mut self, network: Network, wire_bytes: u64) {
-        self.steady.add(network, wire_bytes);
+    /// For a new feed, with the wire bytes of its first pages and lead-in, and of all its backlog.
+    pub fn add_feed(
+        &mut self,
+        network: Network,
+        bytes @ (start_bytes, backlog_bytes): (u64, u64),
+        uplink: &Uplink,
+        stream_bytes_per_s: f64,
+    ) -> Credit {
+        self.steady.add(network, backlog_bytes);
+        let most = self.most(uplink);
+        let asked = self.networks.entry(network).or_default();
+        let credit = (asked.debts).borrow(bytes, (asked.streams, stream_bytes_per_s), most);
+        match credit {
+            Credit::None => asked.redials.new_bytes += start_bytes as usize,
+            Credit::LeadIn => {}
+            Credit::All => self.add_credited(backlog_bytes),
+        }
+        credit
+    }
+
+    /// Whether this answer of recent backlog may wait as new pages do. A phone that has just woken pulls
+    /// what its relay lacks, or polls.
+    pub fn hurries_pull(
+        &mut self,
+        (network, wire_bytes): (Network, usize),
+        uplink: &Uplink,
+        stream_bytes_per_s: f64,
+    ) -> bool {
+        let (most, has_room) = (self.most(uplink), self.has_room_for_backlog(uplink));
+        let debts = &mut self.networks.entry(network).or_default().debts;
+        let bytes = (0, wire_bytes as u64);
+        let is_hurried =
+            has_room && debts.borrow(bytes, (0, stream_bytes_per_s), most) == Credit::All;
+        if is_hurried {
+            self.add_credited(bytes.1);
+            self.add_lead_in(wire_bytes);
+        }
+        is_hurried
+    }
+
+    fn add_credited(&mut self, wire_bytes: u64) {
+        match self.credited_bytes.front_mut() {
+            Some(bytes) => *bytes += wire_bytes,
+            None => self.credited_bytes.push_front(wire_bytes),
+        }
+    }
+
+    /// Whether the link can carry all backlog that has credit within the 10 s.
+    pub fn has_room_for_backlog(&self, uplink: &Uplink) -> bool {
+        let bytes = self.credited_bytes.iter().sum::<u64>() as f64;
+        self.whole_lag_ms < MOST_LAG_MS
+            && (uplink.bytes_per_s()).is_some_and(|link| bytes <= MOST_BACKLOG_S * link)
+    }
+
+    /// What one network counts for at most, also before the first measurement.
+    fn most(&self, uplink: &Uplink) -> f64 {
+        let most = (uplink.bytes_per_s()).map_or(f64::MAX, |link| link * NETWORK_AT_MOST);
+        most.max(self.most_bytes_per_s as f64)
     }
 
     pub fn add_lead_in(&mut self, wire_bytes: usize) {
@@ -96,20 +195,27 @@ impl Demand {
     }
 
     pub fn add_wait(&mut self, network: Network, wait_us: u64) {
-        let longest = &mut self.networks.entry(network).or_default().longest_wait_us;
-        *longest = Some(wait_us).max(*longest);
+        let waits = &mut self.networks.entry(network).or_default().waits;
+        waits.count += 1;
+        waits.total_us += wait_us;
+        waits.longest_us = waits.longest_us.max(wait_us);
     }
 
     /// `stream_bytes_per_s` is what one stream takes at the full pace.
     pub fn measure(&mut self, uplink: &Uplink, stream_bytes_per_s: f64, elapsed_s: f64) -> Load {
         let most = (uplink.bytes_per_s()).map_or(f64::MAX, |link| link * NETWORK_AT_MOST);
+        let earned = self.most(uplink) * elapsed_s;
+        self.credited_bytes.truncate(BACKLOG_WINDOW);
+        self.credited_bytes.push_front(0);
         let mut asked = Vec::with_capacity(self.networks.len());
         self.networks.retain(|_, network| {
             let streams = f64::from(network.streams) * stream_bytes_per_s;
             let bytes_per_s = (streams + network.pulls.update(elapsed_s)) as u64;
             network.bytes_per_s = bytes_per_s;
-            asked.push((Reverse(bytes_per_s), network.longest_wait_us.take()));
-            network.backlog.update(elapsed_s) >= 1.0 || bytes_per_s > 0
+            let wait_us = std::mem::take(&mut network.waits).of_a_phone_us(network.streams);
+            asked.push((Reverse(bytes_per_s), wait_us));
+            let others = network.backlog.update(elapsed_s) + network.redials.update(elapsed_s);
+            network.debts.repay(earned) || others >= 1.0 || bytes_per_s > 0
         });
         let shared = (asked.len() > OTHERS).then(|| asked.select_nth_unstable(OTHERS).1.0.0);
         let most = (most as u64).max(shared.unwrap_or(0));
@@ -127,14 +233,36 @@ impl Demand {
             mesh_kbit: kbit(self.mesh.update(elapsed_s) as u64),
             phones_kbit: kbit(bytes_per_s),
             lag_ms: (crate::load::quantile(waits, 0.5).unwrap_or(0) / 1000) as u32,
+            owed_ms: 0,
         };
+        self.whole_lag_ms = load.lag_ms;
+        let steady = Load {
+            phones_kbit: kbit(self.steady_bytes_per_s),
+            ..load
+        };
+        self.is_roomy = self.fill(load, Asked::with_redials) + steady.fill() <= ROOMY;
         // Backlog never lowers the pace.
         let lent_bytes = std::mem::take(&mut self.lent_bytes) as f64;
         let lent_s = self.lent_s + (uplink.bytes_per_s()).map_or(0.0, |link| lent_bytes / link);
-        let repaid_s = LEAST_SPARE.max(1.0 - load.fill()) * elapsed_s;
+        let repaid_s = LEAST_SPARE.max(1.0 - load.fill() - BACKLOG_PART) * elapsed_s;
         self.lent_s = (lent_s - repaid_s).clamp(0.0, MOST_LENT_S);
         load.lag_ms = load.lag_ms.saturating_sub((1e3 * self.lent_s) as u32);
         load
+    }
+
+    /// The phones that a network's new pages wait as. If it were always one, then whenever the link lagged,
+    /// the largest networks would bear all of the lag, and a lead-in would pass only a few of their pages.
+    pub fn phones(&self, network: Network, uplink: &Uplink, stream_bytes_per_s: f64) -> u32 {
+        let Some(asked) = self
+            .networks
+            .get(&network)
+            .filter(|_| uplink.kbit.is_some())
+        else {
+            return 1;
+        };
+        let measured = if self.is_roomy { asked.bytes_per_s } else { 0 };
+        let most = self.most(uplink).max(measured as f64) / stream_bytes_per_s;
+        asked.streams.min(most as u32).max(1)
     }
 
     /// The part of the room that recent backlog keeps while new pages wait. Only networks that ask for
@@ -151,20 +279,26 @@ impl Demand {
 
     /// The networks that ask for far more than they count for, if the link cannot carry all that is asked.
     /// While it can, they may be a carrier's phones, whose new pages matter more than anyone's backlog.
+    /// What one network's redials ask for counts against no other.
     pub fn greedy(&self, load: Load) -> HashSet<Network> {
-        let phones_kbit = kbit(self.networks.values().map(|it| it.bytes_per_s).sum());
-        if (Load {
+        let most = self.most_bytes_per_s.saturating_mul(GREEDY_TIMES);
+        let is_overfull = self.fill(load, |it| it.bytes_per_s) > 1.0;
+        let is_overfull_with_redials = self.fill(load, Asked::with_redials) > 1.0;
+        let greedy = self.networks.iter().filter(|(_, it)| {
+            let redials = it.with_redials() > it.bytes_per_s;
+            it.with_redials() > most && (is_overfull || redials && is_overfull_with_redials)
+        });
+        greedy.map(|(network, _)| *network).collect()
+    }
+
+    /// If every network counted in full.
+    fn fill(&self, load: Load, asked: impl Fn(&Asked) -> u64) -> f64 {
+        let phones_kbit = kbit(self.networks.values().map(asked).sum());
+        Load {
             phones_kbit,
             ..load
-        })
-        .fill()
-            <= 1.0
-        {
-            return HashSet::new();
         }
-        let most = self.most_bytes_per_s.saturating_mul(GREEDY_TIMES);
-        let greedy = self.networks.iter().filter(|(_, it)| it.bytes_per_s > most);
-        greedy.map(|(network, _)| *network).collect()
+        .fill()
     }
 }
 

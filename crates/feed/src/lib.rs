@@ -9,6 +9,7 @@
 //! All of it follows from the number of phones and the sizes of pages, and from nothing real.
 
 mod allowance;
+mod credit;
 mod demand;
 mod dispatcher;
 pub mod follower;

@@ -23,6 +23,10 @@ const FULLER: f64 = 1.03;
 /// owes this long of its link keeps closer to the others.
 const BACKLOG_S: f64 = 0.25;
 const FULLER_WITH_BACKLOG: f64 = 1.005;
+/// One that owes more than others keeps enough more room to finish with them, or in this time if that is
+/// later, but no less than this part of their fill.
+const LEAST_BACKLOG_S: f64 = 10.0;
+const EMPTIEST: f64 = 0.85;
 /// The part of its phones that a lagging relay counts as too many.
 const LAGGING_SURPLUS: f64 = 0.1;
 
@@ -36,6 +40,14 @@ pub struct Load {
     pub phones_kbit: u32,
     /// How long they wait, for a typical network.
     pub lag_ms: u32,
+    /// The link's time that the backlog which it owes would take. Relays before 0.5.0 do not say.
+    #[serde(default, deserialize_with = "or_zero")]
+    pub owed_ms: u32,
+}
+
+/// Postcard has no absent fields, only an early end.
+fn or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+    Ok(u32::deserialize(from).unwrap_or(0))
 }
 
 impl Load {
@@ -82,15 +94,20 @@ pub fn carried_percent(live: &[(Load, u64)]) -> u8 {
 }
 
 /// The part of its phones that a relay should ask to move. None if the others are as full.
-pub fn surplus(own: Load, owed_bytes: u64, live: &[(Load, u64)]) -> f64 {
+pub fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
     let median = |of: fn(&Load) -> u64| {
         let weighed = live.iter().map(|(load, weight)| (of(load), *weight));
         quantile(weighed.collect(), 0.5).unwrap_or(0)
     };
     let usual = median(|load| (1e3 * load.fill()) as u64) as f64 / 1e3;
-    let most = match owed_bytes as f64 > 125.0 * BACKLOG_S * own.room_kbit() {
-        true => FULLER_WITH_BACKLOG * usual,
-        false => FULL.max(FULLER * usual),
+    let [owed_s, usual_owed_s] =
+        [own.owed_ms.into(), median(|load| load.owed_ms.into())].map(|ms| ms as f64 / 1e3);
+    let per_s = ((1.0 - usual) / usual_owed_s.max(f64::EPSILON)).clamp(0.0, 1.0 / LEAST_BACKLOG_S);
+    let to_finish = FULLER_WITH_BACKLOG * usual - (owed_s - usual_owed_s) * per_s;
+    let most = FULL.max(FULLER * usual);
+    let most = match owed_s > BACKLOG_S {
+        true => to_finish.clamp(EMPTIEST * usual, most),
+        false => most,
     };
     let too_full = 1.0 - most / own.fill();
     let lags_alone = own.is_lagging() && median(|load| load.is_lagging().into()) == 0;
@@ -132,6 +149,7 @@ mod tests {
             mesh_kbit: 25_000,
             phones_kbit: (819_000.0 * crowd) as u32,
             lag_ms: 40,
+            owed_ms: 0,
         };
         (load, 1)
     }
@@ -158,14 +176,26 @@ mod tests {
 
     #[test]
     fn phones_are_asked_to_move_only_if_others_have_more_room() {
-        let moved = |own, others| (100.0 * surplus(relay(own).0, 0, &[relay(others); 9])) as u8;
+        let moved = |own, others| (100.0 * surplus(relay(own).0, &[relay(others); 9])) as u8;
         assert_eq!(
             [moved(1.1, 0.5), moved(1.5, 1.5), moved(1.5, 1.0)],
             [0, 0, 24]
         );
-        assert_eq!(surplus(Load::default(), 0, &[]), 0.0);
-        let owing =
-            |owed_bytes| (100.0 * surplus(relay(1.05).0, owed_bytes, &[relay(1.0); 9])) as u8;
-        assert_eq!([owing(0), owing(1 << 30)], [0, 4]);
+        assert_eq!(surplus(Load::default(), &[]), 0.0);
+    }
+
+    #[test]
+    fn a_relay_that_owes_more_backlog_than_others_keeps_more_room() {
+        let owing = |crowd, owed_ms| Load {
+            owed_ms,
+            ..relay(crowd).0
+        };
+        let moved = |own, others| (100.0 * surplus(own, &[(others, 1); 9])) as u8;
+        let others = owing(1.0, 9000);
+        assert_eq!(moved(owing(1.05, 0), owing(1.0, 0)), 0);
+        assert_eq!(moved(owing(1.05, 9000), others), 4);
+        assert_eq!(moved(owing(1.05, 4500), others), 0);
+        assert_eq!(moved(owing(1.0, 13_500), others), 8);
+        assert_eq!(moved(owing(1.0, 90_000), others), 15);
     }
 }

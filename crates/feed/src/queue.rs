@@ -6,7 +6,7 @@
 //!
 //! That alone puts a newcomer ahead of every network that has had anything, for as long as newcomers keep
 //! coming. So the newest class's virtual time also moves with the clock, and networks that take no more
-//! than a phone does are served in order of arrival.
+//! than their phones do are served in order of arrival.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -43,6 +43,15 @@ const HANDSHAKE_WORK: u64 = 128;
 /// request waiting, or else each would be done only after its phone had given up.
 const MAX_HANDSHAKES_OUT: usize = 32;
 
+/// An item's place in its class.
+#[derive(Clone, Copy)]
+pub(crate) struct Turn {
+    /// How many its network counts as. `None` neither waits for the network's other items nor delays them.
+    pub phones: Option<u32>,
+    /// It goes where it would if each of those had had this much less.
+    pub ahead_bytes: i64,
+}
+
 pub(crate) struct Queue<T> {
     classes: [Flows<T>; BYTE_COSTS.len()],
     /// The start of the item that left last, among the classes.
@@ -52,6 +61,8 @@ pub(crate) struct Queue<T> {
     pub handshakes_out: usize,
     /// Whether the processor, and not the link, keeps pages waiting.
     pub is_processor_short: bool,
+    /// Handshakes then weigh as much as new pages, since their phones have waited longer.
+    pub is_starting: bool,
     /// Networks that would take all the room that the newest class leaves.
     pub greedy: HashSet<Network>,
     /// The part of the link that recent backlog gets beside the newest class, if its weight gives it less.
@@ -60,7 +71,7 @@ pub(crate) struct Queue<T> {
 
 struct Flows<T> {
     /// By start, and then by order of arrival.
-    waiting: BTreeMap<(u64, u64), (T, usize)>,
+    waiting: BTreeMap<(i64, u64), (T, usize)>,
     bytes: usize,
     finishes: HashMap<Network, u64>,
     now: u64,
@@ -95,6 +106,7 @@ impl<T> Default for Queue<T> {
             arrivals: 0,
             handshakes_out: 0,
             is_processor_short: false,
+            is_starting: false,
             greedy: HashSet::new(),
             recent_part: 0.0,
         }
@@ -102,13 +114,7 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    /// The item goes where it would if its network had had `ahead_bytes` less.
-    pub fn push_ahead(
-        &mut self,
-        (class, network): (Class, Network),
-        (bytes, ahead_bytes): (usize, i64),
-        item: T,
-    ) {
+    pub fn push(&mut self, (class, network): (Class, Network), turn: Turn, bytes: usize, item: T) {
         let flows = &mut self.classes[match (class, self.greedy.contains(&network)) {
             (Class::Newest, true) => GREEDY_NEWEST,
             (Class::Recent | Class::Old, true) => GREEDY_BACKLOG,
@@ -117,17 +123,18 @@ impl<T> Queue<T> {
         if flows.waiting.is_empty() {
             flows.class_start = flows.class_start.max(self.now);
         }
-        let finish = flows.finishes.entry(network).or_default();
-        let start = flows.now.max(*finish);
-        *finish = start + bytes as u64;
-        self.arrivals += 1;
-        // The latest to dial is the least likely to have dialled another relay too.
-        let order = match class {
-            Class::Handshake => !self.arrivals,
-            _ => self.arrivals,
+        let start = match turn.phones {
+            Some(phones) => {
+                let finish = flows.finishes.entry(network).or_default();
+                let start = flows.now.max(*finish);
+                *finish = start + (bytes as u64).div_ceil(phones.into());
+                start
+            }
+            None => flows.now,
         };
+        self.arrivals += 1;
         flows.waiting.insert(
-            (start.saturating_add_signed(-ahead_bytes), order),
+            (start as i64 - turn.ahead_bytes, self.arrivals),
             (item, bytes),
         );
         flows.bytes += bytes;
@@ -138,6 +145,15 @@ impl<T> Queue<T> {
         self.classes[Class::Newest as usize].now += bytes;
     }
 
+    /// Nothing that a network has had in the newest class counts against it, nor against what waits.
+    pub fn forgive_all(&mut self) {
+        let flows = &mut self.classes[Class::Newest as usize];
+        flows.finishes.clear();
+        let now = flows.now as i64;
+        let later = flows.waiting.split_off(&(now, 0));
+        (flows.waiting).extend(later.into_iter().map(|((_, order), it)| ((now, order), it)));
+    }
+
     pub fn pop(&mut self) -> Option<T> {
         let class = self
             .ready()
@@ -146,7 +162,7 @@ impl<T> Queue<T> {
         let flows = &mut self.classes[class];
         flows.class_start = flows.class_start.max(self.now);
         let ((start, _), (item, bytes)) = flows.waiting.pop_first()?;
-        (self.now, flows.now) = (flows.class_start, start.max(flows.now));
+        (self.now, flows.now) = (flows.class_start, (start.max(0) as u64).max(flows.now));
         flows.class_start += (bytes as f64 * byte_cost) as u64;
         flows.bytes -= bytes;
         // What a network had of an idle link is not held against it.
@@ -158,7 +174,9 @@ impl<T> Queue<T> {
 
     fn byte_cost(&self, class: usize) -> f64 {
         let [usual, newest] = [class, Class::Newest as usize].map(|it| BYTE_COSTS[it] as f64);
-        if class == Class::Handshake as usize && self.is_processor_short {
+        if class == Class::Handshake as usize && self.is_starting {
+            newest
+        } else if class == Class::Handshake as usize && self.is_processor_short {
             usual * HANDSHAKE_WORK as f64
         } else if class == Class::Recent as usize && self.recent_part > 0.0 {
             usual.min(newest * (1.0 / self.recent_part - 1.0))
@@ -187,6 +205,16 @@ impl<T> Queue<T> {
         self.classes[class as usize].bytes
     }
 
+    /// Puts these handshakes behind all others.
+    pub fn put_off_handshakes(&mut self, is_old: impl Fn(&T) -> bool) {
+        let waiting = &mut self.classes[Class::Handshake as usize].waiting;
+        let last = waiting.last_key_value().map_or(0, |((start, _), _)| *start);
+        for (_, old) in Vec::from_iter(waiting.extract_if(.., |_, (item, _)| is_old(item))) {
+            self.arrivals += 1;
+            waiting.insert((last, self.arrivals), old);
+        }
+    }
+
     /// Drops the items that nobody waits for any more, and forgets networks that have none.
     pub fn sweep(&mut self, is_wanted: impl Fn(&T) -> bool) {
         for flows in &mut self.classes {
@@ -202,17 +230,26 @@ mod tests {
     use super::*;
 
     impl<T> Queue<T> {
-        fn push(&mut self, class: Class, network: Network, bytes: usize, item: T) {
-            self.push_ahead((class, network), (bytes, 0), item);
+        fn add(&mut self, class: Class, network: Network, bytes: usize, item: T) {
+            let (phones, ahead_bytes) = (Some(1), 0);
+            self.push(
+                (class, network),
+                Turn {
+                    phones,
+                    ahead_bytes,
+                },
+                bytes,
+                item,
+            );
         }
     }
 
     #[test]
     fn a_network_with_many_items_holds_up_no_other() {
         let mut queue = Queue::default();
-        (0..500).for_each(|_| queue.push(Class::Newest, Network(0), 100, 0));
+        (0..500).for_each(|_| queue.add(Class::Newest, Network(0), 100, 0));
         queue.pop();
-        (1..=3).for_each(|phone| queue.push(Class::Newest, Network(phone), 100, phone));
+        (1..=3).for_each(|phone| queue.add(Class::Newest, Network(phone), 100, phone));
         assert_eq!([(); 4].map(|()| queue.pop().unwrap()), [1, 2, 3, 0]);
     }
 
@@ -220,7 +257,7 @@ mod tests {
     fn backlog_keeps_a_thirty_second_of_a_full_link() {
         let mut queue = Queue::default();
         for class in [Class::Old, Class::Recent, Class::Newest] {
-            (0..2000).for_each(|phone| queue.push(class, Network(phone), 100, class));
+            (0..2000).for_each(|phone| queue.add(class, Network(phone), 100, class));
         }
         let mut served = [0; 4];
         (0..1280).for_each(|_| served[queue.pop().unwrap() as usize] += 1);
@@ -230,24 +267,25 @@ mod tests {
     #[test]
     fn newcomers_do_not_pass_a_network_that_has_had_only_its_due() {
         let mut queue = Queue::default();
-        (0..2).for_each(|phone| queue.push(Class::Newest, Network(phone), 100, phone));
+        (0..2).for_each(|phone| queue.add(Class::Newest, Network(phone), 100, phone));
         queue.pop();
         queue.forgive(100);
         for phone in [0, 2] {
-            queue.push(Class::Newest, Network(phone), 100, phone);
+            queue.add(Class::Newest, Network(phone), 100, phone);
         }
         assert_eq!([(); 3].map(|()| queue.pop().unwrap()), [1, 0, 2]);
     }
 
     #[test]
-    fn handshakes_get_a_fifth_latest_first_and_wait_while_the_processor_has_enough() {
+    fn handshakes_get_a_fifth_in_order_but_for_the_stale_and_wait_while_the_processor_has_enough() {
         let mut queue = Queue::default();
         for phone in 0..100 {
-            queue.push(Class::Newest, Network(phone), 100, None);
-            queue.push(Class::Handshake, Network(phone), 100, Some(phone));
+            queue.add(Class::Newest, Network(phone), 100, None);
+            queue.add(Class::Handshake, Network(phone), 100, Some(phone));
         }
+        queue.put_off_handshakes(|phone| *phone < Some(2));
         let handshakes = Vec::from_iter((0..20).filter_map(|_| queue.pop().unwrap()));
-        assert_eq!(handshakes, [99, 98, 97, 96]);
+        assert_eq!(handshakes, [2, 3, 4, 5]);
         queue.handshakes_out = MAX_HANDSHAKES_OUT;
         assert_eq!(
             Vec::from_iter(std::iter::from_fn(|| queue.pop())),

@@ -72,3 +72,23 @@ pub enum Reply {
     /// The file of the version after the one that a ping named.
     Directory(Bytes),
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pong_without_the_backlog_is_read_as_owing_none() {
+        let pong = |owed_ms| Reply::Pong {
+            clock_ms: 7,
+            load: Load {
+                lag_ms: 40,
+                owed_ms,
+                ..Load::default()
+            },
+        };
+        let read = |bytes: &[u8]| postcard::from_bytes::<Reply>(bytes).unwrap();
+        assert_eq!(read(&[0, 7, 0, 0, 0, 40]), pong(0));
+        assert_eq!(read(&[0, 7, 0, 0, 0, 40, 9]), pong(9));
+    }
+}

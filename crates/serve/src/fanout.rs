@@ -37,7 +37,7 @@ pub(crate) struct Subscriber {
 }
 
 pub(crate) enum Subscription {
-    /// With the milliseconds that its handshake waited.
+    /// With the milliseconds that its handshake took.
     Feed(Request, u64),
     /// Page `next` is in memory, or still to come. Pages from `chained_from` on go without their context.
     Stream { next: u64, chained_from: u64 },

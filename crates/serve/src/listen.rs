@@ -129,8 +129,9 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
         await_turn(&socket, shared, place.network()),
     )
     .await??;
-    let waited_ms = accepted.elapsed().as_millis() as u64;
     let mut stream = timeout(HANDSHAKE_LIMIT, listener.tls.accept(socket)).await??;
+    // The phone wrote its request when it dialled, and a lost packet makes that a second or more ago.
+    let waited_ms = accepted.elapsed().as_millis() as u64;
     let allowance = Mutex::new(Allowance::new(place.network()));
     let takeover = exchange(&mut stream, &listener, &allowance).await;
     let (bucket, subscription) = match takeover {

@@ -67,12 +67,11 @@ impl Shared {
     pub fn review(&self) {
         let (source, own) = (&self.cache.source, *self.load.lock());
         let (directories, live) = (source.directories(), source.loads(own));
-        let owed_bytes = self.uplink.dispatcher().counts().owed_bytes;
         (self.carried_percent).store(load::carried_percent(&live), Relaxed);
         let conditions = Conditions {
             settings: &directories.at_time(now_ms()).settings,
             uplink_kbit: self.own_uplink_kbit.or(source.uplink_kbit()),
-            surplus: load::surplus(own, owed_bytes, &live),
+            surplus: load::surplus(own, &live),
         };
         let mut dispatcher = self.uplink.dispatcher();
         dispatcher.handle_time(&conditions, &*self.cache, self.uplink.now_us());

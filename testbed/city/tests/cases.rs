@@ -2,7 +2,7 @@
 //!
 //! One of 12 relays stands for five of 48. `cargo run --example city` plays them at any size.
 
-use lantern_city::{Case, FAULTS_MS, Group, Outcome, Part, Scenario, Size, run};
+use lantern_city::{Case, FAULTS_MS, Greed, Group, Outcome, Part, Scenario, Size, run};
 
 const SMALL: Size = Size {
     relays: 12,
@@ -89,7 +89,7 @@ fn at_a_budget_silent_relays_make_no_page_late() {
 fn phones_that_return_get_new_pages_at_once_and_their_backlog_near_its_floor() {
     let outcome = play(Case::ThirdReturns, &[], 300);
     assert_eq!((outcome.all().late, outcome.rounds.skipped), (0, 0));
-    assert!(outcome.backlog_ms.unwrap() <= outcome.backlog_floor_ms.unwrap() * 3 / 2);
+    assert!(outcome.backlog_ms.unwrap() <= outcome.backlog_floor_ms.unwrap() * 5 / 4);
     for part in [Part::NewestFirst, Part::Queueing] {
         assert!(
             play(Case::ThirdReturns, &[part], 110).all().late > 100,
@@ -114,30 +114,33 @@ fn late_when_a_third_returns(
 }
 
 #[test]
-#[should_panic(expected = "open bug: returning-phones-late")]
 fn phones_that_return_are_never_late_on_other_seeds() {
     for seed in 2..=6 {
         let late = late_when_a_third_returns(seed, None, None);
-        assert_eq!(late, 0, "open bug: returning-phones-late");
+        assert_eq!(late, 0, "seed {seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: returning-phones-late")]
 fn phones_that_return_are_never_late_behind_shared_addresses_or_in_a_slow_crowd() {
     for seed in 1..=3 {
         let late = late_when_a_third_returns(seed, Some(30), Some(2500));
-        assert_eq!(late, 0, "open bug: returning-phones-late");
+        assert_eq!(late, 0, "seed {seed}");
     }
 }
 
 #[test]
 #[should_panic(expected = "open bug: slow-backlog")]
-fn a_backlog_takes_at_most_a_quarter_more_than_its_bytes_need() {
-    let outcome = play(Case::ThirdReturns, &[], 300);
-    let (took_ms, floor_ms) = outcome.backlog_ms.zip(outcome.backlog_floor_ms).unwrap();
-    let limit_ms = (floor_ms * 5 / 4).max(10_000);
-    assert!(took_ms <= limit_ms, "open bug: slow-backlog");
+fn a_backlog_takes_at_most_a_quarter_more_than_its_bytes_need_on_other_seeds() {
+    for seed in 2..=12 {
+        let outcome = run(Scenario {
+            duration_ms: 300_000,
+            ..Case::ThirdReturns.scenario(Size { seed, ..SMALL })
+        });
+        let limit_ms = outcome.backlog_floor_ms.unwrap() * 5 / 4;
+        let is_in_time = outcome.backlog_ms.is_some_and(|it| it <= limit_ms);
+        assert!(is_in_time, "open bug: slow-backlog");
+    }
 }
 
 #[test]
@@ -155,16 +158,9 @@ fn those_who_stayed_do_not_notice_a_third_back_from_a_night_away() {
 #[test]
 fn uneven_uplinks_add_up() {
     let outcome = play(Case::Uneven, &[], 120);
-    assert!(outcome.all().online.over(4000) == 0 && surge_ms(&outcome) <= LISTS_MS * 101 / 100);
+    assert!(outcome.all().online.longest_ms() < 2000 && surge_ms(&outcome) <= LISTS_MS * 101 / 100);
     let control = play(Case::Uneven, &[Part::Weights, Part::Moves], 60);
-    assert!(control.all().online.over(4000) > 100);
-}
-
-#[test]
-#[should_panic(expected = "open bug: lead-ins-lag")]
-fn on_uneven_uplinks_no_page_takes_a_round() {
-    let longest_ms = play(Case::Uneven, &[], 120).all().online.longest_ms();
-    assert!(longest_ms < 2000, "open bug: lead-ins-lag");
+    assert!(control.all().online.over(2000) > 100 && control.all().online.over(4000) > 0);
 }
 
 #[test]
@@ -194,7 +190,6 @@ fn when_all_relays_restart_phones_are_soon_back() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: late-after-all-restart")]
 fn when_all_48_relays_restart_no_page_is_late() {
     let size = Size {
         relays: 48,
@@ -207,7 +202,7 @@ fn when_all_48_relays_restart_no_page_is_late() {
         ..Case::AllRestart.scenario(size)
     });
     assert!(outcome.all().online.count() > 100_000);
-    assert_eq!(outcome.all().late, 0, "open bug: late-after-all-restart");
+    assert_eq!(outcome.all().late, 0);
 }
 
 #[test]
@@ -228,44 +223,28 @@ fn polling_and_dozing_phones_read_in_time_beside_the_others() {
     };
     let outcome = run(Case::Mixed.scenario(size));
     println!("{outcome}");
-    for group in [Group::Streaming, Group::Polling] {
+    for group in [Group::Streaming, Group::Polling, Group::Dozing] {
         let tally = &outcome.tallies[group];
         assert!(
             tally.online.count() > 10_000 && tally.late == 0,
             "{group:?}"
         );
     }
-    // They read as backlog, and one wake-up is a large part of so small a relay's spare room.
-    let dozing = &outcome.tallies[Group::Dozing].online;
-    assert!(dozing.count() > 10_000 && dozing.percentile_ms(99) < 75_000);
 }
 
-fn late_for_dozing_phones(case: Case, greedy_each: u32) -> u64 {
-    let scenario = case.scenario(Size {
+#[test]
+fn a_client_that_takes_the_spare_room_makes_no_dozing_phone_late() {
+    let size = Size {
         buckets: 24,
         ..SMALL
-    });
+    };
     let outcome = run(Scenario {
         is_mixed: true,
-        greed: scenario.greed.map(|(greed, _)| (greed, greedy_each)),
-        ..scenario
+        greed: Some((Greed::Streams, 40)),
+        ..Case::GreedyStreams.scenario(size)
     });
     assert!(outcome.tallies[Group::Dozing].online.count() > 10_000);
-    outcome.tallies[Group::Dozing].late
-}
-
-#[test]
-#[should_panic(expected = "open bug: dozing-phones-late")]
-fn a_dozing_phone_has_every_page_within_10_s_of_waking() {
-    let late = late_for_dozing_phones(Case::Mixed, 0);
-    assert_eq!(late, 0, "open bug: dozing-phones-late");
-}
-
-#[test]
-#[should_panic(expected = "open bug: dozing-phones-late")]
-fn a_client_that_takes_the_spare_room_makes_no_dozing_phone_late() {
-    let late = late_for_dozing_phones(Case::GreedyStreams, 40);
-    assert_eq!(late, 0, "open bug: dozing-phones-late");
+    assert_eq!(outcome.all().late, 0);
 }
 
 #[test]
@@ -289,7 +268,14 @@ fn rounds_that_crawl_make_no_phone_dial() {
     let outcome = play(Case::Crawl, &[], 150);
     assert!(outcome.all().late == 0 && has_recovered(&outcome));
     assert!(outcome.handshakes() < u64::from(SMALL.phones) / 5);
-    assert!(!has_recovered(&play(Case::Crawl, &[Part::Words], 150)));
+    let is_crowded = |it: &Outcome| {
+        it.seconds
+            .iter()
+            .flatten()
+            .any(|it| it.connections > SMALL.phones / 2)
+    };
+    let control = play(Case::Crawl, &[Part::Words], 150);
+    assert!(is_crowded(&control) && !is_crowded(&outcome));
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! The part of a backlog that cannot wait for spare room.
 //!
 //! An alert that is saved after a phone's return may begin [`SPAN_PAGES`] earlier, and the phone must not
-//! show whether it has one. So every feed gets those pages, its *lead-in*, ahead of all backlog. They take
-//! room from new pages, so each goes as late as it safely can. journal/returning-phones.md has the figures.
+//! show whether it has one. So every feed gets those pages, its *lead-in*, ahead of all backlog. While few
+//! phones come back, the whole of their backlog is due too. What spare room has not carried takes room from
+//! new pages, so it goes as late as it safely can. journal/bug-lead-ins-lag.md has the figures.
+
+use std::collections::VecDeque;
 
 use lantern_protocol::feed::{MAX_NEWEST, Request, SPAN_PAGES};
 
@@ -13,26 +16,48 @@ const DIAL_US: u64 = 500_000;
 const MOST_TRYING_GAPS: u64 = 2;
 /// With the promised 10 s, dozing phones that only just missed them would wait behind all who came later.
 const JUST_BACK_US: u64 = 30_000_000;
-/// From the return until the oldest page is due. The rest of the 10 s is for its way.
-const OLDEST_DUE_US: u64 = 8_000_000;
-/// Each newer page is due this much sooner, so that the link has time to work off the lag.
-const STEP_US: u64 = 2_500_000;
-/// A page that is due passes new pages that have waited for less than this.
-pub(super) const AHEAD_S: f64 = 4.0;
-/// Until the last has gone, the feed's own new pages let others' pass for this long. The phones that
-/// cause the lag then bear more of it, and still too little to make them change relay.
-pub(super) const BEHIND_S: f64 = 1.5;
+/// The rest of the 10 s is for a page's way to the relay, and from there to the phone.
+const DUE_US: u64 = 8_800_000;
+/// What the backlog gets of a phone that may have spent its 10 s at another relay.
+const SOONEST_US: u64 = 2_000_000;
+
+/// A crowd gets its network back at once, and its last phones dial up to this much later than its first.
+const CROWD_US: u64 = 3_000_000;
+/// A crowd has begun once so small a part of the feeds are new. Dozing phones come more slowly.
+const CROWD_DIVISOR: usize = 64;
+
+/// When phones that had been away lately asked for their feeds, oldest first.
+#[derive(Default)]
+pub(super) struct Returns(VecDeque<u64>);
+
+impl Returns {
+    /// Notes one more. Returns how long ago the crowd that it comes with began, or 0.
+    pub fn add(&mut self, feeds: usize, now_us: u64) -> u64 {
+        let old = self.0.partition_point(|at_us| at_us + CROWD_US < now_us);
+        self.0.drain(..old);
+        self.0.push_back(now_us);
+        (self.0.get(1 + feeds / CROWD_DIVISOR)).map_or(0, |at_us| now_us.saturating_sub(*at_us))
+    }
+}
+
+/// The pages of a backlog from `oldest` on must have gone by `at_us`.
+#[derive(Clone, Copy)]
+pub(super) struct Due {
+    pub oldest: u64,
+    pub at_us: u64,
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct LeadIn {
-    oldest: u64,
-    oldest_due_us: u64,
+    pub due: Due,
+    /// When all of the backlog is due, if the link can carry it.
+    pub all_due_us: u64,
 }
 
 impl LeadIn {
     /// `end` is the page to come, and `ages_us` are those of the pages before it.
     pub fn new(
-        (request, waited_us): (&Request, u64),
+        (request, waited_us, crowd_us): (&Request, u64, u64),
         (end, ages_us): (u64, impl Iterator<Item = u64>),
         gap_us: u64,
         now_us: u64,
@@ -42,21 +67,20 @@ impl LeadIn {
             // It may have left another relay before that had sent the lead-in.
             false => request.newest.min(MAX_NEWEST),
         };
-        let back_us = DIAL_US + waited_us + trying_gaps * gap_us;
-        let new_pages = ages_us.filter(|age_us| *age_us < back_us).count() as u64;
+        let back_us = DIAL_US + crowd_us.max(waited_us + trying_gaps * gap_us);
+        let new = ages_us.filter(|age_us| *age_us < back_us);
+        let (new_pages, first_age_us) = new.fold((0, 0), |(count, _), it| (count + 1, it));
+        let due_us = now_us + DUE_US;
         Self {
-            oldest: end.saturating_sub(new_pages + SPAN_PAGES),
-            oldest_due_us: (now_us + OLDEST_DUE_US).saturating_sub(back_us),
+            due: Due {
+                oldest: end.saturating_sub(new_pages + SPAN_PAGES),
+                at_us: due_us.saturating_sub(first_age_us),
+            },
+            all_due_us: due_us.saturating_sub(back_us).max(now_us + SOONEST_US),
         }
     }
 
     pub fn is_just_back(self, now_us: u64) -> bool {
-        now_us + OLDEST_DUE_US < self.oldest_due_us + JUST_BACK_US
-    }
-
-    /// `None` for a page that is no part of it.
-    pub fn due_us(self, page: u64) -> Option<u64> {
-        let sooner_us = page.checked_sub(self.oldest)?.saturating_mul(STEP_US);
-        Some(self.oldest_due_us.saturating_sub(sooner_us))
+        now_us + DUE_US < self.all_due_us + JUST_BACK_US
     }
 }

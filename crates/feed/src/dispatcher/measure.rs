@@ -1,17 +1,23 @@
 //! What the dispatcher works out from demand: its load, the queue's weights, idle time and who should move.
 
-use super::stream::Moving;
-use super::{Dispatcher, Pages, Waiter, What};
+use super::stream::{Part, Stream};
+use super::{Dispatcher, Item, Pages, StreamId, Waiter, What};
 use crate::queue::{Class, Network};
 
 /// The part of its surplus that a relay asks to move in each second. They take about 3 s to go.
 const MOVE_PER_S: f64 = 0.2;
+/// The same while it owes lead-ins, which will soon be due.
+const URGENT_MOVE_PER_S: f64 = 0.35;
 /// Pages that wait this long, on a link that is less full than this, wait for the processor.
 const SHORT_LAG_MS: u32 = 500;
 const FULL_LINK: f64 = 0.9;
 /// The link idles for this part of what a network takes that would fill it for ever. Packets that are sent
 /// again are not counted, so its queue would never drain once full, and committees would lose their rounds.
 const IDLE_DIVISOR: usize = 2;
+/// A phone gives a dial 10 s. If the oldest always went first, a long queue would serve only those about to give up.
+const LONGEST_HANDSHAKE_US: u64 = 7_000_000;
+/// For so long after a relay's start, the phones that dial it may have had no feed since it stopped.
+const STARTING_US: u64 = 20_000_000;
 
 impl<W: Waiter> Dispatcher<W> {
     /// For bytes that have just gone.
@@ -30,8 +36,40 @@ impl<W: Waiter> Dispatcher<W> {
         }
     }
 
-    pub(super) fn measure(&mut self, pages: &impl Pages, elapsed_s: f64) {
+    /// For an item that has just left the queue.
+    pub(super) fn note_wait(&mut self, item: &Item<W>, now_us: u64) {
+        if item.class == Class::Newest && !matches!(item.what, What::Stream(_, Part::LeadIn)) {
+            let since_us = self.due_since_us(item).unwrap_or(item.queued_at_us);
+            (self.demand).add_wait(
+                item.network,
+                now_us.saturating_sub(since_us + item.yields_us),
+            );
+        }
+    }
+
+    /// A feed has one place in the queue however far behind it is, so its wait counts from its page.
+    fn due_since_us(&self, item: &Item<W>) -> Option<u64> {
+        let What::Stream(id, _) = &item.what else {
+            return None;
+        };
+        let stream = self.streams.get(id).filter(|it| it.feed.is_some())?;
+        Some(stream.ready_us.max(self.published_us(stream)?))
+    }
+
+    /// Of the page that it is to be sent next.
+    pub(super) fn published_us(&self, stream: &Stream) -> Option<u64> {
+        let audience = self.audiences.get(&stream.bucket)?;
+        let newer = audience.end.checked_sub(stream.next)?.checked_sub(1)?;
+        let published_us = &audience.published_us;
+        (published_us.get(newer as usize).or(published_us.back())).copied()
+    }
+
+    pub(super) fn measure(&mut self, pages: &impl Pages, elapsed_s: f64, now_us: u64) {
+        let was_roomy = self.demand.is_roomy;
         self.load = (self.demand).measure(&self.uplink, self.stream_bytes_per_s, elapsed_s);
+        if self.demand.is_roomy && !was_roomy {
+            self.queue.forgive_all();
+        }
         self.queue.recent_part = self.demand.steady_part(self.load);
         self.queue.greedy = self.demand.greedy(self.load);
         let sent = self.counts.wire_bytes
@@ -43,6 +81,9 @@ impl<W: Waiter> Dispatcher<W> {
             What::Stream(id, _) => self.streams.contains_key(id),
             What::Answer(waiter, _) | What::Handshake(waiter) => !waiter.is_gone(),
         });
+        self.queue
+            .put_off_handshakes(|item| item.queued_at_us + LONGEST_HANDSHAKE_US <= now_us);
+        self.queue.is_starting = now_us < self.started_us + STARTING_US;
         let owed = self.audiences.iter().map(|(bucket, audience)| {
             let held = pages.held(*bucket);
             let owed = (audience.streams.iter()).map(|id| self.streams[id].backlog_pages(&held));
@@ -50,17 +91,32 @@ impl<W: Waiter> Dispatcher<W> {
         });
         let answers = self.queue.bytes(Class::Old) as u64;
         self.counts.owed_bytes = owed.sum::<u64>() + answers;
+        let owed_s = (self.uplink.bytes_per_s()).map(|link| self.counts.owed_bytes as f64 / link);
+        self.load.owed_ms = (1e3 * owed_s.unwrap_or(0.0)) as u32;
     }
 
-    /// The oldest feeds go first. A phone is asked once, so one that stays is not asked in another's place.
-    pub(super) fn ask_to_move(&mut self, surplus: f64, elapsed_s: f64) {
+    /// The latest feeds that lack their lead-in go first, since they take the most that is due with them,
+    /// and then the oldest. A phone is asked once, so one that stays is not asked in another's place.
+    pub(super) fn ask_to_move(&mut self, surplus: f64, elapsed_s: f64, now_us: u64) {
+        let has_room = self.demand.has_room_for_backlog(&self.uplink);
+        let may_move = |stream: &Stream| stream.may_move(has_room, now_us);
+        let is_staying = |id: &&StreamId| self.streams.get(id).is_some_and(may_move);
+        let lacks_lead_in = |id: &&StreamId| self.streams[id].lacks_lead_in();
+        let mut owed = (self
+            .owed
+            .iter()
+            .rev()
+            .filter(is_staying)
+            .filter(lacks_lead_in))
+        .peekable();
+        let per_s = owed.peek().map_or(MOVE_PER_S, |_| URGENT_MOVE_PER_S);
         let too_many = surplus * self.streams.len() as f64;
-        self.moves_due = self.moves_due.fract() + too_many * (MOVE_PER_S * elapsed_s).min(1.0);
-        let feeds = self.streams.values_mut().filter_map(|it| it.feed.as_mut());
-        let staying = feeds.filter(|feed| feed.moving == Moving::No);
-        for feed in staying.take(self.moves_due as usize) {
-            feed.moving = Moving::ToBeAsked;
+        self.moves_due = self.moves_due.fract() + too_many * (per_s * elapsed_s).min(1.0);
+        let others = (self.streams.keys().filter(is_staying)).filter(|id| !lacks_lead_in(id));
+        for id in Vec::from_iter(owed.chain(others).take(self.moves_due as usize).copied()) {
+            self.streams.entry(id).and_modify(Stream::ask_to_move);
             self.counts.asked_to_move += 1;
+            self.enqueue(id, Part::Live, 0, now_us);
         }
     }
 }

@@ -6,6 +6,7 @@
 //! Call [`Dispatcher::poll`] after any input and at [`Dispatcher::due_us`], and
 //! [`Dispatcher::handle_time`] about ten times a second.
 
+mod hurry;
 mod interface;
 mod lead_in;
 mod measure;
@@ -22,10 +23,10 @@ use lantern_protocol::{Bucket, egress};
 use crate::allowance::{Allowance, usual_bytes_per_s};
 use crate::demand::Demand;
 use crate::load::Load;
-use crate::queue::{Class, Network, Queue};
+use crate::queue::{Class, Network, Queue, Turn};
 use crate::uplink::Uplink;
 pub use interface::{Conditions, Counts, Output, Pages, StreamId, Waiter};
-use lead_in::LeadIn;
+use lead_in::{LeadIn, Returns};
 use stream::{Part, Stream};
 
 const MEASURE_EVERY_US: u64 = 1_000_000;
@@ -41,14 +42,16 @@ pub struct Dispatcher<W> {
     streams: BTreeMap<StreamId, Stream>,
     audiences: BTreeMap<Bucket, Audience>,
     ended: VecDeque<StreamId>,
-    /// When each feed's next page of lead-in is due.
-    lead_ins: BTreeSet<(u64, StreamId)>,
+    /// The feeds with backlog that may become due.
+    owed: BTreeSet<StreamId>,
+    returns: Returns,
     streams_begun: u64,
     /// What one stream takes at the full pace.
     stream_bytes_per_s: f64,
     page_gap_us: u64,
     tick_after_us: u64,
     majority: usize,
+    started_us: u64,
     measured_at_us: u64,
     measured_bytes: u64,
     forgiven_at_us: u64,
@@ -64,6 +67,8 @@ struct Audience {
     tick_at_us: u64,
     /// When the newest pages came, newest first.
     published_us: VecDeque<u64>,
+    /// The page after those.
+    end: u64,
 }
 
 struct Item<W> {
@@ -71,6 +76,8 @@ struct Item<W> {
     class: Class,
     network: Network,
     queued_at_us: u64,
+    /// How long it lets others pass, which is no sign of a short relay.
+    yields_us: u64,
 }
 
 enum What<W> {
@@ -88,12 +95,14 @@ impl<W: Waiter> Dispatcher<W> {
             streams: BTreeMap::new(),
             audiences: BTreeMap::new(),
             ended: VecDeque::new(),
-            lead_ins: BTreeSet::new(),
+            owed: BTreeSet::new(),
+            returns: Returns::default(),
             streams_begun: 0,
             stream_bytes_per_s: 0.0,
             page_gap_us: 0,
             tick_after_us: 0,
             majority: 0,
+            started_us: now_us,
             measured_at_us: now_us,
             measured_bytes: 0,
             forgiven_at_us: now_us,
@@ -125,8 +134,7 @@ impl<W: Waiter> Dispatcher<W> {
         link.saturating_sub(self.queue.bytes(class))
     }
 
-    /// The relay kept the phone waiting `waited_ms` for its handshake. Pages that were published meanwhile
-    /// are not backlog.
+    /// The phone's handshake took `waited_ms`. Pages that were published meanwhile are not backlog.
     pub fn handle_feed(
         &mut self,
         place: (Bucket, Network),
@@ -139,15 +147,25 @@ impl<W: Waiter> Dispatcher<W> {
         let ages_us = published_us
             .iter()
             .map(|at_us| now_us.saturating_sub(*at_us));
-        let lead_in = LeadIn::new((request, waited_us), (held.end, ages_us), gap_us, now_us);
+        let was_away =
+            (request.from).is_some_and(|it| it < held.end.saturating_sub(feed::MAX_NEWEST));
+        let crowd_us = was_away.then(|| self.returns.add(self.streams.len(), now_us));
+        let asked = (request, waited_us, crowd_us.unwrap_or(0));
+        let lead_in = LeadIn::new(asked, (held.end, ages_us), gap_us, now_us);
         let request = Request {
             newest: (request.newest.max(1)).saturating_add((waited_us + gap_us / 2) / gap_us),
             ..request.clone()
         };
-        let stream = Stream::feed(place, &request, held.clone(), lead_in);
+        let mut stream = Stream::feed(place, &request, held.clone(), lead_in);
         let page_bytes = egress::with_packets(Self::page_bytes(place.0, &held, pages));
-        (self.demand).add_backlog(place.1, stream.backlog_pages(&held) * page_bytes as u64);
-        self.begin(stream, pages, now_us)
+        let first_pages =
+            held.end.saturating_sub(stream.next) + stream.pages_from(lead_in.due.oldest);
+        let bytes = [first_pages, stream.backlog_pages(&held)].map(|it| it * page_bytes as u64);
+        stream.credit =
+            (self.demand).add_feed(place.1, bytes.into(), &self.uplink, self.stream_bytes_per_s);
+        let id = self.begin(stream, pages, now_us);
+        self.owed.insert(id);
+        id
     }
 
     /// A plain stream, whose page `next` is in memory or still to come. Pages from `chained_from` on
@@ -170,6 +188,7 @@ impl<W: Waiter> Dispatcher<W> {
         audience.tick_at_us = now_us + self.tick_after_us;
         audience.published_us.truncate(feed::MAX_NEWEST as usize);
         audience.published_us.push_front(now_us);
+        audience.end = held.end;
         let bytes = Self::page_bytes(bucket, &held, pages);
         for id in Vec::from_iter(self.streams(bucket)) {
             // It comes back with its cursor.
@@ -223,10 +242,14 @@ impl<W: Waiter> Dispatcher<W> {
         waiter: W,
         now_us: u64,
     ) -> Option<W> {
-        let class = allowance.class((wanted, bytes), self.stream_bytes_per_s, now_us);
-        let network = allowance.network;
+        let mut class = allowance.class((wanted, bytes), self.stream_bytes_per_s, now_us);
+        let pull @ (network, wire_bytes) = (allowance.network, egress::with_packets(bytes));
         if class == Class::Newest {
-            self.demand.add_pull(network, egress::with_packets(bytes));
+            self.demand.add_pull(network, wire_bytes);
+        } else if wanted == Class::Recent
+            && (self.demand).hurries_pull(pull, &self.uplink, self.stream_bytes_per_s)
+        {
+            class = Class::Newest;
         }
         self.wait(What::Answer(waiter, bytes), (class, network), bytes, now_us)
     }
@@ -269,15 +292,12 @@ impl<W: Waiter> Dispatcher<W> {
                 self.end_plain_streams(bucket, pages.held(bucket).end);
             }
         }
-        let later = self.lead_ins.split_off(&(now_us, StreamId(0)));
-        for (_, id) in std::mem::replace(&mut self.lead_ins, later) {
-            self.requeue(id, pages, now_us);
-        }
+        self.hurry(pages, now_us);
         if now_us >= self.measured_at_us + MEASURE_EVERY_US {
             let elapsed_s =
                 (now_us - std::mem::replace(&mut self.measured_at_us, now_us)) as f64 / 1e6;
-            self.measure(pages, elapsed_s);
-            self.ask_to_move(conditions.surplus, elapsed_s);
+            self.measure(pages, elapsed_s, now_us);
+            self.ask_to_move(conditions.surplus, elapsed_s, now_us);
         }
     }
 
@@ -292,10 +312,7 @@ impl<W: Waiter> Dispatcher<W> {
         }
         while self.uplink.idle_at_us() <= now_us {
             let item = self.queue.pop()?;
-            if item.class == Class::Newest && !matches!(item.what, What::Stream(_, Part::LeadIn)) {
-                let since_us = self.due_since_us(&item, pages).unwrap_or(item.queued_at_us);
-                (self.demand).add_wait(item.network, now_us.saturating_sub(since_us));
-            }
+            self.note_wait(&item, now_us);
             let (before, is_answer) = (
                 self.counts.wire_bytes,
                 matches!(item.what, What::Answer(..)),
@@ -311,18 +328,6 @@ impl<W: Waiter> Dispatcher<W> {
             }
         }
         None
-    }
-
-    /// A feed has one place in the queue however far behind it is, so its wait counts from its page.
-    fn due_since_us(&self, item: &Item<W>, pages: &impl Pages) -> Option<u64> {
-        let What::Stream(id, _) = &item.what else {
-            return None;
-        };
-        let stream = self.streams.get(id).filter(|it| it.feed.is_some())?;
-        let newer = (pages.held(stream.bucket).end.checked_sub(stream.next)?).checked_sub(1)?;
-        let published_us = &self.audiences.get(&stream.bucket)?.published_us;
-        let at_us = published_us.get(newer as usize).or(published_us.back())?;
-        Some(stream.ready_us.max(*at_us))
     }
 
     fn follow(&mut self, conditions: &Conditions) {
@@ -360,12 +365,10 @@ impl<W: Waiter> Dispatcher<W> {
             return;
         };
         let (bucket, held) = (stream.bucket, pages.held(stream.bucket));
-        let wanted = Part::ALL.map(|it| stream.wants(it, &held, now_us).then_some(it));
+        let wanted = Part::ALL.map(|it| stream.wants(it, &held).then_some(it));
         for part in wanted.into_iter().flatten() {
             self.enqueue(id, part, Self::page_bytes(bucket, &held, pages), now_us);
         }
-        let due_us = self.streams[&id].lead_in_due_us();
-        (self.lead_ins).extend(due_us.filter(|it| *it > now_us).map(|it| (it, id)));
     }
 
     fn enqueue(&mut self, id: StreamId, part: Part, bytes: usize, now_us: u64) {
@@ -387,9 +390,16 @@ impl<W: Waiter> Dispatcher<W> {
         bytes: usize,
         now_us: u64,
     ) {
-        let ahead_s = match what {
-            What::Stream(id, part) => self.streams[&id].ahead_s(part, now_us),
-            _ => 0.0,
+        let (ahead_s, is_credited) = match what {
+            What::Stream(id, part) => {
+                let stream = &self.streams[&id];
+                let published_us = self.published_us(stream).unwrap_or(now_us);
+                (
+                    stream.ahead_s(part, published_us, now_us),
+                    stream.is_credited(part),
+                )
+            }
+            _ => (0.0, false),
         };
         let ahead_bytes = (ahead_s * usual_bytes_per_s(self.stream_bytes_per_s)) as i64;
         let item = Item {
@@ -397,9 +407,26 @@ impl<W: Waiter> Dispatcher<W> {
             class,
             network,
             queued_at_us: now_us,
+            yields_us: (-1e6 * ahead_s) as u64,
         };
         let wire_bytes = egress::with_packets(bytes.max(1));
-        (self.queue).push_ahead((class, network), (wire_bytes, ahead_bytes), item);
+        let phones = match class {
+            _ if self.queue.greedy.contains(&network) => Some(1),
+            _ if is_credited => None,
+            Class::Newest => {
+                Some((self.demand).phones(network, &self.uplink, self.stream_bytes_per_s))
+            }
+            _ => Some(1),
+        };
+        (self.queue).push(
+            (class, network),
+            Turn {
+                phones,
+                ahead_bytes,
+            },
+            wire_bytes,
+            item,
+        );
     }
 
     fn wait(
@@ -443,7 +470,7 @@ impl<W: Waiter> Dispatcher<W> {
         let stream = self.streams.get_mut(&id)?;
         stream.is_queued[part as usize] = false;
         // The lead-in may have gone as backlog meanwhile.
-        let is_early = part == Part::LeadIn && !stream.is_lead_in_due(now_us);
+        let is_early = part == Part::LeadIn && !stream.is_hurried();
         if stream.is_blocked || is_early {
             return None;
         }

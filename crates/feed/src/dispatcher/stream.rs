@@ -4,22 +4,33 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lantern_protocol::Bucket;
-use lantern_protocol::feed::{MAX_NEWEST, Request, Signal};
+use lantern_protocol::feed::{MAX_NEWEST, Request, SPAN_PAGES, Signal};
 use lantern_protocol::page::{self, CONTEXT_BYTES};
 
 use super::Pages;
-use super::lead_in::{self, LeadIn};
+use super::lead_in::{Due, LeadIn};
+use crate::credit::Credit;
 use crate::queue::{Class, Network};
 
 /// While its phone is just back, a feed's first two minutes of backlog pass that of the others.
 /// A dozing phone then reads in time beside a crowd that is still catching up.
 const JUST_BACK_AHEAD_S: f64 = 60.0;
+/// Spare room goes to lead-ins before any other backlog.
+const LEAD_IN_AHEAD_S: f64 = 3600.0;
+/// A page that is hurried passes new pages that have waited for less than this.
+const HURRIED_AHEAD_S: f64 = 4.0;
+/// Until its lead-in has gone, a feed's new pages let others' pass for this long after their publication.
+/// The phones that cause the lag then bear more of it, and still too little to make them change relay.
+const BEHIND_S: f64 = 1.5;
+/// A feed queues one new page at a time. Each counts as queued since its publication, up to this long ago,
+/// or the feed would never catch up on a link that lags by a round.
+const CATCH_UP_S: f64 = 2.0;
 
 /// A stream has at most one item of each kind in the queue.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Part {
     Live,
-    /// A page of the backlog on which an alert in a new page may depend.
+    /// A page of the backlog that is due.
     LeadIn,
     Backlog,
 }
@@ -35,6 +46,7 @@ pub(super) struct Stream {
     chained_from: u64,
     /// `None` for a plain stream, which is all in order and has no signals.
     pub feed: Option<Feed>,
+    pub credit: Credit,
     pub is_queued: [bool; Part::ALL.len()],
     /// Its socket is full.
     pub is_blocked: bool,
@@ -44,13 +56,15 @@ pub(super) struct Feed {
     /// The pages that the start skipped, and then those that the phone named. Each is sent from its end.
     backlog: [Range<u64>; 2],
     lead_in: LeadIn,
+    /// The backlog from this page on passes new pages.
+    hurried_from: u64,
     start: Option<Signal>,
     pub tick_due: bool,
-    pub moving: Moving,
+    moving: Moving,
 }
 
 #[derive(PartialEq)]
-pub(super) enum Moving {
+enum Moving {
     No,
     ToBeAsked,
     Asked,
@@ -76,6 +90,7 @@ impl Stream {
             next,
             chained_from,
             feed: None,
+            credit: Credit::None,
             is_queued: [false; Part::ALL.len()],
             is_blocked: false,
         }
@@ -94,6 +109,7 @@ impl Stream {
         let feed = Feed {
             backlog: [from..next, request.back.start..request.back.end.min(from)].map(in_memory),
             lead_in,
+            hurried_from: u64::MAX,
             start: Some(Signal::Start {
                 first: held.start,
                 next: held.end,
@@ -115,42 +131,89 @@ impl Stream {
         }
     }
 
-    /// When the next page of the backlog is due, if it belongs to the lead-in.
-    pub fn lead_in_due_us(&self) -> Option<u64> {
+    /// The pages of a feed's backlog from this one on.
+    pub fn pages_from(&self, oldest: u64) -> u64 {
+        let runs = self.feed.iter().flat_map(|feed| &feed.backlog);
+        runs.map(|it| it.end.saturating_sub(it.start.max(oldest)))
+            .sum()
+    }
+
+    /// `has_room` is whether the link can carry whole backlogs in time.
+    pub fn due(&self, has_room: bool, now_us: u64) -> Option<Due> {
         let feed = self.feed.as_ref()?;
-        let pages = feed.backlog.iter().find(|pages| !pages.is_empty())?;
-        feed.lead_in.due_us(pages.end - 1)
+        let (oldest, at_us) = (0, feed.lead_in.all_due_us);
+        let is_all =
+            feed.hurried_from == oldest || has_room && self.credit == Credit::All && now_us < at_us;
+        Some(if is_all {
+            Due { oldest, at_us }
+        } else {
+            feed.lead_in.due
+        })
     }
 
-    pub fn is_lead_in_due(&self, now_us: u64) -> bool {
-        self.lead_in_due_us().is_some_and(|due_us| due_us <= now_us)
+    pub fn hurry(&mut self, oldest: u64) {
+        if let Some(feed) = &mut self.feed {
+            feed.hurried_from = feed.hurried_from.min(oldest);
+        }
     }
 
-    /// How far before its turn this part goes.
-    pub fn ahead_s(&self, part: Part, now_us: u64) -> f64 {
+    pub fn is_hurried(&self) -> bool {
+        (self.feed.as_ref()).is_some_and(|it| self.pages_from(it.hurried_from) > 0)
+    }
+
+    pub fn lacks_lead_in(&self) -> bool {
+        (self.feed.as_ref()).is_some_and(|it| self.pages_from(it.lead_in.due.oldest) > 0)
+    }
+
+    /// Whether it is a feed that has not been asked to. One with much more than a lead-in due would lose time.
+    pub fn may_move(&self, has_room: bool, now_us: u64) -> bool {
+        let due = self
+            .due(has_room, now_us)
+            .map_or(0, |it| self.pages_from(it.oldest));
+        (self.feed.as_ref()).is_some_and(|it| {
+            it.moving == Moving::No && due <= self.pages_from(it.lead_in.due.oldest) + SPAN_PAGES
+        })
+    }
+
+    pub fn ask_to_move(&mut self) {
+        if let Some(feed) = &mut self.feed {
+            feed.moving = Moving::ToBeAsked;
+        }
+    }
+
+    /// Whether this part goes on its network's credit, and not in that network's turn.
+    pub fn is_credited(&self, part: Part) -> bool {
+        self.credit > Credit::None
+            && (part == Part::LeadIn || part == Part::Backlog && self.lacks_lead_in())
+    }
+
+    /// How far before its turn this part goes. The next new page came at `published_us`.
+    pub fn ahead_s(&self, part: Part, published_us: u64, now_us: u64) -> f64 {
         let Some(feed) = &self.feed else {
             return 0.0;
         };
+        let age_s = now_us.saturating_sub(published_us) as f64 / 1e6;
         match part {
-            Part::LeadIn => lead_in::AHEAD_S,
-            Part::Live if feed.start.is_none() && self.lead_in_due_us().is_some() => {
-                -lead_in::BEHIND_S
-            }
+            Part::LeadIn => HURRIED_AHEAD_S,
+            Part::Live if feed.start.is_some() => 0.0,
+            Part::Live if self.lacks_lead_in() => (age_s - BEHIND_S).min(CATCH_UP_S),
+            Part::Live => age_s.min(CATCH_UP_S),
+            Part::Backlog if self.is_credited(part) => LEAD_IN_AHEAD_S,
             Part::Backlog if feed.lead_in.is_just_back(now_us) => JUST_BACK_AHEAD_S,
-            _ => 0.0,
+            Part::Backlog => 0.0,
         }
     }
 
     /// Whether this part has something to send. A plain stream that is far behind has only backlog,
     /// apart from the one page that each new page earns it.
-    pub fn wants(&self, part: Part, held: &Range<u64>, now_us: u64) -> bool {
+    pub fn wants(&self, part: Part, held: &Range<u64>) -> bool {
         match (part, &self.feed) {
             (Part::Live, Some(feed)) => {
                 self.next < held.end || feed.start.is_some() || feed.tick_due
             }
             (Part::Live, None) => self.next < held.end && self.backlog_pages(held) == 0,
             (_, Some(Feed { start: Some(_), .. })) => false,
-            (Part::LeadIn, _) => self.is_lead_in_due(now_us),
+            (Part::LeadIn, _) => self.is_hurried(),
             (Part::Backlog, _) => self.backlog_pages(held) > 0,
         }
     }

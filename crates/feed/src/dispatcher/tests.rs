@@ -10,8 +10,6 @@ use crate::Recent;
 
 const BUCKET: Bucket = Bucket(0);
 const SECOND: u64 = 1_000_000;
-/// By this page, the link has made up for the lead-ins of phones that came back before page 200.
-const LEVEL_PAGE: u64 = 210;
 
 #[derive(Debug, PartialEq)]
 enum Frame {
@@ -224,11 +222,12 @@ fn phones_that_return_delay_no_others_and_read_their_lead_in_in_time_and_the_res
     assert_eq!(relay.dispatcher.counts().owed_bytes, 0);
     let (stayed, returned) = phones.split_at(200);
     assert!(relay.longest_wait_us(stayed).unwrap() < 2_400_000);
-    assert!(relay.longest_wait_us(returned).unwrap() < 5 * SECOND);
-    assert!(relay.longest_wait_from_us(LEVEL_PAGE, returned).unwrap() < 2_400_000);
-    // An alert in page 200 may begin in page 197.
+    // Four rounds and four pages of lead-in are 8.96 s of the link, and the fourth round begins at 6 s.
+    assert!(relay.longest_wait_us(returned).unwrap() < 3 * SECOND);
+    assert!(relay.longest_wait_from_us(205, returned).unwrap() < 2_400_000);
+    // Page 199 came as they dialled, and an alert in it may begin in page 196.
     let has_lead_in = |id: &StreamId| {
-        let in_time = |it: &(u64, Frame)| it.0 < 9 * SECOND && it.1 == Frame::Whole(197);
+        let in_time = |it: &(u64, Frame)| it.0 < 9 * SECOND && it.1 == Frame::Whole(196);
         relay.frames[id].iter().any(in_time)
     };
     assert!(returned.iter().all(has_lead_in));
@@ -290,9 +289,9 @@ fn an_idle_link_saves_up_no_burst() {
     assert_eq!((last_us.unwrap() - 60 * SECOND) / 100_000, 16);
 }
 
-/// The longest wait of the first large network's phones, ever and from [`LEVEL_PAGE`] on, and the pages of backlog that a hundred
+/// The longest wait of the first large network's phones, and the pages of backlog that a hundred
 /// others get in 20 rounds, on a link for 300.
-fn beside_large_networks(sizes: &[u32]) -> ([Option<u64>; 2], u64) {
+fn beside_large_networks(sizes: &[u32]) -> (Option<u64>, u64) {
     let mut relay = Relay::new(300);
     let networks = (100..)
         .zip(sizes)
@@ -301,8 +300,7 @@ fn beside_large_networks(sizes: &[u32]) -> ([Option<u64>; 2], u64) {
     (0..100).for_each(|it| _ = relay.feed(it, 100, 1, 0..0));
     relay.run_rounds(20);
     let pages = relay.dispatcher.counts().backlog_bytes / relay.page_bytes() as u64;
-    let wait_us = |first| relay.longest_wait_from_us(first, &phones[..sizes[0] as usize]);
-    ([200, LEVEL_PAGE].map(wait_us), pages)
+    (relay.longest_wait_us(&phones[..sizes[0] as usize]), pages)
 }
 
 #[test]
@@ -317,8 +315,7 @@ fn a_network_that_overfills_the_link_leaves_half_of_the_spare_room_to_backlog() 
 #[test]
 fn large_networks_stay_ahead_of_backlog_if_they_fit_or_are_six() {
     for sizes in [&[200][..], &[70, 70, 60]] {
-        let [ever, once_level] = beside_large_networks(sizes).0.map(Option::unwrap);
-        assert!(ever < 4 * SECOND && once_level < 3 * SECOND);
+        assert!(beside_large_networks(sizes).0.unwrap() < 3 * SECOND);
     }
     // These overfill the link, so backlog has only its thirty-second of 360 pages a round.
     assert!(beside_large_networks(&[60, 55, 50, 50, 45, 40]).1 < 20 * 360 / 28);
@@ -339,24 +336,64 @@ fn a_client_that_pulls_without_a_pause_leaves_the_link_some_idle_time() {
     assert!((90..95).contains(&used_percent), "{used_percent}");
 }
 
-#[test]
-#[should_panic(expected = "open bug: lead-ins-lag")]
-fn phones_that_return_get_each_new_page_within_its_round() {
+/// The longest wait for a new page when a third of the phones return, so long after the last.
+fn wait_when_a_third_returns_us(after_us: u64) -> u64 {
     let mut relay = Relay::new(300);
-    (0..200).for_each(|it| _ = relay.feed(it, 200, 1, 0..0));
-    let returned = Vec::from_iter((200..300).map(|it| relay.feed(it, 170, 1, 0..0)));
+    relay.run(after_us);
+    let mut phones = Vec::from_iter((0..200).map(|it| relay.feed(it, 200, 1, 0..0)));
+    phones.extend((200..300).map(|it| relay.feed(it, 170, 1, 0..0)));
     relay.run_rounds(20);
-    let wait_us = relay.longest_wait_us(&returned).unwrap();
-    assert!(wait_us < 2_400_000, "open bug: lead-ins-lag");
+    relay.longest_wait_us(&phones).unwrap() - after_us
 }
 
 #[test]
+fn phones_that_return_between_pages_leave_each_new_page_within_its_round() {
+    assert!(wait_when_a_third_returns_us(2 * SECOND) < 2_400_000);
+}
+
+/// No order of sending can keep both this and the 10 s. journal/bug-lead-ins-lag.md counts the bytes.
+#[test]
 #[should_panic(expected = "open bug: lead-ins-lag")]
-fn phones_that_return_hold_up_no_large_network() {
-    for sizes in [&[200][..], &[70, 70, 60]] {
-        let wait_us = beside_large_networks(sizes).0[0].unwrap();
-        assert!(wait_us < 3 * SECOND, "open bug: lead-ins-lag");
+fn phones_that_return_with_a_page_leave_each_new_page_within_its_round() {
+    assert!(
+        wait_when_a_third_returns_us(0) < 2_400_000,
+        "open bug: lead-ins-lag"
+    );
+}
+
+/// Spare room alone would take 20 s.
+#[test]
+fn a_few_phones_have_their_whole_backlog_within_10_s_on_a_nearly_full_link() {
+    let mut relay = Relay::new(300);
+    let stayed = Vec::from_iter((0..344).map(|it| relay.feed(it, 200, 1, 0..0)));
+    let woken = Vec::from_iter((400..403).map(|it| relay.feed(it, 170, 1, 0..0)));
+    relay.run_rounds(10);
+    for id in woken {
+        let in_time = |it: &(u64, Frame)| it.0 < 9 * SECOND && it.1 == Frame::Whole(170);
+        assert!(relay.frames[&id].iter().any(in_time));
     }
+    assert!(relay.longest_wait_us(&stayed).unwrap() < 2_400_000);
+}
+
+#[test]
+fn a_client_that_redials_is_greedy_and_a_carrier_whose_phones_return_is_not() {
+    let mut relay = Relay::new(300);
+    let stayed = Vec::from_iter((0..200).map(|it| relay.feed(it, 200, 1, 0..0)));
+    (0..100).for_each(|_| _ = relay.feed(998, 170, 1, 0..0));
+    for second in 0..40 {
+        if second % 2 == 0 {
+            relay.publish();
+        }
+        let feeds = Vec::from_iter((0..30).map(|_| relay.feed(999, 100, 5, 0..0)));
+        relay.run(SECOND);
+        (feeds.into_iter()).for_each(|id| relay.dispatcher.handle_closed(id));
+        let greedy = &relay.dispatcher.queue.greedy;
+        assert!(second < 5 || greedy.contains(&Network(999)), "{second}");
+        assert!(second < 5 || !greedy.contains(&Network(998)), "{second}");
+    }
+    assert!(relay.longest_wait_us(&stayed).unwrap() < 4 * SECOND);
+    assert!(relay.longest_wait_from_us(210, &stayed).unwrap() < 2 * SECOND);
+    assert_eq!(relay.dispatcher.load().carried_percent(), 100);
 }
 
 /// A tenth of 300 phones doze, each waking once in 30 rounds.

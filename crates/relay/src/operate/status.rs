@@ -202,7 +202,7 @@ mod tests {
             uplink_kbit,
             mesh_kbit: 860,
             phones_kbit: 5_000,
-            lag_ms: 0,
+            ..Load::default()
         };
         let problem = uplink_problem(&load(Some(500))).unwrap();
         assert!(problem.starts_with("the mesh takes 0.9 of this uplink's 0.5 Mbit/s"));

@@ -199,7 +199,7 @@ impl<'a> Relay<'a> {
             uplink_kbit: Some(world.uplink_kbit(self.me)),
             surplus: match world.scenario.lacks(Part::Moves) {
                 true => 0.0,
-                false => load::surplus(own, self.serving.dispatcher.counts().owed_bytes, &live),
+                false => load::surplus(own, &live),
             },
         };
         (self.serving.dispatcher).handle_time(&conditions, &*memory, 1000 * now_ms);

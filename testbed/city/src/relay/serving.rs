@@ -46,8 +46,8 @@ struct End {
     allowance: Allowance,
     stream: Option<StreamId>,
     dialled_ms: u64,
-    /// For its handshake.
-    waited_ms: u64,
+    /// Until the end of its handshake, which comes with the first request.
+    waited_ms: Option<u64>,
     last_ms: u64,
     is_open: Rc<()>,
 }
@@ -103,7 +103,7 @@ impl<'a> Serving<'a> {
             allowance: Allowance::new(network),
             stream: None,
             dialled_ms: now_ms,
-            waited_ms: 0,
+            waited_ms: None,
             last_ms: 0,
             is_open: Rc::default(),
         };
@@ -120,13 +120,14 @@ impl<'a> Serving<'a> {
         now_ms: u64,
         post: &mut Post,
     ) {
-        if !self.ends.contains_key(&connection) {
+        let Some(end) = self.ends.get_mut(&connection) else {
             return post.send(
                 (now_ms, &mut 0),
                 1,
                 Packet::Client(connection, ToClient::Reset),
             );
-        }
+        };
+        end.waited_ms.get_or_insert(now_ms - end.dialled_ms);
         if let Err(refusal) = self.route(connection, target, now_ms, post) {
             self.answer(connection, Err(refusal), Class::Newest, now_ms);
         }
@@ -313,7 +314,7 @@ impl<'a> Serving<'a> {
             }
             _ => (self.dispatcher).handle_feed(
                 place,
-                (request, self.ends[&connection].waited_ms),
+                (request, self.ends[&connection].waited_ms.unwrap_or(0)),
                 &self.memory,
                 1000 * now_ms,
             ),
@@ -349,13 +350,6 @@ impl<'a> Serving<'a> {
         self.dispatcher.handle_handshakes_begun(is_handshake.into());
         if waiting.is_gone() {
             return;
-        }
-        if let Some(end) = self
-            .ends
-            .get_mut(&waiting.connection)
-            .filter(|_| is_handshake)
-        {
-            end.waited_ms = now_ms - end.dialled_ms;
         }
         self.sample.handshakes += u32::from(is_handshake);
         self.processor.workers_us -= if is_handshake {

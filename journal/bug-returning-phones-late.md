@@ -1,0 +1,19 @@
+# K24: phones that return in a crowd missed the 10 s
+
+**Found** in a replay on 48 machines. [returning-phones.md](returning-phones.md) has the causes: shared addresses, late dials, and feeds that never caught up.
+
+**Fix.** The patch that was left there, with the lead-ins of [bug-lead-ins-lag.md](bug-lead-ins-lag.md) in place of its timetable. A lead-in that is due no longer waits for its network's other pages, as long as the network
+has credit (`credit.rs`): a thirty-second of the link, and ten pages for each feed that it holds.
+
+| A third return, and one relay of 12 is silent | Late pages on seeds 2 to 6 | Behind 30 addresses, dialling over 2.5 s, on seeds 1 to 3 | There, the longest for those who stayed |
+| --- | --- | --- | --- |
+| Before | 27, 0, 0, 5, 7 | 243, 385, 226 | 11.6 s |
+| The patch alone | None | None | 6.3 s |
+| With one deadline and credit | None | None | 3.7 s |
+
+**Cost.** Lead-ins come later: the longest wait of a phone that returned is 9.0 to 9.3 s, where the patch had 8.4. On about half of the seeds, up to 6 of 560 rounds are skipped, where up to 3 were.
+
+The lag that lead-ins cause was taken to be worked off by all the spare room, but backlog keeps a thirty-second. At a fill of 95% the excuse ran out before the lag did, and the pace fell. It now allows for that.
+**What failed:** giving backlog an eighth of its share until the lag was gone. Phones then took their backlog for withheld and changed relay: 3,600 handshakes for 2,400, and more skipped rounds. Excusing 2 s of lag, not 1.5, changed nothing.
+
+**Tests:** the city's `phones_that_return_are_never_late_*`, which were expected failures.
