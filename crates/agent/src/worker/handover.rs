@@ -47,9 +47,10 @@ impl Worker {
 
     /// It keeps its id, so a phone that has it from the old device drops it.
     pub(super) fn adopt(&mut self, number: u32) -> Result<(), Error> {
-        let now_ms = self.clock.now_ms();
+        let takeover_ms = self.listing.joined_ms(u64::MAX).unwrap_or(0);
+        let send_ms = self.clock.now_ms().max(takeover_ms);
         self.outbox.change(&self.store, number, |alert| {
-            (alert.send_ms, alert.waits.send) = (now_ms, None);
+            (alert.send_ms, alert.waits.send) = (send_ms, None);
         })?;
         self.outbox.flush(&self.store)
     }

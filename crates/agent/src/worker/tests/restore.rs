@@ -285,6 +285,32 @@ fn a_successor_sends_what_fell_due_under_the_old_device_only_if_she_renews_it() 
 }
 
 #[test]
+fn what_she_renews_before_the_takeover_goes_at_the_takeover() {
+    let mut bench = Bench::new(1);
+    let id = bench.sent(later(to_all("hall"), 3_600_000));
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    restore(&mut bench, &backup, Some(&device));
+    let decisions = Decisions {
+        send: vec![id],
+        ..Decisions::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    let mut next = (bench.local.directory).successor(Round(bench.round.0 + 1000));
+    next.organizers[0].card = device.card();
+    let takeover_ms = next.settings.round_start_ms(next.activation);
+    bench.publish_directory(next);
+    std::thread::sleep(Duration::from_millis(5));
+    bench.bring_forward(id);
+    bench.worker().clock.handle_receipt(now_ms());
+    bench.work();
+    assert!(bench.alert(id).slowed);
+    bench.worker().renew(id).unwrap();
+    bench.work();
+    let alert = bench.alert(id);
+    assert_eq!((alert.slowed, alert.send_ms), (false, takeover_ms));
+}
+
+#[test]
 fn a_new_device_sends_what_fell_due_after_the_old_one_was_revoked() {
     let (bench, _) = taken_over(true);
     assert_eq!(bench.texts("0"), ["overdue", "between", "after"]);
