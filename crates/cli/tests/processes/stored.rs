@@ -228,7 +228,9 @@ fn what_0_3_0_added_is_kept(stores: &Stores, agent: &str) {
         stores.still_prints(what, &format!("org --dir {agent} --json {what}"));
     }
     stores.still_prints("preferences", "member --dir current --json set");
-    assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
+    // After a restore, a colleague waits for the review.
+    let status = if agent == "spare" { "409" } else { "200" };
+    assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), status);
     // A restore makes new audience keys.
     if agent != "spare" {
         let status = stores.status(agent);
@@ -274,6 +276,9 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let org = |line: &str| stores.run(&format!("org --dir {agent} {line}"));
     if agent == "spare" {
         org("review --confirm --alerts send --invitations keep");
+        if !stores.has_long_records {
+            assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
+        }
     }
     let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
     let saved = || org("--json sent").lines().any(is_saved).then_some(());
