@@ -3,7 +3,8 @@
 #
 #     benches/targets.sh LANTERN ROW... [-- options of `replay`]
 #
-# With no row it lists them. SLICE=8 plays an eighth of the city, with the same load in each bucket.
+# With no row it lists them. `-- --selection committee` plays any other row with a committee.
+# SLICE=8 plays an eighth of the city, with the same load in each bucket.
 # Five dead of its 8 relays leave no majority, so those rows need the whole city, or fewer in DEAD.
 # PHONES sets the live phones. The rows on full uplinks need enough to outweigh MESH_MBIT.
 # KEEP names a folder for the workloads and results.
@@ -43,7 +44,7 @@ rows=(
     "silence         | silence --probes 300 | --cold"
     "silent-groups   | citywide --groups --probes 300 $silent |"
     "five-dead       | citywide --probes 300 --kill 5 | --cold"
-    "rota            | citywide --probes 100 | --cold --selection rota"
+    "committee       | citywide --probes 100 | --cold --selection committee"
     "600-organizers  | citywide --organizers 600 --probes 100 | --cold"
     "lossy           | citywide --probes 300 | --cold --lossy"
     "lossy-groups    | $groups | --lossy"

@@ -20,8 +20,8 @@ fn relays_that_are_short_of_uplink_skip_at_most_half_the_rounds_and_lose_nothing
     let root = folder.path();
     let workload = "workload trickle --members 2000 --organizers 4 --over 6 --out .";
     assert!(command(root, workload).status().unwrap().success());
-    // At the full pace each relay's 60 phones would take 3.6 Mbit/s, and its rounds 2.
-    let settings = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --pace 15 --column-bytes 224 --phones 360 --cold";
+    // At the full pace each relay's 60 phones would take 3.6 Mbit/s, and its committees 2.
+    let settings = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --pace 15 --column-bytes 224 --phones 360 --cold --selection committee";
     let mut replay = command(root, &format!("replay . --out result {settings}"));
     let output = replay.env("LANTERN_UPLINK_MBIT", "4.8").output().unwrap();
     assert!(output.status.success(), "{output:?}");

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use lantern_committee::{Class, Message, Output, Seat, split};
 use lantern_local_federation::founding;
 use lantern_protocol::committee::{Duty, Seats};
-use lantern_protocol::{RecordFormat, Round, Settings, Shard};
+use lantern_protocol::{RecordFormat, Round, Selection, Settings, Shard};
 use rand::RngExt;
 
 const RELAYS: u16 = 48;
@@ -51,6 +51,7 @@ fn measure(organizers: usize, lanes: u16, (pace, width): (u16, u16)) {
     let rng = &mut rand::rng();
     let mut settings = Settings {
         pace,
+        selection: Some(Selection::Committee),
         ..Settings::sized_for(RELAYS, 600_000)
     };
     settings.set_columns(RecordFormat::Short, width);

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use lantern_protocol::{
     Directory, LastContact, OrganizerEntry, OrganizerId, Pass, PublicKey, RelayId, Release,
-    Selection,
 };
 use serde::Serialize;
 
@@ -111,13 +110,7 @@ fn problem(
 
 /// The longest that a sound agent waits between two offers.
 fn turn_ms(directory: &Directory) -> u64 {
-    let settings = &directory.settings;
-    let columns = (settings.budget).map_or(settings.pace, |it| it.floor_columns(settings));
-    let pages = match directory.selection() {
-        Selection::Committee => 1,
-        Selection::Rota => directory.total_lanes().div_ceil(columns.into()),
-    };
-    pages as u64 * settings.page_gap_ms()
+    directory.cycle_pages() * directory.settings.page_gap_ms()
 }
 
 fn is_recent(survey: &Survey, contact: &LastContact) -> bool {

@@ -286,6 +286,8 @@ mod tests {
         let settings = Settings {
             shards: 1,
             replicas: 3,
+            // As earlier releases founded it: with a committee if one can sit.
+            selection: None,
             ..Settings::sized_for(relays, 1000)
         };
         let local = founding::local(settings, &addresses, &[2], &mut rand::rng()).unwrap();

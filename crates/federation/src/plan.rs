@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::{
-    Directories, Directory, OrganizerEntry, RelayEntry, RelayId, Round, Settings,
+    Directories, Directory, OrganizerEntry, RelayEntry, RelayId, Round, Settings, sizing,
 };
 
 use crate::error::Error;
@@ -95,9 +95,9 @@ impl Redo for Directory {
         {
             now.redo(before, after);
         }
-        let pace = self.settings.pace;
-        (self.organizers.iter_mut()).for_each(|it| it.lanes = it.lanes.min(pace));
         self.settle_selection();
+        let most = sizing::most_listed_lanes(&self.settings).max(self.settings.pace);
+        (self.organizers.iter_mut()).for_each(|it| it.lanes = it.lanes.min(most));
     }
 }
 

@@ -112,7 +112,7 @@ pub struct OrganizerEntry {
     pub name: String,
     /// The keys of her current device.
     pub card: Card,
-    /// Columns that she offers to every bucket in every round.
+    /// Her columns for each bucket: in every cycle of a rota, or in every round of a committee.
     pub lanes: u16,
     /// Unused: see [`Directory::drop_unused`].
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -240,6 +240,10 @@ impl Directory {
             ..self.clone()
         };
         copy.drop_unused();
+        // Left unnamed, a rota would give way to a committee as the federation grew.
+        if self.selection() == Selection::Rota {
+            copy.settings.selection = Some(Selection::Rota);
+        }
         copy
     }
 
@@ -291,12 +295,11 @@ impl Directory {
         }
     }
 
-    /// How many of an organizer's `listed` lanes count at the full pace. A version that an earlier
-    /// release signed, or that had no committee then, may list more.
+    /// How many of an organizer's `listed` lanes can count in one round at the full pace.
     pub fn counted_lanes(&self, listed: u16) -> u16 {
         match self.selection() {
             Selection::Committee => listed.min(crate::committee::most_lanes(self.settings.pace)),
-            Selection::Rota => listed,
+            Selection::Rota => listed.min(self.settings.pace),
         }
     }
 

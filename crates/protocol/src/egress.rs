@@ -86,15 +86,17 @@ impl AgentTraffic {
         let settings = &directory.settings;
         match directory.selection() {
             Selection::Committee => Self::with_committee(settings, lanes),
-            Selection::Rota => {
-                let invited = f64::from(settings.pace) / directory.total_lanes() as f64;
-                let columns = f64::from(lanes) * invited.min(1.0);
-                Self::offering(settings, Selection::Rota, columns)
-            }
+            Selection::Rota => Self::on_a_rota(settings, lanes, directory.total_lanes()),
         }
     }
 
-    pub fn with_committee(settings: &Settings, lanes: u16) -> Self {
+    /// While the agents of `all_lanes` are linked. Those that are not leave her more turns.
+    pub fn on_a_rota(settings: &Settings, lanes: u16, all_lanes: usize) -> Self {
+        let invited = (f64::from(settings.pace) / all_lanes as f64).min(1.0);
+        Self::offering(settings, Selection::Rota, f64::from(lanes) * invited)
+    }
+
+    fn with_committee(settings: &Settings, lanes: u16) -> Self {
         let lanes = f64::from(lanes.min(most_lanes(settings.pace)));
         // Each of three helpers gets a piece that is half as long as her columns.
         Self::offering(settings, Selection::Committee, 1.5 * lanes)

@@ -1,9 +1,9 @@
 //! Answers that agents and relays need for every message, worked out once for a signed directory.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
-use crate::{PublicKey, Round, Selection};
+use crate::{PublicKey, Round, Selection, Share};
 
 #[derive(Debug)]
 pub(crate) struct Index {
@@ -12,6 +12,8 @@ pub(crate) struct Index {
     pub organizers: HashMap<PublicKey, usize>,
     /// For the rounds that were last new.
     pub shuffles: Mutex<VecDeque<(Round, Vec<usize>)>>,
+    pub turns: OnceLock<Vec<usize>>,
+    pub shares: OnceLock<Vec<Share>>,
 }
 
 impl Index {
@@ -20,6 +22,8 @@ impl Index {
             selection,
             organizers: keys.zip(0..).collect(),
             shuffles: Mutex::default(),
+            turns: OnceLock::new(),
+            shares: OnceLock::new(),
         }
     }
 }

@@ -34,6 +34,7 @@ mod release;
 mod repair;
 mod settings;
 pub mod sizing;
+mod turns;
 mod word;
 
 pub use abridged::Changes;
@@ -50,4 +51,5 @@ pub use receipt::{CertifiedReceipt, ColumnHash, PageHashes, Receipt, ReceiptKey}
 pub use release::{MalformedRelease, Release};
 pub use repair::Repair;
 pub use settings::{RecordFormat, Selection, Settings};
+pub use turns::Share;
 pub use word::Word;

@@ -1,10 +1,12 @@
 //! What a signed directory answers from its [index](crate::index).
 //!
-//! Each method here gives what the [`Directory`](crate::Directory)'s of that name does, and is found before it.
+//! Each method here gives what the [`Directory`]'s of that name does, and is found before it.
 
 use std::sync::PoisonError;
 
-use crate::{OrganizerEntry, PublicKey, RelayId, Round, Selection, Shard, SignedDirectory};
+use crate::{
+    Directory, OrganizerEntry, PublicKey, RelayId, Round, Selection, Shard, Share, SignedDirectory,
+};
 
 /// A relay deals with this many at once.
 const KEPT_ROUNDS: usize = 4;
@@ -16,6 +18,16 @@ impl SignedDirectory {
 
     pub fn organizer_with_key(&self, key: &PublicKey) -> Option<&OrganizerEntry> {
         Some(&self.organizers[*self.index.organizers.get(key)?])
+    }
+
+    pub fn turns(&self) -> &[usize] {
+        self.index.turns.get_or_init(|| Directory::turns(self))
+    }
+
+    /// One of [`Directory::shares`]. A device that is not listed is taken to have one lane.
+    pub fn share(&self, key: &PublicKey) -> Share {
+        let shares = self.index.shares.get_or_init(|| self.shares());
+        (self.index.organizers.get(key)).map_or(Share::whole(1), |place| shares[*place])
     }
 
     pub fn candidates(&self, shard: Shard, round: Round) -> Vec<RelayId> {

@@ -41,7 +41,7 @@ pub struct Settings {
     pub budget: Option<Budget>,
     #[serde(default, skip_serializing_if = "RecordFormat::is_long")]
     pub record_format: RecordFormat,
-    /// `None` follows the federation's size: see [`crate::Directory::selection`].
+    /// `None`, which releases up to 0.4.0 wrote, follows the federation's size: see [`crate::Directory::selection`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub selection: Option<Selection>,
     /// The uplink that the pace was fitted to, and that a relay assumes unless it is told its own.
@@ -96,7 +96,7 @@ impl From<RecordFormat> for u8 {
 pub enum Selection {
     /// Four relays of different cooperatives compute the best columns, and none sees the choice.
     Committee,
-    /// Lanes get the page in a fixed public order.
+    /// Lanes get the page in a fixed public order, which shows nothing of what is sent. The default.
     Rota,
 }
 

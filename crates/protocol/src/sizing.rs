@@ -14,6 +14,8 @@ const PEAK_SENDERS: f64 = 300.0;
 /// What pages may take of an uplink. The rest carries rounds, phones that catch up, and those of a
 /// dead neighbour.
 pub const UPLINK_FRACTION: f64 = 0.83;
+/// On a rota, no organizer lengthens the others' cycle by more pages than this, whatever roster she states.
+const MOST_PAGES: u16 = 16;
 
 /// What sizing knows of a record format. A text is taken to be 280 bytes that do not compress.
 struct Costs {
@@ -75,7 +77,7 @@ impl Settings {
             retention_rounds: None,
             budget: None,
             record_format: FORMAT,
-            selection: None,
+            selection: Some(Selection::Rota),
             uplink_mbit: None,
             members: None,
             page_lag_ms: None,
@@ -122,16 +124,27 @@ pub fn replicas(cooperatives: usize) -> u8 {
     }
 }
 
-/// The nearest count of lanes that holds a lone alert in one round, and that a round would count.
+/// The most columns that an alert of 280 bytes to one person takes.
+pub fn lone_alert_columns(settings: &Settings) -> u16 {
+    (costs(settings.record_format).lone_alert_bytes).div_ceil(settings.column_bytes)
+}
+
+/// Five replicas take five cooperatives, who had a committee unless they named a selection.
+fn has_committee(settings: &Settings) -> bool {
+    (settings.selection).map_or(settings.replicas >= 5, |it| it == Selection::Committee)
+}
+
+/// The most lanes that an organizer is listed with.
+pub fn most_listed_lanes(settings: &Settings) -> u16 {
+    match has_committee(settings) {
+        true => most_lanes(settings.pace).min(settings.pace.max(1)),
+        false => settings.pace.max(1).saturating_mul(MOST_PAGES),
+    }
+}
+
+/// The nearest count of lanes that holds a lone alert, and that she may be listed with.
 pub fn usable_lanes(settings: &Settings, lanes: u16) -> u16 {
-    let least = (costs(settings.record_format).lone_alert_bytes).div_ceil(settings.column_bytes);
-    // Five replicas take five cooperatives, who have a committee unless they choose otherwise.
-    let most = match settings.selection {
-        Some(Selection::Committee) => most_lanes(settings.pace),
-        None if settings.replicas >= 5 => most_lanes(settings.pace),
-        _ => settings.pace,
-    };
-    lanes.max(least).min(most).min(settings.pace.max(1))
+    (lanes.max(lone_alert_columns(settings))).min(most_listed_lanes(settings))
 }
 
 /// Bytes in each bucket that carry `notifications` with 280-byte texts from `alerts` senders.
@@ -186,18 +199,22 @@ pub fn lanes(settings: &Settings, roster: u32) -> u16 {
 }
 
 /// An organizer's lanes: a power of two that covers twice her roster's part of the pace, or the most
-/// that a round would count.
+/// that a round would count. With fewer, a long roster would still be sending when the others have
+/// finished, into pages that it cannot fill. More than she has members in a bucket buy nothing.
 ///
-/// With fewer, a long roster would still be sending when the others have finished, into pages that
-/// it cannot fill. More cost upload and buy nothing, as do more than she has members in a bucket.
+/// On a rota her lanes are also her part of every page. So she has at least one for each column that a
+/// list of her whole roster takes in a bucket. journal/rota-by-default.md compares other rules.
 pub fn lanes_among(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
     let surge = all_rosters.min(settings.peak.into()).max(1);
     let wanted = (2 * u64::from(roster) * u64::from(settings.pace)).div_ceil(surge);
     let useful = wanted.min(roster.div_ceil(settings.buckets.into()).into());
-    usable_lanes(
-        settings,
-        useful.next_power_of_two().min(settings.pace.into()) as u16,
-    )
+    let in_a_round = useful.next_power_of_two().min(settings.pace.into()) as u16;
+    let list = bucket_bytes(settings, roster.into(), 0.0) / f64::from(settings.column_bytes);
+    let lanes = match has_committee(settings) {
+        true => in_a_round,
+        false => in_a_round.max(list.ceil() as u16),
+    };
+    usable_lanes(settings, lanes)
 }
 
 #[cfg(test)]
@@ -269,7 +286,10 @@ mod tests {
     fn every_peak_and_roster_gets_usable_settings() {
         let mut last_pace = MIN_COLUMNS;
         for peak in [0, 1, 6_000, 60_000, 600_000, 6_000_000] {
-            let settings = Settings::sized_for(48, peak);
+            let mut settings = Settings::sized_for(48, peak);
+            assert_eq!(lanes(&settings, 0), 2);
+            assert_eq!(lanes(&settings, u32::MAX), MOST_PAGES * settings.pace);
+            settings.selection = Some(Selection::Committee);
             assert_eq!(settings.check(), Ok(()));
             assert!(settings.pace >= last_pace);
             last_pace = settings.pace;
@@ -277,6 +297,12 @@ mod tests {
             assert_eq!(lanes(&settings, peak.max(1000)), most_lanes(settings.pace));
             assert_eq!(lanes(&settings, u32::MAX), most_lanes(settings.pace));
         }
+    }
+
+    #[test]
+    fn on_a_rota_lanes_are_in_proportion_to_rosters() {
+        let listed = [100, 5_000, 60_000, 600_000].map(|roster| lanes(&city(1000), roster));
+        assert_eq!(listed, [2, 2, 23, 230]);
     }
 
     #[test]

@@ -3,13 +3,16 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::committee::{Absent, Attestation, Duty, DutyError, Seats, apply};
-use lantern_protocol::{Directory, Hash, RelayId, Round, Settings, Shard};
+use lantern_protocol::{Directory, Hash, RelayId, Round, Selection, Settings, Shard};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 fn federation(relays: u16) -> Local {
     let addresses = (0..relays).map(|n| (format!("relay{n}:7400"), format!("relay{n}:7401")));
-    let settings = Settings::sized_for(relays, 600_000);
+    let settings = Settings {
+        selection: Some(Selection::Committee),
+        ..Settings::sized_for(relays, 600_000)
+    };
     let rng = &mut StdRng::seed_from_u64(1);
     founding::local(settings, &Vec::from_iter(addresses), &[1], rng).unwrap()
 }

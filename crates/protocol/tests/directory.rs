@@ -53,6 +53,7 @@ fn each_of_48_relays_holds_five_shards() {
 #[test]
 fn more_lanes_than_a_committee_can_choose_among_are_refused() {
     let mut directory = (*found(48, 1).directory).clone();
+    directory.settings.selection = Some(Selection::Committee);
     directory.organizers[0].lanes = 5_300;
     assert_eq!(directory.check_lanes(), Ok(()));
     directory.organizers[0].lanes = 5_500;
@@ -208,18 +209,38 @@ fn altered_changes_are_refused_and_relays_take_no_abridged_directory() {
     assert!(matches!(outcome, Err(DirectoryError::BadSignature)));
 }
 
+fn named(relays: u16, selection: Option<Selection>) -> Result<SignedDirectory, DirectoryError> {
+    let local = found(relays, 1);
+    let mut directory = (*local.directory).clone();
+    directory.settings.selection = selection;
+    directory.sign(&local.federation)
+}
+
 #[test]
-fn selection_follows_the_size_unless_it_is_named() {
-    assert_eq!(found(4, 1).directory.selection(), Selection::Rota);
-    assert_eq!(found(5, 1).directory.selection(), Selection::Committee);
-    let named = |relays, selection| {
-        let local = found(relays, 1);
-        let mut directory = (*local.directory).clone();
-        directory.settings.selection = Some(selection);
-        directory.sign(&local.federation).map(|it| it.selection())
-    };
-    assert_eq!(named(8, Selection::Rota).unwrap(), Selection::Rota);
-    assert!(named(4, Selection::Committee).is_err());
+fn a_committee_is_had_by_name_or_from_an_earlier_releases_directory() {
+    for relays in [2, 4, 5, 48] {
+        assert_eq!(found(relays, 1).directory.selection(), Selection::Rota);
+    }
+    let committee = Some(Selection::Committee);
+    assert_eq!(
+        named(5, committee).unwrap().selection(),
+        Selection::Committee
+    );
+    assert!(named(4, committee).is_err());
+    assert_eq!(named(4, None).unwrap().selection(), Selection::Rota);
+    let unnamed = named(5, None).unwrap();
+    assert_eq!(unnamed.selection(), Selection::Committee);
+    assert_eq!(
+        unnamed.successor(Round(10)).selection(),
+        Selection::Committee
+    );
+}
+
+#[test]
+fn an_earlier_releases_rota_stays_one_when_the_federation_grows() {
+    let mut grown = named(4, None).unwrap().successor(Round(10));
+    grown.relays = found(8, 1).directory.relays.clone();
+    assert_eq!(grown.selection(), Selection::Rota);
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! A round without a committee. The page goes to lanes in the directory's order, whatever they hold,
+//! A round without a committee. The page goes to lanes in the order of the directory's turns, whatever they hold,
 //! so there is no choice to hide. If all lanes fit, all are published in every round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use lantern_protocol::{Directory, PublicKey, Round, Shard};
+use lantern_protocol::{PublicKey, Round, Shard, SignedDirectory};
 use lantern_round::Refusal;
 use rand::CryptoRng;
 use rand::seq::SliceRandom;
@@ -20,16 +20,16 @@ pub(crate) struct Rota {
 impl Rota {
     /// Takes the lanes of `linked` agents from `next_lane` on, and moves that past them.
     pub fn new(
-        directory: &Directory,
+        directory: &SignedDirectory,
         (shard, round): (Shard, Round),
         columns: u16,
         linked: &BTreeSet<PublicKey>,
         next_lane: &mut Option<usize>,
     ) -> Self {
         let columns = usize::from(columns);
-        let organizers = directory.organizers.iter();
-        let all = organizers.flat_map(|it| std::iter::repeat_n(&it.card.signing, it.lanes.into()));
-        let count = all.clone().count();
+        let turns = directory.turns().iter();
+        let all = turns.map(|place| &directory.organizers[*place].card.signing);
+        let count = all.len();
         // Where a leader that had run every round would be.
         let first = next_lane.unwrap_or(round.0 as usize * columns) % count.max(1);
         let in_order = all.enumerate().cycle().skip(first).take(count);

@@ -37,4 +37,4 @@ pub use offer::Assignment;
 pub use queue::{Batch, KeyDelivery, Notification, Recipients, Source};
 pub use sender::{Exposure, Forecast, Refill, Sender};
 pub use timetable::{Bookings, Need, Opening, Rank, TimetableKey, Timetables, Tries};
-pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms, turn_rounds};
+pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms};

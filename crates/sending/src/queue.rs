@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use lantern_notification::{Alert, AlertId, CohortKey, Fields, Packer, Pair, Priority, Role};
-use lantern_protocol::{Bucket, PageNumber, Round};
+use lantern_protocol::{Bucket, PageNumber, Round, Share};
 
 use crate::timetable::{Need, Rank, TimetableKey, Tries};
 
@@ -95,8 +95,7 @@ struct Job {
 #[derive(Clone, Copy)]
 pub(crate) struct Coming {
     pub lanes: usize,
-    /// From one offer to the next.
-    pub turn_rounds: u64,
+    pub share: Share,
     /// Whose tries it has. `None` where every alert may always use all lanes.
     pub round: Option<Round>,
     /// By this machine's clock alone.
@@ -395,8 +394,7 @@ impl Queue {
         let unfed = job.tries.columns() as usize * job.backlog.len() / job.size.max(1);
         let columns = (unfed + self.packer.queued_columns(id) + signed).max(1);
         let (next, tries) = (coming.next, &job.tries);
-        let turns = columns.div_ceil(coming.lanes.max(1)) as u64;
-        let by_lanes = Round(next.0 + turns * coming.turn_rounds - 1);
+        let by_lanes = Round(next.0 + coming.share.rounds(columns as u64) - 1);
         let timed = (coming.round).map(|_| {
             (
                 tries.last_due(),

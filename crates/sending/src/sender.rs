@@ -7,7 +7,7 @@ use ed25519_dalek::SigningKey;
 use lantern_notification::{AlertId, Layout, Packer, Priority};
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
-    Bucket, Directories, PublicKey, Receipt, Round, Selection, Shard, SignedDirectory,
+    Bucket, Directories, PublicKey, Receipt, Round, Selection, Shard, Share, SignedDirectory,
 };
 use rand::{CryptoRng, RngExt};
 
@@ -17,7 +17,7 @@ use crate::queue::{
 };
 use crate::table::{Published, Table};
 use crate::timetable::{TimetableKey, Timetables, Tries};
-use crate::traffic::{leaves_out, outage_ms, turn_rounds};
+use crate::traffic::{leaves_out, outage_ms};
 use crate::{CLOCK_TOLERANCE_MS, Now};
 
 /// How much of a round a receipt may take. The rest is for making a copy before the next offer.
@@ -40,7 +40,7 @@ pub struct Sender {
     directory: SignedDirectory,
     key: PublicKey,
     lanes: usize,
-    turn_rounds: u64,
+    share: Share,
     generation: u64,
     handoff: Arc<Handoff>,
     /// For each bucket.
@@ -109,7 +109,7 @@ impl Sender {
         let mut sender = Self {
             key: PublicKey(device.verifying_key().to_bytes()),
             lanes: 0,
-            turn_rounds: 1,
+            share: Share::whole(1),
             generation: rng.random(),
             handoff,
             tables: tables.collect(),
@@ -134,7 +134,7 @@ impl Sender {
         self.directory = directory.clone();
         let entry = directory.organizer_with_key(&self.key);
         self.lanes = entry.map_or(0, |entry| directory.counted_lanes(entry.lanes).into());
-        self.turn_rounds = turn_rounds(directory);
+        self.share = directory.share(&self.key);
         for (bucket, table) in (0..).map(Bucket).zip(&self.tables) {
             if !table.queue.is_empty() {
                 self.needs.entry(bucket).or_insert(Priority::Bulk);
@@ -464,7 +464,7 @@ impl Sender {
             && !Flaw::TriesEveryRound.is_planted();
         Coming {
             lanes: self.lanes,
-            turn_rounds: self.turn_rounds,
+            share: self.share,
             next: round,
             round: has_timetables.then(|| self.coming_round(shard, now_ms)),
             start_ms: self.directory.settings.round_start_ms(round),

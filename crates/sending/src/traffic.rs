@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lantern_protocol::{
-    Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Settings, Shard,
+    Directories, Directory, PublicKey, Receipt, RelayId, Round, Settings, Shard,
 };
 use serde::{Deserialize, Serialize};
 
@@ -264,26 +264,7 @@ impl Traffic {
 
 /// The longest gap in a healthy shard's offers.
 pub fn outage_ms(directory: &Directory) -> u64 {
-    let settings = &directory.settings;
-    let fewest_columns = settings
-        .budget
-        .map_or(settings.pace, |budget| budget.floor_columns(settings));
-    gap_ms(settings, turn_pages(directory, fewest_columns))
-}
-
-/// The rounds from one of her turns to the next, at the full pace and with every organizer linked.
-pub fn turn_rounds(directory: &Directory) -> u64 {
-    turn_pages(directory, directory.settings.pace)
-}
-
-fn turn_pages(directory: &Directory, columns: u16) -> u64 {
-    match directory.selection() {
-        Selection::Committee => 1,
-        Selection::Rota => directory
-            .total_lanes()
-            .div_ceil(columns.max(1).into())
-            .max(1) as u64,
-    }
+    gap_ms(&directory.settings, directory.cycle_pages())
 }
 
 /// The longest that so many pages may take without an outage.

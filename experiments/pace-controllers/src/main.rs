@@ -53,7 +53,8 @@ fn main() {
 fn shipped() -> Design {
     let settings = Settings {
         budget: Some(Budget::new(1000)),
-        ..Settings::sized_for(48, 600_000)
+        selection: Some(lantern_protocol::Selection::Committee),
+..Settings::sized_for(48, 600_000)
     };
     let federation = Identity::generate(&mut rand::rng());
     Design {

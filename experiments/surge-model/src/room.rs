@@ -12,7 +12,8 @@ pub fn directory() -> SignedDirectory {
     let addresses = Vec::from_iter((0..48).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
     let settings = Settings {
         pace: 60,
-        ..Settings::sized_for(48, 600_000)
+        selection: Some(lantern_protocol::Selection::Committee),
+..Settings::sized_for(48, 600_000)
     };
     let keys = founding::local(settings, &addresses, &[2], &mut StdRng::seed_from_u64(0));
     keys.expect("the settings are sound").directory

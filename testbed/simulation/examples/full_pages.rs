@@ -15,7 +15,7 @@ use lantern_local_federation::founding;
 use lantern_notification::{Alert, AlertId, COHORT_MEMBERS, Content, Kind, Layout, Packer};
 use lantern_protocol::committee::{MIN_COLUMNS, most_lanes};
 use lantern_protocol::planted::{self, Flaw};
-use lantern_protocol::{Bucket, Directory, Round, Settings, sizing};
+use lantern_protocol::{Bucket, Directory, Round, Selection, Settings, sizing};
 use lantern_sending::{Bookings, Need, Opening, Rank, TimetableKey, Tries};
 use lantern_workload::Recipe;
 use rand::rngs::StdRng;
@@ -88,9 +88,12 @@ struct Day {
     buckets: BTreeMap<Bucket, Vec<Job>>,
 }
 
-/// As `lantern fed found` chooses them.
+/// As `lantern fed found --selection committee` chooses them.
 fn settings(options: &Options, members: u32, relays: u16) -> Settings {
-    let mut settings = Settings::sized_for(relays, members.min(600_000));
+    let mut settings = Settings {
+        selection: Some(Selection::Committee),
+        ..Settings::sized_for(relays, members.min(600_000))
+    };
     settings.buckets = (members / 1000).clamp(1, 256) as u16;
     (settings.members, settings.uplink_mbit) = (Some(members.into()), Some(options.fit_mbit));
     settings.pace = sizing::fitting_pace(&settings, relays.into(), sizing::pace(&settings));

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use clap::Parser;
 use lantern_notification::Priority;
-use lantern_protocol::{Settings, sizing};
+use lantern_protocol::{Selection, Settings, sizing};
 use lantern_simulation::{Agent, Contest, Mishaps, ROUND_MS};
 use lantern_workload::{Recipe, Workload};
 use rayon::prelude::*;
@@ -51,6 +51,7 @@ fn play(workload: &Workload, bucket: u16, mishaps: Mishaps) -> Played {
     };
     let city = Settings {
         pace: PACE,
+        selection: Some(Selection::Committee),
         ..Settings::sized_for(48, 600_000)
     };
     let mut organizers = BTreeMap::new();

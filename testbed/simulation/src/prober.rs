@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 
 use lantern_committee::{Class, split};
-use lantern_protocol::committee::Duty;
 use lantern_protocol::{Bucket, Directories, RelayId, Round};
 use lantern_round::{Invite, Offer, Task, ToAgent, ToRelay};
 use rand::rngs::StdRng;
@@ -14,7 +13,7 @@ use crate::network::Frame;
 
 pub(crate) struct Prober {
     pub agent: usize,
-    answered: BTreeSet<Duty>,
+    answered: BTreeSet<Task>,
 }
 
 impl Prober {
@@ -23,31 +22,39 @@ impl Prober {
         Self { agent, answered }
     }
 
-    /// She offers to every committee that she hears of.
-    pub fn answer(&mut self, frame: Frame, directories: &Directories) -> Vec<(RelayId, ToRelay)> {
-        let Frame::ToAgent(ToAgent::Invite(Invite {
-            task: Task::Committee(duty),
-            ..
-        })) = frame
-        else {
+    /// She takes every turn, and offers to every committee that she hears of.
+    pub fn answer(
+        &mut self,
+        (from, frame): (RelayId, Frame),
+        directories: &Directories,
+    ) -> Vec<(RelayId, ToRelay)> {
+        let Frame::ToAgent(ToAgent::Invite(Invite { task, .. })) = frame else {
             return Vec::new();
         };
-        if !self.answered.insert(duty) {
+        if !self.answered.insert(task) {
             return Vec::new();
         }
-        let (Duty { shard, round, .. }, directory) = (duty, directories.at(duty.round));
-        let lanes = duty.lanes(directory.organizers[self.agent].lanes);
+        let (shard, round, directory) = (task.shard(), task.round(), directories.at(task.round()));
+        let lanes = match task {
+            Task::Committee(duty) => duty.lanes(directory.organizers[self.agent].lanes),
+            Task::Rota { lanes, .. } => lanes,
+        };
         let width = usize::from(directory.settings.column_bytes);
         let buckets = directory.settings.buckets_of(shard);
         let all = Vec::from_iter(buckets.map(|it| columns(it, round, lanes.into(), width)));
+        let frame = |offer| ToRelay::Offer {
+            shard,
+            round,
+            offer,
+        };
+        let Task::Committee(duty) = task else {
+            return vec![(from, frame(Offer::Columns(all.concat().into())))];
+        };
         let lane =
             |bucket: usize, lane: usize| Some((Class::LAST, &all[bucket][lane * width..][..width]));
         let rng = &mut StdRng::seed_from_u64(round.0);
-        let frames = split(directory, &duty, lanes, lane, rng).map(|share| ToRelay::Offer {
-            shard,
-            round,
-            offer: Offer::Shares(duty.seats, share),
-        });
+        let frames = split(directory, &duty, lanes, lane, rng)
+            .map(|share| frame(Offer::Shares(duty.seats, share)));
         duty.seats.0.into_iter().zip(frames).collect()
     }
 }

@@ -302,10 +302,10 @@ impl World {
             match (from, to, frame) {
                 _ if stopped.contains_key(&to) || self.severed.contains(&(from, to)) => {}
                 (_, Party::Relay(relay), frame) => self.relays[relay].handle(from, frame),
-                (_, Party::Agent(agent), frame)
+                (Party::Relay(from), Party::Agent(agent), frame)
                     if let Some(prober) = self.prober.as_mut().filter(|it| it.agent == agent) =>
                 {
-                    let offers = prober.answer(frame, &self.directories);
+                    let offers = prober.answer((RelayId(from as u16), frame), &self.directories);
                     self.agents[agent].outgoing.extend(offers);
                 }
                 (Party::Relay(from), Party::Agent(agent), Frame::ToAgent(frame)) => {

@@ -1,7 +1,6 @@
 //! Saying what a draft would do.
 
 use lantern_protocol::Selection;
-use lantern_sending::turn_rounds;
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -123,15 +122,10 @@ impl Worker {
             }
         }
         let columns = in_buckets.into_iter().max().unwrap_or(0);
-        let lanes = self
-            .listing
-            .entry(self.clock.wall_ms())
-            .map_or(1, |entry| entry.lanes);
-        let lanes = self.dispatch.sender.directory().counted_lanes(lanes);
+        let share = self.dispatch.sender.directory().share(&self.listing.key);
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
-        let rounds = delay
-            + columns.div_ceil(lanes.into()) as u64 * turn_rounds(self.dispatch.sender.directory());
+        let rounds = delay + share.rounds(columns as u64);
         let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
         let window = match self.dispatch.sender.directory().selection() {
             Selection::Committee => opening.least_window(alert.send_ms, round_ms),

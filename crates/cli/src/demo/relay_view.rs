@@ -60,7 +60,7 @@ impl View {
             );
         }
         println!(
-            "\n   The agent offers the same number of masked columns in every round, and every page is"
+            "\n   The agent offers the same number of columns in every round, and every page is"
         );
         println!(
             "   the same size and looks random, with or without an alert. No relay can tell which is which."

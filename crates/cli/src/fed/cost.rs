@@ -19,6 +19,9 @@ const DOZE: Duration = Duration::from_secs(60);
 pub const DAY_S: f64 = 86_400.0;
 /// A few new members take a fitted uplink past its part, and that needs no warning.
 const TOO_FULL: f64 = 0.87;
+const COMMITTEE_NOTICE: &str = "With this committee alerts need not wait for a turn, but any organizer \
+    can tell a citywide alert, and two relays together can name a round's senders. A rota shows \
+    neither: `lantern fed set --selection rota` changes to one.";
 
 /// An old directory does not say how many members there are, so what depends on that may be left out.
 pub fn print(directory: &Directory, members: Option<u64>) {
@@ -158,10 +161,15 @@ fn print_agents(directory: &Directory) {
             println!("  {what:<41} {}", AgentTraffic::of(directory, lanes));
         }
     }
-    let rounds = directory.total_lanes().div_ceil(settings.pace.into());
-    if directory.selection() == Selection::Rota && rounds > 1 {
-        let wait_s = (rounds as u64 * u64::from(settings.round_ms)).div_ceil(1000);
-        println!("On this rota, an alert may wait {wait_s} s for its organizer's lanes.");
+    if directory.selection() == Selection::Rota && directory.cycle_pages() > 1 {
+        let shares = directory.shares();
+        let [short_s, full_s] = [1, sizing::lone_alert_columns(settings)].map(|columns| {
+            let rounds = shares.iter().map(|it| it.rounds(columns.into())).max();
+            (rounds.unwrap_or(1) * u64::from(settings.round_ms)).div_ceil(1000)
+        });
+        println!(
+            "On this rota, an alert may wait {full_s} s for its organizer's lanes, and a short one {short_s} s."
+        );
     }
 }
 
@@ -191,6 +199,7 @@ fn print_hidden(directory: &Directory, members: Option<u64>) {
                 }
             }
         }
+        println!("{COMMITTEE_NOTICE}");
     }
     match settings.budget {
         None => println!("At ε = 0, silence and a citywide alert look the same to it."),

@@ -1,7 +1,7 @@
 //! What a version of the directory changes, in words.
 
 use lantern_federation::Survey;
-use lantern_protocol::{Directories, Directory, RelayEntry};
+use lantern_protocol::{Directories, Directory, OrganizerEntry, RelayEntry, Selection};
 use serde_json::Value;
 
 use crate::terminal::{plain, time};
@@ -86,10 +86,7 @@ fn organizers(before: &Directory, after: &Directory) -> Vec<String> {
                 was.name
             ));
         }
-        let lanes = [
-            before.counted_lanes(was.lanes),
-            after.counted_lanes(is.lanes),
-        ];
+        let lanes = [lanes(before, was), lanes(after, is)];
         resized.extend((lanes[0] != lanes[1]).then_some((id, lanes)));
     }
     match resized[..] {
@@ -150,6 +147,14 @@ fn relays(before: &Directory, after: &Directory) -> Vec<String> {
         ));
     }
     lines
+}
+
+/// Those that count. A version from before a committee may list more than it takes.
+pub fn lanes(directory: &Directory, entry: &OrganizerEntry) -> u16 {
+    match directory.selection() {
+        Selection::Committee => directory.counted_lanes(entry.lanes),
+        Selection::Rota => entry.lanes,
+    }
 }
 
 pub fn uplink(relay: &RelayEntry) -> String {

@@ -97,7 +97,7 @@ pub fn list(directory: &Directory) {
 
 fn organizer(directory: &Directory, entry: &lantern_protocol::OrganizerEntry) -> String {
     let (id, key, name) = (entry.id, entry.card.signing, plain(&entry.name));
-    let lanes = directory.counted_lanes(entry.lanes);
+    let lanes = describe::lanes(directory, entry);
     format!("organizer {id:<4} {key}  lanes {lanes:<3} {name}")
 }
 

@@ -19,6 +19,8 @@ use crate::terminal::plain;
 
 const CITY_RELAYS: u16 = 48;
 const CITY_PEAK: u32 = 600_000;
+/// About what 300 organizers of 2,000,000 members have.
+const CITY_LANES: usize = 1100;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -106,7 +108,7 @@ fn print_needs(roster: u32) {
     let city = Settings::sized_for(CITY_RELAYS, CITY_PEAK);
     println!(
         "Lantern uses your connection day and night. In a whole city's federation, this roster takes {}. A smaller federation takes less, and the console's Settings will say how much.",
-        AgentTraffic::with_committee(&city, sizing::lanes(&city, roster))
+        AgentTraffic::on_a_rota(&city, sizing::lanes(&city, roster), CITY_LANES)
     );
 }
 

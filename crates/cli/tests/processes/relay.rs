@@ -14,7 +14,7 @@ use lantern_protocol::clock::now_ms;
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{
     Bucket, CertifiedPage, Identity, LastContact, OrganizerEntry, OrganizerId, Page, PageNumber,
-    Pass, PublicKey, RelayId, Release, Round, Shard,
+    Pass, PublicKey, RelayId, Release, Round, Selection, Shard,
 };
 use lantern_relay::operate::Status;
 use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
@@ -25,6 +25,12 @@ use tokio::time::timeout;
 use crate::support::{LANTERN, assert_fails, within};
 
 const DEADLINE: Duration = Duration::from_secs(60);
+
+fn with_committee() -> Plan {
+    let mut plan = Plan::small(1);
+    plan.settings.selection = Some(Selection::Committee);
+    plan
+}
 
 fn founded(plan: Plan) -> (Cluster, TempDir) {
     let root = crate::support::folder();
@@ -264,7 +270,7 @@ fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
 fn rounds_go_on_when_their_first_helper_is_paused() {
     let (mut cluster, _root) = running(Plan {
         relays: 7,
-        ..Plan::small(1)
+        ..with_committee()
     });
     let directory = cluster.federation().directory.clone();
     let first = |round| directory.candidates(Shard(0), round)[0];
@@ -341,7 +347,7 @@ async fn idle_strangers_cannot_lock_an_agent_out() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let current = maximum;
     setrlimit(Resource::Nofile, Rlimit { current, maximum }).unwrap();
-    let (cluster, _root) = running(Plan::small(1));
+    let (cluster, _root) = running(with_committee());
     let keys = cluster.federation();
     let helper = RelayId(5);
     let address = &keys.directory.relay(helper).unwrap().mesh_address;
@@ -440,7 +446,7 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
 
 #[tokio::test]
 async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() {
-    let (mut cluster, _root) = running(Plan::small(1));
+    let (mut cluster, _root) = running(with_committee());
     let keys = cluster.federation().clone();
     let helper = RelayId(5);
     let mut revoked = link(&cluster, helper, &keys.organizers[0]).await;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::committee::{Duty, Seats};
-use lantern_protocol::{OrganizerId, Round, Settings, Shard};
+use lantern_protocol::{OrganizerId, Round, Selection, Settings, Shard};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -41,7 +41,10 @@ fn rng(seed: u64) -> StdRng {
 
 impl Committee {
     fn new(lanes: &[u16], buckets: u16, columns: u16) -> Self {
-        let usual = Settings::sized_for(7, 1000);
+        let usual = Settings {
+            selection: Some(Selection::Committee),
+            ..Settings::sized_for(7, 1000)
+        };
         let settings = Settings {
             buckets,
             shards: 1,

@@ -25,7 +25,7 @@ pub struct Tuning {
     /// Columns in a page, in place of what the peak and the uplink give.
     #[arg(long)]
     pub pace: Option<u16>,
-    /// How a page's columns are chosen [at founding: auto, which is a committee from five cooperatives up].
+    /// How a page's columns are chosen [at founding: rota].
     #[arg(long)]
     pub selection: Option<Chosen>,
     /// The privacy budget. Above 0, quiet days are cheaper and surges show [at founding: 0].
@@ -48,9 +48,12 @@ pub struct Fit {
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Chosen {
-    Auto,
-    Committee,
+    /// Organizers take turns, so nothing shows who sends, even to all relays and an organizer together.
+    #[value(alias = "auto")]
     Rota,
+    /// Alerts need not wait for a turn, but any organizer can tell a citywide alert, and two relays
+    /// together can name a round's senders.
+    Committee,
 }
 
 /// An uplink, which is typed in Mbit/s.
@@ -167,8 +170,15 @@ fn keeping_proportions(
 ) -> Result<(), Error> {
     let was = u32::from(directory.settings.pace);
     edit(&mut directory.settings, &directory.relays)?;
+    let pace = directory.settings.pace;
+    // Lanes that take turns are parts of the pace already, and must match those of later organizers.
+    let take_turns =
+        directory.selection() == Selection::Rota && directory.total_lanes() > pace.into();
     for entry in &mut directory.organizers {
-        let lanes = u32::from(entry.lanes) * u32::from(directory.settings.pace) / was;
+        let lanes = match take_turns {
+            true => u32::from(entry.lanes),
+            false => u32::from(entry.lanes) * u32::from(pace) / was,
+        };
         entry.lanes =
             sizing::usable_lanes(&directory.settings, lanes.try_into().unwrap_or(u16::MAX));
     }
@@ -187,6 +197,9 @@ impl Tuning {
         self.set_uplinks(&mut directory.relays)?;
         if !self.uplink.is_empty() {
             refit(directory)?;
+        }
+        if (directory.selection(), self.selection) == (Selection::Committee, Some(Chosen::Rota)) {
+            outline.remarks.push(Remark::LanesOfACommittee);
         }
         keeping_proportions(directory, |settings, relays| {
             if self.peak.is_some() || self.fit != Fit::default() {
@@ -220,7 +233,6 @@ impl Tuning {
         }
         settings.selection = match self.selection {
             None => settings.selection,
-            Some(Chosen::Auto) => None,
             Some(Chosen::Committee) => Some(Selection::Committee),
             Some(Chosen::Rota) => Some(Selection::Rota),
         };

@@ -48,6 +48,8 @@ impl Administrator {
         let mut settings = Settings {
             buckets: 16,
             shards: rng.random_range(1..4),
+            // As earlier releases founded it: with a committee if one can sit.
+            selection: None,
             ..Settings::sized_for(relays, 40_000)
         };
         if is_old {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_federation::Change;
-use lantern_protocol::{Directories, Directory, PublicKey, RecordFormat, Round};
+use lantern_protocol::{Directories, Directory, PublicKey, RecordFormat, Round, Selection};
 
 use crate::cluster::Cluster;
 
@@ -58,9 +58,16 @@ pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directo
         let back = &shut_out(before, round) & &keys(after.at(round));
         require(back.is_subset(&may_return), rule)?;
         let directory = after.at(round);
+        let most = match directory.selection() {
+            Selection::Committee => directory.settings.pace,
+            Selection::Rota => 16 * directory.settings.pace,
+        };
         let mut lanes = directory.organizers.iter().map(|it| it.lanes);
-        let fit = lanes.all(|lanes| lanes <= directory.settings.pace);
-        require(fit, "an organizer has more lanes than a page has columns")?;
+        let fit = lanes.all(|lanes| lanes <= most);
+        require(
+            fit,
+            "an organizer has more lanes than her pages have columns",
+        )?;
     }
     let (was, is) = (before.at(Round(u64::MAX)), after.at(Round(u64::MAX)));
     let stays_upgraded = before.at(now).settings.record_format == RecordFormat::Long

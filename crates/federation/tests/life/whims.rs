@@ -160,11 +160,7 @@ fn tuning(rng: &mut StdRng) -> Tuning {
     let mut tuning = Tuning::default();
     match rng.random_range(0..4) {
         0 => tuning.pace = Some(rng.random_range(4..40)),
-        1 => {
-            tuning.selection = [Chosen::Auto, Chosen::Committee, Chosen::Rota]
-                .choose(rng)
-                .copied()
-        }
+        1 => tuning.selection = [Chosen::Committee, Chosen::Rota].choose(rng).copied(),
         2 => tuning.epsilon = [0.0, 1.0].choose(rng).copied(),
         _ => tuning.retention_days = Some(rng.random_range(0..30)),
     }

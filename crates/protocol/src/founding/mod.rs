@@ -40,10 +40,10 @@ impl OrganizerEntry {
 }
 
 impl Directory {
-    /// Stops insisting on a committee if the relays can no longer seat one.
+    /// Turns to a rota if the relays can no longer seat a committee.
     pub fn settle_selection(&mut self) {
         if self.settings.selection == Some(Selection::Committee) && !self.can_seat_a_committee() {
-            self.settings.selection = None;
+            self.settings.selection = Some(Selection::Rota);
         }
     }
 

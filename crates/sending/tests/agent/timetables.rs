@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use lantern_local_federation::founding;
-use lantern_protocol::{Bucket, Round, Settings, SignedDirectory};
+use lantern_protocol::{Bucket, Round, Selection, Settings, SignedDirectory};
 use lantern_sending::{Bookings, Need, Opening, Rank, TimetableKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -16,7 +16,10 @@ const BUCKET: Bucket = Bucket(0);
 fn directory() -> SignedDirectory {
     let addresses = Vec::from_iter((0..12).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
     let (settings, rng) = (
-        Settings::sized_for(12, 600_000),
+        Settings {
+            selection: Some(Selection::Committee),
+            ..Settings::sized_for(12, 600_000)
+        },
         &mut StdRng::seed_from_u64(1),
     );
     let keys = founding::local(settings, &addresses, &[2], rng);

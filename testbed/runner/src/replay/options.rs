@@ -222,7 +222,8 @@ impl Setup {
                 .selection
                 .clone()
                 .map(|name| serde_json::from_value(name.into())))
-            .transpose()?,
+            .transpose()?
+            .or(usual.selection),
             ..usual
         };
         settings.set_columns(format, column_bytes);

@@ -1,7 +1,13 @@
 //! What a relay's operator learns with her cooperative's organizer's key, or with a member's.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use lantern_local_federation::founding;
 use lantern_protocol::{Bucket, Settings};
+use lantern_round::{Offer, ToRelay};
+use lantern_simulation::{Alteration, Frame};
 
 use super::*;
 
@@ -21,11 +27,10 @@ fn as_founded() -> Plan {
     }
 }
 
-#[test]
-#[should_panic(expected = "open bug: full-pages-show")]
-fn by_default_an_organizer_cannot_tell_a_citywide_alert_from_silence() {
+/// Whether an organizer who fills her lanes finds other counts of her columns in a surge than in silence.
+fn a_surge_shows(plan: &Plan) -> bool {
     let own_columns = |is_surge| {
-        let mut world = World::new(&as_founded(), 1);
+        let mut world = World::new(plan, 1);
         world.probe_as(0);
         world.run(4 * ROUND_MS);
         if is_surge {
@@ -37,7 +42,64 @@ fn by_default_an_organizer_cannot_tell_a_citywide_alert_from_silence() {
     };
     let in_silence = own_columns(false);
     assert!(in_silence.iter().sum::<usize>() > 10);
-    assert_eq!(own_columns(true), in_silence, "open bug: full-pages-show");
+    own_columns(true) != in_silence
+}
+
+#[test]
+fn by_default_an_organizer_cannot_tell_a_citywide_alert_from_silence() {
+    assert!(!a_surge_shows(&as_founded()));
+}
+
+#[test]
+fn with_a_committee_she_can() {
+    assert!(a_surge_shows(&Plan {
+        selection: Selection::Committee,
+        ..Plan::default()
+    }));
+}
+
+/// Every offer that the relays which share it have had.
+#[derive(Clone, Default)]
+struct Notes(Rc<RefCell<Vec<Offer>>>);
+
+impl Alteration for Notes {
+    fn receive(&mut self, _from: Party, frame: Frame) -> Option<Frame> {
+        if let Frame::ToRelay(ToRelay::Offer { offer, .. }) = &frame {
+            self.0.borrow_mut().push(offer.clone());
+        }
+        Some(frame)
+    }
+}
+
+#[test]
+fn by_default_all_relays_together_cannot_tell_an_alert_from_cover() {
+    let [in_silence, in_a_surge] = [false, true].map(|is_surge| {
+        let (plan, notes) = (as_founded(), Notes::default());
+        let mut world = running(&plan, 1);
+        (0..plan.relays).for_each(|relay| world.alter(RelayId(relay), notes.clone()));
+        if is_surge {
+            surge(&mut world, &mut StdRng::seed_from_u64(1));
+        }
+        world.run(20 * ROUND_MS);
+        assert!(world.agents.iter().all(|it| it.real.is_empty() != is_surge));
+        let bytes = Vec::from_iter(notes.0.take().into_iter().flat_map(|offer| match offer {
+            Offer::Columns(columns) => columns,
+            Offer::Shares(..) => panic!("two seats add up these shares to each lane's class"),
+        }));
+        let words = Vec::from_iter(bytes.windows(6));
+        assert_eq!(BTreeSet::from_iter(&words).len(), words.len());
+        let columns = bytes.chunks(world.keys.directory.settings.column_bytes.into());
+        for bit in 0..8 * usize::from(world.keys.directory.settings.column_bytes) {
+            let ones = columns
+                .clone()
+                .filter(|it| it[bit / 8] >> (bit % 8) & 1 == 1);
+            // Five standard deviations.
+            let most = 5 * columns.len().isqrt();
+            assert!((2 * ones.count()).abs_diff(columns.len()) < most, "{bit}");
+        }
+        world.traffic().to_vec()
+    });
+    assert!(in_silence == in_a_surge);
 }
 
 #[test]

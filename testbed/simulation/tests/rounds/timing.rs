@@ -85,7 +85,7 @@ fn a_rota_gives_every_lane_the_page_in_order() {
         world
             .agents
             .iter()
-            .all(|agent| agent.offered.len() == 2 * 3)
+            .all(|agent| agent.offered.len() == 2 * 2 * 3)
     );
     assert!((0..9).all(|agent| lone_wait_ms(&mut world, agent) <= 7 * ROUND_MS / 2));
 }

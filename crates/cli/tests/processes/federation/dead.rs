@@ -12,7 +12,7 @@ fn five_with_two_dead(options: &str) -> World {
 
 #[test]
 fn two_of_five_relays_that_are_gone_are_retired_and_alerts_go_out_again() {
-    let mut world = five_with_two_dead("--buckets 2");
+    let mut world = five_with_two_dead("--buckets 2 --selection committee");
     world.refused("fed repair 0 --yes", "lacks a committee");
     world.change("retire-relay 3 4");
     world.deliver("ana", "retired");

@@ -33,7 +33,7 @@ fn grow_and_shrink(world: &mut World) {
     let grown = world.newest();
     assert_eq!(
         (grown.settings.replicas, grown.selection()),
-        (5, Selection::Committee)
+        (5, Selection::Rota)
     );
     assert!(
         grown

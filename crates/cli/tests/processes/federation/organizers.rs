@@ -34,7 +34,10 @@ fn organizers_come_and_go_and_a_stolen_laptop_is_shut_out() {
 #[test]
 fn the_selection_changes_both_ways_on_a_running_cluster() {
     let world = World::founded(6);
-    for (name, selection) in [("rota", Selection::Rota), ("auto", Selection::Committee)] {
+    for (name, selection) in [
+        ("committee", Selection::Committee),
+        ("auto", Selection::Rota),
+    ] {
         world.change(&format!("set --selection {name}"));
         assert_eq!(world.newest().selection(), selection);
         world.deliver("ana", name);

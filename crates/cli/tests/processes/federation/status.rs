@@ -16,7 +16,7 @@ fn wait_for_code(world: &World, line: &str, code: i32) -> Value {
 
 #[test]
 fn the_status_is_not_clean_while_an_organizer_can_send_nothing() {
-    let mut world = World::founded(5);
+    let mut world = World::founded_with(5, "--buckets 2 --selection committee");
     let release = env!("CARGO_PKG_VERSION");
     assert_eq!(
         wait_for_code(&world, "status", 0)["organizers"][0]["release"],

@@ -1,4 +1,5 @@
 //! Rounds on a rota.
 
+mod change;
 mod turns;
 mod world;

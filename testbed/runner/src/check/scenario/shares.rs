@@ -87,11 +87,11 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "open bug: two-seats-see-senders")]
-    fn by_default_two_relays_cannot_tell_an_alert_from_cover() {
+    fn two_seats_of_a_committee_can_unmask_a_column() {
         let addresses = Vec::from_iter((0..6).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
-        let directory = Plan::small(1).found(&addresses, |_| ()).unwrap().directory;
-        assert_eq!(directory.selection(), Selection::Committee);
+        let mut plan = Plan::small(1);
+        plan.settings.selection = Some(Selection::Committee);
+        let directory = plan.found(&addresses, |_| ()).unwrap().directory;
         let duty = Duty {
             shard: Shard(0),
             round: Round(1),
@@ -106,7 +106,6 @@ mod tests {
             let buckets = directory.settings.buckets_of(duty.shard).len();
             known.lanes(buckets, column.len()).remove(0).1
         };
-        let is_seen = unmasked(Some((Class::FIRST, &column[..]))) == column;
-        assert!(!is_seen, "open bug: two-seats-see-senders");
+        assert_eq!(unmasked(Some((Class::FIRST, &column[..]))), column);
     }
 }

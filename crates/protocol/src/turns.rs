@@ -1,0 +1,98 @@
+//! The order in which lanes get a rota's pages, and how long an organizer waits for hers.
+//!
+//! It follows from the directory alone, and never from what is sent. Only a leader acts on it: an
+//! agent answers the invites that come, so leaders of other releases may keep another order.
+
+use crate::{Directory, Selection};
+
+/// 2³² divided by the golden ratio. Any run of its multiples is spread evenly over 32 bits.
+const GOLDEN: u32 = 0x9e37_79b9;
+
+/// What one organizer gets of a shard's pages while all organizers are linked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    lanes: u64,
+    /// The lanes that take turns, with hers.
+    cycle: u64,
+    /// How many places her lanes stray from even steps.
+    slack: u64,
+    pace: u64,
+    /// The columns and the rounds of a page at rest.
+    rest: (u64, u64),
+}
+
+impl Directory {
+    /// One cycle of a rota: for each lane, its organizer's place in the list. Each organizer's lanes
+    /// are spread evenly, so that her next one is never far off.
+    pub fn turns(&self) -> Vec<usize> {
+        let lanes = self.organizers.iter().enumerate().flat_map(|(place, it)| {
+            let (lanes, start) = (u64::from(it.lanes), GOLDEN.wrapping_mul(place as u32));
+            (0..lanes).map(move |lane| ((lane << 32 | u64::from(start)) / lanes, place))
+        });
+        let mut lanes = Vec::from_iter(lanes);
+        lanes.sort_unstable();
+        lanes.into_iter().map(|(_, place)| place).collect()
+    }
+
+    /// Each organizer's, in the list's order. With a committee, it is what she gets while pages have room.
+    pub fn shares(&self) -> Vec<Share> {
+        let lanes = self.organizers.iter().map(|it| it.lanes);
+        if self.selection() == Selection::Committee {
+            return Vec::from_iter(lanes.map(|it| Share::whole(self.counted_lanes(it))));
+        }
+        let (settings, cycle) = (&self.settings, self.total_lanes() as u64);
+        let mut places = vec![Vec::new(); self.organizers.len()];
+        (self.turns().into_iter().zip(0..)).for_each(|(whose, place)| places[whose].push(place));
+        let rest = settings.budget.map_or((settings.pace, 1), |it| {
+            (it.floor_columns(settings), it.floor_rounds)
+        });
+        let share = |places: Vec<u64>| {
+            let lanes = places.len() as u64;
+            let strays = (0..lanes).map(|nth| cycle + places[nth as usize] - nth * cycle / lanes);
+            Share {
+                lanes,
+                cycle,
+                slack: strays.clone().max().unwrap_or(0) - strays.min().unwrap_or(0),
+                pace: cycle.min(settings.pace.into()),
+                rest: (cycle.min(rest.0.into()), rest.1.into()),
+            }
+        };
+        places.into_iter().map(share).collect()
+    }
+
+    /// The pages in which every organizer has had all her turns, even if they are pages at rest.
+    pub fn cycle_pages(&self) -> u64 {
+        let settings = &self.settings;
+        let columns = (settings.budget).map_or(settings.pace, |it| it.floor_columns(settings));
+        match self.selection() {
+            Selection::Committee => 1,
+            Selection::Rota => self.total_lanes().div_ceil(columns.into()).max(1) as u64,
+        }
+    }
+}
+
+impl Share {
+    /// So many lanes in every round, and at least one.
+    pub fn whole(lanes: u16) -> Self {
+        let lanes = u64::from(lanes.max(1));
+        Self {
+            lanes,
+            cycle: lanes,
+            slack: 0,
+            pace: lanes,
+            rest: (lanes, 1),
+        }
+    }
+
+    /// The most rounds in which she has turns for so many columns in one bucket. Under a budget her
+    /// alert pays for its own columns, and the lanes between them go at the resting pace.
+    pub fn rounds(&self, columns: u64) -> u64 {
+        let part = match columns % self.lanes {
+            0 => 0,
+            rest => ((rest * self.cycle).div_ceil(self.lanes) + self.slack).min(self.cycle),
+        };
+        let places = columns / self.lanes * self.cycle + part;
+        let at_rest = (places - columns).div_ceil(self.rest.0) * self.rest.1;
+        places.div_ceil(self.pace).max(at_rest)
+    }
+}
