@@ -54,7 +54,7 @@ fn shipped() -> Design {
     let settings = Settings {
         budget: Some(Budget::new(1000)),
         selection: Some(lantern_protocol::Selection::Committee),
-..Settings::sized_for(48, 600_000)
+        ..Settings::sized_for(48, 600_000)
     };
     let federation = Identity::generate(&mut rand::rng());
     Design {

@@ -13,7 +13,7 @@ pub fn directory() -> SignedDirectory {
     let settings = Settings {
         pace: 60,
         selection: Some(lantern_protocol::Selection::Committee),
-..Settings::sized_for(48, 600_000)
+        ..Settings::sized_for(48, 600_000)
     };
     let keys = founding::local(settings, &addresses, &[2], &mut StdRng::seed_from_u64(0));
     keys.expect("the settings are sound").directory

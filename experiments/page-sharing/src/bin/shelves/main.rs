@@ -36,7 +36,10 @@ fn main() {
     for row in file("roster.csv").lines().skip(1) {
         rosters[row.split(',').next().unwrap().parse::<usize>().unwrap()] += 8;
     }
-    let settings = Settings {selection: Some(lantern_protocol::Selection::Committee), ..Settings::sized_for(48, 600_000) };
+    let settings = Settings {
+        selection: Some(lantern_protocol::Selection::Committee),
+        ..Settings::sized_for(48, 600_000)
+    };
     let lanes = |roster: &u32| usize::from(sizing::lanes(&settings, *roster));
     let lanes: Vec<usize> = rosters.iter().map(lanes).collect();
     let format = if flag("whole") {
