@@ -31,5 +31,6 @@ The classifier guessed 153 of 299. The old rate would give 249, and anything ove
 | A leader times its invites against her disk | [Fixed](bug-rota-invite-timing.md) |
 | A leader drops her columns unreported | [Fixed](bug-rota-dropped-columns.md), with three relatives |
 | After a change to a committee, what waited has old timetables | True by reading, and left as a case of [K20](bug-slow-after-outage.md). To start them afresh would let a leader pile up alerts for the moment of the change. The alert shows as slowed, and renewing it helps |
+| A change of leader gives a false stall | [Fixed](bug-rota-false-stall.md) |
 | Under a budget the raised pace ends before her turn | Not tried |
 | Corrections, long texts and faults with turns far apart | Now in the seeded tests, which found nothing |

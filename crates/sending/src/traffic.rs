@@ -262,9 +262,10 @@ impl Traffic {
     }
 }
 
-/// The longest gap in a healthy shard's offers.
+/// The longest gap in a healthy shard's offers. A new leader may take up a rota just past her turn, when
+/// she had almost waited out a cycle.
 pub fn outage_ms(directory: &Directory) -> u64 {
-    gap_ms(&directory.settings, directory.cycle_pages())
+    gap_ms(&directory.settings, 2 * directory.cycle_pages() - 1)
 }
 
 /// The longest that so many pages may take without an outage.

@@ -71,10 +71,10 @@ impl Turns {
 
     /// She cannot tell which replica leads, and answers each round once. So one that does not lead could
     /// take all her turns by inviting her first. It gives way to any that has dropped fewer of her
-    /// offers, and has invited her in the last `cycle` rounds.
-    pub fn passes_over(&self, relay: RelayId, round: Round, cycle: u64) -> bool {
+    /// offers, and has invited her in the last `lately` rounds.
+    pub fn passes_over(&self, relay: RelayId, round: Round, lately: u64) -> bool {
         let drops = self.inviters.get(&relay).map_or(0, |it| it.drops);
-        let is_better = |it: &Inviter| it.drops < drops && it.invited.0.abs_diff(round.0) <= cycle;
+        let is_better = |it: &Inviter| it.drops < drops && it.invited.0.abs_diff(round.0) <= lately;
         drops > TOLERATED_DROPS && self.inviters.values().any(is_better)
     }
 }

@@ -169,3 +169,28 @@ fn one_relays_word_that_her_offers_are_late_takes_none_of_her_lanes() {
         assert_eq!(world.agents[0].lanes_in_use(), None);
     }
 }
+
+/// Each new leader takes up the turns where it would be if every round had run.
+#[test]
+fn a_change_of_leader_that_puts_off_her_turn_is_no_stall() {
+    let plan = Plan {
+        selection: Selection::Rota,
+        shards: 1,
+        buckets: 1,
+        pace: 1,
+        lanes: vec![1; 12],
+        members: 1,
+        ..Plan::default()
+    };
+    let mut world = running(&plan, 1);
+    // The others' turns then come a little sooner than the next leader expects.
+    (0..7).for_each(|relay| world.sever(11, RelayId(relay)));
+    for rounds in [40, 60, 80] {
+        for _ in 0..rounds {
+            world.run(ROUND_MS);
+            let mut all = troubles(&world).into_iter().take(11).flatten();
+            assert_eq!(all.find(|it| *it != Trouble::Starting), None);
+        }
+        world.pause(world.leader(Shard(0)).unwrap().into(), ROUND_MS);
+    }
+}
