@@ -20,7 +20,10 @@ Each network has credit for a thirty-second of the link. A feed's first pages be
 | That, once moves were prompt | 17, 82, 2 | 2, 12, 8 |
 | No moves for them, hurried pulls, and up to 4 s | 0, 3, 0 | 0, 0, 0 |
 
-The last three came when a relay stopped hurrying at a lag of 1.5 s. It now stops at 2.5 s.
+The last three came when a relay stopped hurrying at a lag of 1.5 s. It now stops at 2.5 s. Seeds 7 to 12, which nothing was tuned to, had none late in either case.
+
+**The fix brought a fault.** The room that is kept for steady backlog went to a client that pulls, and dozing phones were hurried on top of it, so 9 rounds were skipped. Room is now kept only for backlog that has no credit
+(`a_client_that_pulls_beside_dozing_phones_*`). Before all this, that client made 768 pages late.
 
 **Cost.** Beside dozing phones, others' longest wait rose from 0.9 to 1.8 s with the client, and from 1.8 to 2.0 s without. A relay cannot tell a dozing phone from one of a crowd, so one that wakes within about 12 s of a crowd's return waits with it.
 A client that closes all its connections gets a new name, and so new credit.

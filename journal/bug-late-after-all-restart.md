@@ -14,7 +14,9 @@ Once pages flowed, handshakes also fell to a fifth of the link, although their p
 | That, with a third of the link | 1, 0, 0 |
 | That, with half of it for 20 s | 0, 0, 0 |
 
-**Cost.** For its first 20 s, a flood of dials can take half of a relay's link. **The margin is thin:** the slowest page comes about 9.3 s after the majority is back. Each phone still makes 2.4 handshakes, since one that is
+Of six seeds that nothing was tuned to, seed 12 had one page late, by 0.2 s. A relay that is starting now asks nobody to move while handshakes wait. Seeds 7, 9, 10 and 12 to 14 then had none.
+
+**Cost.** For its first 20 s, a flood of dials can take half of a relay's link. **The margin is thin:** the slowest page comes 8.9 to 9.7 s after the majority is back. Each phone still makes 2.4 handshakes, since one that is
 told to wait dials the next relay. Keeping its request until the relay has caught up, or having the phone wait, would gain most. Neither was tried, and phones that poll were not looked at.
 
 **Test:** `when_all_48_relays_restart_no_page_is_late`, which was an expected failure.

@@ -17,3 +17,17 @@ The lag that lead-ins cause was taken to be worked off by all the spare room, bu
 **What failed:** giving backlog an eighth of its share until the lag was gone. Phones then took their backlog for withheld and changed relay: 3,600 handshakes for 2,400, and more skipped rounds. Excusing 2 s of lag, not 1.5, changed nothing.
 
 **Tests:** the city's `phones_that_return_are_never_late_*`, which were expected failures.
+
+## On real processes
+
+8 relays, 3,000 phones, 30 organizers and 18,750 notifications on a rota, with `--lossy --full-uplinks --mesh-mbit 3 --cold`. One run each, at different times on a crowded machine, so the rows compare only roughly.
+The new relay is an unoptimized build of the first commit of this fix. A third return after 40 s, 11 s into the surge.
+
+| Relay; phones and agents | A third return: late, of 3,023, backlog included; the longest while online | Mixed readers and `--greedy 300`: the longest for streams; polls; light; dozing |
+| --- | --- | --- |
+| 0.4.0; 0.4.0 | 143; 20.6 s | 5.4; 4.3; 14.5; 58.8 s |
+| New; 0.4.0 | 1; 5.3 s | 0.8; 0.8; 8.0; 60.3 s |
+| New; today's, unoptimized | 409; 29.7 s | 4.9; 8.9; 49.3; 61.7 s |
+
+0.4.0's dozing phones were not late here, so these runs show only that the fix for those does no harm. **The last row is not explained.** Its phones dialled slowly, so they may only have lacked processor time.
+Light readers had a median of 23 s there, without the greedy client too. It needs a run with optimized programs on a quiet machine.

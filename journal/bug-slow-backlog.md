@@ -18,7 +18,9 @@ That adds a field to the end of a pong and to `load` in a relay's status. 0.4.0 
 | At 1.5%, and twice the correction | 1.16, 1.20, 1.26, 1.28, 1.23 |
 | **At 0.5%, over at least 10 s** | 1.19, 1.15, 1.23, 1.23, 1.28 |
 
-The last four differ by no more than seeds do. Seed 1 is now held to 1.25, where it had 1.5. Other seeds are the expected failure `slow-backlog`.
+Seeds 7 to 12 gave 1.27, 1.14, 1.25, 1.26, 1.26 and 1.26, and ten times the phones 1.22. The last four rows differ by no more than seeds do. Seed 1 is now held to 1.25, where it had 1.5. Other seeds are the expected failure `slow-backlog`.
+
+Behind a few large networks a relay's fill does not fall when phones leave, so at first it shed them without end. The correction now needs a median fill of a half.
 
 **What is left.** The 1.5% of the link that a relay leaves unused is 9% of the spare room, and handshakes take about 4%. The relay that was silent stands partly idle for half a minute after it is back, which is about 10%:
 a phone that is asked to move picks its next relay at random. A `Move` that names an idle relay is the next thing to try.

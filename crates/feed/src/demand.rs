@@ -134,7 +134,6 @@ impl Demand {
         uplink: &Uplink,
         stream_bytes_per_s: f64,
     ) -> Credit {
-        self.steady.add(network, backlog_bytes);
         let most = self.most(uplink);
         let asked = self.networks.entry(network).or_default();
         let credit = (asked.debts).borrow(bytes, (asked.streams, stream_bytes_per_s), most);
@@ -142,6 +141,10 @@ impl Demand {
             Credit::None => asked.redials.new_bytes += start_bytes as usize,
             Credit::LeadIn => {}
             Credit::All => self.add_credited(backlog_bytes),
+        }
+        // Room that is kept for backlog which is hurried anyway would go to others, on top of it.
+        if credit < Credit::All {
+            self.steady.add(network, backlog_bytes);
         }
         credit
     }
@@ -236,8 +239,9 @@ impl Demand {
             owed_ms: 0,
         };
         self.whole_lag_ms = load.lag_ms;
+        let credited: u64 = self.credited_bytes.iter().sum();
         let steady = Load {
-            phones_kbit: kbit(self.steady_bytes_per_s),
+            phones_kbit: kbit(self.steady_bytes_per_s + credited / BACKLOG_WINDOW as u64),
             ..load
         };
         self.is_roomy = self.fill(load, Asked::with_redials) + steady.fill() <= ROOMY;

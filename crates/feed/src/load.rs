@@ -27,6 +27,8 @@ const FULLER_WITH_BACKLOG: f64 = 1.005;
 /// later, but no less than this part of their fill.
 const LEAST_BACKLOG_S: f64 = 10.0;
 const EMPTIEST: f64 = 0.85;
+/// Below this fill a backlog is soon sent, or a few large networks hide the true fill, which no move would then lower.
+const BUSY: f64 = 0.5;
 /// The part of its phones that a lagging relay counts as too many.
 const LAGGING_SURPLUS: f64 = 0.1;
 
@@ -106,6 +108,7 @@ pub fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
     let to_finish = FULLER_WITH_BACKLOG * usual - (owed_s - usual_owed_s) * per_s;
     let most = FULL.max(FULLER * usual);
     let most = match owed_s > BACKLOG_S {
+        true if usual < BUSY => FULLER_WITH_BACKLOG * usual,
         true => to_finish.clamp(EMPTIEST * usual, most),
         false => most,
     };
@@ -197,5 +200,6 @@ mod tests {
         assert_eq!(moved(owing(1.05, 4500), others), 0);
         assert_eq!(moved(owing(1.0, 13_500), others), 8);
         assert_eq!(moved(owing(1.0, 90_000), others), 15);
+        assert_eq!(moved(owing(0.1, 90_000), owing(0.1, 9000)), 0);
     }
 }

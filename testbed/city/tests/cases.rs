@@ -248,6 +248,31 @@ fn a_client_that_takes_the_spare_room_makes_no_dozing_phone_late() {
 }
 
 #[test]
+fn a_client_that_pulls_beside_dozing_phones_lowers_no_pace() {
+    let size = Size {
+        buckets: 24,
+        ..SMALL
+    };
+    let outcome = run(Scenario {
+        is_mixed: true,
+        greed: Some((Greed::Pulls, 150)),
+        ..Case::GreedyPulls.scenario(size)
+    });
+    assert!(outcome.tallies[Group::Dozing].online.count() > 10_000);
+    assert_eq!((outcome.all().late, outcome.rounds.skipped), (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "open bug: few-addresses")]
+fn phones_that_return_are_never_late_behind_four_addresses() {
+    assert_eq!(
+        late_when_a_third_returns(1, Some(4), None),
+        0,
+        "open bug: few-addresses"
+    );
+}
+
+#[test]
 fn phones_leave_relays_that_are_short_of_processor_time() {
     let outcome = play(Case::SomeStarved, &[], 140);
     let usual = outcome.fraction(&[0, 1], 140_000);

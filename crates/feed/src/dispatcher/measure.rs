@@ -98,6 +98,10 @@ impl<W: Waiter> Dispatcher<W> {
     /// The latest feeds that lack their lead-in go first, since they take the most that is due with them,
     /// and then the oldest. A phone is asked once, so one that stays is not asked in another's place.
     pub(super) fn ask_to_move(&mut self, surplus: f64, elapsed_s: f64, now_us: u64) {
+        // They would take handshakes from phones that have no feed.
+        if self.queue.is_starting && self.queue.bytes(Class::Handshake) > 0 {
+            return;
+        }
         let has_room = self.demand.has_room_for_backlog(&self.uplink);
         let may_move = |stream: &Stream| stream.may_move(has_room, now_us);
         let is_staying = |id: &&StreamId| self.streams.get(id).is_some_and(may_move);
