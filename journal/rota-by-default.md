@@ -22,6 +22,9 @@ p99 in seconds, on slices (`SLICE=8 benches/targets.sh`), one run each on a crow
 | `one-cold` | 76 | 614 | 102 |
 | A lone alert | 2.1 | 57 to 66 | 52 to 68 |
 
+A second run of each, at a pace of 21, gave 106, 52 and 109, and 51 to 71 for a lone alert. A short one should wait 52 s at most. The few that took longer were not traced: some rounds were lost, and a new leader starts the turns
+elsewhere. No whole city was run.
+
 A throwaway model chose the size of a lane. It gave each sender a Poisson count of recipients in each bucket, and columns for those and a text of 130 to 230 bytes. It overstates columns by a fifth.
 
 | Lanes, with two at least | All lanes | `lists` | `one-cold` |
@@ -50,3 +53,8 @@ is sized like the founders. A rule that scaled with the number of organizers was
 - `insiders` in `testbed/simulation`: `by_default_an_organizer_cannot_tell_a_citywide_alert_from_silence`, which failed under the old default, with the committee as its control; and `by_default_all_relays_together_cannot_tell_an_alert_from_cover`.
 - `crates/protocol/tests/turns.rs` plays the order against the stated waits, and `directory.rs` has growth.
 - `rota::change` changes the selection both ways on real processes, with alerts queued.
+
+`lantern check` was run on a machine with 5 to 30 times more work than cores. Two runs on its shared disk failed on time, by late alerts and requests that timed out. The first also met a phone's repeated alerts, since fixed, and missed a committee's control.
+The scenarios that failed in the second held with their folders in memory. So every scenario has held with these turns, but not all in one run.
+
+Two earlier scripts took a turn to be two columns, and so no longer pass as they are. One now counts two offered columns as a turn, and the other has twice the organizers and looks for smaller offers. Both then pass.
