@@ -30,4 +30,5 @@ The new relay is an unoptimized build of the first commit of this fix. A third r
 | New; today's, unoptimized | 409; 29.7 s | 4.9; 8.9; 49.3; 61.7 s |
 
 0.4.0's dozing phones were not late here, so these runs show only that the fix for those does no harm. **The last row is not explained.** Its phones dialled slowly, so they may only have lacked processor time.
-Light readers had a median of 23 s there, without the greedy client too. It needs a run with optimized programs on a quiet machine.
+Light readers had a median of 23 s there, without the greedy client too. With 400 phones and no limit on uplinks, the same programs had none late, and light readers a median of 4.7 s.
+It still needs a run with optimized programs on a quiet machine.
