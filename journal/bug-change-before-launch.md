@@ -11,3 +11,6 @@
 **Cost.** Up to 5 s if a relay is silent.
 
 **Test.** `a_change_before_the_launch_does_not_keep_the_federation_from_starting`.
+
+**Again.** Another model found that a volunteer who came after any shard's first page was refused, so a shard whose volunteers were all late never started. `relay found` now asks about each of the relay's own shards,
+followers too, and founds those that have no page. The test is `a_volunteer_who_is_later_than_another_shards_first_page_can_still_found`.

@@ -51,7 +51,7 @@ impl Peer {
         let store = DirectoryStore::new(folder.path().join("directories"));
         store.save(&federation.directory).unwrap();
         let home = Home::new(folder.path());
-        home.found().unwrap();
+        home.found(&[]).unwrap();
         let options = Options {
             public_listen: Some("127.0.0.1:0".parse().unwrap()),
             ..Options::default()

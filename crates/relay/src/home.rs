@@ -85,8 +85,9 @@ impl Home {
     }
 
     /// Creates empty logs for a new federation, as its first version has them. This is a step of its
-    /// own because a relay that starts without logs must assume that it lost them.
-    pub fn found(&self) -> Result<(), Error> {
+    /// own because a relay that starts without logs must assume that it lost them. It catches
+    /// up in that way with the shards that have `begun`.
+    pub fn found(&self, begun: &[Shard]) -> Result<(), Error> {
         let _lock = self.lock()?;
         let (directories, me) = self.listing()?;
         self.check_logs(&directories)?;
@@ -98,7 +99,10 @@ impl Home {
         if directory.relay(me.id).is_none() {
             return Err(Error::PastFounding);
         }
-        directory.shards_held_by(me.id).try_for_each(|shard| {
+        let mut new = directory
+            .shards_held_by(me.id)
+            .filter(|it| !begun.contains(it));
+        new.try_for_each(|shard| {
             lantern_replica::found(&self.shard(shard), directory, shard)
                 .map_err(|error| Error::Replica(shard, error))
         })

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use anstream::println;
 use anyhow::Context;
 use futures_util::future::join_all;
-use lantern_protocol::RelayEntry;
 use lantern_protocol::clock::now_ms;
+use lantern_protocol::{RelayEntry, Shard};
 use tokio::runtime::Runtime;
 
 use super::probe;
@@ -34,19 +34,25 @@ pub fn preflight(home: &Home, json: bool) -> anyhow::Result<ExitCode> {
     Ok(exit_code(findings.iter().all(|finding| finding.ok)))
 }
 
-/// A later version may have been signed before the launch or long after. Only the relays can tell.
-pub fn check_is_new(home: &Home) -> anyhow::Result<()> {
-    let (directories, _) = home.listing()?;
-    if directories.latest().version > 1 {
-        let relays = &directories.at_time(now_ms()).relays;
-        let answers = Runtime::new()?.block_on(join_all(relays.iter().map(probe::status)));
-        let mut replicas = answers.into_iter().flatten().flat_map(|it| it.0.shards);
-        anyhow::ensure!(
-            replicas.all(|it| it.replica.next_page.0 == 0),
-            Error::PastFounding
-        );
+/// The relay's first shards that have begun without it. A later version may have been signed before
+/// the launch or long after, and only the relays can tell.
+pub fn begun_shards(home: &Home) -> anyhow::Result<Vec<Shard>> {
+    let (directories, me) = home.listing()?;
+    let first = directories.version(1).expect("there is always version 1");
+    let own = Vec::from_iter(first.shards_held_by(me.id));
+    if directories.latest().version == 1 || own.is_empty() {
+        return Ok(Vec::new());
     }
-    Ok(())
+    let relays = &directories.at_time(now_ms()).relays;
+    let has_begun = async |shard: &Shard| {
+        let bucket = first.settings.buckets_of(*shard).next()?;
+        let answers = join_all(relays.iter().map(|it| probe::has_pages(it, bucket))).await;
+        answers.contains(&true).then_some(*shard)
+    };
+    let begun = Runtime::new()?.block_on(join_all(own.iter().map(has_begun)));
+    let begun = Vec::from_iter(begun.into_iter().flatten());
+    anyhow::ensure!(begun != own, Error::PastFounding);
+    Ok(begun)
 }
 
 pub fn status(home: &Home, address: Option<String>, json: bool) -> anyhow::Result<ExitCode> {

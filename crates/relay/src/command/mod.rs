@@ -121,8 +121,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             );
         }
         Command::Found => {
-            inspect::check_is_new(&home)?;
-            home.found()?;
+            home.found(&inspect::begun_shards(&home)?)?;
             println!("The logs are ready. Start the relay with `lantern relay run`.");
         }
         Command::Preflight { json } => return inspect::preflight(&home, json),

@@ -67,6 +67,28 @@ fn a_change_before_the_launch_does_not_keep_the_federation_from_starting() {
 }
 
 #[test]
+fn a_volunteer_who_is_later_than_another_shards_first_page_can_still_found() {
+    let mut world = World::new();
+    (0..4).for_each(|relay| world.init_relay_of(relay, &format!("c{}", relay % 2)));
+    world.ok("org --dir ana init --name Ana --roster 500");
+    world.ok("fed init");
+    let relays: String = (0..4).map(|n| format!("r{n}/request.json ")).collect();
+    world.ok(&format!(
+        "fed found --name Mutual --buckets 4 --round-ms 500 {relays} ana/request.json"
+    ));
+    world.ok("fed recovery-key recovery.key --in 1");
+    for relay in 0..4 {
+        if relay == 3 {
+            world.wait_for("pages", || !world.pages(RelayId(0)).is_empty());
+        }
+        world.hand_directories_to(relay);
+        world.ok(&format!("relay --dir r{relay} found"));
+        world.start_relay(relay);
+    }
+    world.wait_until_clean();
+}
+
+#[test]
 fn a_relay_listens_on_the_ports_that_are_in_force() {
     let mut world = World::founded_with(3, "--buckets 1");
     world.init_relay(1);
