@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use lantern_feed::load;
 use lantern_protocol::committee::SEATS;
-use lantern_protocol::{Directory, RelayId, Selection, Shard};
+use lantern_protocol::{Directory, RelayId, Round, Selection, Settings, Shard};
 use serde::Serialize;
 
 use crate::contact::{self, OrganizerHealth};
@@ -229,6 +229,10 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
         Some("no majority of its replicas is current")
     } else if spare_helpers < 0 {
         Some(NO_COMMITTEE)
+    } else if is_ahead(survey, shard, survey.round()) {
+        Some(
+            "its last pages are from the future; check the relays' clocks, and run `lantern fed repair`",
+        )
     } else {
         has_stalled(survey, &following).then_some("it makes no pages; see its leader's log")
     };
@@ -257,10 +261,25 @@ pub(crate) fn spare_helpers(survey: &Survey) -> i32 {
     }
 }
 
+/// Whether a majority of the replicas has a round from so long after `now` that it stops the shard.
+pub(crate) fn is_ahead(survey: &Survey, shard: Shard, now: Round) -> bool {
+    let (directory, settings) = (survey.in_force(), &survey.in_force().settings);
+    let latest = settings.round_at(settings.round_start_ms(now) + allowed_ms(settings));
+    let reports = directory
+        .replicas(shard)
+        .iter()
+        .filter_map(|it| survey.replica(*it, shard));
+    reports.filter(|it| it.last_round > Some(latest)).count() >= settings.majority()
+}
+
+fn allowed_ms(settings: &Settings) -> u64 {
+    STOPPED_MS.max(STOPPED_PAGES * settings.page_gap_ms())
+}
+
 /// Whether no majority of `following`, which is one itself, has seen a round lately.
 fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
     let settings = &survey.in_force().settings;
-    let allowed_ms = STOPPED_MS.max(STOPPED_PAGES * settings.page_gap_ms());
+    let allowed_ms = allowed_ms(settings);
     let oldest = settings.round_at(survey.began_ms().saturating_sub(allowed_ms));
     // A round from the future, made while clocks were ahead, blocks all before it.
     let lately = oldest..=settings.round_at(survey.now_ms() + allowed_ms);
@@ -272,8 +291,8 @@ fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
 #[cfg(test)]
 mod tests {
     use lantern_local_federation::founding;
+    use lantern_protocol::Directories;
     use lantern_protocol::clock::now_ms;
-    use lantern_protocol::{Directories, Round, Settings};
     use serde_json::json;
 
     use super::*;

@@ -63,6 +63,9 @@ fn print_finding(mending: &Mending) {
         (None, false) => println!(
             "In shard {shard}, relay {liars} told the other replicas different things, by their word."
         ),
+        (None, true) if mending.is_ahead => {
+            println!("Shard {shard} made pages while its relays' clocks were ahead.")
+        }
         (None, true) if mending.is_lost => {
             println!("Shard {shard}'s replicas have lost pages that they had published.")
         }

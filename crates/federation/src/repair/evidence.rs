@@ -74,6 +74,26 @@ pub fn examine<E>(
     Ok(finding)
 }
 
+/// The first page that anyone serves of a round after `now`.
+pub fn first_after<E>(
+    now: Round,
+    accounts: &[Account],
+    mut fetch: impl FnMut(RelayId, u64) -> Result<Served, E>,
+) -> Result<Option<u64>, E> {
+    let Some(Account { relay, held, .. }) = accounts.iter().max_by_key(|it| it.held.end) else {
+        return Ok(None);
+    };
+    let (mut low, mut high) = (held.start, held.end);
+    while low < high {
+        let middle = low + (high - low) / 2;
+        match fetch(*relay, middle)?.round > now {
+            true => high = middle,
+            false => low = middle + 1,
+        }
+    }
+    Ok((low < held.end).then_some(low))
+}
+
 /// The first round that the two serve differently, and the relays that signed both.
 fn first_difference<E>(
     one: &Account,

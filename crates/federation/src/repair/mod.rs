@@ -22,7 +22,8 @@ use crate::survey::Survey;
 /// What the administrator asks to have repaired.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Scope {
-    /// The shard to repair even if it only makes no pages [default: every shard whose replicas differ].
+    /// The shard to repair even if it only makes no pages [default: every shard whose replicas differ,
+    /// or whose pages are from the future].
     pub shard: Option<Shard>,
     /// Relays that are gone for good, or lie. Pages that only they hold become void.
     #[arg(long, value_name = "ID", num_args = 1..)]
@@ -36,6 +37,8 @@ pub struct Mending {
     pub finding: Finding,
     /// The pages that become void do so because the replicas' disks have lost them.
     pub is_lost: bool,
+    /// Or because they were made while the relays' clocks were ahead.
+    pub is_ahead: bool,
     silent: Vec<RelayId>,
 }
 
@@ -112,7 +115,19 @@ fn examine_shard(
     let directory = survey.in_force();
     let (mut sources, accounts) = Sources::ask(survey, network, shard, &scope.without)?;
     let mut finding = evidence::examine(&accounts, |relay, number| sources.fetch(relay, number))?;
-    let differ = finding.fork.is_some() || accounts.iter().any(|it| it.dispute.is_some());
+    // Relays whose clocks are behind must not get true pages voided, so hers has to agree.
+    let now = directory
+        .settings
+        .round_at(survey.now_ms().max(network.now_ms()));
+    let ahead = match health::is_ahead(survey, shard, now) {
+        true => {
+            evidence::first_after(now, &accounts, |relay, number| sources.fetch(relay, number))?
+        }
+        false => None,
+    };
+    finding.first_void = ahead.into_iter().fold(finding.first_void, u64::min);
+    let differ =
+        finding.fork.is_some() || ahead.is_some() || accounts.iter().any(|it| it.dispute.is_some());
     let is_stopped = health::shard_health(survey, shard).stopped.is_some();
     if !(differ || scope.shard.is_some() && is_stopped) {
         let mut alarmed = accounts.iter().map(|it| it.relay);
@@ -182,6 +197,7 @@ fn examine_shard(
         heads: last.map_or(no_heads, |it| it.pages.iter().map(|it| it.0).collect()),
     };
     Ok(Some(Mending {
+        is_ahead: ahead.is_some(),
         is_lost: finding.first_void < finding.end && !is_forked,
         repair,
         finding,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::process::{Child, Output};
+use std::process::{Child, Command, Output};
 use std::time::Duration;
 
 use lantern_cluster::{Family, ReservedPort};
@@ -81,8 +81,13 @@ impl World {
     }
 
     pub fn start(&mut self, name: &str, line: &str) {
+        self.start_with(name, line, |_| {});
+    }
+
+    pub fn start_with(&mut self, name: &str, line: &str, prepare: impl FnOnce(&mut Command)) {
         let log = File::create(self.path(&format!("{name}.log"))).unwrap();
         let mut command = command(&self.root, line);
+        prepare(&mut command);
         command.stdout(log.try_clone().unwrap()).stderr(log);
         let child = self.family.spawn(&mut command).unwrap();
         self.running.insert(name.into(), child);

@@ -1,4 +1,4 @@
-//! The administrator's clock is wrong.
+//! The administrator's clock is wrong, or those of all relays are.
 
 use lantern_protocol::RelayId;
 use lantern_protocol::clock::now_ms;
@@ -42,4 +42,50 @@ fn a_fast_clock_delays_no_revocation_online_or_offline() {
         let published = with_clock(&world, 18_000, "fed publish");
         assert!(published.contains("Version 2 takes effect"), "{published}");
     }
+}
+
+#[test]
+fn a_repair_brings_back_a_shard_whose_clocks_were_all_ahead_and_no_alert_is_lost() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    world.deliver("ana", "before");
+    let shim = |n: u8| Shim::new(&world.path(&format!("shim{n}")), n, 0).unwrap();
+    let shims = Vec::from_iter((0..4).map(shim));
+    for (name, shim) in ["r0", "r1", "r2", "ana"].into_iter().zip(&shims) {
+        let line = match name {
+            "ana" => "org --dir ana run --listen 127.0.0.1:0".into(),
+            _ => format!("relay --dir {name} run"),
+        };
+        world.kill(name);
+        world.start_with(name, &line, |it| shim.preload(it));
+    }
+    world.wait_for("the agent", || {
+        world.run("org --dir ana status").status.success()
+    });
+    let set =
+        |error_s| (shims.iter()).for_each(|it| it.set(Control::ClockOffsetS, error_s).unwrap());
+    let true_pages = world.pages(RelayId(0));
+    set(3_600);
+    let soon = world.newest().settings.round_at(now_ms() + 600_000);
+    world.wait_for("a page from the future", || {
+        world.newest_page().is_some_and(|it| it.round > soon)
+    });
+    world.deliver("ana", "meanwhile");
+    world.kill("phone");
+    set(0);
+    world.wait_for("the advice", || {
+        super::said(&world.run("fed status")).contains("from the future")
+    });
+    assert!(
+        world
+            .ok("fed repair --yes --in 2")
+            .contains("clocks were ahead")
+    );
+    world.start("phone", "member --dir phone run");
+    world.deliver("ana", "after");
+    let mut shown = world.inbox();
+    shown.sort();
+    assert_eq!(shown, ["after", "before", "meanwhile"]);
+    let kept = world.pages(RelayId(0));
+    assert!(kept.len() > true_pages.len());
+    assert!(true_pages.iter().zip(&kept).all(|(a, b)| a.page == b.page));
 }
