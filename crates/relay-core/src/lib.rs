@@ -8,6 +8,7 @@
 //! The replicas have a core of their own, in `lantern-replica`. This one reads their statuses and
 //! hands them pages.
 
+mod clock;
 mod feed;
 mod leader;
 mod message;

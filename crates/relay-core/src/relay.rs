@@ -10,6 +10,7 @@ use lantern_replica::Status;
 use lantern_round::{Offer, Refusal, ToAgent};
 use rand::CryptoRng;
 
+use crate::clock::Correction;
 use crate::message::ToPeer;
 use crate::output::Output;
 use crate::pace::Surroundings;
@@ -23,6 +24,8 @@ pub enum Input {
     /// The percentage of the full pace that the federation's uplinks carry. Under 100, rounds are
     /// skipped when most of their candidates say so, and at most every second one.
     Carried(u8),
+    /// How far ahead of this relay's clock each linked relay's is.
+    Clocks(Vec<i64>),
     AgentLinked(PublicKey),
     AgentUnlinked(PublicKey),
     Offer(PublicKey, Shard, Round, Offer),
@@ -43,6 +46,7 @@ pub struct Core {
     directories: Arc<Directories>,
     replicas: BTreeMap<Shard, Status>,
     carried_percent: u8,
+    correction: Correction,
     rounds: Rounds,
     counter: Counter,
     /// The round whose start the counter was last told of.
@@ -66,6 +70,7 @@ impl Core {
             directories,
             replicas: BTreeMap::new(),
             carried_percent: 100,
+            correction: Correction::default(),
             counter: Counter::new(me, sums.clone(), rng),
             counted: None,
             announced: sums,
@@ -73,8 +78,12 @@ impl Core {
         }
     }
 
-    pub fn handle(&mut self, input: Input, now_ms: u64, rng: &mut impl CryptoRng) {
+    pub fn handle(&mut self, input: Input, own_ms: u64, rng: &mut impl CryptoRng) {
+        let now_ms = self.correction.of(own_ms);
         match input {
+            Input::Clocks(offsets_ms) => {
+                (self.correction).note(offsets_ms, self.directories.at_time(now_ms), own_ms);
+            }
             Input::Directories(directories) => {
                 self.rounds.handle_directories(directories.clone());
                 self.directories = directories;
@@ -109,7 +118,8 @@ impl Core {
     }
 
     /// Returns when to call it again at the latest.
-    pub fn handle_time(&mut self, now_ms: u64, rng: &mut impl CryptoRng) -> u64 {
+    pub fn handle_time(&mut self, own_ms: u64, rng: &mut impl CryptoRng) -> u64 {
+        let now_ms = self.correction.of(own_ms);
         let settings = &self.directories.latest().settings;
         let round = settings.round_at(now_ms);
         let next_round_ms = settings.round_start_ms(round.next());
@@ -125,7 +135,8 @@ impl Core {
         }
         let (rounds, surroundings) = self.split(now_ms);
         let wake_ms = rounds.handle_time(&surroundings, rng);
-        wake_ms.map_or(next_round_ms, |wake_ms| wake_ms.min(next_round_ms))
+        let wake_ms = wake_ms.map_or(next_round_ms, |wake_ms| wake_ms.min(next_round_ms));
+        self.correction.undo(wake_ms)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

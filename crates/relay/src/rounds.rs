@@ -98,6 +98,7 @@ impl Driver {
         self.handle(Input::Replicas(statuses.collect()));
         self.handle(Input::Directories(self.handles.versions.get()));
         self.handle(Input::Carried(self.handles.server.carried_percent()));
+        self.handle(Input::Clocks(self.handles.peers.clock_offsets_ms()));
         // A finished draw wakes nothing, so that no frame's time shows how long it took.
         while let Some(Ok(noise)) = self.draws.try_join_next() {
             self.handle(Input::Noise(noise));

@@ -328,8 +328,16 @@ impl World {
             }
         }
         let mut certified = Vec::new();
+        let clocks = reachable.iter().map(|it| Party::from(*it)).zip(&reachable);
+        let clocks = clocks.filter(|(party, _)| !stopped.contains_key(party));
+        let clocks = Vec::from_iter(
+            clocks.map(|(party, id)| (party, self.relays[usize::from(id.0)].clock_ahead_ms)),
+        );
         for (me, relay) in (0..).map(Party::Relay).zip(&mut self.relays) {
             if !stopped.contains_key(&me) {
+                let others = clocks.iter().filter(|it| it.0 != me);
+                let offsets_ms = others.map(|it| it.1 - relay.clock_ahead_ms).collect();
+                relay.tell(Input::Clocks(offsets_ms), now_ms);
                 relay.step(now_ms, STEP_MS);
             }
             (relay.outgoing.drain(..))

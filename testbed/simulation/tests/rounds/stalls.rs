@@ -72,16 +72,18 @@ fn alerts_are_saved_while_a_lone_replicas_successor_copies_the_archive() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: two-wrong-clocks-of-five")]
 fn a_committee_sits_with_two_wrong_clocks_of_five() {
-    let mut world = one_shard(5, Selection::Committee);
-    assert!(pages_in(&mut world, 4) >= 3);
-    (3..5).for_each(|relay| world.set_clock(Party::Relay(relay), 30_000));
-    world.run(5 * ROUND_MS);
-    assert!(
-        pages_in(&mut world, 30) > 0,
-        "open bug: two-wrong-clocks-of-five"
-    );
+    for errors_ms in [[30_000, 30_000], [-30_000, -30_000], [86_400_000, -5_000]] {
+        let mut world = one_shard(5, Selection::Committee);
+        assert!(pages_in(&mut world, 4) >= 3);
+        for errors_ms in [errors_ms, [0, 0]] {
+            (3..5)
+                .zip(errors_ms)
+                .for_each(|(relay, ms)| world.set_clock(Party::Relay(relay), ms));
+            world.run(7 * ROUND_MS);
+            assert!(pages_in(&mut world, 30) >= 28, "{errors_ms:?}");
+        }
+    }
 }
 
 #[test]
