@@ -11,10 +11,13 @@ any other replicas that the directory now lists. Versions with fewer replicas ar
 
 At first a disk that looked intact went on after 5 s of silence. The tester's snapshot that starts without its links forks in just that way, so it now waits.
 
-**Cost.** With two cooperatives, a relay that has rebooted makes no pages until the other answers, or is retired. One of 0.4.0 does not answer. A restart with `--runtime-dir` is as before.
+**Cost.** With two cooperatives, a relay that has rebooted makes no pages until the other answers, or is replaced. One of 0.4.0 does not answer. A restart with `--runtime-dir` is as before.
 
 **Still open.** Pages that no other relay saw, or whose witness was rolled back too, are not missed. We did not use agents' receipts: an agent may link at any time after the gate, so no wait makes that sure.
 Pages more than 160 back, or from before the other relay's restart, had one copy, and only agents can bring their alerts back.
 
 **Tests.** `simulation/administered.rs` in the replica, `a_lone_replica_with_an_old_disk_takes_its_pages_back_from_the_other_relay`, `with_the_pages_gone_from_both_it_waits_and_a_repair_says_what_is_lost` and
 `after_growth_one_relays_key_certifies_nothing`. The open part is `a_lone_replica_notices_an_old_disk_though_no_relay_saw_its_last_pages`.
+
+**Why that is forced.** The promise lets one replica of one save a page while it reaches no other relay. If its disk then goes back, no relay holds a trace of the page, and the start is the same as one after a plain reboot.
+So it either never goes on after a reboot, or uses the number again. The only other way is to save nothing without the second relay, which would let either relay stop every shard, and leave no majority to retire it with.

@@ -10,7 +10,9 @@
 | Pages that hide a directory | Passes with the rules on. It also runs with them off, for the defence behind them |
 | Going back to a directory with no attestation | The same. The lie no longer enters the log, so the liar's next entry goes in its place |
 | Four trips to a page | Passes with the rules on. Rounds go on for the first 3 s of its wait, since a leader that idles for 5 s is rightly replaced |
-| A leader that hears late of a directory | Fails with the rules on, and is marked so: the leader is passed over, and rounds are lost until it has the directory |
+| A leader that hears late of a directory | Passes with the rules on, since [a fix](bug-late-directory.md) |
 
 **Still open.** A first replica that was passed over waits ten minutes, while another leads. Trying it again after 30 s would meet the old limit, and would cost
 members another stall of 9 s whenever it is still unable. We kept the wait, and `a_first_replica_that_was_passed_over_leads_within_a_minute_…` is expected to fail.
+A shorter trial does not help. Nothing shows that a leader can publish but letting it lead, which takes about three rounds, and `every_replica_gets_its_turn_…` allows two to be lost in the same minute.
+No promise depends on who leads.

@@ -51,6 +51,11 @@ pub enum Doubt {
     )]
     LocksOut(Release),
     #[error(
+        "shards would get a sixth replica, after which one lying relay cannot fork them. Phones, \
+         agents and relays of releases before 0.5.0 would stop, so upgrade them all first"
+    )]
+    SixthReplica,
+    #[error(
         "shards {} would stop, for lack of a majority or of helpers{}", ids(.shards),
         if .silent.is_empty() { String::new() } else { format!(", while relays {} are down", ids(.silent)) }
     )]

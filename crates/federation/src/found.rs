@@ -103,6 +103,7 @@ pub fn found(folder: &Folder, args: &Founding) -> Result<SignedDirectory, Error>
     let directory = first.sign(&key)?;
     folder.store_from(1, &Directories::new(directory.clone())?)?;
     folder.store_pass(&key)?;
+    folder.note_founding()?;
     Ok(directory)
 }
 

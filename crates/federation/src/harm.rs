@@ -112,7 +112,7 @@ impl<'a> Forecast<'a> {
                 .iter()
                 .filter(|it| !self.sound.contains(it) || !self.is_up(by, **it));
             if self.voters.iter().all(|it| self.is_up(by, *it))
-                || lacking.count() <= self.voters.len() / 2
+                || 2 * lacking.count() < self.voters.len()
             {
                 self.sound.extend(&self.voters);
             }

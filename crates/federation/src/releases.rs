@@ -1,6 +1,6 @@
 //! Whether everyone can read what this release signs.
 
-use lantern_protocol::{RelayId, Release};
+use lantern_protocol::{Directory, RelayId, Release};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
@@ -39,4 +39,11 @@ pub fn check(survey: &Survey, is_upgrade: bool) -> Result<Vec<Doubt>, Error> {
         doubts.push(Doubt::LocksOut(OLDEST_READER));
     }
     Ok(doubts)
+}
+
+/// Releases before 0.5.0 refuse a version with six replicas, and so all that follow it.
+pub fn sixth_replica(survey: &Survey, versions: &[Directory]) -> Option<Doubt> {
+    let has_six = |it: &Directory| it.settings.replicas == 6;
+    let is_first = versions.iter().any(has_six) && !survey.directories.iter().any(|it| has_six(it));
+    is_first.then_some(Doubt::SixthReplica)
 }

@@ -131,7 +131,7 @@ impl Directories {
         } else if before.recovery.is_some() && keys.recovery != before.recovery {
             "only the recovery key can replace itself"
         } else if !shards.all(|(was, is)| is_one_step(was, is)) {
-            "a version may replace one replica of each shard, or add two, or drop two"
+            "a version may replace one replica of each shard, or add or drop up to two"
         } else {
             return Ok(());
         };
@@ -202,11 +202,10 @@ impl Directories {
     }
 }
 
-/// Counts of replicas are odd, so they change by two.
 fn is_one_step(was: &[RelayId], is: &[RelayId]) -> bool {
     let joined = is.iter().filter(|relay| !was.contains(relay)).count();
     let left = was.iter().filter(|relay| !is.contains(relay)).count();
-    matches!((joined, left), (0, 0) | (1, 1) | (2, 0) | (0, 2))
+    matches!((joined, left), (1, 1) | (0..=2, 0) | (0, 0..=2))
 }
 
 impl DirectoryStore {

@@ -176,8 +176,8 @@ impl Settings {
                 "there must be from one shard to one for each bucket",
             ),
             (
-                matches!(self.replicas, 1 | 3 | 5 | 7),
-                "a shard has 1, 3, 5 or 7 replicas",
+                matches!(self.replicas, 1 | 3 | 5..=7),
+                "a shard has 1, 3, 5, 6 or 7 replicas",
             ),
             (
                 (200..=60_000).contains(&self.round_ms),

@@ -120,7 +120,9 @@ pub fn replicas(cooperatives: usize) -> u8 {
     match cooperatives {
         0..=2 => 1,
         3..=4 => 3,
-        _ => 5,
+        5 => 5,
+        // Two majorities then share two replicas, so one that lies or forgets decides nothing.
+        _ => 6,
     }
 }
 
@@ -241,7 +243,7 @@ mod tests {
         }
         let page = CertifiedPage::wire_bytes(&city(1000), city(1000).pace);
         let page = egress::with_tls(page - crate::page::CONTEXT_BYTES);
-        assert_eq!(page / 2, 2330);
+        assert_eq!(page / 2, 2245);
         assert_eq!(city(10_000).pace, pace(&city(10_000)));
         assert_eq!(city(1).pace, MIN_COLUMNS);
     }
@@ -249,8 +251,10 @@ mod tests {
     #[test]
     fn short_records_take_no_more_bytes_and_hold_a_lone_alert() {
         for pace in 2..40 {
+            // No release with long records had six.
             let mut long = Settings {
                 pace,
+                replicas: 5,
                 ..Settings::sized_for(48, 1)
             };
             long.set_columns(RecordFormat::Long, 402);
@@ -272,13 +276,18 @@ mod tests {
 
     #[test]
     fn a_city_of_format_2_upgrades_to_what_a_new_one_has() {
+        let mut new = Settings {
+            replicas: 5,
+            ..city(1000)
+        };
+        new.pace = fitting_pace(&new, 48, pace(&new));
         let mut old = Settings {
             pace: 20,
-            ..city(1000)
+            ..new.clone()
         };
         old.set_columns(RecordFormat::Short, 224);
         old.shorten_records();
-        assert_eq!(old, city(1000));
+        assert_eq!(old, new);
         assert_eq!((old.pace, most_lanes(old.pace)), (22, 6));
     }
 

@@ -43,10 +43,10 @@ fn every_bucket_is_in_the_one_shard_that_lists_it() {
 }
 
 #[test]
-fn each_of_48_relays_holds_five_shards() {
+fn each_of_48_relays_holds_six_shards() {
     let directory = found(48, 1).directory;
     for relay in &directory.relays {
-        assert_eq!(directory.shards_held_by(relay.id).count(), 5);
+        assert_eq!(directory.shards_held_by(relay.id).count(), 6);
     }
 }
 

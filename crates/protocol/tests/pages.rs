@@ -34,7 +34,7 @@ impl Chain {
         let addresses = vec![("a:1".to_owned(), "a:2".to_owned()); 6];
         let local = founding::local(Settings::sized_for(6, 1), &addresses, &[1], &mut rng).unwrap();
         let (directory, mut previous) = (&local.directory, Hash::default());
-        let mut signers = directory.replicas(Shard(0))[..3].to_vec();
+        let mut signers = directory.replicas(Shard(0))[..directory.settings.majority()].to_vec();
         signers.sort();
         let mut pages = Vec::new();
         for (number, pace) in (0..).zip(paces) {

@@ -1,26 +1,33 @@
 //! When a replica may sign a page that its leader has called committed.
 //!
-//! Two majorities of five may share only a leader that lies. So replicas first **confirm** to each
-//! other what they have committed, once for each page number, and sign only when no other page of that
-//! number can be certified:
+//! Replicas first **confirm** to each other what they have committed, once for each page number, and
+//! sign only when no other page of that number can be certified.
+//!
+//! Two majorities of six share an honest replica, so there a majority's confirmations settle it, and
+//! nothing less does. Two majorities of an odd number may share only a leader that lies, so there:
 //!
 //! * One more than a majority has confirmed it. The rest and the liar are then too few.
 //! * Or a majority has, and so has a majority of the shard's [witnesses](crate::witness).
 //!
-//! A majority alone must still be able to publish. So a replica that has had neither for
+//! A majority alone must still be able to publish. So such a replica that has had neither for
 //! [`ALONE_MS`] signs on a majority's word, unless anyone has contradicted it. A fork then takes a
 //! liar that also keeps honest relays from hearing each other. This is the bound of cross fault
 //! tolerance (Liu et al., "XFT", OSDI 2016).
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::{Hash, RelayId, Shard, SignedDirectory};
+use lantern_protocol::{Directory, Hash, RelayId, Shard, SignedDirectory};
 
 use crate::witness::witnesses;
 
 pub(crate) const ALONE_MS: u64 = 2_000;
 /// From then on, the time that each page leaves for a contradiction to arrive.
 const OBJECTION_MS: u64 = 300;
+
+/// Whether any two majorities share two replicas.
+pub(crate) fn excludes_forks(directory: &Directory) -> bool {
+    directory.settings.replicas.is_multiple_of(2)
+}
 
 pub(crate) struct Agreement {
     /// Of the round's heads and receipt.
@@ -59,8 +66,8 @@ impl Agreement {
 
     /// How many replicas can settle a page without the witnesses.
     pub fn large_quorum(&self) -> usize {
-        let settings = &self.before.settings;
-        (settings.majority() + 1).min(settings.replicas.into())
+        let replicas = usize::from(self.before.settings.replicas);
+        (replicas.div_ceil(2) + 1).min(replicas)
     }
 
     /// Whether one liar cannot get a rival certified, whatever it does to the network.
@@ -80,8 +87,10 @@ impl Agreement {
     /// Whether a majority of `named`'s replicas has confirmed it, and nobody has objected in time.
     pub fn is_unopposed(&self, named: &SignedDirectory, now_ms: u64) -> bool {
         let mut words = self.confirmations.values().chain(self.vouchers.values());
-        self.asked_ms
-            .is_some_and(|asked_ms| now_ms - asked_ms >= OBJECTION_MS)
+        !excludes_forks(&self.before)
+            && self
+                .asked_ms
+                .is_some_and(|asked_ms| now_ms - asked_ms >= OBJECTION_MS)
             && self.confirmed(named) >= named.settings.majority()
             && words.all(|agrees| *agrees)
     }

@@ -70,6 +70,17 @@ impl Proposal {
         };
         self.columns.len() == settings.buckets_of(shard).len() && self.columns.iter().all(page_fits)
     }
+
+    /// Whether the round was chosen in the way that its directory says.
+    pub fn is_attested(&self, directory: &Directory, shard: Shard) -> bool {
+        match (directory.selection(), &self.attestation) {
+            (Selection::Rota, attestation) => attestation.is_none(),
+            (Selection::Committee, attestation) => (attestation.as_ref()).is_some_and(|it| {
+                it.verify(directory, shard, self.round, &self.columns)
+                    .is_ok()
+            }),
+        }
+    }
 }
 
 impl Chain {
@@ -89,17 +100,6 @@ impl Chain {
             && self.first_page <= self.next_page
             && self.next_page <= self.applied.index
             && self.heads.len() == settings.buckets_of(shard).len()
-    }
-
-    /// Whether the round was chosen in the way that its directory says.
-    pub fn is_attested(&self, proposal: &Proposal, directory: &Directory, shard: Shard) -> bool {
-        match (directory.selection(), &proposal.attestation) {
-            (Selection::Rota, attestation) => attestation.is_none(),
-            (Selection::Committee, Some(attestation)) => attestation
-                .verify(directory, shard, proposal.round, &proposal.columns)
-                .is_ok(),
-            (Selection::Committee, None) => self.predates_committees,
-        }
     }
 
     /// Whether the round is in order and well formed.

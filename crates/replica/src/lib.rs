@@ -8,6 +8,7 @@
 //! thread over the files of `store`; `simulation` runs it under seeded faults.
 
 mod agreement;
+mod allowance;
 mod backfill;
 mod certified;
 mod certify;

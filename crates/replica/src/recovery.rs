@@ -57,6 +57,10 @@ impl Incarnations {
         self.0.insert(relay, Incarnation { count, nonce });
     }
 
+    pub fn is_behind(&self, other: &Self) -> bool {
+        other.0.keys().any(|&id| other.of(id) > self.of(id))
+    }
+
     /// Takes in what `other` knows, and returns the replicas that turn out to have restarted.
     pub fn merge(&mut self, other: &Self) -> Vec<RelayId> {
         let newer = |id: &RelayId| other.of(*id) > self.of(*id);
@@ -162,7 +166,7 @@ fn covers(voters: &[RelayId], reports: &BTreeMap<RelayId, &Report>, waited_ms: u
         lost.max(unproven.min(1))
     };
     // With nobody silent, whatever survives anywhere has been reported and waiting adds nothing.
-    silent == 0 || silent + bad_disks <= voters.len() - majority(voters.len())
+    silent == 0 || silent + bad_disks < majority(voters.len())
 }
 
 #[cfg(test)]

@@ -60,7 +60,7 @@ struct Relay {
 }
 
 impl Plan {
-    /// The fewest relays that keep five replicas, with 8 buckets and a round of a second.
+    /// The fewest relays that keep six replicas, with 8 buckets and a round of a second.
     pub fn small(organizers: usize) -> Self {
         let mut settings = Settings::sized_for(6, 2000);
         (settings.buckets, settings.shards, settings.round_ms) = (8, 4, 1000);

@@ -284,7 +284,10 @@ fn rounds_go_on_when_their_first_helper_is_paused() {
 
 #[tokio::test]
 async fn strangers_and_bad_frames_lose_their_links_and_nothing_else() {
-    let (mut cluster, _root) = running(Plan::small(1));
+    // With five, relay 0 lacks a shard.
+    let mut plan = Plan::small(1);
+    plan.settings.replicas = 5;
+    let (mut cluster, _root) = running(plan);
     let organizer = cluster.federation().organizers[0].clone();
     let address = &cluster.federation().directory.relays[0].mesh_address;
     let mut plain = TcpStream::connect(address).unwrap();

@@ -112,7 +112,7 @@ impl Administrator {
         let is_upgraded = !self.cluster().is_old;
         let is_harmless = |doubt: &Doubt| match doubt {
             Doubt::Namesake { .. } | Doubt::OtherName { .. } => true,
-            Doubt::RepairIsFinal | Doubt::SilentReplicas(_) => true,
+            Doubt::RepairIsFinal | Doubt::SilentReplicas(_) | Doubt::SixthReplica => true,
             Doubt::LocksOut(_) => is_upgraded,
             _ => false,
         };

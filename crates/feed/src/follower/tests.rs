@@ -12,7 +12,7 @@ const SHARD: Shard = Shard(0);
 const ROUND_MS: u64 = 2000;
 const DELAY_MS: u64 = 30;
 
-/// One shard of two buckets, its five replicas, and one follower.
+/// One shard of two buckets, its six replicas, and one follower.
 struct World {
     local: Local,
     directories: Arc<Directories>,
@@ -34,15 +34,15 @@ impl World {
         let settings = Settings {
             buckets: 2,
             shards: 1,
-            ..Settings::sized_for(6, 1)
+            ..Settings::sized_for(7, 1)
         };
-        let (addresses, mut rng) = (vec![Default::default(); 6], StdRng::seed_from_u64(seed));
+        let (addresses, mut rng) = (vec![Default::default(); 7], StdRng::seed_from_u64(seed));
         let local = founding::local(settings, &addresses, &[1], &mut rng).unwrap();
         let directories = Arc::new(Directories::new(local.directory.clone()).unwrap());
         let relay = |id| Follower::new(RelayId(id), directories.clone());
         let follower = followers(&local.directory, SHARD).next().unwrap();
         Self {
-            relays: (0..6).map(relay).collect(),
+            relays: (0..7).map(relay).collect(),
             follower,
             local,
             directories,
@@ -99,7 +99,7 @@ impl World {
     }
 
     fn certify(&mut self) {
-        let pages = vec![self.page(0, 3), self.page(1, 3)];
+        let pages = vec![self.page(0, 4), self.page(1, 4)];
         let place = (self.log.len() as u64, Round(self.now_ms / ROUND_MS));
         for replica in self.replicas() {
             let relay = &mut self.relays[usize::from(replica.0)];
@@ -116,7 +116,7 @@ impl World {
                 self.pages_received += usize::from(matches!(message, Message::Pages(_)));
                 self.relays[usize::from(to.0)].handle_message(from, SHARD, message, self.now_ms);
             }
-            for me in 0..6 {
+            for me in 0..7 {
                 self.relays[me].handle_time(|_| Some(self.log.len() as u64), self.now_ms);
                 while let Some(output) = self.relays[me].poll() {
                     self.carry_out(RelayId(me as u16), output);
@@ -236,7 +236,7 @@ fn lost_messages_and_silent_relays_cost_only_time() {
         world.loss = 0.3;
         for _ in 0..12 {
             world.silent =
-                Vec::from_iter((0..6).map(RelayId).filter(|_| world.rng.random_bool(0.3)));
+                Vec::from_iter((0..7).map(RelayId).filter(|_| world.rng.random_bool(0.3)));
             let rounds = world.rng.random_range(1..8);
             world.run_rounds(rounds);
             world.assert_serves(world.served.held());
@@ -256,7 +256,7 @@ fn a_lying_source_gets_nothing_served_and_holds_nothing_up_for_long() {
     world.silent.push(liar);
     for _ in 0..5 {
         let heads_before = world.heads.clone();
-        let unsigned = vec![world.page(0, 2), world.page(1, 2)];
+        let unsigned = vec![world.page(0, 3), world.page(1, 3)];
         world.heads = heads_before;
         let swapped = world.log[1].iter().rev().cloned().collect();
         let now_ms = world.now_ms;

@@ -50,7 +50,7 @@ in_any_run! {
     with_five_relays_silent_a_page_is_seconds_late_and_costs_one_handshake,
     a_lost_round_makes_no_phone_dial,
     ticks_cannot_hide_a_page_that_two_replicas_hide_too,
-    a_stalled_shard_costs_each_phone_three_handshakes_and_no_page_twice,
+    a_stalled_shard_costs_each_phone_a_majoritys_handshakes_and_no_page_twice,
     a_saved_page_is_found_while_one_follower_alone_has_it,
     a_phone_that_reaches_nobody_dials_every_few_seconds_and_is_soon_back,
     a_relay_that_returns_has_most_of_its_phones_back_within_a_minute,
@@ -186,14 +186,14 @@ fn ticks_cannot_hide_a_page_that_two_replicas_hide_too(new: New) {
     }
 }
 
-fn a_stalled_shard_costs_each_phone_three_handshakes_and_no_page_twice(new: New) {
+fn a_stalled_shard_costs_each_phone_a_majoritys_handshakes_and_no_page_twice(new: New) {
     let mut world = city(10);
     world.round.0 += 28;
     world.publish(5);
     for seed in 0..10 {
         let mut trial = new(&world, seed);
         run_to_the_end(&mut trial, &world);
-        assert_eq!((trial.link.dials.len(), trial.link.page_count), (4, 15));
+        assert_eq!((trial.link.dials.len(), trial.link.page_count), (1 + 4, 15));
         assert!(longest_wait_ms(&world, &trial) < 100);
     }
 }

@@ -1,6 +1,6 @@
 //! Which relays hold which shards: at founding, and as relays come and go.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::HashSet;
 
 use crate::{Directory, RelayEntry, RelayId, Settings, sizing};
@@ -26,28 +26,35 @@ pub(super) fn first(settings: &Settings, relays: &[RelayEntry]) -> Vec<Vec<Relay
 
 /// The directory one step nearer to a placement that fits its relays, or `None` if it has one.
 ///
-/// Joining relays are put to work, so they must be running. The number of replicas follows the cooperatives that stay. Then each step moves at most one replica
-/// of each shard, off a retiring relay or from a full one to an empty one. The last takes retiring
-/// relays off the list.
+/// Joining relays are put to work, so they must be running. The number of replicas follows the
+/// cooperatives that stay. Then each step moves at most one replica of each shard, off a retiring relay or
+/// from a full one to an empty one, and one takes retiring relays off the list. A sixth replica comes
+/// after that, since it makes a majority harder to reach while relays are gone.
 pub fn step(directory: &Directory) -> Option<Directory> {
+    let staying = directory.relays.iter().filter(|relay| !relay.retiring);
+    let cooperatives = HashSet::<&String>::from_iter(staying.map(|relay| &relay.cooperative));
+    let wanted = sizing::replicas(cooperatives.len());
+    let at_first = wanted.min(directory.settings.replicas.max(5));
+    step_towards(directory, at_first).or_else(|| step_towards(directory, wanted))
+}
+
+fn step_towards(directory: &Directory, wanted: u8) -> Option<Directory> {
     let mut next = directory.clone();
     next.relays
         .iter_mut()
         .for_each(|relay| relay.joining &= relay.retiring);
-    let staying = directory.relays.iter().filter(|relay| !relay.retiring);
-    let cooperatives = HashSet::<&String>::from_iter(staying.map(|relay| &relay.cooperative));
-    let (replicas, wanted) = (
-        directory.settings.replicas,
-        sizing::replicas(cooperatives.len()),
-    );
+    let replicas = directory.settings.replicas;
+    next.settings.replicas = match replicas.cmp(&wanted) {
+        Ordering::Less => wanted.min(replicas + 2),
+        Ordering::Equal => replicas,
+        // There is no shard of four.
+        Ordering::Greater => wanted.max(replicas - 1 - replicas % 2),
+    };
+    let count = next.settings.replicas;
     for shard in 0..next.shards.len() {
-        if replicas < wanted {
-            (0..2).try_for_each(|_| add(&mut next, shard))?;
-            next.settings.replicas = replicas + 2;
-        } else if replicas > wanted {
-            (0..2).try_for_each(|_| remove(&mut next, shard).map(drop))?;
-            next.settings.replicas = replicas - 2;
-        } else {
+        (replicas..count).try_for_each(|_| add(&mut next, shard))?;
+        (count..replicas).try_for_each(|_| remove(&mut next, shard).map(drop))?;
+        if count == replicas {
             swap(&mut next, shard);
         }
     }

@@ -100,7 +100,7 @@ impl<S: Store> Node<S> {
             | RaftMessage::Mismatch { index, .. } => *index <= last_index,
             RaftMessage::Alive => true,
         };
-        if !admitted {
+        if !admitted || !self.charge(from, term, &mut message) {
             return;
         }
         let offered = match &message {

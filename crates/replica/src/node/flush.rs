@@ -1,4 +1,5 @@
 //! Writing before speaking. A healthy round costs each replica a sync of its log, and one of its pages.
+//! Among six it also costs one of the commit.
 //!
 //! On a full disk the replica stalls: it keeps the unwritten state, ignores all input and tries
 //! again. To its peers it looks paused, so they elect another leader, and the archive stays open.
@@ -70,6 +71,9 @@ impl<S: Store> Node<S> {
                 break;
             }
         }
+        if self.writes.must_save_commit {
+            self.save()?;
+        }
         self.sign_agreed();
         for (to, message) in std::mem::take(&mut self.witness_requests) {
             emit(Event::Send { to, message });
@@ -119,8 +123,8 @@ impl<S: Store> Node<S> {
         }
     }
 
-    /// The commit index rides along with other changes and never causes a write. Nor does a vote
-    /// in a term already saved, since a restart spends the vote of every term that it has seen.
+    /// The commit index mostly rides along with other changes. A vote in a term already saved
+    /// causes no write, since a restart spends the vote of every term that it has seen.
     fn save(&mut self) -> Result<(), StoreError> {
         let (promises, commit) = (self.promises(), self.raft.raft.raft_log.committed);
         if self.writes.must_rewrite {
@@ -130,7 +134,10 @@ impl<S: Store> Node<S> {
                 commit,
                 log,
             })?;
-        } else if self.writes.unsaved_after.is_some() || promises != self.writes.saved {
+        } else if self.writes.unsaved_after.is_some()
+            || self.writes.must_save_commit
+            || promises != self.writes.saved
+        {
             let after = self.writes.unsaved_after.unwrap_or(self.log().last().index);
             let entries = self.log().after(after).to_vec();
             self.store.append(&Update {
@@ -144,7 +151,8 @@ impl<S: Store> Node<S> {
             self.writes.saved,
             self.writes.unsaved_after,
             self.writes.must_rewrite,
-        ) = (promises, None, false);
+            self.writes.must_save_commit,
+        ) = (promises, None, false, false);
         Ok(())
     }
 

@@ -50,6 +50,11 @@ impl<S: Store> Node<S> {
         }
         let limit = self.counter_limit();
         incarnations.retain(|relay, count| count <= limit && self.was_ever_listed(relay));
+        if self.gate.incarnations.is_behind(&incarnations)
+            && !self.allowance.spend(from, now.steady_ms)
+        {
+            return;
+        }
         let fresh = self.compare_incarnations(from, &incarnations);
         let membership = &self.chain.membership;
         if fresh && (membership.votes(from) || membership.voters.is_empty()) {

@@ -6,6 +6,7 @@ use lantern_protocol::{RelayId, Round};
 
 use super::state::Node;
 use super::timing::{ELECTION_TICKS, LEVEL_WITHIN, TICK_MS};
+use crate::agreement::excludes_forks;
 use crate::chain::{Command, Proposal};
 use crate::clock::Now;
 use crate::log::Entry;
@@ -63,10 +64,7 @@ impl<S: Store> Node<S> {
             Err(Refusal::StaleRound)
         } else if self.is_ahead(round, 1, reached_ms.max(self.log_time_ms())) {
             Err(Refusal::FutureRound)
-        } else if !self
-            .chain
-            .is_attested(&proposal, directory, self.setup.shard)
-        {
+        } else if !proposal.is_attested(directory, self.setup.shard) {
             Err(Refusal::Unattested)
         } else {
             let index = self.append(Command::Publish(proposal));
@@ -238,11 +236,22 @@ impl<S: Store> Node<S> {
         let holds_archive =
             |id| membership.votes(id) || self.gate.report_of(id).is_some_and(|r| r.swept);
         let target = (active.version, active.replicas(self.setup.shard));
-        let ready = |id| self.is_caught_up(id) && holds_archive(id);
+        let may_swap = !self.needs_old_voters(target.1);
+        let ready = |id| may_swap && self.is_caught_up(id) && holds_archive(id);
         if let Some(change) = membership.next_change(target, (&wanted, &coming), ready) {
             tracing::info!(shard = %self.setup.shard, ?change, "changing the group");
             self.raft.raft.pending_conf_index = self.append(Command::Membership(change));
         }
+    }
+
+    /// Among six, only the replicas of the page before can confirm a page. So they stay until one
+    /// that names their successors is certified.
+    fn needs_old_voters(&self, successors: &[RelayId]) -> bool {
+        let last = (self.page_directory.unwrap_or(1)).max(self.chain.repaired_by);
+        self.setup.directories.version(last).is_some_and(|it| {
+            let replicas = it.replicas(self.setup.shard);
+            excludes_forks(it) && replicas.iter().any(|id| !successors.contains(id))
+        })
     }
 
     /// Goes round `RawNode::propose_conf_change`, which would have changes encoded in protobuf.

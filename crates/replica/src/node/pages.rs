@@ -67,9 +67,9 @@ impl<S: Store> Node<S> {
         match command {
             Command::Nothing => {}
             Command::Membership(change) => {
-                // A departing replica relies on us to remember this and the pages before it.
-                self.writes.must_rewrite = true;
                 if let Some(change) = self.chain.membership.apply(change) {
+                    // A departing replica relies on us to remember this and the pages before it.
+                    self.writes.must_rewrite = true;
                     self.raft
                         .apply_conf_change(&change)
                         .expect("the change fits the membership");
@@ -94,10 +94,11 @@ impl<S: Store> Node<S> {
     /// would not do: a leader that heard late may have committed it in good faith.
     fn publish(&mut self, proposal: &Proposal, directory: SignedDirectory) {
         let (number, shard) = (self.chain.next_page, self.setup.shard);
+        // Rivals for the first page have only version 1 in common.
         let before = self
             .setup
             .directories
-            .version(self.chain.directory)
+            .version(self.chain.directory.max(u32::from(number == 0)))
             .unwrap_or(&directory)
             .clone();
         let Some(committed) = self.chain.publish(proposal, &directory, shard) else {

@@ -14,6 +14,8 @@ pub(super) struct Writes {
     pub unsaved_after: Option<u64>,
     /// Set when the log has a new base, and when the pages and commit index must be made durable.
     pub must_rewrite: bool,
+    /// Set when a confirmation is to go out that must outlast a crash.
+    pub must_save_commit: bool,
     /// Raft's batch that is waiting for the disk.
     pub ready: Option<Ready>,
     pub backfilled: Vec<Certified>,
@@ -28,6 +30,7 @@ impl Writes {
             saved,
             unsaved_after: None,
             must_rewrite: true,
+            must_save_commit: false,
             ready: None,
             backfilled: Vec::new(),
             unsynced: Vec::new(),

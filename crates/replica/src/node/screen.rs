@@ -4,15 +4,16 @@
 //! a certificate or two clocks, and never on one peer's word. A liar that tells
 //! different replicas different things, each plausible, is left to [`crate::agreement`].
 
-use lantern_protocol::{PageNumber, RelayId, Round};
+use lantern_protocol::{Directory, PageNumber, RelayId, Round};
 use rand::seq::IteratorRandom;
 
 use super::parts::Tip;
 use super::state::Node;
 use crate::certified::Certified;
-use crate::chain::{Chain, Command};
+use crate::chain::{Chain, Command, Proposal};
+use crate::log::Entry;
 use crate::membership::{Change, Membership};
-use crate::message::Body;
+use crate::message::{Body, RaftMessage};
 use crate::position::MAX_COUNTER;
 use crate::recovery::Trust;
 use crate::store::Store;
@@ -40,7 +41,8 @@ impl<S: Store> Node<S> {
                     && named.is_ok_and(|it| {
                         it.activation <= proposal.round
                             && proposal.fits(&it.settings, self.setup.shard)
-                            && self.chain.is_attested(proposal, it, self.setup.shard)
+                            && (proposal.is_attested(it, self.setup.shard)
+                                || self.may_predate_committees(proposal, it))
                     })
             }
             Command::Membership(Change::AddLearner(relay)) => self.was_ever_listed(*relay),
@@ -51,6 +53,56 @@ impl<S: Store> Node<S> {
                 true
             }
         }
+    }
+
+    /// Takes the message's writes out of its sender's [allowance](crate::allowance), and drops the
+    /// entries that are beyond it. Returns whether any of the message is within it.
+    pub(super) fn charge(&mut self, from: RelayId, term: u64, message: &mut RaftMessage) -> bool {
+        let (raft, now_ms) = (&self.raft.raft, self.now.steady_ms);
+        let is_write = match message {
+            RaftMessage::Canvass { trial: true, .. }
+            | RaftMessage::Vote {
+                trial: true,
+                granted: true,
+                ..
+            } => false,
+            RaftMessage::Snapshot(_) | RaftMessage::TakeOver => true,
+            _ => term > raft.term,
+        };
+        if is_write && !self.allowance.spend(from, now_ms) {
+            return false;
+        }
+        if let RaftMessage::Append {
+            previous, entries, ..
+        } = message
+            && raft.raft_log.match_term(previous.index, previous.term)
+        {
+            let logged = self.log().proposals_after(self.chain.applied.index);
+            let mut newest = logged.map(|it| it.round).max().max(self.chain.last_round);
+            let oldest_version = self.chain.membership.version.max(self.chain.directory);
+            let is_paid = |(entry, index): &(&Entry, u64)| {
+                let is_page = entry.proposal().is_some_and(|it| {
+                    let is_later = Some(it.round) > newest;
+                    newest = newest.max(Some(it.round));
+                    is_later && it.directory >= oldest_version
+                });
+                raft.raft_log.match_term(*index, entry.term)
+                    || is_page && *index > raft.raft_log.last_index()
+                    || self.allowance.spend(from, now_ms)
+            };
+            let indexed = entries.iter().zip(previous.index + 1..);
+            entries.truncate(indexed.take_while(is_paid).count());
+        }
+        true
+    }
+
+    /// Whether a round that no committee signed can be one that a release without committees logged.
+    /// Only such a release writes `parcel_buckets`, and none can be leading now.
+    fn may_predate_committees(&self, proposal: &Proposal, directory: &Directory) -> bool {
+        self.chain.predates_committees
+            && proposal.attestation.is_none()
+            && directory.settings.parcel_buckets.is_some()
+            && self.has_expired(proposal, 2, self.clock.credible_ms(self.now))
     }
 
     /// Asks for the snapshot's last page if only that is missing. The leader sends the snapshot again.

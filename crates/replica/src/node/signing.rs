@@ -3,6 +3,7 @@
 use lantern_protocol::{Hash, RelayId, Signature};
 
 use super::state::Node;
+use crate::agreement::excludes_forks;
 use crate::message::{Body, FETCH_PAGES, WitnessRequest};
 use crate::recovery::Trust;
 use crate::store::Store;
@@ -17,6 +18,8 @@ impl<S: Store> Node<S> {
         let Some(agreement) = self.certifier.agreement(number) else {
             return;
         };
+        // A replica that restarted and forgot the commit could be told another, and confirm that too.
+        self.writes.must_save_commit |= excludes_forks(&agreement.before);
         let (hash, quorum) = (agreement.hash, agreement.large_quorum());
         let replicas = agreement.before.replicas(self.setup.shard).iter();
         let is_able = |id: &&RelayId| {
@@ -87,7 +90,9 @@ impl<S: Store> Node<S> {
     }
 
     fn ask_witnesses(&mut self, number: u64) {
-        if let Some(agreement) = self.certifier.agreement(number) {
+        if let Some(agreement) = self.certifier.agreement(number)
+            && !excludes_forks(&agreement.before)
+        {
             agreement.asked_ms.get_or_insert(self.now.steady_ms);
             let (directory, hash) = (agreement.before.version, agreement.hash);
             let request = WitnessRequest {

@@ -22,7 +22,10 @@ const REJOIN_MS: u64 = 30_000;
 
 impl<S: Store> Node<S> {
     pub(super) fn tick_watch(&mut self) {
-        if self.gate.trust != Trust::Sound || Flaw::KeepsIdleLeader.is_planted() {
+        if self.gate.trust != Trust::Sound
+            || self.only_awaits_signatures()
+            || Flaw::KeepsIdleLeader.is_planted()
+        {
             return;
         }
         let seen = (self.leader(), self.store.pages().end);
@@ -32,6 +35,20 @@ impl<S: Store> Node<S> {
             tracing::warn!(%shard, leader, "the leader has published nothing; passing it over");
             self.gate.report_due_ms = 0;
         }
+    }
+
+    /// Whether this leader's rounds are committed, and their certificates need every replica that is
+    /// in touch. No other leader could then do better.
+    fn only_awaits_signatures(&self) -> bool {
+        let voters = &self.chain.membership.voters;
+        let others = voters
+            .iter()
+            .filter(|it| self.gate.report_of(**it).is_some());
+        // Pages that name an older version wait for one more round, which another might make.
+        let in_force = self.setup.directories.at_time(self.clock.wall_ms(self.now));
+        self.leads()
+            && self.certifier.newest_directory() >= Some(in_force.version)
+            && others.count() + 1 == majority(voters.len())
     }
 
     #[cfg(test)]

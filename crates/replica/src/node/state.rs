@@ -14,6 +14,7 @@ use super::alone::Recall;
 use super::parts::{Leadership, Proof, Writes};
 use super::reach::Reach;
 use super::timing::{APPENDS_IN_FLIGHT, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_TICKS};
+use crate::allowance::Allowance;
 use crate::backfill::Backfill;
 use crate::certify::Certifier;
 use crate::chain::Chain;
@@ -64,6 +65,7 @@ pub(crate) struct Node<S> {
     pub(super) leadership: Leadership,
     pub(super) watch: Watch,
     pub(super) patience: Patience,
+    pub(super) allowance: Allowance,
     pub(super) reach: Reach,
     /// When `chain.last_round` became known here.
     pub(super) last_commit_ms: u64,
@@ -140,6 +142,7 @@ impl<S: Store> Node<S> {
             leadership: Leadership::default(),
             watch: Watch::default(),
             patience: Patience::default(),
+            allowance: Allowance::default(),
             reach: Reach::default(),
             last_commit_ms: now.steady_ms,
             following_ms: None,

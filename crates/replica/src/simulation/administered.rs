@@ -234,3 +234,26 @@ fn a_lone_replica_notices_an_old_disk_though_no_relay_saw_its_last_pages() {
     assert!(!has_forked, "open bug: lone-replica-unwitnessed");
     outcome.unwrap();
 }
+
+/// To the first relay and the one that answers it, this looks the same as a plain reboot.
+#[test]
+fn in_growth_a_restarted_replica_waits_for_the_newcomer_that_may_have_signed_with_it() -> Outcome {
+    let mut world = started(1);
+    world.kill(2);
+    world.machines[2].removed = true;
+    world.list(&[0, 1, 2], 2);
+    world.publish(12, 30_000)?;
+    world.back_up(0);
+    world.network.isolate(&[1], world.machines.len());
+    world.machines[2].removed = false;
+    world.start(2);
+    world.publish(4, 30_000)?;
+    world.kill(2);
+    world.damage(0, Damage::Rollback);
+    world.network.heal();
+    world.network.isolate(&[0, 1], world.machines.len());
+    world.start(0);
+    world.run_for(30_000)?;
+    assert_eq!(world.status(0).unwrap().role, Role::Recovering);
+    world.settle()
+}

@@ -45,7 +45,8 @@ struct Seen {
 #[derive(Default)]
 pub struct Checker {
     proposed: BTreeSet<(Round, Bytes)>,
-    committed: BTreeSet<Round>,
+    /// With the machines that called each so.
+    committed: BTreeMap<Round, BTreeSet<usize>>,
     stale_start: bool,
     dissent: bool,
     leaders: BTreeMap<(u32, u64), RelayId>,
@@ -59,10 +60,17 @@ impl Checker {
         self.proposed.insert((round, body));
     }
 
-    pub fn status(&mut self, status: &Status, pages_at_start: u64) {
-        self.committed.extend(status.last_round);
+    pub fn status(&mut self, machine: usize, status: &Status, pages_at_start: u64) {
+        if let Some(round) = status.last_round {
+            self.committed.entry(round).or_default().insert(machine);
+        }
         self.dissent |= !status.dissenters.is_empty();
         self.stale_start |= status.current && status.next_page.0 < pages_at_start;
+    }
+
+    /// A round that only this machine had from a liar was on no majority, and so was never saved.
+    pub fn note_deceived(&mut self, machine: usize) {
+        (self.committed).retain(|_, by| by.iter().any(|it| *it != machine));
     }
 
     pub fn led(&mut self, log: u32, term: u64, leader: RelayId) -> Result<(), Violation> {
@@ -77,7 +85,7 @@ impl Checker {
         self.chain.split_off(&first);
         let last = self.chain.values().next_back();
         let last_round = last.map(|seen| seen.round);
-        self.committed.retain(|round| Some(*round) <= last_round);
+        self.committed.retain(|round, _| Some(*round) <= last_round);
         self.dissent = false;
         Repair {
             shard: Shard(0),
@@ -173,7 +181,7 @@ impl Checker {
         self.chain
             .values()
             .find_map(between)
-            .map_or(Ok(()), |&round| Err(Violation::LostRound(round)))
+            .map_or(Ok(()), |(&round, _)| Err(Violation::LostRound(round)))
     }
 
     /// Call when the shard has been healthy for a while and has stopped taking rounds.
@@ -191,8 +199,8 @@ impl Checker {
             }
             (round, head) = (seen.round, seen.head);
         }
-        let published = self.chain.values().map(|seen| seen.round).collect();
-        match self.committed.difference(&published).next() {
+        let published = BTreeSet::from_iter(self.chain.values().map(|seen| seen.round));
+        match self.committed.keys().find(|it| !published.contains(it)) {
             Some(&round) => Err(Violation::LostRound(round)),
             None if self.stale_start => Err(Violation::StaleStart),
             None if self.dissent => Err(Violation::Dissent),

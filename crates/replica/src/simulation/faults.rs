@@ -157,7 +157,10 @@ impl World {
 
 /// Runs the schedule of one seed, and returns the world for its statistics.
 pub fn run(seed: u64, clocks: Clocks) -> Result<World, Violation> {
-    let replicas = [5, 5, 5, 5, 5, 3, 3, 1][seed as usize % 8];
+    run_among([5, 5, 5, 5, 5, 3, 3, 1][seed as usize % 8], seed, clocks)
+}
+
+pub fn run_among(replicas: u8, seed: u64, clocks: Clocks) -> Result<World, Violation> {
     let retention_rounds = seed.is_multiple_of(5).then_some(12);
     let mut world = World::new(seed, replicas, retention_rounds);
     if clocks == Clocks::Any {
@@ -291,7 +294,9 @@ impl Schedule {
             0 => machines[target].disk.0.borrow_mut().full = true,
             1 => machines[target].disk.0.borrow_mut().failing = Some(rng.random()),
             2 => machines[target].disk.0.borrow_mut().sync_ms = rng.random_range(50..500),
-            _ if self.bad_clocks.contains(&target) || self.bad_clocks.len() < self.replicas / 2 => {
+            _ if self.bad_clocks.contains(&target)
+                || self.bad_clocks.len() < (self.replicas - 1) / 2 =>
+            {
                 self.bad_clocks.insert(target);
                 self.world.set_clock_at_random(target);
             }
@@ -325,7 +330,7 @@ impl Schedule {
             .filter(|(index, _)| **index != target)
             .collect();
         let silent = damage.is_silent() || others.iter().any(|(_, (other, _))| other.is_silent());
-        if others.len() < self.replicas / 2 && (others.is_empty() || !silent) {
+        if others.len() < (self.replicas - 1) / 2 && (others.is_empty() || !silent) {
             world.read_archive(target)?;
             let earlier = self.damaged.get(&target).map(|(earlier, _)| *earlier);
             let worst = earlier

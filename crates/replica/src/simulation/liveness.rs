@@ -3,7 +3,6 @@
 use lantern_protocol::{RelayId, Round};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use rayon::prelude::*;
 
 use super::checker::Violation;
 use super::faults::{self, Clocks};
@@ -34,7 +33,7 @@ fn small(replicas: u8, retention_rounds: Option<u64>) -> World {
 
 impl World {
     /// Signs a version that is in force from the next round, and tells everyone.
-    fn amend(&mut self, change: impl FnOnce(&mut lantern_protocol::Directory)) {
+    pub fn amend(&mut self, change: impl FnOnce(&mut lantern_protocol::Directory)) {
         let latest = self.directories.latest();
         let mut next = latest.successor(Round(self.clock_of(1).wall_ms / ROUND_MS + 1));
         change(&mut next);
@@ -46,7 +45,10 @@ impl World {
 
 /// A minority gets faults that last, one after another. One of the rest may have a slow disk.
 fn outlast_a_minority(seed: u64) -> Outcome {
-    let replicas = [3, 5][seed as usize % 2];
+    outlast_a_minority_of([3, 5][seed as usize % 2], seed)
+}
+
+pub fn outlast_a_minority_of(replicas: usize, seed: u64) -> Outcome {
     let mut world = World::new(seed, replicas as u8, None);
     world.publish(8, 30_000)?;
     let mut machines = Vec::from_iter(0..replicas);
@@ -57,7 +59,7 @@ fn outlast_a_minority(seed: u64) -> Outcome {
         .0
         .borrow_mut()
         .sync_ms = sync_ms;
-    for &faulty in machines[..replicas / 2].iter().flat_map(|it| [it; 2]) {
+    for &faulty in machines[..(replicas - 1) / 2].iter().flat_map(|it| [it; 2]) {
         let others = (0..replicas).filter(|it| *it != faulty && world.rng.random());
         let others = Vec::from_iter(others).into_iter();
         match world.rng.random_range(0..7) {
@@ -85,11 +87,49 @@ fn outlast_a_minority(seed: u64) -> Outcome {
 
 #[test]
 fn a_connected_majority_publishes_while_the_rest_stay_faulty() {
-    let outcomes = super::seeds()
-        .into_par_iter()
-        .map(|it| (it, outlast_a_minority(it)));
-    let failures = Vec::from_par_iter(outcomes.filter(|(_, it)| it.is_err()));
-    assert!(failures.is_empty(), "{failures:?}");
+    super::assert_each_passes(super::seeds(), outlast_a_minority);
+}
+
+/// A relay is replaced, dead or alive, while the others reboot one at a time.
+fn replace_during_reboots(seed: u64) -> Outcome {
+    let replicas = [3, 5, 6][seed as usize % 3];
+    let mut world = World::new(seed, replicas as u8, None);
+    world.publish(8, 30_000)?;
+    let (place, rounds) = (
+        world.rng.random_range(0..replicas),
+        world.rng.random_range(0..8),
+    );
+    // A reboot needs both peers among three, three among five, and three among six.
+    let spare = replicas.max(4) - 4;
+    let mut dead = Vec::from_iter(0..replicas);
+    dead.shuffle(&mut world.rng);
+    dead.truncate(spare);
+    // The new version must have a majority without the newcomer, which cannot sign until it has the log.
+    if !dead.contains(&place) && replicas == 6 {
+        dead[0] = place;
+    }
+    dead.iter().for_each(|&index| world.kill(index));
+    world.replace(place, rounds);
+    (0..=replicas).for_each(|index| world.spread_directories(index));
+    for _ in 0..4 {
+        let (index, wait_ms) = (
+            world.rng.random_range(0..=replicas),
+            world.rng.random_range(0..3_000),
+        );
+        if !dead.contains(&index) {
+            world.cut_power(index);
+            world.run_for(wait_ms)?;
+            world.start(index);
+        }
+        world.start(replicas);
+        world.publish(4, 20_000)?;
+    }
+    world.settle()
+}
+
+#[test]
+fn pages_go_on_when_a_relay_is_replaced_during_reboots() {
+    super::assert_each_passes(super::seeds(), replace_during_reboots);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod liar;
 mod liveness;
 mod network;
 mod scenarios;
+mod six;
 mod unsteady;
 mod world;
 
@@ -31,6 +32,13 @@ fn seeds() -> Range<u64> {
             .expect("LANTERN_SIM_SEEDS is FIRST..END");
         first.parse().unwrap()..end.parse().unwrap()
     })
+}
+
+#[track_caller]
+fn assert_each_passes(seeds: Range<u64>, run: impl Fn(u64) -> Result<(), Violation> + Sync) {
+    let outcomes = seeds.into_par_iter().map(|it| (it, run(it)));
+    let failures = Vec::from_par_iter(outcomes.filter(|(_, it)| it.is_err()));
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 /// The pages that a seed's schedule certified.

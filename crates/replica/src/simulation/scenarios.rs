@@ -15,7 +15,11 @@ pub type Outcome = Result<(), Violation>;
 
 /// Five replicas led by machine 0, with a few pages out.
 pub fn running(seed: u64) -> World {
-    let mut world = World::new(seed, 5, None);
+    running_among(5, seed)
+}
+
+pub fn running_among(replicas: u8, seed: u64) -> World {
+    let mut world = World::new(seed, replicas, None);
     world
         .run_until(30_000, "the first replica to lead", |world| {
             world.leader() == Some(0)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
-    Directories, RecordFormat, RelayId, Repair, Round, Selection, Settings, Shard,
+    Directories, RecordFormat, RelayId, Repair, Round, Selection, Settings, Shard, Signature,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -63,6 +63,8 @@ pub struct World {
     pub first_waited: bool,
     /// A hash of everything sent, to show that a seed replays.
     pub trace: crc32fast::Hasher,
+    /// The signatures on a head that replicas have sent, by page number.
+    pub overheard: Vec<(u64, (RelayId, Signature))>,
     pub compact_every: u64,
     /// Where settling puts every clock, and so the time that certified rounds are held to.
     pub settled_error_ms: i64,
@@ -121,6 +123,7 @@ impl World {
             proposing: true,
             idle: BTreeSet::new(),
             first_waited: false,
+            overheard: Vec::new(),
             trace: crc32fast::Hasher::new(),
             compact_every: [2, 5, 32][rng.random_range(0..3)],
             settled_error_ms: 0,
@@ -407,7 +410,8 @@ impl World {
         let is_void =
             last_repair(&machine.directories, SHARD) != last_repair(&self.directories, SHARD);
         if flushed.is_ok() && !is_void {
-            self.checker.status(&node.status(), machine.pages_at_start);
+            self.checker
+                .status(index, &node.status(), machine.pages_at_start);
         }
         if flushed.is_err() || machine.removed {
             self.kill(index);
@@ -428,6 +432,9 @@ impl World {
                         || RecallRequest::decode(&message).is_some(),
                     "replicas send well-formed messages"
                 );
+                if let Some(Body::Signatures { number, signatures }) = &body {
+                    (self.overheard).push((*number, (RelayId(from as u16), signatures[0])));
+                }
                 if let Some(Body::Raft {
                     term,
                     message: RaftMessage::Append { .. },

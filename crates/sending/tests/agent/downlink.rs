@@ -117,7 +117,7 @@ fn play(conditions: Conditions) -> Outcome {
             free_ms = now_ms + conditions.receipt_ms;
             let (follower, at_ms) = (followers.of(shard).unwrap(), published_ms(shard, number));
             if follower.handle_receipt(
-                &receipt(&keys, shard, number, 3),
+                &receipt(&keys, shard, number, 4),
                 relay,
                 &directories,
                 now_ms,

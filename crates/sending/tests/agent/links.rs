@@ -190,15 +190,15 @@ fn receipts_count_only_in_order_and_from_a_majority_and_silence_moves_on() {
     };
     follower.handle_offer(Round(8));
     let mut takes = |receipt, from| follower.handle_receipt(&receipt, from, &relays.directories, 0);
-    let mut replaced = relays.receipt(8, 3);
+    let mut replaced = relays.receipt(8, 4);
     replaced.receipt.buckets[0] = [ColumnHash([1; 16])].into_iter().collect();
-    assert!(takes(relays.receipt(2, 3), first));
+    assert!(takes(relays.receipt(2, 4), first));
     assert!(
-        takes(relays.receipt(7, 3), second),
+        takes(relays.receipt(7, 4), second),
         "one replica started the agent far back"
     );
-    assert!(!takes(relays.receipt(7, 3), first) && !takes(relays.receipt(9, 3), first));
-    assert!(!takes(relays.receipt(8, 2), first) && !takes(replaced, first));
+    assert!(!takes(relays.receipt(7, 4), first) && !takes(relays.receipt(9, 4), first));
+    assert!(!takes(relays.receipt(8, 3), first) && !takes(replaced, first));
     assert_eq!(relays.asked(follower, 1000), []);
     let others = relays.asked(follower, 10_000);
     assert!(matches!(others[..], [(_, Some(8)), (_, None), (_, None)]));
@@ -223,7 +223,7 @@ fn a_receipt_that_does_not_follow_its_number_is_asked_of_the_other_replica() {
     };
     follower.handle_offer(Round(3));
     follower.handle_published(PageNumber(2), second, &relays.directories, 0);
-    assert!(follower.handle_receipt(&relays.receipt(2, 3), first, &relays.directories, 100));
+    assert!(follower.handle_receipt(&relays.receipt(2, 4), first, &relays.directories, 100));
     follower.handle_published(PageNumber(9), first, &relays.directories, 100);
     assert_eq!(relays.asked(follower, 1000), []);
 
@@ -236,7 +236,7 @@ fn a_receipt_that_does_not_follow_its_number_is_asked_of_the_other_replica() {
 
     // A lie takes the place back, and skips nothing.
     follower.handle_published(PageNumber(u64::MAX), first, &relays.directories, 2200);
-    assert!(follower.handle_receipt(&relays.receipt(3, 3), second, &relays.directories, 2300));
+    assert!(follower.handle_receipt(&relays.receipt(3, 4), second, &relays.directories, 2300));
     assert_eq!(relays.asked(follower, 2499), [], "a receipt has just come");
     assert_eq!(
         relays.asked(follower, 2500),
@@ -254,7 +254,7 @@ fn a_replica_that_drips_out_old_receipts_is_left() {
             follower.handle_offer(Round(number + 1 + lag));
             for (relay, _) in &asked[asked.len() - 3..] {
                 follower.handle_receipt(
-                    &relays.receipt(number, 3),
+                    &relays.receipt(number, 4),
                     *relay,
                     &relays.directories,
                     now_ms,
@@ -283,7 +283,7 @@ fn on_a_rota_she_blames_her_own_clock_only_if_a_receipt_bears_the_leader_out() {
         (ROUND.0 - 2, Rejection::Misdated),
         (ROUND.0 + 28, Rejection::Untimely),
     ] {
-        agent.handle_receipt(&relays.receipt(page, 3).receipt);
+        agent.handle_receipt(&relays.receipt(page, 4).receipt);
         assert_eq!(relays.invite(agent, leader, far, 0), Err(rejection));
     }
 }

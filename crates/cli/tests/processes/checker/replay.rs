@@ -212,7 +212,7 @@ fn suffer_every_kind_of_fault(selection: &str) {
     }
     assert!(!copies.is_empty());
     for hashes in copies.values() {
-        assert_eq!((hashes.len(), BTreeSet::from_iter(hashes).len()), (5, 1));
+        assert_eq!((hashes.len(), BTreeSet::from_iter(hashes).len()), (6, 1));
     }
 }
 

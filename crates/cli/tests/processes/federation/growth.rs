@@ -33,7 +33,7 @@ fn grow_and_shrink(world: &mut World) {
     let grown = world.newest();
     assert_eq!(
         (grown.settings.replicas, grown.selection()),
-        (5, Selection::Rota)
+        (6, Selection::Rota)
     );
     assert!(
         grown
@@ -79,7 +79,7 @@ fn three_relays_become_twelve_and_then_six_others_with_nothing_lost() {
     sent.sort();
 
     let last = world.newest();
-    assert_eq!((last.relays.len(), last.settings.replicas), (6, 5));
+    assert_eq!((last.relays.len(), last.settings.replicas), (6, 6));
     for relay in &last.shards[0] {
         let copies = world.pages(*relay);
         assert!(copies.len() > first_pages.len());

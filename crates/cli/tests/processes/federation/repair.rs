@@ -58,13 +58,20 @@ fn a_bare_majority_goes_on_through_a_repair() {
 fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once() {
     let mut world = World::founded_with(6, "--buckets 1");
     let all = Vec::from_iter((0..6).map(RelayId));
-    let [liar, a, b, c, d] = world.newest().shards[0][..] else {
+    let newest = world.newest();
+    let [liar, a, b, c, d, outsider] = newest.shards[0][..] else {
         unreachable!()
     };
-    let outsider = *all
-        .iter()
-        .find(|id| ![liar, a, b, c, d].contains(id))
-        .unwrap();
+    // One liar can fork five replicas, which earlier releases gave six relays.
+    let mut next = newest.successor(newest.settings.round_at(now_ms() + 2000));
+    (next.settings.replicas, next.shards) = (5, vec![vec![liar, a, b, c, d]]);
+    let key = Identity::load(&world.path("federation/federation.key")).unwrap();
+    world.store().save(&next.sign(&key).unwrap()).unwrap();
+    world.ok("fed publish");
+    world.wait_for_page_after(1);
+    world.wait_for("the sixth to leave", || {
+        !world.path(&format!("r{outsider}/data/shard-0")).exists()
+    });
     assert!(world.ok("fed repair 0").contains("nothing was signed"));
     kill(&mut world, &all);
     start(&mut world, &all);
@@ -113,7 +120,7 @@ fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once
 
     let log = world.pages(a);
     assert!(log[..fork].iter().zip(&one).all(|(a, b)| a.page == b.page));
-    assert_eq!(log[fork].page.header.directory, 2);
+    assert_eq!(log[fork].page.header.directory, 3);
     for relay in [outsider, b, c, d] {
         world.wait_for("one log", || world.pages(relay).len() >= log.len());
         assert!(

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lantern_protocol::committee::{self, Attestation, Duty, Seats};
 use lantern_protocol::planted::{self, Flaw};
-use lantern_protocol::{CertifiedReceipt, Hash, RelayId, Round, Selection, Shard};
+use lantern_protocol::{CertifiedReceipt, Hash, RelayId, Round, Selection, Settings, Shard};
 
 use super::leader::Liar;
 use crate::chain::{Command, Proposal};
@@ -13,10 +13,14 @@ use crate::store::Store;
 impl Liar {
     /// Version 2 has this selection, and is in force.
     fn under(selection: Selection) -> Self {
+        Self::under_settings(|it| it.selection = Some(selection))
+    }
+
+    fn under_settings(edit: impl FnOnce(&mut Settings)) -> Self {
         let mut liar = Self::new();
         let world = &mut liar.world;
         let mut next = world.directories.latest().successor(Round(1));
-        next.settings.selection = Some(selection);
+        edit(&mut next.settings);
         (world
             .directories
             .add(next.sign(&world.local.federation).unwrap()))
@@ -141,23 +145,36 @@ fn a_leader_cannot_go_back_to_a_directory_that_needed_no_attestation() {
     }
 }
 
-/// A log of release 0.2.0 is marked in this way, and so is a snapshot before the first page if its sender likes.
-#[test]
-#[should_panic(expected = "open bug: unattested-until-the-first")]
-fn a_log_from_before_committees_takes_no_new_page_that_none_signed() {
-    let mut liar = Liar::under(Selection::Committee);
+/// Whether a round of this age that no committee signed gets into a log that is marked as one of
+/// release 0.2.0, as a snapshot before the first page is if its sender likes.
+fn takes_unsigned(is_version_old: bool, age_ms: u64) -> bool {
+    let mut liar = Liar::under_settings(|it| {
+        it.selection = Some(Selection::Committee);
+        it.parcel_buckets = is_version_old.then_some(1);
+    });
     for index in 1..5 {
         liar.world.kill(index);
         let mut disk = liar.world.machines[index].disk.0.borrow_mut();
         disk.contents.image.log.base.predates_committees = true;
-        drop(disk);
-        liar.world.start(index);
     }
-    super::stalls::idle(&mut liar, 1_000);
     let proposal = Proposal {
         attestation: None,
         ..liar.attested(1)
     };
-    let outcome = liar.outcome_of(proposal).unwrap();
-    assert_eq!(outcome, None, "open bug: unattested-until-the-first");
+    liar.world.run_for(age_ms).unwrap();
+    // Those that could say that they lack it are down.
+    (1..3).for_each(|index| liar.world.start(index));
+    super::stalls::idle(&mut liar, 1_000);
+    liar.commit(Command::Publish(proposal)).unwrap();
+    liar.chain_of(1).next_page > liar.chain.next_page
+}
+
+#[test]
+fn a_log_from_before_committees_takes_no_new_page_that_none_signed() {
+    assert!(!takes_unsigned(false, 0) && !takes_unsigned(true, 0));
+    assert!(!takes_unsigned(false, 10_000));
+    assert!(
+        takes_unsigned(true, 10_000),
+        "a slow replica copies the old rounds"
+    );
 }

@@ -19,15 +19,19 @@ use crate::simulation::seeds;
 use crate::simulation::world::ROUND_MS;
 
 const MACHINES: usize = 10;
-const LONG_MS: u64 = 5 * ALONE_MS;
+pub const LONG_MS: u64 = 5 * ALONE_MS;
 
 impl Liar {
     /// Tells `audience` of a next page that nobody else gets. It confirms the page to them and to
     /// every witness, and signs it.
-    fn branch(&mut self, audience: &[usize]) -> Outcome {
-        let directory = self.world.directories.latest().clone();
+    pub fn branch(&mut self, audience: &[usize]) -> Outcome {
+        self.branch_under(1, audience)
+    }
+
+    pub fn branch_under(&mut self, version: u32, audience: &[usize]) -> Outcome {
+        let directory = self.world.directories.version(version).unwrap().clone();
         let columns = vec![audience[0] as u8; directory.settings.column_bytes.into()];
-        let proposal = self.proposal(1, 1, columns.into());
+        let proposal = self.proposal(1, version, columns.into());
         let mut chain = self.chain.clone();
         let hashes = chain
             .publish(&proposal, &directory, Shard(0))
@@ -39,7 +43,7 @@ impl Liar {
         );
         let sign = |hash| Certificate::sign(&self.world.local.relays[0], hash);
         let signatures = hashes.iter().map(sign).collect();
-        for to in 5..MACHINES {
+        for to in self.world.listed().len()..self.world.machines.len() {
             let bytes = WitnessRequest {
                 directory: 1,
                 number,
@@ -51,22 +55,32 @@ impl Liar {
                 .deliver_at(Packet { from: 0, to, bytes }, 0);
         }
         self.audience = audience.to_vec();
+        if !self.rivals.contains(&(version, hashes[0])) {
+            self.rivals.push((version, hashes[0]));
+        }
+        if self.commits_later {
+            self.append(Command::Publish(proposal.clone()), 0)?;
+            self.report.last.index -= 1;
+        }
         self.commit(Command::Publish(proposal))?;
         self.report.last.index -= 1;
         self.send(Body::Confirm { number, hash })?;
-        self.send(Body::Signatures { number, signatures })
+        match self.signs {
+            true => self.send(Body::Signatures { number, signatures }),
+            false => Ok(()),
+        }
     }
 
     /// Keeps its followers from electing another leader.
-    fn hold_for(&mut self, duration_ms: u64) -> Outcome {
-        self.audience = (1..5).collect();
+    pub fn hold_for(&mut self, duration_ms: u64) -> Outcome {
+        self.audience = (1..self.world.listed().len()).collect();
         (0..duration_ms / 200).try_for_each(|_| {
             self.say(crate::message::RaftMessage::Heartbeat { commit: 0 })?;
             self.world.run_for(180)
         })
     }
 
-    fn cut(&mut self, one: &[usize], other: &[usize]) {
+    pub fn cut(&mut self, one: &[usize], other: &[usize]) {
         for (&a, &b) in one.iter().flat_map(|a| other.iter().map(move |b| (a, b))) {
             self.world.network.cut.extend([(a, b), (b, a)]);
         }
@@ -79,7 +93,7 @@ impl Liar {
         self.hold_for(LONG_MS)
     }
 
-    fn repair(mut self) -> Outcome {
+    pub fn repair(mut self) -> Outcome {
         self.world.repair(self.chain.next_page, 0);
         self.world.settle()
     }
@@ -245,7 +259,7 @@ fn no_split_forks_while_most_witnesses_answer_and_a_repair_survives_crashes() {
 
 #[test]
 #[should_panic(expected = "open bug: fork-by-a-liar")]
-fn a_liar_and_a_partition_fork_nothing() {
+fn a_liar_and_a_partition_fork_nothing_among_five() {
     let mut liar = Liar::new();
     liar.cut(&[3, 4], &[1, 2, 5, 6, 7, 8, 9]);
     let outcome = liar.tell_both_pairs();

@@ -1,14 +1,14 @@
 //! A leader that has been stopped, and whose messages the test now writes.
 
 use bytes::Bytes;
-use lantern_protocol::Round;
+use lantern_protocol::{Hash, Round};
 
 use crate::chain::{Chain, Command, Proposal};
 use crate::log::Entry;
 use crate::message::{Body, Envelope, RaftMessage};
 use crate::recovery::Report;
 use crate::simulation::network::Packet;
-use crate::simulation::scenarios::{Outcome, running};
+use crate::simulation::scenarios::{Outcome, running_among};
 use crate::simulation::world::{DAY_MS, ROUND_MS, World};
 
 pub const DAY_ROUNDS: u64 = DAY_MS as u64 / ROUND_MS;
@@ -22,6 +22,12 @@ pub struct Liar {
     pub chain: Chain,
     /// The followers that it talks to.
     pub audience: Vec<usize>,
+    /// The version and the head of each page that it has made for the next number.
+    pub rivals: Vec<(u32, Hash)>,
+    /// Whether it sends its signatures on those.
+    pub signs: bool,
+    /// Whether it calls them committed in a message of its own.
+    pub commits_later: bool,
 }
 
 impl Liar {
@@ -30,7 +36,11 @@ impl Liar {
     }
 
     pub fn seeded(seed: u64) -> Self {
-        let mut world = running(seed);
+        Self::among(5, seed)
+    }
+
+    pub fn among(replicas: u8, seed: u64) -> Self {
+        let mut world = running_among(replicas, seed);
         world.proposing = false;
         world.run_for(ROUND_MS).unwrap();
         let mut envelope = loop {
@@ -49,7 +59,10 @@ impl Liar {
             envelope,
             report,
             chain,
-            audience: (1..5).collect(),
+            audience: (1..replicas.into()).collect(),
+            rivals: Vec::new(),
+            signs: true,
+            commits_later: false,
         }
     }
 
@@ -115,7 +128,7 @@ impl Liar {
     /// Signs a version that replaces the liar, and tells everyone.
     pub fn denounce(&mut self, after_rounds: u64) {
         self.world.replace(0, after_rounds);
-        (0..6).for_each(|index| self.world.spread_directories(index));
+        (0..=self.world.listed().len()).for_each(|index| self.world.spread_directories(index));
     }
 
     pub fn replace(mut self) -> Outcome {

@@ -7,4 +7,5 @@ mod leader;
 mod open;
 mod random;
 mod screened;
+mod six;
 mod stalls;

@@ -27,14 +27,3 @@ fn rounds_held_past_a_revocation_are_refused_by_followers_that_cannot_hear_each_
     let published = liar.world.checker.pages() - before;
     assert_eq!(published, 0, "open bug: held-rounds-in-a-partition");
 }
-
-/// An honest leader adds one for each term.
-#[test]
-#[should_panic(expected = "open bug: empty-entries")]
-fn a_leader_cannot_make_its_followers_sync_empty_entries_without_end() {
-    let mut liar = Liar::new();
-    let syncs = |liar: &Liar| liar.world.machines[1].disk.0.borrow().syncs;
-    let before = syncs(&liar);
-    (0..200).for_each(|_| liar.commit(Command::Nothing).unwrap());
-    assert!(syncs(&liar) - before < 100, "open bug: empty-entries");
-}

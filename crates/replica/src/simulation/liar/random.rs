@@ -132,6 +132,12 @@ fn run(seed: u64) -> Result<bool, Violation> {
     match liar.world.settle() {
         Err(Violation::Stuck(_)) => {
             let end = liar.world.checker.pages();
+            for index in 1..5 {
+                let dispute = liar.world.status(index).and_then(|it| it.dispute);
+                if dispute.is_some_and(|it| it.sent_by == Some(RelayId(0))) {
+                    liar.world.checker.note_deceived(index);
+                }
+            }
             liar.world.repair(end, 0);
             liar.world.settle().map(|()| true)
         }
@@ -151,4 +157,13 @@ fn shards_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
     let repaired = outcomes.iter().filter(|(_, it)| *it == Ok(true)).count();
     println!("{repaired} of {} needed a repair", outcomes.len());
     assert!(repaired <= outcomes.len().div_ceil(20));
+}
+
+/// In each, one follower alone is told that a round is committed, and the rest certify another.
+#[test]
+fn a_follower_that_alone_was_deceived_is_mended_by_a_repair() {
+    assert_eq!(
+        [3124, 10786].map(run).map(|it| it.map(drop)),
+        [Ok(()), Ok(())]
+    );
 }

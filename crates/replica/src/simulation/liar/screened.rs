@@ -8,8 +8,7 @@ use crate::chain::{Chain, Command};
 use crate::membership::{Change, Membership};
 use crate::message::RaftMessage;
 use crate::position::{MAX_COUNTER, Position};
-use crate::simulation::liveness::stuck_by;
-use crate::simulation::scenarios::{Outcome, running};
+use crate::simulation::scenarios::{Outcome, running_among};
 use crate::simulation::world::ROUND_MS;
 
 #[test]
@@ -155,39 +154,70 @@ fn hide_a_directory(flaws: &[Flaw]) -> Outcome {
     liar.world.settle()
 }
 
-fn hear_late_with_two_replicas_down(flaws: &[Flaw]) -> Outcome {
-    let mut world = running(1);
-    (3..5).for_each(|index| world.kill(index));
-    world.replace(4, 0);
-    (1..3).for_each(|index| world.spread_directories(index));
-    planted::with(flaws, || world.run_for(20_000))?;
-    world.spread_directories(0);
-    world.publish(17, 3 * ROUND_MS)?;
-    world.settle()
+#[test]
+fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down() -> Outcome {
+    for replicas in [5, 6] {
+        let (mut world, up) = (running_among(replicas, 1), usize::from(replicas) - 2);
+        (up..up + 2).for_each(|index| world.kill(index));
+        world.replace(up + 1, 0);
+        (1..up).for_each(|index| world.spread_directories(index));
+        world.run_for(20_000)?;
+        world.spread_directories(0);
+        world.publish(17, 3 * ROUND_MS)?;
+        world.settle()?;
+    }
+    Ok(())
 }
 
+/// Each lie is told 1,000 times in 20 s, and fits the log as it then is.
 #[test]
-#[should_panic(expected = "open bug: late-directory-loses-rounds")]
-fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down() {
-    let outcome = hear_late_with_two_replicas_down(&[]);
-    stuck_by("late-directory-loses-rounds", outcome);
-}
-
-#[test]
-fn a_full_backlog_is_released_when_its_leader_hears_of_the_directory() -> Outcome {
-    hear_late_with_two_replicas_down(&[Flaw::KeepsIdleLeader])
-}
-
-/// With no flaw planted it is passed over meanwhile, which may cost rounds but must not stop the shard.
-#[test]
-fn a_leader_that_hears_late_of_a_directory_does_not_stop_a_shard_with_two_replicas_down() -> Outcome
-{
-    let mut world = running(1);
-    (3..5).for_each(|index| world.kill(index));
-    world.replace(4, 0);
-    (1..3).for_each(|index| world.spread_directories(index));
-    world.run_for(20_000)?;
-    world.spread_directories(0);
-    world.publish(17, 10 * ROUND_MS)?;
-    world.settle()
+fn a_leader_cannot_make_its_followers_sync_empty_entries_without_end() {
+    let lies: [fn(&mut Liar) -> Outcome; 7] = [
+        |liar| liar.commit(Command::Nothing),
+        |liar| liar.commit(Command::Membership(Change::FinishSwap)),
+        |liar| liar.publish(0, 1),
+        |liar| {
+            liar.report.term += 1;
+            liar.commit(Command::Nothing)
+        },
+        |liar| {
+            liar.report.term += 1;
+            liar.say(RaftMessage::Heartbeat { commit: 0 })
+        },
+        |liar| {
+            let mut chain = liar.chain_of(1);
+            chain.applied.index += 1;
+            liar.say(RaftMessage::Snapshot(chain))
+        },
+        |liar| {
+            liar.envelope
+                .incarnations
+                .forge(RelayId(0), liar.world.now_ms);
+            liar.say(RaftMessage::Alive)
+        },
+    ];
+    let syncs = lies.map(|lie| {
+        let mut liar = Liar::new();
+        liar.world.compact_every = 32;
+        (1..5).for_each(|index| liar.world.kill(index));
+        liar.world.start_all();
+        let syncs = |liar: &Liar| liar.world.machines[1].disk.0.borrow().syncs;
+        let mut counted = vec![syncs(&liar)];
+        for _ in 0..5 {
+            for _ in 0..200 {
+                liar.report = liar.world.machines[1].node.as_ref().unwrap().report();
+                lie(&mut liar).unwrap();
+            }
+            counted.push(syncs(&liar));
+        }
+        counted
+            .array_windows()
+            .map(|[before, after]| after - before)
+            .max()
+    });
+    assert!(syncs.iter().all(|it| *it < Some(110)), "{syncs:?}");
+    let mut liar = Liar::new();
+    let before = liar.world.machines[1].disk.0.borrow().syncs;
+    (0..200).for_each(|_| liar.commit(Command::Nothing).unwrap());
+    assert!(liar.world.machines[1].disk.0.borrow().syncs - before < 100);
 }

@@ -52,6 +52,8 @@ fn rounds_that_were_held_past_a_revocation_are_not_published() {
     let as_released = [Flaw::KeepsIdleLeader, Flaw::TakesHeldRounds];
     assert_eq!(held_rounds_published(&as_released, 0), 16);
     for early in [0, 1] {
+        assert_eq!(held_rounds_published(&[], early), 0);
+        // The liar is also passed over, which could hide that its rounds would be taken.
         assert_eq!(held_rounds_published(&as_released[..1], early), 0);
     }
 }

@@ -110,7 +110,7 @@ impl Forger {
     fn start(options: &Options, folder: &Path) -> Result<Self> {
         let options = options.plain();
         let shape = Shape {
-            relays: 6,
+            relays: 7,
             round_ms: 200,
             peak: 200_000,
             organizers: 2,
@@ -188,14 +188,17 @@ impl Forger {
                 certified
             }),
             ("a minority's signatures", |fakes, page| {
-                fakes.signed_by(&page, &fakes.replicas[..2])
+                fakes.signed_by(&page, &fakes.replicas[..fakes.replicas.len() / 2])
             }),
-            ("one signature three times", |fakes, page| {
-                fakes.signed_by(&page, &[fakes.replicas[0]; 3])
+            ("one signature many times", |fakes, page| {
+                fakes.signed_by(
+                    &page,
+                    &vec![fakes.replicas[0]; fakes.replicas.len() / 2 + 1],
+                )
             }),
             ("an outsider's signature", |fakes, page| {
                 let outsider = (0..).find(|relay| !fakes.replicas.contains(relay));
-                let signers: Vec<_> = fakes.replicas[..2]
+                let signers: Vec<_> = fakes.replicas[..fakes.replicas.len() / 2]
                     .iter()
                     .copied()
                     .chain(outsider)

@@ -232,7 +232,8 @@ impl Impostors {
             .context("refused")?;
         for _ in 0..2 {
             let (duty, columns) = self.round_with_columns()?;
-            self.announce(self.receipt(duty, &columns), 2);
+            let minority = self.federation.directory.settings.majority() - 1;
+            self.announce(self.receipt(duty, &columns), minority);
             // Whatever was claimed, the truth follows: a round that held nothing of the agent's.
             self.publish(duty, &[]);
             self.note(
@@ -466,7 +467,7 @@ impl Impostors {
 
     fn commit(&mut self, receipt: Receipt) {
         self.log = (receipt.number.0 + 1, receipt.round);
-        self.announce(receipt, 3);
+        self.announce(receipt, self.federation.directory.settings.majority());
     }
 
     /// Every replica sends it, with this many signatures, and the agent gets a moment to act.

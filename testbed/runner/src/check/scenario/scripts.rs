@@ -162,9 +162,10 @@ pub const FAULTS: &[Fault] = &[
         let reboot = (0, LosePower(aim.first(1), Loss::Clean));
         [vec![reboot], corrupt_record(aim)].concat()
     }),
-    destroying("empty-disk", |aim| forgetful(aim, Wipe)),
-    destroying("old-disk", |aim| forgetful(aim, Rollback)),
-    destroying("old-image", |aim| forgetful(aim, Rewind)),
+    destroying("empty-disk", |aim| forgetful(aim, Wipe, 2)),
+    destroying("old-disk", |aim| forgetful(aim, Rollback, 2)),
+    // A rollback that leaves no trace must be the only bad disk while replicas are silent.
+    destroying("old-image", |aim| forgetful(aim, Rewind, 1)),
 ];
 
 impl Aim {
@@ -363,18 +364,22 @@ fn corrupt_record(aim: &mut Aim) -> Script {
 }
 
 /// The sequence in which textbook Raft loses a saved entry. Two replicas are cut off, so new entries
-/// are on the other three alone. One of those forgets them and the other two go down. The one that
-/// forgot now makes a majority with the two that never knew.
-fn forgetful(aim: &mut Aim, forget: fn(usize) -> Action) -> Script {
-    let (holders, third) = (aim.first(2), aim.replicas[2]);
-    let behind = side(aim.first(5).split_off(3));
-    vec![
-        (0, Snapshot(third)),
-        (0, Cut(behind.clone())),
-        (8_000, Kill(holders.clone())),
-        (8_000, forget(third)),
-        (8_000, Heal(behind)),
-        (8_000, Start(vec![Node::Relay(third)])),
-        (8_000 + HOLD_MS, Start(holders)),
+/// are on a bare majority. Two of those go down and the rest, up to `most`, forget them. Those that
+/// forgot now make a majority with the two that never knew.
+fn forgetful(aim: &mut Aim, forget: fn(usize) -> Action, most: usize) -> Script {
+    let (holders, count) = (aim.first(2), aim.replicas.len());
+    let behind = side(aim.first(count).split_off(count - 2));
+    let forgetful = aim.replicas[2..count - 2].iter().take(most);
+    let each = |at_ms, action: fn(usize) -> Action| {
+        Vec::from_iter(forgetful.clone().map(|it| (at_ms, action(*it))))
+    };
+    [
+        each(0, Snapshot),
+        vec![(0, Cut(behind.clone())), (8_000, Kill(holders.clone()))],
+        each(8_000, forget),
+        vec![(8_000, Heal(behind))],
+        each(8_000, |it| Start(vec![Node::Relay(it)])),
+        vec![(8_000 + HOLD_MS, Start(holders))],
     ]
+    .concat()
 }

@@ -1,0 +1,134 @@
+//! Among six replicas a liar forks nothing, even with the network and the power on its side.
+
+use lantern_protocol::{Certificate, Hash, RelayId, Shard};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::forks::LONG_MS;
+use super::leader::Liar;
+use crate::chain::Command;
+use crate::membership::Change;
+use crate::simulation::checker::Violation;
+use crate::simulation::scenarios::Outcome;
+use crate::simulation::{assert_each_passes, seeds};
+
+impl Liar {
+    /// The pages of the next number for which it has heard enough signatures to add its own and
+    /// show a certificate. No honest replica need ever have seen that.
+    fn certifiable(&self) -> usize {
+        let (world, number) = (&self.world, self.chain.next_page);
+        let is_certifiable = |(version, head): &&(u32, Hash)| {
+            let directory = world.directories.version(*version).unwrap();
+            let mut signers = Vec::from_iter(world.overheard.iter().filter(|it| it.0 == number));
+            signers.retain(|it| Certificate::verify_one(directory, Shard(0), head, &it.1).is_ok());
+            signers.sort_by_key(|it| it.1.0);
+            signers.dedup();
+            signers.len() + 1 >= directory.settings.majority()
+        };
+        self.rivals.iter().filter(is_certifiable).count()
+    }
+
+    /// As [`Self::branch`], but it keeps its signature, so that nobody archives the page.
+    fn branch_unsigned(&mut self, audience: &[usize]) -> Outcome {
+        self.signs = false;
+        self.branch(audience)
+    }
+}
+
+#[test]
+fn a_liar_and_a_partition_fork_nothing() -> Outcome {
+    let mut liar = Liar::among(6, 1);
+    liar.cut(&[4, 5], &[1, 2, 3, 6, 7, 8, 9, 10]);
+    liar.branch(&[1, 2, 3])?;
+    liar.hold_for(400)?;
+    liar.branch(&[4, 5])?;
+    liar.hold_for(LONG_MS)?;
+    assert_eq!(liar.world.checker.pages(), liar.chain.next_page + 1);
+    assert_eq!(liar.certifiable(), 1);
+    liar.repair()
+}
+
+#[test]
+fn a_replica_that_restarts_signs_no_second_page() -> Outcome {
+    let mut liar = Liar::among(6, 1);
+    liar.cut(&[4, 5], &[1, 2, 3]);
+    // The entry is on their disks before they hear that it is committed.
+    liar.commits_later = true;
+    liar.branch_unsigned(&[1, 2, 3])?;
+    liar.hold_for(400)?;
+    assert_eq!(liar.certifiable(), 1);
+    liar.world.kill(3);
+    liar.world.network.heal();
+    liar.cut(&[1, 2], &[3, 4, 5]);
+    liar.world.start(3);
+    liar.report.term += 1;
+    liar.branch_unsigned(&[4, 5, 3])?;
+    liar.hold_for(LONG_MS)?;
+    assert_eq!(liar.certifiable(), 1);
+    Ok(())
+}
+
+/// Majorities of two versions may share only the liar.
+#[test]
+fn a_newcomer_does_not_make_a_second_majority() -> Outcome {
+    let mut liar = Liar::among(6, 1);
+    liar.cut(&[1, 2, 5], &[3, 4, 6, 7, 8, 9, 10]);
+    liar.branch(&[1, 2, 5])?;
+    liar.world.replace(5, 0);
+    for index in [3, 4, 6] {
+        liar.world.spread_directories(index);
+    }
+    // The newcomer has the log, as a learner would.
+    let log = liar.world.machines[3].disk.0.borrow().contents.clone();
+    liar.world.machines[6].disk.0.borrow_mut().contents = log;
+    liar.world.start(6);
+    liar.hold_for(600)?;
+    liar.audience = vec![3, 4, 6];
+    liar.commit(Command::Membership(Change::AddLearner(RelayId(6))))?;
+    liar.branch_under(2, &[3, 4, 6])?;
+    liar.hold_for(LONG_MS)?;
+    assert_eq!(liar.chain_of(6).next_page, liar.chain.next_page + 1);
+    assert_eq!(liar.certifiable(), 1);
+    Ok(())
+}
+
+/// Again and again it tells some followers another page, in its old term or a new one. Between
+/// times any links are cut, and any replicas restart or lose power.
+fn equivocate(replicas: u8, seed: u64) -> Outcome {
+    let mut liar = Liar::among(replicas, seed);
+    let (mut followers, count) = (liar.audience.clone(), liar.world.machines.len());
+    for _ in 0..4 {
+        let world = &mut liar.world;
+        followers.shuffle(&mut world.rng);
+        let audience = &followers[..world.rng.random_range(2..5)];
+        world.network.heal();
+        if world.rng.random_bool(0.7) {
+            world.network.isolate(audience, count);
+        }
+        liar.signs = world.rng.random_bool(0.3);
+        liar.commits_later = world.rng.random();
+        liar.report.term += world.rng.random_range(0..2);
+        let wait_ms = [200, 600, LONG_MS / 2][world.rng.random_range(0..3)];
+        liar.branch(audience)?;
+        liar.hold_for(wait_ms)?;
+        for &index in &followers {
+            match liar.world.rng.random_range(0..6) {
+                0 => liar.world.cut_power(index),
+                1..4 => liar.world.kill(index),
+                _ => {}
+            }
+        }
+        liar.world.start_all();
+    }
+    match liar.certifiable() {
+        0 | 1 => liar.repair(),
+        _ => Err(Violation::Fork(liar.chain.next_page)),
+    }
+}
+
+#[test]
+fn no_split_of_six_forks_whatever_is_cut_or_restarted() {
+    assert_each_passes(seeds(), |seed| equivocate(6, seed));
+    let forks = |seed| matches!(equivocate(5, seed), Err(Violation::Fork(_)));
+    assert!((0..1_000).any(forks), "the same liar forks five");
+}

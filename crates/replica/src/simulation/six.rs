@@ -1,0 +1,139 @@
+//! Six replicas, of which any four go on.
+
+use lantern_protocol::RelayId;
+
+use super::checker::Violation;
+use super::faults::{self, Clocks, Damage};
+use super::liveness::outlast_a_minority_of;
+use super::scenarios::{Outcome, running_among};
+use super::world::{ROUND_MS, World};
+use super::{assert_each_passes, seeds};
+use crate::Role;
+use crate::planted::{BUG, Bug};
+
+#[test]
+fn random_fault_schedules_of_six_lose_nothing_and_end_healthy() {
+    for clocks in [Clocks::Minority, Clocks::Any] {
+        assert_each_passes(seeds(), |seed| faults::run_among(6, seed, clocks).map(drop));
+    }
+}
+
+#[test]
+fn four_connected_replicas_publish_while_the_rest_stay_faulty() {
+    assert_each_passes(seeds(), |seed| outlast_a_minority_of(6, seed));
+}
+
+#[test]
+fn four_go_on_after_one_of_them_reboots() -> Outcome {
+    for rebooted in [0, 2] {
+        let mut world = running_among(6, 1);
+        (4..6).for_each(|index| world.kill(index));
+        world.publish(4, 5_000)?;
+        world.cut_power(rebooted);
+        world.start(rebooted);
+        world.publish(4, 6_000)?;
+        world.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn four_come_back_from_a_power_cut_without_the_other_two() -> Outcome {
+    let mut world = running_among(6, 3);
+    (0..6).for_each(|index| world.cut_power(index));
+    (2..6).for_each(|index| world.start(index));
+    world.publish(1, 7_000)?;
+    world.settle()
+}
+
+/// Pages are on replicas 0 to 3. Two of those go down, and `forgetful` lose them.
+fn lose_disks_with_two_peers_down(damage: Damage, forgetful: &[usize]) -> Result<World, Violation> {
+    let mut world = running_among(6, 1);
+    forgetful.iter().for_each(|&index| world.back_up(index));
+    world.network.isolate(&[4, 5], 6);
+    world.publish(3, 5_000)?;
+    (0..2).for_each(|index| world.kill(index));
+    world.network.heal();
+    for &index in forgetful {
+        world.damage(index, damage);
+        world.start(index);
+    }
+    world.run_for(15_000).map(|()| world)
+}
+
+#[test]
+fn one_lost_disk_goes_on_while_two_peers_are_down() -> Outcome {
+    for damage in [Damage::Wipe, Damage::Restore, Damage::Rollback] {
+        let mut world = lose_disks_with_two_peers_down(damage, &[2])?;
+        world.publish(3, 4 * ROUND_MS)?;
+        world.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn two_lost_disks_wait_while_two_peers_are_down_and_without_the_gate_fork() -> Outcome {
+    for damage in [Damage::Wipe, Damage::Restore] {
+        let mut world = lose_disks_with_two_peers_down(damage, &[2, 3])?;
+        assert_eq!(world.status(2).unwrap().role, Role::Recovering);
+        world.start(1);
+        world.publish(3, 10_000)?;
+        world.settle()?;
+    }
+    BUG.set(Some(Bug::TrustsItsDisk));
+    let outcome = lose_disks_with_two_peers_down(Damage::Restore, &[2, 3]).map(drop);
+    assert!(matches!(outcome, Err(Violation::Fork(_))), "{outcome:?}");
+    Ok(())
+}
+
+#[test]
+fn a_shard_grows_to_six_and_shrinks_again_without_a_gap() -> Outcome {
+    let mut world = running_among(5, 1);
+    for listed in [0..6, 1..6] {
+        let listed = Vec::from_iter(listed.map(RelayId));
+        world.amend(|next| {
+            (next.settings.replicas, next.shards) = (listed.len() as u8, vec![listed])
+        });
+        world.start_all();
+        world.proposing = true;
+        world.publish(20, 23 * ROUND_MS)?;
+        world.settle()?;
+    }
+    Ok(())
+}
+
+/// Only three of the old six would be left to confirm the next page.
+#[test]
+fn a_replaced_relay_stays_until_a_page_names_its_successor() -> Outcome {
+    let mut world = running_among(6, 1);
+    (3..5).for_each(|index| world.kill(index));
+    world.proposing = false;
+    world.run_for(ROUND_MS)?;
+    world.replace(5, 0);
+    (0..7).for_each(|index| world.spread_directories(index));
+    world.start(6);
+    world.run_for(8_000)?;
+    world.proposing = true;
+    world.publish(8, 15_000)?;
+    world.run_until(10_000, "it to leave", |it| it.machines[5].removed)?;
+    world.publish(8, 15_000)?;
+    world.settle()
+}
+
+#[test]
+fn a_page_is_served_four_trips_after_its_proposal_and_five_with_two_down() -> Outcome {
+    const TRIP_MS: u64 = 100;
+    for (up, trips) in [(6, 4), (5, 4), (4, 5)] {
+        let mut world = running_among(6, 1);
+        (up..6).for_each(|index| world.kill(index));
+        world.network.trip_ms = Some(TRIP_MS);
+        world.run_for(3_000)?;
+        world.proposing = false;
+        world.run_for(2_000)?;
+        let next = world.checker.pages() + 1;
+        world.propose_now(0)?;
+        let served = |world: &World| (0..up).all(|index| world.hole(index, next).is_none());
+        assert_eq!(world.run_until(2_000, "the page", served)? / TRIP_MS, trips);
+    }
+    Ok(())
+}
