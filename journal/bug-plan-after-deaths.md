@@ -8,3 +8,6 @@
 could put off a revocation with it. `fed status` exits 1 for both relays beforehand, and `withdraw` takes the plan back.
 
 **Test.** `a_plan_does_not_take_a_majority_that_the_shard_still_has`, expected to fail.
+
+**Why that is forced.** The relays that run are then one of the new three, and the one that the version drops. If those two could certify a page after the version's time, so could a seized relay and one liar, for ever: a phone
+cannot tell that the others are dead. Two of the bucket's three replicas are down at that point, so no promise of time applies. With six it takes three deaths.

@@ -95,6 +95,26 @@ impl Agreement {
             && words.all(|agrees| *agrees)
     }
 
+    /// Whether so many have another page that this one cannot have a majority.
+    pub fn is_outvoted(&self) -> bool {
+        let replicas = self.before.replicas(self.shard);
+        let opposed = replicas
+            .iter()
+            .filter(|it| self.confirmations.get(it) == Some(&false));
+        2 * opposed.count() >= replicas.len()
+    }
+
+    /// Whether its signers, should it ever be certified, would be enough to stop a rival.
+    pub fn may_be_retracted(&self, named: &Directory) -> bool {
+        let replicas = self.before.replicas(self.shard);
+        excludes_forks(&self.before)
+            && excludes_forks(named)
+            && named
+                .replicas(self.shard)
+                .iter()
+                .all(|it| replicas.contains(it))
+    }
+
     fn confirmed(&self, directory: &SignedDirectory) -> usize {
         let agrees = |replica: &&RelayId| self.confirmations.get(replica) == Some(&true);
         directory.replicas(self.shard).iter().filter(agrees).count()

@@ -22,6 +22,8 @@ struct Waiting {
     committed: Committed,
     directory: SignedDirectory,
     since_ms: u64,
+    /// Of its entry in the log.
+    index: u64,
     sent_by: Option<RelayId>,
     agreement: Agreement,
     /// It hides no newer directory, or a later round has named it.
@@ -143,7 +145,7 @@ impl Certifier {
         committed: Committed,
         directory: SignedDirectory,
         agreement: Agreement,
-        sent_by: Option<RelayId>,
+        (index, sent_by): (u64, Option<RelayId>),
         now_ms: u64,
     ) {
         let number = committed.receipt.number.0;
@@ -151,6 +153,7 @@ impl Certifier {
             committed,
             directory,
             since_ms: now_ms,
+            index,
             sent_by,
             agreement,
             is_released: false,
@@ -213,6 +216,22 @@ impl Certifier {
             }
         }
         all
+    }
+
+    /// The entry of the first round that can no longer be confirmed, if it and all after it may be
+    /// [taken back](crate::node).
+    pub fn outvoted(&self) -> Option<u64> {
+        let is_unsigned = |it: &&Waiting| {
+            !it.is_done
+                && it.fetched.is_none()
+                && !it.has_majority()
+                && it.agreement.may_be_retracted(&it.directory)
+        };
+        let unsigned = self.waiting.values().rev().take_while(is_unsigned);
+        unsigned
+            .filter(|it| it.agreement.is_outvoted())
+            .map(|it| it.index)
+            .min()
     }
 
     pub fn agreement(&mut self, number: u64) -> Option<&mut Agreement> {

@@ -93,6 +93,7 @@ impl<S: Store> Node<S> {
         }
         self.clock.tick(now, self.clock_tolerance_ms());
         self.clock.note_logged(self.last_round_time_ms(), now);
+        self.tick_retreat();
         self.tick_gate();
         self.tick_reach();
         self.tick_watch();

@@ -13,6 +13,7 @@ mod pages;
 mod parts;
 mod reach;
 mod reports;
+mod retreat;
 mod screen;
 mod signing;
 mod stalls;

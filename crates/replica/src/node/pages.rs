@@ -105,12 +105,13 @@ impl<S: Store> Node<S> {
             return;
         };
         self.last_commit_ms = self.now.steady_ms;
-        let sent_by = self.senders.get(&(self.chain.applied.index + 1)).copied();
+        let index = self.chain.applied.index + 1;
+        let source = (index, self.senders.get(&index).copied());
         // After a restart most of the log is in the archive already.
         if number >= self.store.pages().end || self.store.get(number).is_none() {
             let mut agreement = Agreement::new(&committed.hashes, before, shard);
             agreement.note_confirmation(self.setup.me, true);
-            (self.certifier).begin(committed, directory, agreement, sent_by, self.now.steady_ms);
+            (self.certifier).begin(committed, directory, agreement, source, self.now.steady_ms);
             self.confirm(number);
         }
         if proposal.directory >= self.setup.directories.at(proposal.round).version {

@@ -35,7 +35,7 @@ impl<S: Store> Node<S> {
     }
 
     /// A peer knows a start of ours that this disk does not, so we need a newer one, surveyed anew.
-    fn begin_again(&mut self) {
+    pub(super) fn begin_again(&mut self) {
         self.gate.trust = self.gate.trust.min(Trust::Unproven);
         self.gate = Gate::new(&self.promises(), self.setup.me, self.rng.random(), self.now);
         let raft = &mut self.raft.raft;

@@ -53,6 +53,8 @@ pub(crate) struct Node<S> {
     pub(super) checkpoints: VecDeque<Chain>,
     pub(super) certifier: Certifier,
     pub(super) signatures_due_ms: u64,
+    /// Entries up to this index were committed before `certifier` began, and may have been signed.
+    pub(super) maybe_signed_until: u64,
     /// Who sent each entry that is not yet applied, by index.
     pub(super) senders: BTreeMap<u64, RelayId>,
     /// How far each other follower has acknowledged the log, and in which term.
@@ -85,6 +87,31 @@ pub(crate) struct Node<S> {
     pub(super) report_to: BTreeMap<RelayId, bool>,
 }
 
+/// The vote in `term` counts as spent.
+pub(super) fn start_raft(me: RelayId, log: Log, term: u64, commit: u64) -> RawNode<Log> {
+    let config = raft::Config {
+        id: raft_id(me),
+        applied: log.base.applied.index,
+        election_tick: ELECTION_TICKS,
+        max_election_tick: MAX_ELECTION_TICKS,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        max_size_per_msg: CATCH_UP_BYTES as u64,
+        max_inflight_msgs: APPENDS_IN_FLIGHT,
+        check_quorum: true,
+        pre_vote: true,
+        ..raft::Config::default()
+    };
+    let silent = slog::Logger::root(slog::Discard, slog::o!());
+    let mut raft = RawNode::new(&config, log, &silent).expect("the configuration is valid");
+    raft.raft.load_state(&HardState {
+        term,
+        vote: config.id,
+        commit,
+        ..HardState::default()
+    });
+    raft
+}
+
 impl<S: Store> Node<S> {
     pub fn new(
         setup: Setup,
@@ -100,26 +127,7 @@ impl<S: Store> Node<S> {
             log,
         } = image;
         let chain = log.base.clone();
-        let config = raft::Config {
-            id: raft_id(setup.me),
-            applied: chain.applied.index,
-            election_tick: ELECTION_TICKS,
-            max_election_tick: MAX_ELECTION_TICKS,
-            heartbeat_tick: HEARTBEAT_TICKS,
-            max_size_per_msg: CATCH_UP_BYTES as u64,
-            max_inflight_msgs: APPENDS_IN_FLIGHT,
-            check_quorum: true,
-            pre_vote: true,
-            ..raft::Config::default()
-        };
-        let silent = slog::Logger::root(slog::Discard, slog::o!());
-        let mut raft = RawNode::new(&config, log, &silent).expect("the configuration is valid");
-        raft.raft.load_state(&HardState {
-            term: promises.term,
-            vote: config.id,
-            commit,
-            ..HardState::default()
-        });
+        let raft = start_raft(setup.me, log, promises.term, commit);
         let mut backfill = Backfill::default();
         backfill.sweep_below(chain.next_page);
         let newest = store
@@ -133,6 +141,7 @@ impl<S: Store> Node<S> {
             checkpoints: VecDeque::new(),
             certifier: Certifier::default(),
             signatures_due_ms: 0,
+            maybe_signed_until: commit,
             senders: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
             witness_requests: Vec::new(),

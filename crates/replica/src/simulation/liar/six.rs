@@ -6,8 +6,10 @@ use rand::seq::SliceRandom;
 
 use super::forks::LONG_MS;
 use super::leader::Liar;
+use crate::Status;
 use crate::chain::Command;
 use crate::membership::Change;
+use crate::message::Body;
 use crate::simulation::checker::Violation;
 use crate::simulation::scenarios::Outcome;
 use crate::simulation::{assert_each_passes, seeds};
@@ -26,6 +28,15 @@ impl Liar {
             signers.len() + 1 >= directory.settings.majority()
         };
         self.rivals.iter().filter(is_certifiable).count()
+    }
+
+    /// Otherwise those that have started again would ignore it.
+    fn learn_of_restarts(&mut self) {
+        for machine in &self.world.machines {
+            let promises = &machine.disk.0.borrow().contents.image.promises;
+            self.envelope.incarnations.merge(&promises.incarnations);
+            self.report.term = self.report.term.max(promises.term);
+        }
     }
 
     /// As [`Self::branch`], but it keeps its signature, so that nobody archives the page.
@@ -97,7 +108,8 @@ fn a_newcomer_does_not_make_a_second_majority() -> Outcome {
 fn equivocate(replicas: u8, seed: u64) -> Outcome {
     let mut liar = Liar::among(replicas, seed);
     let (mut followers, count) = (liar.audience.clone(), liar.world.machines.len());
-    for _ in 0..4 {
+    for _ in 0..8 {
+        liar.learn_of_restarts();
         let world = &mut liar.world;
         followers.shuffle(&mut world.rng);
         let audience = &followers[..world.rng.random_range(2..5)];
@@ -111,14 +123,23 @@ fn equivocate(replicas: u8, seed: u64) -> Outcome {
         let wait_ms = [200, 600, LONG_MS / 2][world.rng.random_range(0..3)];
         liar.branch(audience)?;
         liar.hold_for(wait_ms)?;
+        // Those that were told different things may meet, and the liar contradicts them all.
+        if liar.world.rng.random() {
+            liar.world.network.heal();
+            let (number, hash) = (liar.chain.next_page, Hash::default());
+            liar.send(Body::Confirm { number, hash })?;
+            liar.hold_for(1_000)?;
+        }
+        let calm = [6, 40][seed as usize % 2];
         for &index in &followers {
-            match liar.world.rng.random_range(0..6) {
+            match liar.world.rng.random_range(0..calm) {
                 0 => liar.world.cut_power(index),
                 1..4 => liar.world.kill(index),
                 _ => {}
             }
         }
         liar.world.start_all();
+        liar.hold_for(400)?;
     }
     match liar.certifiable() {
         0 | 1 => liar.repair(),
@@ -131,4 +152,33 @@ fn no_split_of_six_forks_whatever_is_cut_or_restarted() {
     assert_each_passes(seeds(), |seed| equivocate(6, seed));
     let forks = |seed| matches!(equivocate(5, seed), Err(Violation::Fork(_)));
     assert!((0..1_000).any(forks), "the same liar forks five");
+}
+
+#[test]
+fn followers_that_were_told_different_pages_go_on_by_themselves() {
+    let splits: [&[&[usize]]; 5] = [
+        &[&[1], &[2], &[3], &[4], &[5]],
+        &[&[1, 2], &[3, 4], &[5]],
+        &[&[1, 2, 3], &[4, 5]],
+        &[&[1], &[2, 3, 4], &[5]],
+        &[&[1], &[2, 3, 4, 5]],
+    ];
+    assert_each_passes(seeds(), |seed| {
+        let mut liar = Liar::among(6, seed);
+        liar.signs = seed % 2 == 0;
+        for audience in splits[seed as usize % splits.len()] {
+            liar.branch(audience)?;
+        }
+        liar.world.proposing = true;
+        liar.world.publish(8, 20_000)?;
+        let is_well =
+            |status: Status| status.current && status.dissenters.iter().all(|it| it.0 == 0);
+        (liar.world).run_until(20_000, "all five", |it| {
+            (1..6).filter_map(|n| it.status(n)).all(is_well)
+        })?;
+        match liar.certifiable() {
+            0 | 1 => Ok(()),
+            _ => Err(Violation::Fork(liar.chain.next_page)),
+        }
+    });
 }

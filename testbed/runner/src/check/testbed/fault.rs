@@ -193,11 +193,12 @@ impl Testbed {
     fn snapshot(&mut self, relay: usize) -> Result<()> {
         self.pause(Node::Relay(relay), true)?;
         let read = |path: PathBuf| Some((path.clone(), fs::read(path).ok()?));
-        self.snapshot = self
+        let files = self
             .data_files(relay)?
             .into_iter()
             .filter_map(read)
             .collect();
+        self.snapshots.insert(relay, files);
         self.pause(
             Node::Relay(relay),
             self.open
@@ -208,14 +209,15 @@ impl Testbed {
 
     /// Touches no file that has not changed, so that the relay cannot tell by their times.
     fn restore(&self, relay: usize) -> Result<()> {
-        for (path, bytes) in &self.snapshot {
+        let snapshot = &self.snapshots[&relay];
+        for (path, bytes) in snapshot {
             if fs::read(path).ok().as_ref() != Some(bytes) {
                 fs::create_dir_all(path.with_file_name(""))?;
                 fs::write(path, bytes)?;
             }
         }
         let mut newer = self.data_files(relay)?;
-        newer.retain(|path| !self.snapshot.contains_key(path));
+        newer.retain(|path| !snapshot.contains_key(path));
         Ok(newer.iter().try_for_each(fs::remove_file)?)
     }
 

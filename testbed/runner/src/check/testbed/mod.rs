@@ -85,7 +85,7 @@ pub struct Testbed {
     /// The outages in `record` that have not ended.
     open: Vec<(cause::Cause, usize)>,
     /// The data files of the relay that was copied last.
-    snapshot: BTreeMap<PathBuf, Vec<u8>>,
+    snapshots: BTreeMap<usize, BTreeMap<PathBuf, Vec<u8>>>,
     fault_log: File,
     http: ureq::Agent,
 }
@@ -141,7 +141,7 @@ impl Testbed {
             ahead_s: 0,
             phone_argument: None,
             apps: BTreeMap::new(),
-            snapshot: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
             cluster,
             history,
             proxy,
