@@ -151,7 +151,7 @@ fn a_phone_that_was_away_while_its_shard_moved_asks_the_new_replica_at_once() {
 
 #[test]
 fn a_light_reader_follows_the_directory_while_its_shard_has_one_replica_and_then_reads_on() {
-    let mut world = World::new(1, |_| {});
+    let mut world = World::new(1, |settings| settings.replicas = 5);
     let all = world.directories.latest().replicas(SHARD).to_vec();
     let have = |replicas: &[RelayId], directory: &mut lantern_protocol::Directory| {
         (directory.settings.replicas, directory.shards[0]) = (replicas.len() as _, replicas.into());
