@@ -15,3 +15,5 @@ So the liar is found by elimination, which takes up to two rounds, and again onc
 **Test.** `a_helper_that_delays_every_message_costs_one_round_in_ten_at_most`.
 
 **Cost.** Starved relays keep 67 and 27% of their rounds, where they kept 69 and 28%. The control `Unthrottled` has to ignore committees that are at work here too, or it keeps 3%.
+
+**Still open.** With six replicas, one of five places for the helper cost 4 rounds of 30 on the same seed. `a_helper_that_delays_every_message_costs_no_more_with_six_replicas` is expected to fail.

@@ -135,13 +135,11 @@ impl World {
     }
 }
 
-/// What `fed found` fitted to the real city's uplinks with five replicas. It is kept when they become six,
-/// so such a city's links are fuller than a new one's.
+/// What `fed found` fits to the real city's uplinks.
 fn usual_pace() -> u16 {
     let city = Settings {
         uplink_mbit: Some(sizing::DEFAULT_UPLINK_MBIT),
         members: Some(2_000_000),
-        replicas: 5,
         ..Settings::sized_for(48, 600_000)
     };
     sizing::fitting_pace(&city, 48, city.pace)

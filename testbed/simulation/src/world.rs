@@ -28,6 +28,8 @@ pub(crate) const START_MS: u64 = 20_000 * 86_400_000 - 40_000;
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub relays: u16,
+    /// In place of the number that fits the relays.
+    pub replicas: Option<u8>,
     pub shards: u16,
     pub buckets: u16,
     pub pace: u16,
@@ -64,6 +66,7 @@ impl Default for Plan {
     fn default() -> Self {
         Self {
             relays: 7,
+            replicas: None,
             shards: 2,
             buckets: 3,
             pace: 6,
@@ -79,12 +82,14 @@ impl Default for Plan {
 impl World {
     pub fn new(plan: &Plan, seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
+        let usual = Settings::sized_for(plan.relays, 1000);
         let settings = Settings {
+            replicas: plan.replicas.unwrap_or(usual.replicas),
             shards: plan.shards,
             buckets: plan.buckets,
             pace: plan.pace,
             selection: Some(plan.selection),
-            ..Settings::sized_for(plan.relays, 1000)
+            ..usual
         };
         let addresses =
             Vec::from_iter((0..plan.relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));

@@ -112,7 +112,12 @@ impl Change {
             Self::Upgrade(fit) => fit.upgrade(&mut next, outline)?,
             Self::Step => {
                 relays::relieve(&mut next, outline.survey);
+                let majority = next.settings.majority();
                 next = placement::step(&next).unwrap_or(next);
+                // A fourth signature on each page may be more than the uplinks have room for.
+                if (majority, next.settings.majority()) == (3, 4) {
+                    tuning::refit(&mut next)?;
+                }
             }
             Self::Repair(_, mendings) => repair::mend(&mut next, mendings, outline),
             Self::RotateKey | Self::NameRecoveryKey { .. } => {}

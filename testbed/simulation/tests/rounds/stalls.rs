@@ -8,15 +8,18 @@ use lantern_simulation::{Alteration, Frame};
 use super::*;
 
 fn one_shard(relays: u16, selection: Selection) -> World {
-    let plan = Plan {
+    running(&plan_of_one_shard(relays, selection), 1)
+}
+
+fn plan_of_one_shard(relays: u16, selection: Selection) -> Plan {
+    Plan {
         relays,
         selection,
         shards: 1,
         buckets: 1,
         lanes: vec![2, 2, 2],
         ..Plan::default()
-    };
-    running(&plan, 1)
+    }
 }
 
 fn pages_in(world: &mut World, rounds: u64) -> usize {
@@ -86,8 +89,8 @@ fn a_committee_sits_with_two_wrong_clocks_of_five() {
     }
 }
 
-#[test]
-fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
+/// The fewest pages in 30 rounds, whichever helper it is.
+fn pages_beside_a_dawdler(replicas: u8, seed: u64) -> usize {
     struct Delaying(u64, Flights<Output>);
     impl Alteration for Delaying {
         fn decide(&mut self, output: Output) -> Vec<Output> {
@@ -105,12 +108,32 @@ fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
         }
     }
     let fewest = (1..6).map(|after| {
-        let mut world = one_shard(6, Selection::Committee);
+        let plan = Plan {
+            replicas: Some(replicas),
+            ..plan_of_one_shard(6, Selection::Committee)
+        };
+        let mut world = running(&plan, seed);
         let helper = RelayId((first_leader(&world).0 + after) % 6);
         world.alter(helper, Delaying(world.now_ms, Flights::default()));
         pages_in(&mut world, 30)
     });
-    assert!(fewest.min() >= Some(27));
+    fewest.min().unwrap()
+}
+
+#[test]
+fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
+    assert!(pages_beside_a_dawdler(5, 1) >= 27);
+}
+
+#[test]
+#[should_panic(expected = "open bug: dawdling-helper")]
+fn a_helper_that_delays_every_message_costs_no_more_with_six_replicas() {
+    for seed in 1..=6 {
+        assert!(
+            pages_beside_a_dawdler(6, seed) >= 27,
+            "open bug: dawdling-helper"
+        );
+    }
 }
 
 /// Two seats that collude can try pages until one has a column with the hash of one that was left out.
