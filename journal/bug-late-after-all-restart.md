@@ -20,3 +20,6 @@ Of six seeds that nothing was tuned to, seed 12 had one page late, by 0.2 s. A r
 told to wait dials the next relay. Keeping its request until the relay has caught up, or having the phone wait, would gain most. Neither was tried, and phones that poll were not looked at.
 
 **Test:** `when_all_48_relays_restart_no_page_is_late`, which was an expected failure.
+
+**Open again with six replicas.** The same run then has 30 late pages of about 194,000. The margin was thin already, and what uses it up is not traced. We kept six, since a fork loses alerts.
+`when_all_48_relays_restart_no_page_is_late_with_six_replicas` is expected to fail.

@@ -27,7 +27,8 @@ A replica whose disk is lost forgets its confirmation, and the three peers that 
 | Trips to a page with two down | 6 | 5 |
 | A shard is down, if each relay is with chance p | 10p³ | 20p³ |
 
-`fed rebalance` lowers the pace with the sixth replica if it no longer fits: a simulated city that kept 22 had late pages after a restart. A split into three and three stops a shard. Releases before 0.5.0 refuse a directory with six, so `fed rebalance` asks first in a federation that one of them founded, and takes that step last.
+`fed rebalance` lowers the pace with the sixth replica if it no longer fits: a simulated city that kept 22 was slow with its backlog. Two tests that pass with five fail narrowly with six, and are open:
+[late pages after all relays restart](bug-late-after-all-restart.md) and [a dawdling helper](bug-dawdling-helper.md). A split into three and three stops a shard. Releases before 0.5.0 refuse a directory with six, so `fed rebalance` asks first in a federation that one of them founded, and takes that step last.
 
 ## What is forced with fewer
 

@@ -57,6 +57,7 @@ impl Case {
             duration_ms: 180_000,
             history_pages: 0,
             pace: None,
+            replicas: None,
             surge: (SURGE_MS, LIST_COLUMNS),
             rests_until_ms: None,
             round_loss_rate: 0.0,

@@ -29,6 +29,8 @@ pub struct Scenario {
     pub history_pages: u64,
     /// Columns in a page, if not the default.
     pub pace: Option<u16>,
+    /// In place of the number that fits the relays.
+    pub replicas: Option<u8>,
     /// The surge's start, and the columns that it puts in each bucket.
     pub surge: (u64, u32),
     /// With a budget, when the pace leaves its rest.

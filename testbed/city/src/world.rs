@@ -55,6 +55,7 @@ impl World {
         let size = scenario.size;
         let mut settings = Settings::sized_for(size.relays, 600_000);
         (settings.buckets, settings.shards) = (size.buckets, size.buckets.min(size.relays));
+        settings.replicas = scenario.replicas.unwrap_or(settings.replicas);
         settings.pace = scenario.pace.unwrap_or_else(usual_pace);
         settings.budget = scenario.rests_until_ms.map(|_| Budget::new(1000));
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); size.relays.into()];
