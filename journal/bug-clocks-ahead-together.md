@@ -10,3 +10,5 @@
 a majority whose clocks fell behind would void true pages. An alert on a void page reaches a phone that missed it only once its agent runs.
 
 **Tests.** `a_repair_brings_back_a_shard_whose_clocks_were_all_ahead_and_no_alert_is_lost`. The open part is `a_shard_goes_on_once_clocks_that_were_all_ahead_are_mended`.
+
+The script that first showed it runs no command, and still fails. A copy that runs `fed repair --yes` once the clocks are mended passes.
