@@ -6,7 +6,7 @@
 
 **Options.** Taking any stamp that does not open for a sign lets one relay stop her. Sealing them under the key that lasts lets the old passphrase, with a relay, read when her store changed, and so when she sent.
 
-**Fix.** Stamps are sealed under the lasting key, and show only the mark of the last change of key. The true mark beside it is masked with the new key.
+**Fix.** Stamps are sealed under the lasting key, and show only the mark of the last change of key. The true mark beside it is masked with the new key. The store keeps its earlier masks: a first try ignored their stamps, and the next tester rolled a disk back and changed the passphrase before starting.
 
 **Cost.** Whoever has the old passphrase, an old copy and a relay can forge a stamp, and so make her review. A stamp has 64 random bits where it had 128.
 

@@ -25,6 +25,16 @@ impl Row for Mark {
 /// Row 0 of its table is the mark, and row 1 the witness's.
 const CHANGE_OF_KEY: u32 = 2;
 
+#[derive(Serialize, Deserialize)]
+struct ChangeOfKey {
+    mark: u64,
+    earlier: Vec<Veil>,
+}
+
+impl Row for ChangeOfKey {
+    const TABLE: Table = Table::Mark;
+}
+
 impl Store {
     pub fn folder(&self) -> std::path::PathBuf {
         self.path.with_file_name(".")
@@ -36,10 +46,7 @@ impl Store {
         let mark = found.map_or_else(now_ms, |mark| mark.map_or(0, |it| it.0));
         let stamps = Stamps {
             key: self.tag("stamp", &[]).into(),
-            veil: self.change_of_key()?.map(|mark| Veil {
-                mark,
-                key: self.key_for("stamp", &[]).into(),
-            }),
+            veils: self.veils()?,
             history: Mutex::new(History {
                 marks: [mark].into(),
                 lost: None,
@@ -51,15 +58,23 @@ impl Store {
         Ok(self.stamps.insert(stamps.into()).clone())
     }
 
-    fn change_of_key(&self) -> Result<Option<u64>, Error> {
-        let found = super::unless_damaged(self.find::<Mark>(CHANGE_OF_KEY))?;
-        Ok(found.flatten().map(|it| it.0))
+    /// One for each change of key, the latest last.
+    fn veils(&self) -> Result<Vec<Veil>, Error> {
+        let found = super::unless_damaged(self.find::<ChangeOfKey>(CHANGE_OF_KEY))?;
+        let Some(ChangeOfKey { mark, mut earlier }) = found.flatten() else {
+            return Ok(Vec::new());
+        };
+        let key = self.key_for("stamp", &[]).into();
+        earlier.push(Veil { mark, key });
+        Ok(earlier)
     }
 
     /// Takes a mark that no copy from before has. The store's own stays, since it may be in doubt.
     pub(super) fn mark_change_of_key(&self) -> Result<(), Error> {
-        let latest = self.marked_ms()?.max(self.change_of_key()?);
-        self.put(CHANGE_OF_KEY, &Mark(latest.unwrap_or(0) + 1))
+        let earlier = self.veils()?;
+        let latest = self.marked_ms()?.max(earlier.last().map(|it| it.mark));
+        let mark = latest.unwrap_or(0) + 1;
+        self.put(CHANGE_OF_KEY, &ChangeOfKey { mark, earlier })
     }
 
     /// When the store was last known to have changed.
@@ -212,6 +227,14 @@ mod tests {
         }
         let latest = start(&all).0.marked_ms().unwrap();
         for (index, copy) in copies[..4].iter().enumerate() {
+            if index == 2 {
+                std::fs::write(&file, copy).unwrap();
+                start(&[]).0.rekey(&lock).unwrap();
+                assert!(
+                    start(&all[3..4]).0.is_in_doubt(),
+                    "it changed its key first"
+                );
+            }
             std::fs::write(&file, copy).unwrap();
             let (store, stamps) = start(&all[index + 1..=index + 1]);
             assert!(store.is_in_doubt(), "copy {index}");

@@ -15,6 +15,7 @@ use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use lantern_protocol::fresh;
 use parking_lot::Mutex;
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use crate::now_ms;
 
@@ -26,11 +27,12 @@ const LAST_MARK: u64 = 1 << 44;
 /// What the worker and the links share.
 pub struct Stamps {
     pub(super) key: zeroize::Zeroizing<[u8; 32]>,
-    pub(super) veil: Option<Veil>,
+    pub(super) veils: Vec<Veil>,
     pub(super) history: Mutex<History>,
 }
 
-/// The mark of the last change of key, and a key that came with it.
+/// The mark of a change of key, and a key that came with it.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Veil {
     pub(super) mark: u64,
     pub(super) key: zeroize::Zeroizing<[u8; 32]>,
@@ -53,7 +55,7 @@ impl Stamps {
     pub fn seal(&self) -> Stamp {
         let (mark, mut words): (u64, [u64; 3]) =
             (self.history.lock().latest(), fresh::rng().random());
-        match &self.veil {
+        match self.veils.last() {
             None => words[0] = mark,
             Some(veil) => words = [veil.mark, mark ^ veil.mask(words[2]), words[2]],
         }
@@ -73,17 +75,15 @@ impl Stamps {
         }
     }
 
-    /// `None` for a stamp that is forged, or from before the last change of key.
+    /// `None` for a stamp that is forged.
     fn mark_in(&self, stamp: &Stamp) -> Option<u64> {
         let mut plain = [[0; 8]; 3];
         self.cipher().unwrap(stamp, plain.as_flattened_mut()).ok()?;
         let [open, veiled, nonce] = plain.map(u64::from_be_bytes);
-        let Some(veil) = self.veil.as_ref().filter(|it| open <= it.mark) else {
-            return Some(open);
-        };
+        let veil = self.veils.iter().find(|it| it.mark == open);
         // A twin that changed its key from the same state has another veil.
-        let mark = Some(veiled ^ veil.mask(nonce)).filter(|it| *it < LAST_MARK);
-        (open == veil.mark).then(|| mark.unwrap_or(open))
+        let mark = veil.map(|it| veiled ^ it.mask(nonce));
+        Some(mark.filter(|it| *it < LAST_MARK).unwrap_or(open))
     }
 
     /// The relays that can be reached have had their say.

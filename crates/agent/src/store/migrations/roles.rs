@@ -98,6 +98,7 @@ impl Counts {
         let holds = |count: u32| 2 * count >= self.all;
         let word = simplify(key);
         let is_id = IDS.split(' ').any(|it| word.ends_with(it));
+        let is_name = name_heading(key) == Some(NameHeading::Whole);
         let is_part = matches!(
             name_heading(key),
             Some(NameHeading::First | NameHeading::Last)
@@ -106,11 +107,34 @@ impl Counts {
             () if matches!(key, "id" | "name" | "groups") => None,
             () if is_id && self.ids == people && self.all == people => Some(Meaning::Id),
             () if is_part && holds(self.parts) => Some(Meaning::NamePart),
-            () if self.names == self.all && 2 * self.all >= people => Some(Meaning::Name),
+            () if is_name && self.names == people => Some(Meaning::Name),
             () if is_among(&word, GROUPS) && holds(self.in_groups) && self.lists == 0 => {
                 Some(Meaning::Groups(self.groups))
             }
             () => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_copy(key: &str, all: u32, ids: u32, names: u32) -> bool {
+        let counts = Counts {
+            all,
+            ids,
+            names,
+            ..Counts::default()
+        };
+        counts.meaning(key, 5).is_some()
+    }
+
+    #[test]
+    fn a_field_is_a_copy_only_under_a_usual_heading_and_if_it_is_for_everyone() {
+        assert!(is_copy("member number", 5, 5, 0) && is_copy("full name", 5, 0, 5));
+        assert!(!is_copy("flat number", 5, 4, 0) && !is_copy("flat number", 4, 4, 0));
+        assert!(!is_copy("full name", 5, 0, 4) && !is_copy("full name", 3, 0, 3));
+        assert!(!is_copy("signed by", 3, 0, 3) && !is_copy("signed by", 5, 0, 5));
     }
 }
