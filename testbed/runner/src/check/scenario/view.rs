@@ -22,13 +22,7 @@ impl Viewer {
             u64::from(settings.round_ms) * 1000,
             u64::from(settings.shards),
         );
-        // Each shard has a tick of the round. This is the tick and the time since it began.
-        let clock = |at_us: u64| {
-            (
-                at_us % round_us * shards / round_us,
-                at_us * shards % round_us / shards,
-            )
-        };
+        let clock = |at_us| tick(at_us, round_us, shards);
         let mut events = std::mem::take(&mut self.later);
         for crossing in testbed.proxy.take_crossings() {
             let (at_us, bytes) = (crossing.at_us, crossing.bytes as u64);
@@ -111,6 +105,16 @@ impl Viewer {
     }
 }
 
+/// Each shard has a tick of the round. This is the tick and the time since it began. It begins well
+/// before the offer time, or an offer that was a little late would pass for a very early one.
+fn tick(at_us: u64, round_us: u64, shards: u64) -> (u64, u64) {
+    let at_us = at_us + round_us / shards / 4;
+    (
+        at_us % round_us * shards / round_us,
+        at_us * shards % round_us / shards,
+    )
+}
+
 /// For a channel that has no sizes or times.
 pub fn add(view: &mut View, channel: String, count: f64) {
     view.entry(channel).or_default().entry(0).or_default().count += count;
@@ -121,5 +125,16 @@ fn pooled(node: Node) -> String {
         "relays".into()
     } else {
         node.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delay_across_the_offer_time_is_seen_as_a_delay() {
+        let [early, late] = [1_099_000, 1_101_000].map(|at_us| tick(at_us, 500_000, 5));
+        assert_eq!((late.0, late.1), (early.0, early.1 + 2_000));
     }
 }
