@@ -18,6 +18,19 @@ All were on 20 cores that other programs filled, at load averages of 150 to 600.
 
 The two runs with seed 1001 differ in more than the fix, so they do not prove that the late alerts came from the disk. `control-leaky` was mostly missed at these loads, so a leak of 2 ms could have passed.
 
+`privacy` with light reads held later, on seed 7: 7 to 17 of 24 in its eight comparisons, with the control missed. One reason is that offers arrive about 3 ms before their tick ended, so the
+control's delay wrapped round: it showed in 16 trials of 39, and in 29 once unwrapped. Ticks now begin a quarter earlier. The one run of the control since then did not finish.
+
+### With turns spread evenly
+
+One run, on seed 1002 with five replicas, **failed**. Promise 1 held, and so did `impostors` and `skipped-receipts`.
+
+| Scenario | Failure |
+| --- | --- |
+| `faults` | After `half-down`, a replica that had been dead for 13 s answered as current with 59 pages, where 66 had been announced. It had 67 at the next request, 0.2 s later. One case in 120 on that cluster, and not traced |
+| `overload` | At a load average of 330, two buckets had no page for 12 s, and two lone alerts of 40 took up to 13.6 s |
+| `collusion` | An agent did not answer in 5 s |
+
 ## K32: the 20 in 24 for light reads was luck
 
 We ran that comparison alone, merged texts against silence with light reads on a committee, for 300 fresh trials. The checker was patched to choose the pairing and to wait longer for an agent's answer.
