@@ -14,6 +14,9 @@ former members, or is at least half made of those who have left.
 
 The same model found the same for a field. An alert now keeps the fields' names, and who failed a filter that passes blanks (format 10). Once there is a new field, those do not pass as blank.
 
+Both rules first guessed too freely, and in silence: a model testing the agent had a whole new building left out after an election, and a bounced payment missed because someone else had gained a field. A group's heir now needs both
+conditions, or only leavers. A field's must be the person's own, and nobody may have both. Either shows in `missing`. A renamed group that keeps a straggler and more than doubles cannot be told from that election, and is let in.
+
 **Cost.** This is an inference, and it errs toward leaving out. The status still warns that the alert names what is gone. A group that is merged into one that existed keeps out only its own earlier members.
 
 **Tests.** `worker/tests/whole.rs`: `a_group_is_left_out_under_a_later_name_*`, `renaming_a_field_makes_nobody_blank`, `a_field_that_is_renamed_for_some_*`.

@@ -14,6 +14,9 @@ use crate::roster::Roster;
 use crate::store::Store;
 use crate::{Error, group_key, value_key};
 
+/// Each takes one of the roster's few indexes. With more, any of them is taken to be the old field.
+const MOST_NEW_FIELDS: usize = 8;
+
 /// The groups as they were when the alert was accepted, by [`group_key`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct FormerGroups {
@@ -51,10 +54,13 @@ impl FormerGroups {
             let likeness = |it: &RoaringBitmap| {
                 (people.intersection_len(it) << 32) / people.union_len(it).max(1)
             };
-            // While the old name lasts, a few who have joined a large new group do not make that its heir.
+            // While the old name lasts, people also leave a group for other reasons.
             let forebears = forebears.iter().filter(|(_, left, lasting)| match lasting {
                 None => has_most_of(people, left),
-                Some(all) => has_most_of(left, people) || 2 * people.intersection_len(left) > *all,
+                Some(all) => {
+                    people.is_subset(left)
+                        || (has_most_of(left, people) && 2 * people.intersection_len(left) > *all)
+                }
             });
             // In a tie, leaving out wins.
             let likest = forebears.map(|it| (likeness(&it.1), left_out.contains(it.0)));
@@ -87,22 +93,30 @@ impl FormerFields {
     }
 
     /// Those who may be blank under `field` only because it is being renamed, and whether that is most
-    /// of those who were not. It takes a field that is new.
+    /// of those who were not. They have a new field, which nobody has together with the old one.
     pub fn blanked(
         &self,
         roster: &Roster,
         store: &Store,
         field: &str,
     ) -> Result<(RoaringBitmap, bool), Error> {
-        let has_new_field = || fields(roster).any(|it| !self.names.contains(&it));
-        let Some(failed) = self
-            .failed
-            .get(&group_key(field))
-            .filter(|_| has_new_field())
-        else {
+        let new = Vec::from_iter(fields(roster).filter(|it| !self.names.contains(it)));
+        let Some(failed) = (self.failed.get(&group_key(field))).filter(|_| !new.is_empty()) else {
             return Ok(Default::default());
         };
-        let blanked = failed & roster.holders(store, field, &[String::new()])?;
+        let blank = |field: &str| roster.holders(store, field, &[String::new()]);
+        let blank_now = blank(field)?;
+        let mut blanked = failed & &blank_now;
+        if !blanked.is_empty() && new.len() <= MOST_NEW_FIELDS {
+            let mut moved = RoaringBitmap::new();
+            for field in &new {
+                let filled = roster.present() - blank(field)?;
+                if filled.is_subset(&blank_now) {
+                    moved |= filled;
+                }
+            }
+            blanked &= moved;
+        }
         let is_most = 2 * blanked.len() > failed.intersection_len(roster.present());
         Ok((blanked, is_most))
     }

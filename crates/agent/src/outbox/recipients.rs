@@ -10,6 +10,9 @@ use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
 use crate::error::Error;
 
+/// How many of the groups that an alert leaves out are looked at one by one.
+const NAMED_GROUPS: usize = 8;
+
 impl Checker<'_> {
     /// For a draft, in which a name that leads to nobody is a mistake.
     pub(super) fn audience(&self, to: &Audience) -> Result<RoaringBitmap, Error> {
@@ -193,11 +196,44 @@ impl Checker<'_> {
             let gone = groups.filter(|it| self.roster.group(it).is_err());
             missing.extend(gone.map(|name| format!("the group {name:?}")));
             missing.extend(self.unheld_values(mix)?);
+            if missing.is_empty() {
+                missing = self.partly_renamed(mix, alert)?;
+            }
         }
         if let Some(Texts { field, variants }) = &alert.texts {
             missing.extend(self.unheld(field, variants.iter().flat_map(|it| &it.values))?);
         }
         Ok(missing)
+    }
+
+    /// What still has its name, but keeps people out under what is taken for a later one.
+    fn partly_renamed(&self, mix: &Mix, alert: &Stored) -> Result<Vec<String>, Error> {
+        let has_heirs = |name: &&String| {
+            let heirs = (alert.former_groups).heirs(self.roster, std::slice::from_ref(name));
+            !heirs.is_empty()
+        };
+        // Each look goes through all groups, so a long list is not searched for the one.
+        let any = !alert
+            .former_groups
+            .heirs(self.roster, &mix.except_groups)
+            .is_empty();
+        let group = mix
+            .except_groups
+            .iter()
+            .take(NAMED_GROUPS)
+            .filter(|_| any)
+            .find(has_heirs);
+        let mut renamed = Vec::from_iter(any.then(|| match group {
+            Some(name) => format!("the group {name:?} as it was"),
+            None => "a group as it was".into(),
+        }));
+        for Filter { field, .. } in &mix.only {
+            let (blanked, _) = alert
+                .former_fields
+                .blanked(self.roster, self.store, field)?;
+            renamed.extend((!blanked.is_empty()).then(|| format!("the field {field:?} as it was")));
+        }
+        Ok(renamed)
     }
 
     fn unheld_values(&self, mix: &Mix) -> Result<Vec<String>, Error> {

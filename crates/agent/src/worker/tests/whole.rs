@@ -130,10 +130,12 @@ fn a_group_is_left_out_under_a_later_name_while_some_keep_the_old_one() {
     let cases = [
         ([old, new, new, none, none, none], 3),
         ([old, old, new, none, none, none], 3),
-        ([old, new, new, new, new, new], 0),
+        ([old, new, new, new, none, none], 2),
         // One who leaves it, or a new group of others, is no renaming.
         ([old, old, none, none, none, none], 4),
         ([old, old, new, new, new, new], 4),
+        ([old, old, new, new, none, none], 4),
+        ([old, new, new, new, new, new], 5),
         ([both, both, both, new, new, new], 3),
     ];
     for (groups, recipients) in cases {
@@ -142,23 +144,26 @@ fn a_group_is_left_out_under_a_later_name_while_some_keep_the_old_one() {
         let id = bench.sent(later(except("Landlords", "Strike"), 3_600_000));
         regroup(&mut bench, &groups);
         assert_eq!(bench.alert(id).recipients, recipients, "{groups:?}");
-        if recipients > 0 {
-            let edit = Draft {
-                to: bench.alert(id).to,
-                ..to_all("Rent strike")
-            };
-            let edited = bench.worker().accept(vec![Submission::edit(id, edit)]);
-            let edited = edited[0].as_ref().unwrap().alert;
-            assert_eq!(bench.alert(edited).recipients, recipients, "{groups:?}");
-        }
+        assert_eq!(
+            bench.alert(id).missing.is_empty(),
+            recipients > 3 || groups[0] == both
+        );
+        let edit = Draft {
+            to: bench.alert(id).to,
+            ..to_all("Rent strike")
+        };
+        let edited = bench.worker().accept(vec![Submission::edit(id, edit)]);
+        let edited = edited[0].as_ref().unwrap().alert;
+        assert_eq!(bench.alert(edited).recipients, recipients, "{groups:?}");
     }
 }
 
 #[test]
 fn a_field_that_is_renamed_for_some_makes_nobody_blank() {
-    let cases: [([&str; 5], &[&str]); 3] = [
+    let cases: [([&str; 5], &[&str]); 4] = [
         (["Paid", "Paid", "Paid on", "", ""], &["3", "4"]),
         (["Paid", "Paid on", "Paid on", "", ""], &["3", "4"]),
+        (["Paid", "Paid", "", "Language", ""], &["2", "3", "4"]),
         (["Paid", "", "", "", ""], &["1", "2", "3", "4"]),
     ];
     for (fields, unpaid) in cases {
