@@ -79,8 +79,18 @@ fn with_ruined_pages(copies: usize) -> World {
     let path = world.path("first/agent.db");
     let mut bytes = std::fs::read(&path).unwrap();
     // A leaf of SQLite's begins with 13, and ends with the end of a row.
-    let mut later = bytes.chunks(4096).skip(bytes.len() / 4096 * 3 / 4);
-    let row = later.find(|page| page[0] == 13).unwrap()[4080..].to_vec();
+    let leaves = || bytes.chunks(4096).filter(|page| page[0] == 13);
+    // A person's cell has a short length, and then a place that begins with this byte.
+    let has_only_people = |page: &[u8]| {
+        let number = |at: usize| usize::from(u16::from_be_bytes([page[at], page[at + 1]]));
+        (0..number(3)).all(|cell| page[number(8 + 2 * cell) + 1] == 0xc0)
+    };
+    let is_apart = |row: &&[u8]| {
+        let mut holders = leaves().filter(|page| page.windows(16).any(|it| it == *row));
+        holders.clone().count() == 2 && holders.all(has_only_people)
+    };
+    let rows = Vec::from_iter(leaves().map(|page| &page[4080..]).filter(is_apart));
+    let row = rows[rows.len() * 3 / 4].to_vec();
     let pages = bytes.chunks_mut(4096);
     let holders = pages.filter(|page| page[0] == 13 && page.windows(16).any(|it| it == row));
     holders.take(copies).for_each(|page| page[..512].fill(0));
