@@ -16,6 +16,7 @@ The same model found the same for a field. An alert now keeps the fields' names,
 
 Both rules first guessed too freely, and in silence: a model testing the agent had a whole new building left out after an election, and a bounced payment missed because someone else had gained a field. A group's heir now needs both
 conditions, or only leavers. A field's must be the person's own, and nobody may have both. Either shows in `missing`. A renamed group that keeps a straggler and more than doubles cannot be told from that election, and is let in.
+One who leaves it for a new group of her own cannot be told from a renaming that has just begun, and stays out (seed 30790 of the organizer's life).
 
 **Cost.** This is an inference, and it errs toward leaving out. The status still warns that the alert names what is gone. A group that is merged into one that existed keeps out only its own earlier members.
 

@@ -12,6 +12,7 @@ use super::stored::Stored;
 use super::table::Outbox;
 use super::threads::Threads;
 use crate::error::Error;
+use crate::profile::Profile;
 use crate::store::{Row, Store, Table, unless_damaged};
 
 /// An alert's place in its series.
@@ -44,6 +45,17 @@ impl Row for Copied {
 }
 
 impl Copied {
+    /// Releases up to 0.4 noted only that there was a backup.
+    pub(super) fn load(store: &Store) -> Result<Self, Error> {
+        Ok(match unless_damaged(store.find(0))?.flatten() {
+            Some(copied) => copied,
+            None if Profile::load(store)?.last_backup.is_some() => {
+                Self(store.next_number::<Stored>()?)
+            }
+            None => Self::default(),
+        })
+    }
+
     /// Call it before the store is copied.
     pub fn note(store: &Store) -> Result<Self, Error> {
         let copied = Self(store.next_number::<Stored>()?);

@@ -88,7 +88,7 @@ impl Outbox {
         Ok(Self {
             open,
             lately: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
-            copied: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
+            copied: Copied::load(store)?,
             behind: Behind::load(store),
             booked: Booked::load(store, now_ms)?,
             ..Self::default()

@@ -82,6 +82,12 @@ impl Worker {
         let (is_mailing, is_edit) = (submission.is_mailing, submission.edits.is_some());
         let checked = self.check(submission)?;
         let (mut alert, original) = (checked.alert, checked.original);
+        if let Some((number, old)) = original.as_ref().filter(|_| is_edit)
+            && self.outbox.undecided.contains(&(old.send_ms, *number))
+        {
+            let reason = "the old device may have sent that alert; cancel it, and then correct it";
+            return Err(Error::Conflict(reason.into()));
+        }
         self.check_may_send(alert.send_ms)?;
         let accepted = accepted(&alert, false);
         // An edit must not drop someone who was named and is between phones.

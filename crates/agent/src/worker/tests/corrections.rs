@@ -281,7 +281,7 @@ fn a_correction_is_a_plain_alert_for_those_who_get_it_in_the_originals_place() {
 
 #[test]
 fn a_correction_names_an_original_that_a_backup_can_still_send() {
-    for is_stopped in [false, true] {
+    for (is_stopped, is_old) in [(true, false), (false, false), (false, true)] {
         let mut bench = Bench::new(20);
         let (wrong, mut backup) = (bench.sent(to_all("wrong")), Vec::new());
         if is_stopped {
@@ -290,6 +290,14 @@ fn a_correction_names_an_original_that_a_backup_can_still_send() {
             std::io::copy(&mut file, &mut backup).unwrap();
         } else {
             backup = bench.backup().unwrap();
+        }
+        if is_old {
+            // As release 0.4.0 left it.
+            (bench
+                .worker()
+                .store
+                .delete::<crate::outbox::series::Copied>(0..=0))
+            .unwrap();
         }
         bench.restart();
         bench.sent(correction(wrong, "right"));

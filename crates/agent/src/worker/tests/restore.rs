@@ -276,6 +276,11 @@ fn a_successor_sends_what_fell_due_under_the_old_device_only_if_she_renews_it() 
     let warning = bench.warning(Concern::Handover).unwrap();
     assert!(warning.contains(&between.to_string()), "{warning}");
     assert!(bench.alert(between).slowed);
+    let edit = Submission::edit(between, to_all("edited"));
+    assert!(matches!(
+        bench.worker().accept(vec![edit])[0],
+        Err(Error::Conflict(_))
+    ));
     bench.worker().renew(between).unwrap();
     bench.restart();
     bench.round(|_| true);

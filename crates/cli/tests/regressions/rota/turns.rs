@@ -53,12 +53,21 @@ fn estimates_count_the_turns() {
 /// are stopped before it is asked.
 fn offers_go_on_while_the_disk_stalls(selection: Selection) {
     let mut rota = Rota::with_selection(0, false, selection);
+    let before = rota.status();
     rota.shim.set(Control::SyncDelayMs, 15_000).unwrap();
     let past_any_lease_ms = now_ms() + 13_000;
     std::thread::sleep(Duration::from_secs(40));
     (0..6).for_each(|relay| rota.cluster.kill(relay).unwrap());
     rota.shim.set(Control::SyncDelayMs, 0).unwrap();
-    assert!(rota.status().traffic.last_offer_ms > Some(past_any_lease_ms));
+    let after = rota.status();
+    assert!(after.traffic.last_offer_ms > Some(past_any_lease_ms));
+    // Every round is her turn. A lease covers a quarter of these, and a crowded machine loses a few.
+    let pages = |it: &Status| it.traffic.receipt_sizes.values().sum::<u64>();
+    let (made, pages) = (
+        offers(&after) - offers(&before),
+        pages(&after) - pages(&before),
+    );
+    assert!(10 * made >= 8 * pages, "{made} offers for {pages} pages");
 }
 
 #[test]

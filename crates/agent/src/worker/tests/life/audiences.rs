@@ -78,6 +78,7 @@ impl Life {
             except_people: excepted.0,
             once_excepted: Humans::new(),
             heirs: Vec::new(),
+            ever_excepted: Humans::new(),
         };
         let aim = self.model.accept(Aim::Mixed(mixed));
         (Audience::Mix(Box::new(mix)), aim)

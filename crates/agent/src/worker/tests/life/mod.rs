@@ -402,7 +402,7 @@ fn a_form_is_stale_once_a_phone_has_come_and_gone() {
 
 #[test]
 fn so_it_does_where_a_group_that_is_left_out_is_renamed_and_its_name_used_again() {
-    [2071, 3122, 3607, 3766, 4195]
+    [2071, 3122, 3607, 3766, 4195, 30790]
         .into_iter()
         .for_each(assert_sound);
 }

@@ -46,6 +46,8 @@ pub struct Mixed {
     pub once_excepted: Humans,
     /// The later names of the groups that it leaves out.
     pub heirs: Vec<String>,
+    /// Left out at any edit. A group of only these may be a renaming that has just begun.
+    pub ever_excepted: Humans,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -119,6 +121,7 @@ impl Model {
                 .iter()
                 .filter(|it| self.is_excepted(mixed, it.0));
             mixed.once_excepted = excepted.map(|it| *it.0).collect();
+            mixed.ever_excepted.extend(&mixed.once_excepted);
         }
         aim
     }
@@ -155,6 +158,17 @@ impl Model {
                 let owed = holders.into_iter().flatten().copied().collect();
                 let owed = &self.enrolled(&Aim::These(owed)) & &original.owed;
                 (original.allowed.clone(), owed)
+            }
+            aim @ Aim::Mixed(mixed) => {
+                let others = || {
+                    self.tenants
+                        .iter()
+                        .filter(|it| !mixed.ever_excepted.contains(it.0))
+                };
+                let has_others = |group| others().any(|it| it.1.person.groups.contains(group));
+                let mut owed = self.enrolled(aim);
+                owed.retain(|it| self.tenants[it].person.groups.iter().all(has_others));
+                (self.enrolled(aim), owed)
             }
             aim => (self.enrolled(aim), self.enrolled(aim)),
         };
