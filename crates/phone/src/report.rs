@@ -19,7 +19,7 @@ pub(crate) struct Start {
     pub has_lookback: bool,
     /// Whether it takes over from a reader whose reports were dropped.
     pub goes_back: bool,
-    /// The federation's time, if pages have shown it since the phone was last restarted, and else 0.
+    /// The earliest that the federation's time can be, if pages have shown it since the phone was last restarted, and else 0.
     pub known_ms: u64,
     /// Whether pages have borne its wall clock out since it was last restarted.
     pub trusts_clock: bool,

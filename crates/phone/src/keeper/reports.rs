@@ -81,7 +81,7 @@ impl State {
             cursor: self.progress.cursor,
             has_lookback: self.run.is_whole && self.has_lookback(),
             goes_back: self.run.gap.is_some(),
-            known_ms: self.known_time_ms(now).unwrap_or(0),
+            known_ms: self.earliest_time_ms(now).unwrap_or(0),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
             trusts_clock: self.trusts_clock(now),
             created_ms: created.wall_ms,

@@ -26,6 +26,8 @@ const CLOCK_TOLERANCE_MS: u64 = 10_000;
 
 /// A clock that is slower than this could hide a relay that lags by enough to matter.
 const TRUSTED_SLOW_MS: u64 = 2000;
+/// 200 parts in a million, which is more than a crystal is off by.
+const MS_FOR_EACH_OF_DRIFT: u64 = 5000;
 
 pub(crate) struct State {
     pub directories: Directories,
@@ -246,6 +248,15 @@ impl State {
     pub(super) fn known_time_ms(&self, now: Moment) -> Option<u64> {
         let (then_ms, then) = self.record.time?;
         Some(then_ms + now.since(then)?)
+    }
+
+    /// The earliest that that time can be. Uptime drifts, and a clock that was right may be so still.
+    pub(super) fn earliest_time_ms(&self, now: Moment) -> Option<u64> {
+        let ((then_ms, then), known_ms) = (self.record.time?, self.known_time_ms(now)?);
+        Some(match then_ms.abs_diff(then.wall_ms) < CLOCK_TOLERANCE_MS {
+            true => known_ms.min(now.wall_ms),
+            false => known_ms - (known_ms - then_ms) / MS_FOR_EACH_OF_DRIFT,
+        })
     }
 
     /// The federation's time if the phone's clock is known to be wrong, and else that clock's.

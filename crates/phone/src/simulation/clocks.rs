@@ -261,3 +261,24 @@ fn a_new_phone_whose_clock_is_weeks_slow_reads_from_the_first_day_of_its_keys() 
     assert_eq!(trial.shown_ids(), [alert]);
     assert!(trial.state.has_caught_up() && trial.read_ms.len() < 2 * day_pages + 10);
 }
+
+#[test]
+fn uptime_that_has_gained_does_not_cut_a_phone_off_behind_a_cache() {
+    // With a right clock it may gain at any rate, and with a slow one as a crystal does.
+    for (ahead_ms, age_ms) in [(0, 0), (-HOUR_MS, 5 * RATCHET_MS)] {
+        let mut world = World::new(1, |_| {});
+        world.publish(60);
+        let mut trial = Trial::new(&world, 0);
+        trial.phone_ahead_ms = ahead_ms;
+        trial.run(&world, BEGINS_MS + 10_000..BEGINS_MS + 20_000, 0);
+        let (then_ms, then) = trial.state.record.time.as_mut().unwrap();
+        (*then_ms, then.wall_ms) = (*then_ms - age_ms, then.wall_ms - age_ms);
+        then.uptime_ms -= age_ms + 22_000;
+        let cache = world.local.directory.replicas(SHARD)[0];
+        (trial.reads, trial.link.cache) = (Reads::Poll, Some(cache));
+        trial.run(&world, BEGINS_MS + 60_000..world.now_ms(), 0);
+        let status = trial.state.status(skewed(world.now_ms(), ahead_ms));
+        assert!(!status.cut_off, "{ahead_ms}");
+        assert!(status.clock_ahead_ms.unwrap_or(0).abs_diff(ahead_ms) < 3000);
+    }
+}
