@@ -158,23 +158,32 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
+    use tempfile::TempDir;
+
     use super::*;
     use crate::Lock;
     use crate::store::Stamp;
 
+    fn made() -> (TempDir, Lock) {
+        let (dir, lock) = (TempDir::new().unwrap(), Lock::key([1; 32]));
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        (dir, lock)
+    }
+
+    fn started(dir: &TempDir, lock: &Lock, handed_back: &[Stamp]) -> (Store, Arc<Stamps>) {
+        let mut store = Store::open(dir.path(), lock).unwrap();
+        let stamps = store.begin_stamps().unwrap();
+        assert!(store.is_in_doubt() && !store.mark_is_due());
+        handed_back.iter().for_each(|it| stamps.handle_stamp(it));
+        stamps.handle_all_heard();
+        (store, stamps)
+    }
+
     #[test]
     fn only_a_true_stamp_of_a_lost_state_puts_a_store_in_doubt() {
-        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let (dir, lock) = made();
         let file = dir.path().join("agent.db");
-        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
-        let start = |handed_back: &[Stamp]| {
-            let mut store = Store::open(dir.path(), &lock).unwrap();
-            let stamps = store.begin_stamps().unwrap();
-            assert!(store.is_in_doubt() && !store.mark_is_due());
-            handed_back.iter().for_each(|it| stamps.handle_stamp(it));
-            stamps.handle_all_heard();
-            (store, stamps)
-        };
+        let start = |handed_back: &[Stamp]| started(&dir, &lock, handed_back);
         let (store, stamps) = start(&[]);
         store.mark().unwrap();
         let (early, copy) = (stamps.seal(), std::fs::read(&file).unwrap());
@@ -203,16 +212,9 @@ mod tests {
 
     #[test]
     fn a_copy_from_before_a_change_of_key_is_in_doubt_and_reads_no_later_mark() {
-        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let (dir, lock) = made();
         let file = dir.path().join("agent.db");
-        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
-        let start = |handed_back: &[Stamp]| {
-            let mut store = Store::open(dir.path(), &lock).unwrap();
-            let stamps = store.begin_stamps().unwrap();
-            handed_back.iter().for_each(|it| stamps.handle_stamp(it));
-            stamps.handle_all_heard();
-            (store, stamps)
-        };
+        let start = |handed_back: &[Stamp]| started(&dir, &lock, handed_back);
         let (mut all, mut copies) = (Vec::new(), Vec::new());
         for (marks, changes_key) in [(1, true), (0, true), (1, false), (1, true), (2, false)] {
             let (store, stamps) = start(&all);
