@@ -9,3 +9,5 @@
 **Cost.** The folder takes at once the room that its first erasure would take.
 
 **Test.** `erasing_needs_no_more_room`.
+
+**Still open: `upgraded-on-a-full-disk`.** The next tester filled a 0.4.0 phone's disk before the new program's first write, so no room had been kept. `delete` and `leave` then fail, and say why, until some room is made. Writing row by row when the disk is full may cure it, and has not been tried. Its test is expected to fail.

@@ -147,3 +147,24 @@ fn birth(file: &Metadata) -> u128 {
     let since = |time: std::time::SystemTime| time.duration_since(UNIX_EPOCH).ok();
     (file.created().ok().and_then(since)).map_or(file.ino().into(), |it| it.as_nanos())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Lock;
+
+    #[test]
+    #[should_panic(expected = "open bug: flipped-counter")]
+    fn a_flipped_bit_in_the_count_of_commits_is_not_taken_for_an_old_copy() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let witnesses = dir.path().join("witnesses");
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let store = Store::open(dir.path(), &lock).unwrap();
+        store.keep_witness(&witnesses, false).unwrap();
+        store.mark_change_of_key().unwrap();
+        assert!(store.ask_witness(&witnesses).unwrap().is_none());
+        store.set_commits(store.commits().unwrap() ^ 2).unwrap();
+        let is_own = store.ask_witness(&witnesses).unwrap().is_none();
+        assert!(is_own, "open bug: flipped-counter");
+    }
+}

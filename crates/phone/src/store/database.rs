@@ -222,18 +222,35 @@ mod tests {
         Rows(numbers.map(row).collect())
     }
 
-    #[test]
-    fn erasing_needs_no_more_room() {
+    /// With a journal of at most so many bytes beforehand.
+    fn erasing_takes_room(journal_bytes: u64) -> bool {
         let folder = tempfile::tempdir().unwrap();
         let database = Database(folder.path().join("phone.db"));
         database.rewrite(&rows(0..0)).unwrap();
         for count in 1..=60 {
             (database.write(&rows(0..count - 1), &rows(0..count), false)).unwrap();
         }
-        let sizes = || [&database.0, &database.journal()].map(|it| it.metadata().unwrap().len());
+        let size = |path: &Path| path.metadata().unwrap().len();
+        let journal = File::options().write(true).open(database.journal());
+        (journal.unwrap())
+            .set_len(journal_bytes.min(size(&database.journal())))
+            .unwrap();
+        let sizes = || [size(&database.0), size(&database.journal())];
         let before = sizes();
         database.write(&rows(0..60), &rows(1..60), true).unwrap();
-        assert_eq!(sizes(), before);
+        sizes() != before
+    }
+
+    #[test]
+    fn erasing_needs_no_more_room() {
+        assert!(!erasing_takes_room(u64::MAX));
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug: upgraded-on-a-full-disk")]
+    fn erasing_needs_no_more_room_with_the_short_journal_of_an_older_release() {
+        let takes_room = erasing_takes_room(32 * 1024);
+        assert!(!takes_room, "open bug: upgraded-on-a-full-disk");
     }
 
     #[test]
