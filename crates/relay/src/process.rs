@@ -182,7 +182,8 @@ impl Relay {
         };
         let shards = self.shards.clone();
         inputs.start(handles, move |shard| {
-            Some((shards.next_page(shard)?, shards.get(shard)?.is_current()))
+            let (pages, is_current) = shards.get(shard)?.extent()?;
+            Some((pages.end, is_current))
         })
     }
 

@@ -79,8 +79,12 @@ impl Held {
     /// A certified page is right however stale its replica is, and may be the only copy in reach.
     /// `None` if there is none, and the replica cannot tell whether there should be.
     pub fn pages(&self) -> Option<Range<u64>> {
-        let pages = self.replica.archive().pages();
-        (!pages.is_empty() || self.is_current()).then_some(pages)
+        Some(self.extent()?.0)
+    }
+
+    /// Those pages, and whether they are current.
+    pub fn extent(&self) -> Option<(Range<u64>, bool)> {
+        extent(|| self.is_current(), || self.replica.archive().pages())
     }
 
     pub fn is_current(&self) -> bool {
@@ -270,6 +274,17 @@ impl Router {
     }
 }
 
+/// The replica's thread runs on meanwhile. If the pages were read first, it could catch up in between,
+/// and what it held before would pass for current.
+fn extent(
+    is_current: impl FnOnce() -> bool,
+    pages: impl FnOnce() -> Range<u64>,
+) -> Option<(Range<u64>, bool)> {
+    let is_current = is_current();
+    let pages = pages();
+    (!pages.is_empty() || is_current).then_some((pages, is_current))
+}
+
 fn trouble(status: &Status) -> Option<Refusal> {
     match status.role {
         _ if status.current => None,
@@ -284,4 +299,21 @@ fn trouble(status: &Status) -> Option<Refusal> {
 pub fn receipt_frame(receipt: &[u8]) -> Option<Bytes> {
     let receipt = postcard::from_bytes(receipt).ok()?;
     Some(lantern_link::encode(&ToAgent::Receipt(receipt)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn what_a_replica_held_before_it_caught_up_is_not_current() {
+        for (before, expected) in [(59, Some((0..59, false))), (0, None)] {
+            let next = Cell::new(before);
+            let ask = || extent(|| next.get() == 67, || 0..next.replace(67));
+            assert_eq!(ask(), expected);
+            assert_eq!(ask(), Some((0..67, true)));
+        }
+    }
 }

@@ -67,8 +67,10 @@ impl PageCache {
     }
 
     pub fn servable(&self, bucket: Bucket) -> Result<Held, Refusal> {
+        // First, since it vouches only for pages that are read after it.
+        let is_current = self.is_current(bucket);
         let recent = self.recent(bucket).map(|recent| recent.borrow().held());
-        Held::new(self.source.pages(bucket), recent, self.is_current(bucket))
+        Held::new(self.source.pages(bucket), recent, is_current)
     }
 
     /// Returns whether it is the bucket's newest page.

@@ -29,6 +29,7 @@ pub trait Source: Send + Sync + 'static {
     /// The numbers of the certified pages in the relay's replica of the bucket. Must not block.
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable>;
     /// Whether the relay is in touch with the bucket's shard, so that new pages will come. Must not block.
+    /// Ask before reading the pages that it is to vouch for: the relay may catch up between two calls.
     fn is_current(&self, bucket: Bucket) -> bool;
     /// Its replicas' words that the bucket's shard has no newer page. Must not block.
     fn words(&self, _: Bucket) -> Vec<lantern_protocol::Word> {

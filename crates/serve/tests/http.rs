@@ -81,6 +81,19 @@ fn a_replica_that_falls_behind_ends_streams_but_still_serves_old_pages() {
 }
 
 #[test]
+fn a_replica_that_catches_up_during_a_request_does_not_call_its_old_head_current() {
+    let fixture = with_pages(67);
+    fixture.pages.lacking.store(8, SeqCst);
+    for (next, current) in [(59, false), (67, true)] {
+        let (_, head) = get(&fixture, "/v1/buckets/3/head");
+        assert_eq!(
+            serde_json::from_slice::<serde_json::Value>(&head).unwrap(),
+            serde_json::json!({"first": 0, "next": next, "current": current})
+        );
+    }
+}
+
+#[test]
 fn a_request_for_the_next_page_waits_for_it() {
     let fixture = with_pages(3);
     let mut client = ask(&fixture, "/v1/buckets/3/pages/3");

@@ -3,6 +3,7 @@
 mod archive;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -73,6 +74,19 @@ fn a_source_pushes_the_digests_after_a_fetchs_last_page_no_sooner_than_asked() {
         };
         let asked = reader.client.ask(BUCKET, &Ask::Follow(follow)).unwrap();
         assert_eq!(pushed.frame(), asked.frame());
+    }
+}
+
+#[test]
+fn a_replica_that_catches_up_during_a_request_does_not_call_its_old_digests_current() {
+    let (archive, _servers) = serve();
+    archive.lacking.store(2, SeqCst);
+    for is_whole in [false, true] {
+        let reply = archive.client(0).ask(BUCKET, &Ask::Follow(FOLLOW)).unwrap();
+        let Reply::Digests { more, current, .. } = reply else {
+            panic!("{reply:?}");
+        };
+        assert_eq!((more, current), (false, is_whole));
     }
 }
 

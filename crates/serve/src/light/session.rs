@@ -92,6 +92,9 @@ async fn digests(
     room: &mut Room,
 ) -> Result<Reply, Refusal> {
     let before = follow.span(follow.from).ok_or_else(malformed)?;
+    // The replica may catch up, or lose touch, while its pages are read.
+    let is_current = || light.shared.cache.source.is_current(bucket);
+    let was_current = is_current();
     let next = light.sums.held_up_to(bucket, &before).await?;
     let span = follow.span(next).ok_or_else(malformed)?;
     let pages = light.sums.pages(bucket, span, next).await?;
@@ -100,7 +103,7 @@ async fn digests(
         Reply::Digests {
             digests,
             more: follow.from + (sent as u64) < next,
-            current: light.shared.cache.source.is_current(bucket),
+            current: was_current && is_current(),
         }
     };
     let (all, least) = (

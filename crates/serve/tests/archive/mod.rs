@@ -4,6 +4,7 @@ use std::io;
 use std::net::TcpListener;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -24,6 +25,8 @@ pub struct Archive {
     /// By bucket and number. Their signatures are zeros, since only phones check them.
     pages: Vec<Vec<CertifiedPage>>,
     pub heads: Vec<Vec<Hash>>,
+    /// Newest pages that the replica catches up on just after it is next asked what it holds.
+    pub lacking: AtomicU64,
 }
 
 pub struct Reader {
@@ -64,6 +67,7 @@ impl Archive {
             directories: Arc::new(Directories::new(local.directory.clone())?),
             heads: pages.iter().map(heads).collect(),
             pages,
+            lacking: 0.into(),
         });
         let start = |relay: usize, listener| {
             let credentials = Credentials::new(&local.relays[relay]);
@@ -193,11 +197,11 @@ impl Source for Archive {
 
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable> {
         let pages = self.pages.get(usize::from(bucket.0));
-        Ok(0..pages.ok_or(Unavailable::NotHeld)?.len() as u64)
+        Ok(0..pages.ok_or(Unavailable::NotHeld)?.len() as u64 - self.lacking.swap(0, SeqCst))
     }
 
     fn is_current(&self, _: Bucket) -> bool {
-        true
+        self.lacking.load(SeqCst) == 0
     }
 
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {
