@@ -27,7 +27,7 @@ One run, on seed 1002 with five replicas, **failed**. Promise 1 held, and so did
 
 | Scenario | Failure |
 | --- | --- |
-| `faults` | After `half-down`, a replica that had been dead for 13 s answered as current with 59 pages, where 66 had been announced. It had 67 at the next request, 0.2 s later. One case in 120 on that cluster, and not traced |
+| `faults` | After `half-down`, a replica that had been dead for 13 s answered as current with 59 pages, where 66 had been announced. It had 67 at the next request, 0.2 s later. One case in 120 on that cluster. [Since fixed](bug-stale-head.md) |
 | `overload` | At a load average of 330, two buckets had no page for 12 s, and two lone alerts of 40 took up to 13.6 s |
 | `collusion` | An agent did not answer in 5 s |
 

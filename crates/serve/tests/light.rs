@@ -80,9 +80,12 @@ fn a_source_pushes_the_digests_after_a_fetchs_last_page_no_sooner_than_asked() {
 #[test]
 fn a_replica_that_catches_up_during_a_request_does_not_call_its_old_digests_current() {
     let (archive, _servers) = serve();
-    archive.lacking.store(2, SeqCst);
+    // Opening the connection asks for the pages too.
+    let mut client = archive.client(0);
+    client.ask(BUCKET, &Ask::Follow(FOLLOW)).unwrap();
+    archive.lacking.store(1, SeqCst);
     for is_whole in [false, true] {
-        let reply = archive.client(0).ask(BUCKET, &Ask::Follow(FOLLOW)).unwrap();
+        let reply = client.ask(BUCKET, &Ask::Follow(FOLLOW)).unwrap();
         let Reply::Digests { more, current, .. } = reply else {
             panic!("{reply:?}");
         };
