@@ -32,3 +32,5 @@ The new relay is an unoptimized build of the first commit of this fix. A third r
 0.4.0's dozing phones were not late here, so these runs show only that the fix for those does no harm. **The last row is not explained.** Its phones dialled slowly, so they may only have lacked processor time.
 Light readers had a median of 23 s there, without the greedy client too. With 400 phones and no limit on uplinks, the same programs had none late, and light readers a median of 4.7 s.
 It still needs a run with optimized programs on a quiet machine.
+
+**A tester's runs**, with optimized programs, one each. With 3,000 mixed phones and no crowd, none was late. With a third returning, 22 of 816 alerts that were saved after the return took over 10 s, against 51 of 637 in 0.4.0. With `--greedy 300` as well, 168 of 3,027 were late, and there is no figure for 0.4.0. So real processes are better than they were and still miss the 10 s, which the simulation does not show. The cause is not traced.
