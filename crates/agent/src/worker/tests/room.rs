@@ -457,3 +457,14 @@ fn removing_people_who_each_await_an_alert_costs_little_more_than_a_start() {
     assert_eq!(bench.status().queued, 0);
     assert!(removal < 8 * start, "{removal:?} against {start:?}");
 }
+
+#[test]
+#[should_panic(expected = "open bug: estimate-ignores-queue")]
+fn on_a_rota_an_estimate_counts_her_earlier_alerts() {
+    let mut bench = Bench::new(400);
+    let first = bench.sent(to_all("Meeting"));
+    let alone_ms = wait_ms(&mut bench, first);
+    let later = Vec::from_iter((0..20).map(|_| bench.sent(to_all("Meeting"))));
+    let behind_ms = wait_ms(&mut bench, later[19]);
+    assert!(behind_ms > 5 * alone_ms, "open bug: estimate-ignores-queue");
+}

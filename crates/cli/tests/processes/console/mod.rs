@@ -3,6 +3,7 @@
 
 mod exports;
 mod identity;
+mod open_bugs;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
