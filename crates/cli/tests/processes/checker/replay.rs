@@ -293,7 +293,8 @@ fn parts_that_are_started_by_hand_merge_into_the_usual_result() {
         succeed(root, &format!("relay found --dir stage/relay-{relay}"));
     }
     let _relays = [0, 1, 2, 3].map(|relay| spawn(format!("relay run --dir stage/relay-{relay}")));
-    let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
+    // Enrolling can take 10 s on a crowded machine, and must not use up the 8 s of the workload.
+    let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 30;
     let parts = [
         ("organizers", 0),
         ("organizers", 1),
