@@ -4,7 +4,7 @@
 
 **How it shows.** A live relay is replaced, two others go down, and the newcomer starts 3 s or more late. No page is made until a dead relay returns. Five replicas go on, and 0.4.0 stalls in another way.
 
-**Cause.** Not known. It showed three times, and not in every run. The first guess was that the newcomer never links to the relay that it replaces, but in one stall it had that link.
+**Cause.** Not known. It showed in 3 of about 33 runs, all with overloaded cores. The first guess was that the newcomer never links to the relay that it replaces, but in one stall it had that link.
 
 **Fix.** None has been tried.
 
