@@ -32,8 +32,9 @@ impl Amendment {
     /// For `change` to take effect `delay_s` from now.
     pub fn new(survey: &Survey, change: Change, delay_s: u32) -> Result<Self, Error> {
         let mut outline = Outline::new(survey, delay_s);
-        outline.doubts = releases::check(survey, matches!(change, Change::Upgrade(_)))?;
         let mut versions = change.versions(&mut outline)?;
+        let is_upgrade = matches!(change, Change::Upgrade(_));
+        (outline.doubts).extend(releases::check(survey, &versions, is_upgrade)?);
         let mut closed = survey.in_force().oldest_named;
         for next in &mut versions {
             closed = closed.max(next.oldest_named).max(survey.closable(next));

@@ -289,7 +289,7 @@ fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use lantern_local_federation::founding;
     use lantern_protocol::Directories;
     use lantern_protocol::clock::now_ms;
@@ -301,25 +301,30 @@ mod tests {
 
     /// What sound relays would answer. Relays 0 to 2 hold the one shard.
     fn sound(relays: u16) -> Survey {
+        sound_with(relays, 3)
+    }
+
+    pub(crate) fn sound_with(relays: u16, replicas: u8) -> Survey {
+        let voters = Vec::from_iter((0..replicas.into()).map(RelayId));
         let addresses = Vec::from_iter((0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
         let settings = Settings {
             shards: 1,
-            replicas: 3,
+            replicas,
             // As earlier releases founded it: with a committee if one can sit.
             selection: None,
             ..Settings::sized_for(relays, 1000)
         };
         let local = founding::local(settings, &addresses, &[2], &mut rand::rng()).unwrap();
         let mut first = Directory::clone(&local.directory);
-        first.shards = vec![(0..3).map(RelayId).collect()];
+        first.shards = vec![voters.clone()];
         let first = first.sign(&local.federation).unwrap();
         let mut survey = Survey::offline(Directories::new(first.clone()).unwrap(), now_ms());
         for relay in 0..relays {
             let replica = json!({
-                "shard": 0, "current": true, "next_page": 9, "voters": [0, 1, 2],
+                "shard": 0, "current": true, "next_page": 9, "voters": voters,
                 "last_round": first.settings.round_at(now_ms()),
             });
-            let shards = Vec::from_iter((relay < 3).then_some(replica));
+            let shards = Vec::from_iter((relay < replicas.into()).then_some(replica));
             let report = json!({"release": "", "clock_ms": 0, "shards": shards, "problems": []});
             let answer = Answer {
                 report: serde_json::from_value(report).unwrap(),

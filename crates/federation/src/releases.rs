@@ -1,6 +1,6 @@
 //! Whether everyone can read what this release signs.
 
-use lantern_protocol::{Directory, RelayId, Release};
+use lantern_protocol::{Directory, RecordFormat, RelayId, Release};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
@@ -9,15 +9,31 @@ use crate::survey::Survey;
 /// Earlier releases need fields that are no longer written. Raise it with any change of that kind.
 const OLDEST_READER: Release = Release(0, 3, 0);
 
-/// `is_upgrade` means that the administrator has asked to leave the old releases behind.
-pub fn check(survey: &Survey, is_upgrade: bool) -> Result<Vec<Doubt>, Error> {
-    // An upgrade names this series' record format, which no earlier one knows.
-    let Release(major, minor, _) = Release::this();
-    let oldest = if is_upgrade {
-        Release(major, minor, 0)
+fn has_six(version: &Directory) -> bool {
+    version.settings.replicas == 6
+}
+
+/// An earlier release refuses this version, and so all that follow it.
+fn oldest_reader(version: &Directory) -> Release {
+    if has_six(version) {
+        Release(0, 5, 0)
+    } else if version.settings.record_format >= RecordFormat::Bundled {
+        Release(0, 4, 0)
     } else {
         OLDEST_READER
-    };
+    }
+}
+
+/// `is_upgrade` means that the administrator has asked to leave the old releases behind.
+pub fn check(
+    survey: &Survey,
+    versions: &[Directory],
+    is_upgrade: bool,
+) -> Result<Vec<Doubt>, Error> {
+    let oldest = versions
+        .iter()
+        .map(oldest_reader)
+        .fold(OLDEST_READER, Ord::max);
     let is_old = |relay: &RelayId| {
         let release = survey
             .answer(*relay)
@@ -41,9 +57,38 @@ pub fn check(survey: &Survey, is_upgrade: bool) -> Result<Vec<Doubt>, Error> {
     Ok(doubts)
 }
 
-/// Releases before 0.5.0 refuse a version with six replicas, and so all that follow it.
+/// No survey sees the phones, so the first version with six replicas is always a question.
 pub fn sixth_replica(survey: &Survey, versions: &[Directory]) -> Option<Doubt> {
-    let has_six = |it: &Directory| it.settings.replicas == 6;
     let is_first = versions.iter().any(has_six) && !survey.directories.iter().any(|it| has_six(it));
     is_first.then_some(Doubt::SixthReplica)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::amendment::Amendment;
+    use crate::change::Change;
+
+    /// Six relays, of which the first `old` run 0.4.0, and five replicas.
+    fn step_to_six(old: usize) -> Result<Amendment, Error> {
+        let mut survey = crate::health::tests::sound_with(6, 5);
+        for (n, answer) in survey.answers.values_mut().flatten().enumerate() {
+            answer.report.release = if n < old { "0.4.0" } else { "0.5.0" }.into();
+        }
+        Amendment::new(&survey, Change::Step, 10)
+    }
+
+    #[test]
+    fn a_sixth_replica_is_refused_while_no_relay_could_read_it() {
+        let sound = step_to_six(0).unwrap();
+        assert_eq!(sound.versions[0].settings.replicas, 6);
+        assert_eq!(sound.doubts, []);
+        let one_is_old = step_to_six(1).unwrap().doubts;
+        assert_eq!(one_is_old, [Doubt::OldRelays(vec![RelayId(0)])]);
+        let all_are_old = step_to_six(6).map(|it| it.doubts);
+        assert!(matches!(
+            all_are_old,
+            Err(Error::OldRelays(Release(0, 5, 0)))
+        ));
+    }
 }
