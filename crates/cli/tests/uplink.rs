@@ -16,14 +16,24 @@ fn command(folder: &Path, line: &str) -> Command {
 
 #[test]
 fn relays_that_are_short_of_uplink_skip_at_most_half_the_rounds_and_lose_nothing() {
+    // At the full pace each relay's 60 phones would take 3.6 Mbit/s, and its committees 2.
+    skip_rounds_and_lose_nothing("committee", "4.8");
+    // A rota takes far less than a committee, so this leaves the phones as short.
+    skip_rounds_and_lose_nothing("rota", "3.2");
+}
+
+fn skip_rounds_and_lose_nothing(selection: &str, uplink_mbit: &str) {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path();
     let workload = "workload trickle --members 2000 --organizers 4 --over 6 --out .";
     assert!(command(root, workload).status().unwrap().success());
-    // At the full pace each relay's 60 phones would take 3.6 Mbit/s, and its committees 2.
-    let settings = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --pace 15 --column-bytes 224 --phones 360 --cold --selection committee";
-    let mut replay = command(root, &format!("replay . --out result {settings}"));
-    let output = replay.env("LANTERN_UPLINK_MBIT", "4.8").output().unwrap();
+    let settings = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --pace 15 --column-bytes 224 --phones 360 --cold";
+    let line = format!("replay . --out result {settings} --selection {selection}");
+    let mut replay = command(root, &line);
+    let output = replay
+        .env("LANTERN_UPLINK_MBIT", uplink_mbit)
+        .output()
+        .unwrap();
     assert!(output.status.success(), "{output:?}");
 
     let summary = std::fs::read(root.join("result/summary.json")).unwrap();

@@ -7,6 +7,7 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::select_all;
 use lantern_cluster::{Cluster, Plan};
 use lantern_link::{Credentials, Link};
 use lantern_phone::Client;
@@ -347,18 +348,41 @@ async fn strangers_and_bad_frames_lose_their_links_and_nothing_else() {
 
 #[tokio::test]
 async fn idle_strangers_cannot_lock_an_agent_out() {
+    let (cluster, _root) = running(Plan::small(1));
+    let replicas = cluster.federation().directory.replicas(Shard(0)).to_vec();
+    let leader = eventually(|| status(&cluster, 0)?.shards.first()?.replica.leader);
+    is_invited_past_strangers(&cluster, leader, &replicas).await;
+}
+
+#[tokio::test]
+async fn nor_out_of_a_committee() {
+    let (cluster, _root) = running(with_committee());
+    is_invited_past_strangers(&cluster, RelayId(5), &[RelayId(5)]).await;
+}
+
+/// The first invite from any of `relays`. On a rota only the leader invites, and any replica may lead.
+async fn first_invite(cluster: &Cluster, relays: &[RelayId], identity: &Identity) -> Option<Task> {
+    let invited = |frame| match frame {
+        ToAgent::Invite(Invite { task, .. }) => Some(task),
+        _ => None,
+    };
+    let wait =
+        async |relay: &RelayId| expect(&mut link(cluster, *relay, identity).await, invited).await;
+    select_all(relays.iter().map(|it| Box::pin(wait(it))))
+        .await
+        .0
+}
+
+async fn is_invited_past_strangers(cluster: &Cluster, crowded: RelayId, relays: &[RelayId]) {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let current = maximum;
     setrlimit(Resource::Nofile, Rlimit { current, maximum }).unwrap();
-    let (cluster, _root) = running(with_committee());
     let keys = cluster.federation();
-    let helper = RelayId(5);
-    let address = &keys.directory.relay(helper).unwrap().mesh_address;
+    let address = &keys.directory.relay(crowded).unwrap().mesh_address;
     let connect = |_| TcpStream::connect(address).unwrap();
     let _more_than_the_handshake_limit: Vec<TcpStream> = (0..1100).map(connect).collect();
-    let mut agent = link(&cluster, helper, &keys.organizers[0]).await;
-    let invited = |frame| matches!(frame, ToAgent::Invite(_)).then_some(());
-    assert!(expect(&mut agent, invited).await.is_some());
+    let invite = first_invite(cluster, relays, &keys.organizers[0]).await;
+    assert!(invite.is_some());
 }
 
 fn with_another_name(directory: &[u8]) -> Vec<u8> {
@@ -449,10 +473,19 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
 
 #[tokio::test]
 async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() {
-    let (mut cluster, _root) = running(with_committee());
+    spreads_and_takes_effect(Plan::small(1), &[0, 2, 3, 4, 5].map(RelayId)).await;
+}
+
+#[tokio::test]
+async fn so_it_does_with_a_committee() {
+    spreads_and_takes_effect(with_committee(), &[RelayId(5)]).await;
+}
+
+/// The first of `inviters` is the likeliest to invite.
+async fn spreads_and_takes_effect(plan: Plan, inviters: &[RelayId]) {
+    let (mut cluster, _root) = running(plan);
     let keys = cluster.federation().clone();
-    let helper = RelayId(5);
-    let mut revoked = link(&cluster, helper, &keys.organizers[0]).await;
+    let mut revoked = link(&cluster, inviters[0], &keys.organizers[0]).await;
     greet(&mut revoked).await;
     cluster.kill(1).unwrap();
 
@@ -480,17 +513,22 @@ async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() 
         _ => None,
     });
     assert_eq!(file.await.as_ref(), Some(next.bytes()));
-    let invited = |frame| match frame {
-        ToAgent::Invite(Invite {
-            task: Task::Committee(duty),
-            ..
-        }) => Some(duty),
+    for relay in inviters {
+        eventually(|| status(&cluster, relay.0.into()).filter(|status| status.directory == 2));
+    }
+    let round_and_version = |task| match task {
+        Task::Committee(duty) => (duty.round, duty.directory),
+        Task::Rota {
+            round, directory, ..
+        } => (round, directory),
+    };
+    let invite = first_invite(&cluster, inviters, &newcomer).await;
+    let (round, version) = round_and_version(invite.unwrap());
+    assert!(round >= activation && version == 2);
+    let too_late = |frame| match frame {
+        ToAgent::Invite(it) => (round_and_version(it.task).0 >= activation).then_some(()),
         _ => None,
     };
-    let mut agent = link(&cluster, helper, &newcomer).await;
-    let duty = expect(&mut agent, invited).await.unwrap();
-    assert!(duty.round >= activation && duty.directory == 2);
-    let too_late = |frame| invited(frame).filter(|duty| duty.round >= activation);
     assert_eq!(expect(&mut revoked, too_late).await, None);
 
     cluster.start(1).unwrap();

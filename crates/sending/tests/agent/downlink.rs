@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use lantern_local_federation::founding;
-use lantern_protocol::{Directories, PageNumber, RelayId, Round, Selection, Settings, Shard};
+use lantern_protocol::{Directories, PageNumber, RelayId, Round, Settings, Shard};
 use lantern_round::ToRelay;
 use lantern_sending::Followers;
 use rand::SeedableRng;
@@ -53,10 +53,7 @@ fn published_ms(shard: Shard, number: u64) -> u64 {
 /// Plays 80 s. Numbers are small, and pass the queue as they do when a receipt's packet is lost.
 fn play(conditions: Conditions) -> Outcome {
     let rng = &mut StdRng::seed_from_u64(1);
-    let mut settings = Settings {
-        selection: Some(Selection::Committee),
-        ..Settings::sized_for(RELAYS, 1000)
-    };
+    let mut settings = Settings::sized_for(RELAYS, 1000);
     (settings.buckets, settings.shards) = (RELAYS, RELAYS);
     let addresses = Vec::from_iter((0..RELAYS).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
     let keys = founding::local(settings.clone(), &addresses, &[2], rng).unwrap();

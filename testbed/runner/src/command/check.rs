@@ -30,8 +30,8 @@ pub struct Args {
     /// More than five adds mixed faults, privacy trials and a roster of 600,000.
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(5..=600))]
     minutes: u16,
-    /// Relays in each cluster.
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(6..=96))]
+    /// Relays in each cluster. With five, a shard has five replicas, and otherwise six.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(5..=96))]
     relays: u16,
     /// The round in `privacy`, `collusion` and `altered`. Longer rounds take fewer cores, and give fewer trials.
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(500..=4000))]

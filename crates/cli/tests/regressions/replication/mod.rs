@@ -1,3 +1,4 @@
 //! Shards under faults.
 
+mod old_image;
 mod stalls;

@@ -86,9 +86,10 @@ fn compare(options: &Options, folder: &Path, trials: usize) -> Result<Record> {
         ..Comparison::default()
     };
     for Insiders { twin, .. } in [&left, &right] {
-        for (organizer, alert) in twin.alerts.iter().flatten() {
+        for alert in twin.alerts.iter().flatten() {
             hers.alerts += 1;
-            hers.alerts_published += usize::from(twin.agents[*organizer].saved(alert)? > 0);
+            hers.alerts_published +=
+                usize::from(twin.agents[alert.organizer].saved(&alert.id)? > 0);
         }
     }
     let mut theirs = Comparison {

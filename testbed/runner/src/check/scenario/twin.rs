@@ -60,8 +60,15 @@ pub struct Twin {
     /// Members with phones, in different buckets.
     members: [usize; 2],
     setting: Setting,
-    /// For each trial, the organizer and the id of each alert.
-    pub alerts: Vec<Vec<(usize, String)>>,
+    /// Each trial's.
+    pub alerts: Vec<Vec<Sent>>,
+}
+
+pub struct Sent {
+    pub organizer: usize,
+    pub id: String,
+    /// Where she has the long roster's keys, her saved records for cohorts just before it.
+    pub cohort_records: Option<u64>,
 }
 
 impl Twin {
@@ -166,15 +173,24 @@ impl Twin {
                     self.agents[1].regroup(rand::random_range(0..MEMBERS), group)
                 })?;
             }
-            let (agents, key) = (&self.agents[senders.clone()], start_ms.to_string());
-            let send = |agent: &AgentClient| agent.send(&key, members, &text)?.context("refused");
-            let alerts: Vec<String> = agents.iter().map(send).collect::<Result<_>>()?;
+            let is_keyed = matches!(self.setting, Setting::KeyedRoster(_));
+            let send = |organizer: usize| {
+                let agent = &self.agents[organizer];
+                let cohort_records = is_keyed.then(|| agent.cohort_records_saved()).transpose()?;
+                let id = agent.send(&start_ms.to_string(), members, &text)?;
+                Ok(Sent {
+                    organizer,
+                    id: id.context("refused")?,
+                    cohort_records,
+                })
+            };
+            let alerts: Vec<Sent> = senders.map(send).collect::<Result<_>>()?;
             // What is still unsent near the end would blur the next trial.
             sleep_until_ms(end_ms - round_ms / 2);
-            for (agent, alert) in agents.iter().zip(&alerts) {
-                agent.cancel(alert)?;
+            for alert in &alerts {
+                self.agents[alert.organizer].cancel(&alert.id)?;
             }
-            Ok(senders.zip(alerts).collect())
+            Ok(alerts)
         };
         let observe = || {
             fault

@@ -155,18 +155,20 @@ fn compare(
         comparisons[index].trials.push(views);
     }
     for twin in &twins {
+        let mut records_after = twin.agents[2].cohort_records_saved()?;
         let is_keyed = matches!(setting, Setting::KeyedRoster(_));
-        if is_keyed {
-            let keys = &twin.agents[2].status()?["audience_keys"];
-            let has_used_keys = keys["records_saved"].as_u64() > Some(0);
-            ensure!(has_used_keys, "no alert went by an audience key");
-        }
-        for (trial, alerts) in twin.alerts.iter().enumerate() {
+        ensure!(
+            !is_keyed || records_after > 0,
+            "no alert went by an audience key"
+        );
+        for (trial, alerts) in twin.alerts.iter().enumerate().rev() {
             let comparison = &mut comparisons[trial % pairings.len()];
-            for (organizer, alert) in alerts {
+            for alert in alerts {
                 comparison.alerts += 1;
-                let agent = &twin.agents[*organizer];
-                let got_out = agent.saved(alert)? > 0 || (is_keyed && agent.may_have(alert)? > 0);
+                // A cohort's record goes first, and the trial may end before any member's own.
+                let by_key = (alert.cohort_records)
+                    .is_some_and(|before| before < std::mem::replace(&mut records_after, before));
+                let got_out = by_key || twin.agents[alert.organizer].saved(&alert.id)? > 0;
                 comparison.alerts_published += usize::from(got_out);
             }
         }

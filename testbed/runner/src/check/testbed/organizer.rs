@@ -108,17 +108,17 @@ impl AgentClient {
     }
 
     pub fn saved(&self, alert: &str) -> Result<usize> {
-        self.count(alert, "saved")
-    }
-
-    /// Of an alert that has ended. A cohort's record shows it to members for whom it is not saved.
-    pub fn may_have(&self, alert: &str) -> Result<usize> {
-        self.count(alert, "may_have")
-    }
-
-    fn count(&self, alert: &str, field: &str) -> Result<usize> {
         let (_, answer) = self.call(Method::GET, &format!("alerts/{alert}"), &Value::Null)?;
-        Ok(answer[field].as_u64().with_context(|| answer.to_string())? as usize)
+        Ok(answer["saved"]
+            .as_u64()
+            .with_context(|| answer.to_string())? as usize)
+    }
+
+    /// How many records for whole cohorts have had a receipt.
+    pub fn cohort_records_saved(&self) -> Result<u64> {
+        let status = self.status()?;
+        let count = status["audience_keys"]["records_saved"].as_u64();
+        count.with_context(|| status.to_string())
     }
 
     /// Takes a member out of her groups and puts her in this one, so that cohorts need new keys.
