@@ -316,6 +316,31 @@ fn what_she_renews_before_the_takeover_goes_at_the_takeover() {
 }
 
 #[test]
+fn a_successor_can_edit_only_what_the_old_device_will_not_send() {
+    let mut bench = Bench::new(1);
+    let [before, after] = [600_000, 36_000_000].map(|ms| bench.sent(later(to_all("hall"), ms)));
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    restore(&mut bench, &backup, Some(&device));
+    let decisions = Decisions {
+        send: vec![before, after],
+        ..Decisions::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    let takeover = (bench.local.directory.settings).round_at(now_ms() + 3_600_000);
+    let mut next = bench.local.directory.successor(takeover);
+    next.organizers[0].card = device.card();
+    bench.publish_directory(next);
+    let mut edit = |id| {
+        let edit = Submission::edit(id, later(to_all("church"), 7_200_000));
+        bench.worker().accept(vec![edit]).remove(0)
+    };
+    assert!(matches!(edit(before), Err(Error::Conflict(_))));
+    edit(after).unwrap();
+    bench.worker().cancel(before).unwrap();
+    assert_eq!(bench.alert(before).may_have, 1);
+}
+
+#[test]
 fn a_new_device_sends_what_fell_due_after_the_old_one_was_revoked() {
     let (bench, _) = taken_over(true);
     assert_eq!(bench.texts("0"), ["overdue", "between", "after"]);
