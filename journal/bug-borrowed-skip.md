@@ -1,11 +1,13 @@
-# A column that was skipped in one list is skipped in another
+# A column that was skipped in one list was skipped in another
 
-**Found** by a model testing the fixes to import. It is worse than 0.4.0. **It is open.**
+**Found** by a model testing the [second fix](bug-roles-cross-lists.md) for N22, before it was released.
 
-**How it shows.** After an arrears sheet with `--skip Name`, next month's main list has a new heading, and so borrows that choice. A new tenant takes over the entry and its phone unasked. The same hides groups and opt-outs.
+**How it showed.** The main list has a heading that changes each month. After a side sheet with `--skip Name`, the next tenant took over a phone unasked. With `--skip Tags` groups stopped changing, and with a skipped column of opt-outs someone who opted out got the alert. A remembered `--opt-out Left` made `Left,Right` of another list opt people out.
 
-**Cause.** `import/assigned.rs` contests a borrowed skip only if the heading is a stored field, which names, groups and opt-outs are not.
+**Cause.** A new list borrowed her last choice for each heading, with exceptions. That had now bred bugs twice.
 
-**Fix.** None has been tried. Borrowing no skip at all is the first thing to try.
+**Fix.** Nothing is borrowed. Her choices hold for a file with the same headings. Any other file asks about each heading that it would read otherwise than she chose in any list. Looking only at her latest choice was rejected: `--field Quiet` in a side sheet would then hide the main list's opt-outs. The oldest list no longer makes room if only it holds a choice. A status that she chose as a field now stays one in that list.
 
-**Test.** `a_name_that_was_skipped_in_a_side_list_is_read_in_the_main_one` is expected to fail.
+**Cost.** A list whose headings change needs its options each time, and so does one whose heading had another role in a side sheet. The row of roles lost a flag, within a store format that no release has written. The tester's earlier script for remembered groups now meets two questions, and passes in a copy that answers them.
+
+**Tests.** The first three in `processes/console/other_lists.rs`, and the seeded `after_any_lists_an_import_asks_or_gives_everyone_her_own`.

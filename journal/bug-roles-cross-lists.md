@@ -8,7 +8,7 @@
 
 **Fix.** The two are apart.
 
-- Choices belong to a list, known by its headings (`roster/choices.rs`). A new list borrows them, and asks where the roster has the heading as a field.
+- Choices belong to a list, known by its headings (`roster/choices.rs`). A new list borrowed them, which [was a mistake](bug-borrowed-skip.md).
 - A heading stands for the id or the name only if nobody outside the file says otherwise (`import/others.rs`). If one stops doing so, they keep what it gave as a field.
 - An edit drops a value only if it was a true copy.
 - The id column is checked against the roster on 200 rows, and every other column with it. One known id used to be enough.

@@ -1,11 +1,17 @@
-# The wrong column is taken for ids, with no question
+# The wrong column was taken for ids, with no question
 
-**Found** by a model testing the fixes to import. Its first two cases are worse than 0.4.0. **It is open.**
+**Found** by a model testing the [second fix](bug-roles-cross-lists.md) for N22, before it was released.
 
-**How it shows.** After one newcomer by `--id Flat`, a sheet by flat is matched against member numbers. After a sign-up sheet by address, the main list is keyed by address. With one person added by hand, a chosen id column is lost when a heading changes. The console sends a guessed id as her choice once she touches any menu.
+**How it showed.** After one newcomer came by `--id Flat`, a sheet by flat was matched against member numbers, and Bo got Ana's arrears. A sign-up sheet that came first keyed the main list by Email. One person added by hand lost her `--id Flat`. In the console, touching any menu turned the check off.
 
-**Cause.** `import/headings.rs` ranks a heading that holds the ids of only some above the usual one, and `import/others.rs` counts any id that exists as a match.
+**Cause.** The check looked for a column with more matches, on 200 rows, and took any id that exists for a match. Flats and member numbers are the same small numbers. The console sent its guess as her choice.
 
-**Fix.** None has been tried. Only the first case has a test.
+**Fix.** The burden is turned round (`import/id_column.rs`). Every row must be shown to be about whoever has its id, or about someone new, and any doubt asks for `--id`. A file that has a plain heading for ids beside the roster's odd one asks too. The console sends the id only if she chose it, and shows a doubted column as undecided.
 
-**Test.** `one_newcomers_id_column_does_not_become_everyones` is expected to fail.
+Asking at every first import onto people added by hand was rejected, since that is how most rosters begin. A plain heading goes ahead there, unless a name comes again or only a bare number matches.
+
+**Not covered.** The roster does not record where each id came from. Someone added by hand is taken to have an id of the roster's kind, and a row with a new id and no name or address in common cannot be told from a stranger's.
+
+**Cost.** A sign-up sheet by Email onto a roster of numbers needs `--id Email` once, so two of the tester's earlier scripts pass only in copies that give it. An import with no `--id` reads the file's people once more, and the roster too if it has newcomers.
+
+**Tests.** The last four in `processes/console/other_lists.rs`, the seeded `after_any_lists_an_import_asks_or_gives_everyone_her_own`, and "a choice for another column does not answer which has the ids" in `importing.test.js`.

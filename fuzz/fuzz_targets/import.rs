@@ -70,7 +70,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         file,
         &options,
         &[],
-        &[],
         &Default::default(),
         &mut Report::default(),
     );

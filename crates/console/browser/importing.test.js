@@ -118,3 +118,37 @@ step("a choice for one column leaves the order of a name's parts", async () => {
   await finish();
   assert.match(org("people"), /Bob Ray/);
 });
+
+step("a middle name goes before a last name that the file has first", async () => {
+  await chooseList("Member number,Last name,First name,Middle\n505,Fox,Eve,J\n");
+  await assign("Middle", "name");
+  await finish();
+  assert.match(org("people"), /Eve J Fox/);
+});
+
+step("a choice for another column does not answer which has the ids", async () => {
+  await chooseList("Ref,Name,Email,SMS opt out\n504,Siti binti Ali,siti@example.org,yes\n");
+  await see("may say who has opted out");
+  await assign("SMS opt out", "opt_out");
+  await see("whose id is under “Ref”");
+  assert.ok(await button("Import").isDisabled());
+  assert.equal(await page.locator('#import-columns select[title="Email"]').inputValue(), "undecided");
+  await assign("Ref", "id");
+  await finish("Import and cut off");
+  assert.deepEqual(shownOn(["siti", "ray"], "All meet again", "--all"), ["ray"]);
+});
+
+step("a print that failed withdraws the others' codes, if one was answered", async () => {
+  for (const id of ["P1", "P2"]) org("add", id, "--name", `Printed ${id}`);
+  await page.evaluate("window.print = () => {}");
+  await page.getByLabel("Search").fill("Printed");
+  await see("2 found");
+  await button("Print invitations").click();
+  await button("Print").click();
+  await see("Did the slips print?");
+  enrol("p1", "P1");
+  await answer("Not printed");
+  await see("Not withdrawn, since they answered");
+  assert.equal(JSON.parse(org("people", "--json", "--search", "P2")).has_invitation, false);
+  assert.deepEqual(shownOn(["p1"], "Still enrolled", "--to", "P1"), ["p1"]);
+});

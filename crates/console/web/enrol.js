@@ -209,6 +209,16 @@ async function accept() {
   await askAboutOldPhones(outcomes);
 }
 
+/** Not if any of them has changed since. @param {{uid: string, version: string}[]} some */
+const withdraws = (some) =>
+  post("cut-offs", { ids: some.map(asSeen), others: "keep" }).then(
+    () => true,
+    (problem) => {
+      if (!(problem instanceof Problem && [404, 409].includes(problem.status))) throw problem;
+      return false;
+    },
+  );
+
 act($("form", "replies-form"), accept);
 act(nextBatch, () => showNext());
 act($("button", "invitations-print"), async () => {
@@ -218,8 +228,11 @@ act($("button", "invitations-print"), async () => {
   // A page hears the same of a print that is cancelled as of one that is made.
   const text = `If not, the new codes of ${people(made.length)} are withdrawn, and they count as not invited.`;
   if (made.length === 0 || !(await asked("Did the slips print?", text, ["Not printed"], "Printed"))) return;
-  await post("cut-offs", { ids: made.map(asSeen), others: "keep" });
+  const kept = [];
+  if (!(await withdraws(made))) for (const one of made) if (!(await withdraws([one]))) kept.push(one);
   await showAgain();
+  if (kept.length > 0)
+    throw new Error(`Not withdrawn, since they answered or were changed meanwhile: ${names(kept)}.`);
 });
 act(renewal, async () => {
   const text = "Copies that you have already handed out stop working. Do this if one was lost.";

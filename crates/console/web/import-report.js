@@ -9,7 +9,7 @@ import { isolated, make, number, own, people, radioGroup } from "./dom.js";
  * @typedef {Named & {differences: {what: string, old: string, new: string}[]}} Update
  * @typedef {{id: string, old_id: string | null, old: string, new: string, decision: string | null}} Rename
  * @typedef {Named & {enrolled: boolean, cause: keyof typeof CAUSES}} CutOff
- * @typedef {{problem: string | null, sheets: string[], columns: Column[], people: number,
+ * @typedef {{problem: string | null, sheets: string[], columns: Column[], names: string[], people: number,
  *   repeats: number, skipped: number, skipped_because: string[], groups: Record<string, number>,
  *   sample: Person[], changes: {added: number, updated: number, unchanged: number},
  *   unread: Counted<string>, updates: Counted<Update>, renamed: Counted<Rename>, opted_out: number,

@@ -64,14 +64,26 @@ async function upload(route, options = query()) {
   return (await request(`${route}?${options}`, { method: "POST", body })).json();
 }
 
+/** @param {HTMLSelectElement} menu @param {string} role */
+function showRole(menu, role) {
+  offer(menu, [...(role === "undecided" ? [[role, "Choose…"]] : []), ...Object.entries(ROLES)]);
+  menu.value = role;
+}
+
 /** Menus that are already there stay, and keep the keyboard's focus. @param {Column[]} columns */
 function showColumns(columns) {
   $("fieldset", "import-mapping").hidden = columns.length === 0 && chosen.length === 0;
-  if (chosen.length > 0) return;
+  if (chosen.length > 0) {
+    // One answer can raise a question about another column, or settle it.
+    for (const menu of mapping.querySelectorAll("select")) {
+      const role = columns.find((it) => it.heading === menu.title)?.role;
+      if (role && role !== menu.value && !("chosen" in menu.dataset)) showRole(menu, role);
+    }
+    return;
+  }
   const tiles = columns.map(({ heading, role, example }) => {
     const menu = make("select", { title: heading });
-    offer(menu, [...(role === "undecided" ? [[role, "Choose…"]] : []), ...Object.entries(ROLES)]);
-    menu.value = role;
+    showRole(menu, role);
     return make(
       "label",
       {},
@@ -133,6 +145,13 @@ export function openImport() {
   dialog.showModal();
 }
 
+/** The file's order, unless that puts the last name first. @param {string[]} headings of a name's parts */
+function inOrderOfJoining(headings) {
+  const joined = (shown?.names ?? []).filter((it) => headings.includes(it));
+  if (joined.join() === headings.filter((it) => joined.includes(it)).join()) return headings;
+  return [...joined.slice(0, -1), ...headings.filter((it) => !joined.includes(it)), ...joined.slice(-1)];
+}
+
 form.addEventListener("input", ({ target }) => {
   if (!(target instanceof HTMLSelectElement || target instanceof HTMLInputElement)) return;
   if (target === file) offer($("select", "import-sheet"), []);
@@ -146,9 +165,11 @@ form.addEventListener("input", ({ target }) => {
     target.dataset.chosen = "";
     // What she chooses is remembered, so a guess goes with it only where the options name a whole set.
     const touched = menus.filter((it) => "chosen" in it.dataset);
-    const sets = ["id", ...NAMED_TOGETHER.filter((role) => touched.some((it) => it.value === role))];
+    const sets = NAMED_TOGETHER.filter((role) => touched.some((it) => it.value === role));
     const hers = menus.filter((it) => touched.includes(it) || sets.includes(it.value));
-    chosen = hers.filter((it) => it.value !== "undecided").map((menu) => [menu.value, menu.title]);
+    const others = hers.filter((it) => !["undecided", "name"].includes(it.value));
+    const parts = inOrderOfJoining(hers.filter((it) => it.value === "name").map((it) => it.title));
+    chosen = [...others.map((menu) => [menu.value, menu.title]), ...parts.map((it) => ["name", it])];
   }
   [go.disabled, caution] = [true, ""];
   changes += 1;

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-/// The lists that were imported longest ago make room.
 const MOST_LISTS: usize = 64;
 
 /// What a column of a file is taken for.
@@ -28,8 +27,6 @@ pub struct Choice {
     /// The heading's [`group_key`](super::names::group_key).
     pub key: String,
     pub role: Role,
-    /// She only gave its usual role to another column, which says nothing of other lists.
-    pub is_implied: bool,
 }
 
 /// Each list's keys of headings, with its choices. Those of a name are in the order of joining.
@@ -42,16 +39,42 @@ impl ListChoices {
         self.0.iter().find(|it| it.0 == *keys).map(|it| &*it.1)
     }
 
-    /// What she last chose for each of these headings, in any list.
-    pub fn latest(&self, keys: &BTreeSet<String>) -> Vec<&Choice> {
-        let mut open = keys.clone();
+    /// What she has chosen for this heading in any list, latest first.
+    pub fn for_heading(&self, key: &str) -> impl Iterator<Item = Role> {
         let all = self.0.iter().rev().flat_map(|it| &it.1);
-        Vec::from_iter(all.filter(|it| !it.is_implied && open.remove(&it.key)))
+        all.filter(move |it| it.key == key).map(|it| it.role)
     }
 
+    /// The oldest list makes room, unless only it holds one of her choices and another will do.
     pub fn set(&mut self, keys: BTreeSet<String>, choices: Vec<Choice>) {
         self.0.retain(|it| it.0 != keys);
         self.0.push((keys, choices));
-        self.0.drain(..self.0.len().saturating_sub(MOST_LISTS));
+        if self.0.len() > MOST_LISTS {
+            let is_spare = |at: &usize| {
+                let later = &self.0[at + 1..];
+                (self.0[*at].1.iter()).all(|choice| later.iter().any(|it| it.1.contains(choice)))
+            };
+            let spare = (0..MOST_LISTS).find(is_spare);
+            self.0.remove(spare.unwrap_or(0));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_lists_with_no_new_choice_do_not_push_one_out() {
+        let (mut lists, choice) = (ListChoices::default(), |key: &str, role| Choice {
+            key: key.into(),
+            role,
+        });
+        lists.set(["quiet".into()].into(), vec![choice("quiet", Role::OptOut)]);
+        for day in 0..2 * MOST_LISTS {
+            lists.set([day.to_string()].into(), vec![choice("id", Role::Id)]);
+        }
+        assert_eq!(Vec::from_iter(lists.for_heading("quiet")), [Role::OptOut]);
+        assert_eq!(lists.0.len(), MOST_LISTS);
     }
 }

@@ -55,6 +55,11 @@ impl Roles {
         self.headings.iter().find(|it| it.key == key)
     }
 
+    /// The headings that anyone's id has come from.
+    pub fn of_ids(&self) -> impl Iterator<Item = &Heading> {
+        self.headings.iter().filter(|it| it.meaning == Meaning::Id)
+    }
+
     /// Forgets what this heading meant, and notes any meaning that it has now.
     pub fn set(&mut self, heading: &str, meaning: Option<Meaning>, is_field: bool) {
         let (key, all) = (group_key(heading), &mut self.headings);

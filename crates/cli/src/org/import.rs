@@ -17,7 +17,7 @@ use lantern_console::import::{
 use crate::terminal::{answer, plain};
 
 const SHOWN_GROUPS: usize = 20;
-const CHOOSE: &str = "Name each with --field, --groups, --opt-out or --skip.";
+const CHOOSE: &str = "Name each with --field, --name, --groups, --opt-out or --skip.";
 const DECIDE: &str = "Decide with --same-person ID, which keeps the phone, or --new-person ID, which removes the earlier holder; \
     or for all with --renamed same or --renamed new.";
 
@@ -65,6 +65,7 @@ fn upload(client: &Client, preview: bool, options: &Options, file: Vec<u8>) -> R
     report.map_err(|error| match error.to_string() {
         text if text.contains("same person") => anyhow!("{}. {DECIDE}", plain(&text)),
         text if text.contains("each such column") => anyhow!("{}. {CHOOSE}", plain(&text)),
+        text if text.contains("choose the id") => anyhow!("{}. Name it with --id.", plain(&text)),
         _ => error.into(),
     })
 }

@@ -1,8 +1,9 @@
-//! The organizer's choices, now and at earlier imports, as they are put over the guesses.
+//! The organizer's choices, now and when she last imported this list, as they are put over the
+//! guesses. Those for another list decide nothing, and can only raise a question.
 
 use std::collections::BTreeSet;
 
-use lantern_agent::{Choice, group_key};
+use lantern_agent::{Roles, group_key};
 
 use super::headings::same;
 use super::layout::list_headings;
@@ -13,10 +14,6 @@ use super::{Column, Error, Role, quote};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
     Guessed,
-    /// She chose for another list, and this one has reason to mean something else.
-    Contested,
-    /// She gave its usual role to another column.
-    Implied,
     Remembered,
     Chosen,
 }
@@ -32,63 +29,38 @@ pub fn keys(columns: &[Column]) -> BTreeSet<String> {
     columns.iter().map(|it| group_key(&it.heading)).collect()
 }
 
+/// The question, if she gave this heading another role in any list than is guessed for it here. A
+/// list that was imported before has had its questions, except about opt-outs that she named since.
+pub fn contest(column: &Column, is_known: bool, roles: &Roles) -> Option<&'static str> {
+    let key = group_key(&column.heading);
+    let mut others = roles.lists.for_heading(&key);
+    others.find_map(|role| match role {
+        _ if role == column.role || column.role == Role::Id => None,
+        Role::OptOut => Some("had opt-outs in another list"),
+        _ if is_known => None,
+        Role::Name => Some("had names in another list"),
+        Role::Groups => Some("had groups in another list"),
+        Role::Field => Some("was a detail to keep in another list"),
+        Role::Skip => Some("was left out of another list"),
+        Role::Id | Role::Undecided => None,
+    })
+}
+
 impl Assigned<'_> {
-    /// A list that was imported before is read as it was then. A new one takes what she last chose
-    /// for each heading, unless that is in doubt. No list passes over a column of opt-outs unasked.
-    pub fn remember(&mut self, Choices { roles, fields, .. }: Choices) {
-        let keys = keys(self.columns);
-        let own = roles.lists.of(&keys);
-        let is_own = |key: &str| own.is_some_and(|all| all.iter().any(|it| it.key == key));
-        let mut others = roles.lists.latest(&keys);
-        others.retain(|it| match it.role {
-            Role::Id => false,
-            Role::OptOut => !is_own(&it.key),
-            _ => own.is_none(),
-        });
-        let is_named_otherwise = self.names.iter().any(|index| {
-            let key = group_key(&self.columns[*index].heading);
-            !others.iter().any(|it| it.key == key)
-        });
-        let is_contested = |choice: &Choice| {
-            let is_field = || fields.iter().any(|it| group_key(it) == choice.key);
-            match choice.role {
-                Role::Field => false,
-                Role::Name | Role::Groups
-                    if roles.find(&choice.key).is_some_and(|it| it.is_field) =>
-                {
-                    true
-                }
-                Role::Name => is_named_otherwise,
-                Role::Groups => false,
-                _ => is_field(),
-            }
-        };
-        let own = own.into_iter().flatten().map(|it| (it, true));
+    /// A list that was imported before is read as it was then.
+    pub fn remember(&mut self, roles: &Roles) {
         let mut has_names = false;
-        for (choice, is_own) in own.chain(others.iter().map(|it| (*it, false))) {
+        for choice in roles.lists.of(&keys(self.columns)).unwrap_or_default() {
             let is_it = |it: &Column| group_key(&it.heading) == choice.key;
             let Some(index) = self.columns.iter().position(is_it) else {
                 continue;
             };
-            // A file that has nothing else to tell people apart by needs its guess.
-            if !is_own && self.columns[index].role == Role::Id {
-                continue;
-            }
-            if !is_own && is_contested(choice) && self.columns[index].role != choice.role {
-                self.sources[index] = Source::Contested;
-                continue;
-            }
             let is_first_name =
                 choice.role == Role::Name && !std::mem::replace(&mut has_names, true);
             if is_first_name || choice.role == Role::Id {
                 self.clear(choice.role);
             }
-            let source = if choice.is_implied {
-                Source::Implied
-            } else {
-                Source::Remembered
-            };
-            self.set(index, choice.role, source);
+            self.set(index, choice.role, Source::Remembered);
         }
     }
 
@@ -125,7 +97,7 @@ impl Assigned<'_> {
             if column.role == role {
                 column.role = Role::Field;
                 *source = if role == Role::Groups {
-                    Source::Implied
+                    Source::Chosen
                 } else {
                     Source::Guessed
                 };

@@ -91,6 +91,11 @@ fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> 
             }
             _ => table.push(number, record.iter())?,
         }
+        let is_spaced = |cell: &str| cell.starts_with(' ') && !cell.trim().is_empty();
+        if record.iter().skip(1).any(is_spaced) {
+            table.spaced.try_reserve(1)?;
+            table.spaced.push(number);
+        }
     }
     Ok(table)
 }

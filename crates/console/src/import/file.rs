@@ -6,20 +6,15 @@ use super::options::Choices;
 use super::{Error, List, MAX_FILE_BYTES, Options, Report, delimited, layout, workbook};
 
 /// The people in a CSV, xlsx or ods file. `report` is filled in on the way, even if reading fails.
-/// `groups` and `fields` are those on the roster, and `roles` are from earlier imports.
+/// `groups` are those on the roster, and `roles` are from earlier imports.
 pub fn read(
     file: impl AsRef<[u8]>,
     options: &Options,
     groups: &[Group],
-    fields: &[String],
     roles: &Roles,
     report: &mut Report,
 ) -> Result<List, Error> {
-    let choices = Choices {
-        options,
-        roles,
-        fields,
-    };
+    let choices = Choices { options, roles };
     let table = match file.as_ref() {
         bytes if bytes.len() > MAX_FILE_BYTES => return Err(Error::file_too_large()),
         bytes @ [b'P', b'K', 3, 4, ..] => workbook::read(bytes, choices, &mut report.sheets)?,

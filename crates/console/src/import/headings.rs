@@ -15,10 +15,10 @@ const OPT_OUTS: &str =
     "optout optedout isoptout unsubscribed unsubtime unsubscribedat donotcontact";
 const OPT_INS: &str = "subscribed optin optedin";
 /// Parts of headings and values that speak of leaving a list, and of joining one.
-const OUT_STEMS: &str =
-    "optout optedout optsout optingout unsubscri unsubbed donotcontact dontcontact";
-const NEGATIONS: &str = "donot noalert notsub nonsub notopted noconsent nocontact withdrawn withdrew \
-    unsubdate unsubtime";
+const OUT_STEMS: &str = "optout optedout optsout optingout unsub donot dontcontact noalert notsub \
+    nonsub notopted noconsent nocontact withdrawn withdrew";
+/// These have such a part, and mean something else.
+const FALSE_ALARMS: &str = "unsubsid unsubmit unsubstant notsubmit notsubsid nocontactyet";
 /// What else one may consent or subscribe to.
 const OTHER_CONSENTS: &str = "photo video film paid amount price";
 const IN_STEMS: &str = "subscri optin optedin consent";
@@ -57,6 +57,11 @@ pub fn id_rank(heading: &str, choices: Choices) -> Option<u8> {
 
 pub fn is_plain_id(heading: &str) -> bool {
     usual_id_rank(heading) == Some(1)
+}
+
+/// Its column is there only to tell people apart, as "Email" is not.
+pub fn is_for_ids(heading: &str) -> bool {
+    matches!(usual_id_rank(heading), Some(1 | 2))
 }
 
 pub fn usual_id_rank(heading: &str) -> Option<u8> {
@@ -105,12 +110,9 @@ pub fn speaks_of_a_name(heading: &str) -> bool {
     has_stem(heading, NAME_STEMS)
 }
 
-/// "Unsubsidized" does not, nor does "No contact yet".
 pub fn speaks_of_leaving(text: &str) -> bool {
-    let mut words = text.split(|it: char| !it.is_alphabetic());
-    has_stem(text, OUT_STEMS)
-        || words.any(|it| it.eq_ignore_ascii_case("unsub"))
-        || simplify(text).ends_with("nocontact")
+    let rest = (FALSE_ALARMS.split(' ')).fold(simplify(text), |text, it| text.replace(it, " "));
+    OUT_STEMS.split(' ').any(|it| rest.contains(it))
 }
 
 /// Its values do not say who the row's person is.
@@ -139,13 +141,13 @@ pub fn is_status(heading: &str) -> bool {
 }
 
 pub fn is_about_something_else(heading: &str) -> bool {
-    has_stem(heading, OTHER_CONSENTS)
+    has_stem(heading, OTHER_CONSENTS) && !speaks_of_leaving(heading)
 }
 
 /// Which way round a column of opt-outs is, if its heading says.
 pub fn sense(heading: &str) -> Option<Consent> {
     match () {
-        () if speaks_of_leaving(heading) || has_stem(heading, NEGATIONS) => Some(Consent::OptOut),
+        () if speaks_of_leaving(heading) => Some(Consent::OptOut),
         () => has_stem(heading, IN_STEMS).then_some(Consent::OptIn),
     }
 }

@@ -78,11 +78,13 @@ impl Layout {
             names,
         };
         if export.is_none() {
-            assigned.remember(choices);
+            assigned.remember(choices.roles);
         }
         assigned.choose(choices)?;
         let (names, mut sources) = (assigned.names, assigned.sources);
+        report.names = Vec::from_iter(names.iter().map(|it| columns[*it].heading.clone()));
         let headed = header.map_or(columns.len(), Row::filled_width);
+        let is_known = choices.roles.lists.of(&assigned::keys(columns)).is_some();
         let mut questions = Vec::new();
         for (index, column) in columns.iter_mut().enumerate() {
             let full = table.rows().skip(first).filter(|row| !row.is_lone());
@@ -91,9 +93,11 @@ impl Layout {
                 Some(_) => given(it) == given(index) && !EXPORT_HEADINGS.contains(&given(it)),
                 None => group_key(given(it)) == group_key(given(index)),
             };
+            let contest = assigned::contest(column, is_known, choices.roles)
+                .filter(|_| sources[index] == Source::Guessed && export.is_none());
             let question = match headings::sense(given(index)) {
+                _ if let Some(question) = contest => question,
                 _ if column.example.is_empty() => continue,
-                _ if sources[index] == Source::Contested => "had another role in another list",
                 _ if sources[index] == Source::Remembered
                     && usual_consent(given(index), column.role).is_some_and(|consent| {
                         (cells.clone())
@@ -113,8 +117,7 @@ impl Layout {
                     if column.role == Role::Field
                         && export.is_none()
                         && !headings::is_about_something_else(given(index))
-                        && !cells.clone().any(|it| is_amount(it, sense))
-                        && cells.any(|it| opts_out_by_sense(it, sense, given(index))) =>
+                        && opts_out_by_sense(cells, sense, given(index)) =>
                 {
                     "may say who has opted out"
                 }
@@ -202,12 +205,10 @@ impl Layout {
         for index in others.chain(self.names.iter().copied()) {
             let (Column { heading, role, .. }, source) =
                 (&self.columns[index], self.sources[index]);
-            if !matches!(source, Source::Guessed | Source::Contested) {
-                choices.push(Choice {
-                    key: group_key(heading),
-                    role: *role,
-                    is_implied: source == Source::Implied,
-                });
+            // The next guess at the ids may differ, once another list has been imported.
+            if source != Source::Guessed || (*role == Role::Id && self.header_row > 0) {
+                let (key, role) = (group_key(heading), *role);
+                choices.push(Choice { key, role });
             }
             let meaning = match role {
                 Role::Id => Some(Meaning::Id),
@@ -232,16 +233,22 @@ fn usual_consent(heading: &str, role: Role) -> Option<Consent> {
     }
 }
 
-/// Under "Subscription", a 0 among such numbers is no refusal.
-fn is_amount(cell: &str, sense: Consent) -> bool {
-    let is_number = cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic);
-    sense == Consent::OptIn && is_number && has_opted_out(cell, sense).is_none()
-}
-
-/// Whether the cell would opt someone out if its column were taken at its word, and not as it is.
-fn opts_out_by_sense(cell: &str, sense: Consent, heading: &str) -> bool {
-    let is_out = |sense| has_opted_out(cell::value(cell), sense) == Some(true);
-    is_out(sense) && !(headings::is_status(heading) && is_out(Consent::Status))
+/// Whether a cell would opt someone out if its column were taken at its word, and not as it is.
+fn opts_out_by_sense<'a>(
+    mut cells: impl Iterator<Item = &'a str> + Clone,
+    sense: Consent,
+    heading: &str,
+) -> bool {
+    let is_number = |it: &str| it.contains(char::is_numeric) && !it.contains(char::is_alphabetic);
+    let is_amount = |it: &str| is_number(it) && has_opted_out(it, sense).is_none();
+    // Under "Subscription", a 0 among such numbers is no refusal.
+    let has_amounts = sense == Consent::OptIn && cells.clone().any(is_amount);
+    cells.any(|cell| {
+        let is_out = |sense| has_opted_out(cell::value(cell), sense) == Some(true);
+        is_out(sense)
+            && !(has_amounts && is_number(cell))
+            && !(headings::is_status(heading) && is_out(Consent::Status))
+    })
 }
 
 fn header<'a>(table: &'a Table, choices: Choices) -> Result<Option<Row<'a>>, Error> {
@@ -333,7 +340,11 @@ fn guess(columns: &mut [Column], choices: Choices) -> Vec<usize> {
     names.iter().for_each(|it| columns[*it].role = Role::Name);
     let rank = |column: &Column| id_rank(&column.heading, choices);
     if let Some(best) = columns.iter().filter_map(rank).min() {
-        let likeliest = columns.iter_mut().filter(|it| rank(it) == Some(best));
+        // The roster's ids may have come from a sign-up sheet, and this be the list of members.
+        let is_for_ids = |it: &Column| headings::is_for_ids(&it.heading);
+        let is_plain = (columns.iter()).any(|it| rank(it) == Some(best) && is_for_ids(it));
+        let is_likely = |it: &Column| rank(it) == Some(best) || (!is_plain && is_for_ids(it));
+        let likeliest = columns.iter_mut().filter(|it| is_likely(it));
         likeliest.for_each(|it| it.role = Role::Id);
     }
     names

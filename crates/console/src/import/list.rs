@@ -317,7 +317,7 @@ impl List {
             let is_status = *consent == Consent::Status;
             opted_out |= match consent::has_opted_out(value, *consent) {
                 Some(is_out) => is_out,
-                None if is_status && layout.sources[*column] == Source::Chosen => false,
+                None if is_status && layout.sources[*column] != Source::Guessed => false,
                 None => {
                     let (value, heading) = (quote(value), quote(heading));
                     let how = if is_status {

@@ -17,6 +17,7 @@ mod error;
 mod file;
 mod groups;
 mod headings;
+mod id_column;
 mod identity;
 mod layout;
 mod limits;

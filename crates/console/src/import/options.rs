@@ -79,8 +79,6 @@ pub struct Options {
 pub(super) struct Choices<'a> {
     pub options: &'a Options,
     pub roles: &'a Roles,
-    /// The names of the fields that anyone on the roster has.
-    pub fields: &'a [String],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

@@ -1,12 +1,9 @@
 //! A file's roles must not change what its headings mean for those on the roster who are not in it.
 
-use lantern_agent::{Agent, Meaning, PeopleQuery, Person, Roles, group_key, is_within};
+use lantern_agent::{Agent, Meaning, PeopleQuery, Person, Roles, group_key};
 
 use super::roster::SLICE;
-use super::{Error, List, Role, cell, headings, quote};
-
-/// So many of a file's people show which of its columns has the roster's ids.
-const SAMPLE: usize = 200;
+use super::{Error, List, Role, headings};
 
 impl List {
     /// Leaves a field what others have as one, though this file has it for ids, names or groups.
@@ -89,48 +86,6 @@ impl List {
         let page = agent.people(query).await?;
         let people = page.people.into_iter().map(|it| it.person);
         Ok((people.filter(|it| !self.has(&it.id)).collect(), page.next))
-    }
-
-    /// With the wrong column taken for ids, people would be added a second time.
-    pub(super) async fn check_id_column(&self, agent: &Agent, count: usize) -> Result<(), Error> {
-        if self.options.id.is_some() {
-            return Ok(());
-        }
-        let (columns, indices) = (
-            &self.layout.columns,
-            (0..count).step_by(count.div_ceil(SAMPLE)),
-        );
-        let mut matches = vec![0; columns.len()];
-        for index in indices {
-            let (Person { id, name, .. }, row) = (self.entry(index)?.person, self.first_row(index));
-            let cells = (0..columns.len()).map(|it| cell::value(row.cell(it)).to_owned());
-            let mut ids = Vec::from_iter(cells);
-            ids[self.layout.id] = id;
-            let known = agent.details(ids).await?;
-            if known[self.layout.id].is_some() {
-                matches[self.layout.id] += 1;
-                continue;
-            }
-            for (count, known) in matches.iter_mut().zip(known) {
-                let Some(known) = known else { continue };
-                let hers = &known.person.name;
-                let is_named = is_within(hers, &name) || is_within(&name, hers);
-                // An opt-out that would be lost is reason enough.
-                *count += match is_named && known.opted_out {
-                    true => 2 * SAMPLE,
-                    false => usize::from(is_named || hers.is_empty() || name.is_empty()),
-                };
-            }
-        }
-        let least = std::mem::take(&mut matches[self.layout.id]).max(1);
-        match matches.iter().position(|it| *it >= least) {
-            None => Ok(()),
-            Some(column) => Err(Error::Ambiguous(format!(
-                "the roster's ids are under {}, and not {}; choose the id column",
-                quote(&columns[column].heading),
-                quote(&columns[self.layout.id].heading),
-            ))),
-        }
     }
 }
 

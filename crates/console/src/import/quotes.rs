@@ -60,14 +60,14 @@ impl<'a> Survey<'a> {
             _ if self.overflows(row) => true,
             _ if *headed == 1 => row.number != self.layout.header_row,
             _ if separators == 0 => false,
-            // As in an address. Between cells there is no space.
-            _ if !is_who
+            _ if is_who || (count > 1 && in_row == (count + 1) * in_one_row) => true,
+            // As in an address, if this file has no space between its cells.
+            _ if self.table.spaced.is_empty()
                 && column > 0
                 && text.matches(&format!("{separator} ")).count() == separators =>
             {
                 false
             }
-            _ if is_who || (count > 1 && in_row == (count + 1) * in_one_row) => true,
             Some(cell) => {
                 let is_id = self.shapes.contains_key(&shape(cell::value(cell.trim())));
                 is_id

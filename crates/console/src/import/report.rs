@@ -20,6 +20,8 @@ pub struct Report {
     pub sheets: Vec<String>,
     pub header_row: u32,
     pub columns: Vec<Column>,
+    /// The headings of the name's columns, in the order in which they are joined.
+    pub names: Vec<String>,
     pub people: u64,
     /// Rows whose id was on an earlier row.
     pub repeats: u64,

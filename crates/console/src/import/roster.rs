@@ -13,7 +13,7 @@ use super::identity::Twins;
 use super::list::{Entry, List};
 use super::others::own_value;
 use super::report::{Cause, CutOff, LISTED, Missing, Rename, Update};
-use super::{Error, Report, differences, quote};
+use super::{Error, Report, differences, id_column, quote};
 
 /// People who are held unpacked at one time.
 pub(super) const SLICE: usize = 4_000;
@@ -47,10 +47,10 @@ pub async fn import(
         false => None,
     };
     let some = agent.people(PeopleQuery::default()).await?;
-    if some.total > 0 {
-        list.check_id_column(agent, report.people as usize).await?;
-    }
     let earlier = agent.roles().await?;
+    if some.total > 0 {
+        id_column::check(agent, &list, &earlier, report).await?;
+    }
     list.keep_fields(agent, &earlier).await?;
     let list = &list;
     let mut it = Comparison {

@@ -66,11 +66,10 @@ impl Importer {
         let file = timeout(LONGEST_UPLOAD, receive(request.into_body()));
         let file = file.await.map_err(stalled)??;
         let (groups, roles) = (self.agent.groups().await?, self.agent.roles().await?);
-        let fields = self.agent.fields().await?;
         // On a thread of its own, an import also finishes when its caller hangs up.
         let work = tokio::task::spawn_blocking(move || {
             let (_lock, mut report) = (lock, Report::default());
-            let list = super::read(file, &options, &groups, &fields, &roles, &mut report);
+            let list = super::read(file, &options, &groups, &roles, &mut report);
             let outcome = Handle::current()
                 .block_on(async { roster::import(&self.agent, list?, write, &mut report).await });
             (report, outcome)

@@ -161,8 +161,11 @@ impl<'a> Survey<'a> {
             return Ok(Kind::Aside(format!("{} is a note", quote(label))));
         };
         let separator = self.table.separator;
-        // A separator at the end of every row shifts nothing.
-        let is_padded = row.width() > headings.len() && self.width == Some(row.width());
+        // A separator at the end of every row shifts nothing, but may hide that "Li, Bo" does.
+        let is_spaced = |number| self.table.spaced.binary_search(&number).is_ok();
+        let is_padded = row.width() > headings.len()
+            && self.width == Some(row.width())
+            && (is_spaced(self.layout.header_row) || !is_spaced(row.number));
         let is_uneven = !(self.layout.headed..=headings.len()).contains(&row.width()) && !is_padded;
         Ok(match (self.stray_mark(row), separator) {
             (Some(value), _) => Kind::Bad(format!("{} has a stray quotation mark", quote(value))),
@@ -261,7 +264,8 @@ impl<'a> Survey<'a> {
         let is_near_code = id.split_whitespace().count() <= 2 && id.contains(char::is_numeric);
         let is_wordy = self.is_coded && !is_code(id) && !is_near_code;
         // Blank cells and a blank row above say nothing against an id and a name like the others'.
-        let is_phrase = |it: &str| it.contains(' ') && !it.split(' ').any(is_label);
+        let is_of_a_note = |word: &str| is_label(word) || is_among(&word.to_lowercase(), PROSE);
+        let is_phrase = |it: &str| it.contains(' ') && !it.split(' ').any(is_of_a_note);
         let is_plain = !is_odd
             && !is_rare
             && match self.layout.names_in(row) {

@@ -26,6 +26,8 @@ pub struct Table {
     rows: Vec<(u32, u32)>,
     /// Set for CSV, where a stray separator shifts a row's cells. In a workbook they stay put.
     pub separator: Option<char>,
+    /// The numbers of the rows of CSV that have a space after a separator, in order.
+    pub spaced: Vec<u32>,
     /// In an export, the column of the status.
     status: Option<usize>,
 }

@@ -156,3 +156,54 @@ fn a_second_sheet_of_people_is_a_question() {
         assert_eq!(people(&file, "sheet=Sheet1"), ["a@example.org/Ana"]);
     }
 }
+
+#[test]
+fn a_stray_quotation_mark_swallows_no_row_of_a_file_with_spaces() {
+    for rows in [
+        "1, Ana Ruiz,\"has key, 3B\n2, Bo Li, none, 1A\n3, Cy Dunn, door 32\", 2C",
+        "1, Ana Ruiz,\"has key, 3B\n2, Bo Li, door 32\", 1A",
+        "1,Ana Ruiz,3B,\"has key\n2, Bo Li, 1A, none\n3, Cy Dunn, 2C, door 32\"",
+    ] {
+        for headings in ["ID, Name, Notes, Flat", "ID,Name,Notes,Flat"] {
+            let list = format!("{headings}\n{rows}\n4,Di Wu,none,5A\n");
+            assert_stops(list, SKIP, "joins several rows");
+        }
+    }
+}
+
+#[test]
+fn what_may_be_an_opt_out_is_a_question() {
+    for status in [
+        "No contact (3 May 2030)",
+        "No contact please",
+        "Unsubs",
+        "Do not text",
+        "Not subscribed",
+    ] {
+        assert_stops(format!("id,Status\n1,{status}\n"), "", "neither yes nor no");
+    }
+    for list in [
+        "id,UnsubFlag\n1,yes\n",
+        "id,Unsubs\n1,yes\n",
+        "id,Paid subscriber opt out\n1,yes\n",
+        "id,SMS consent\n1,no\n2,2\n",
+    ] {
+        assert_stops(list, "", "may say who has opted out");
+    }
+}
+
+#[test]
+fn a_separator_after_every_row_hides_no_shift() {
+    let one = "ID,Name,Flat\n1,Ana Ruiz,3B,\n2,Li, Bo,\n3,Cy Dunn,2C,\n";
+    assert_stops(one, "", "row 3: it has 4 cells");
+    let all = "ID,Name,Flat,Notes\n1,Ruiz, Ana,3B,\n2,Li, Bo,1A,\n";
+    assert_stops(all, "", "row 2: it has 5 cells");
+    let typed = "ID, Name, Flat\n1, Ana Ruiz, 3B,\n2, Bo Li, 1A,\n";
+    assert_eq!(people(typed, "").len(), 2);
+}
+
+#[test]
+fn a_total_in_capitals_below_a_gap_is_a_question() {
+    let list = "ID,Name,Flat,Rent\n1,Ana Ruiz,3B,500\n2,Bo Li,1A,600\n\n12,Paid Up,,\n";
+    assert_stops(list, "", "may be a note");
+}

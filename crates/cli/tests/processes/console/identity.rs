@@ -56,7 +56,8 @@ fn a_small_list_does_not_change_what_the_main_one_means() {
     let her = Organizer::start();
     let main = "Member no,Name,Email,Block\n1,Ana Ruiz,ana@x.org,Elm\n2,Bo Li,,Elm\n";
     her.import(main, "").unwrap();
-    her.import("Email,Name\ncy@x.org,Cy Dunn\n", "").unwrap();
+    her.import("Email,Name\ncy@x.org,Cy Dunn\n", "--id Email")
+        .unwrap();
     her.import("Member no,Name,Block\n4,Di Wu,Oak\n", "--groups Block")
         .unwrap();
     her.run("add 1 --group Stewards");
@@ -87,11 +88,15 @@ fn the_id_column_is_the_one_that_matches_the_roster() {
     let her = Organizer::start();
     her.run("add 1 --name Ana");
     her.run("add 2 --name Bo");
-    her.import("Email,Name\ncy@x.org,Cy\n", "").unwrap();
+    her.import("Email,Name\ncy@x.org,Cy\n", "--id Email")
+        .unwrap();
     let rows = "1,Ana,ana@x.org\n2,Bo,bo@x.org\n3,Cy,cy@x.org\n";
     let complaint = her.import(&format!("Ref,Name,Email\n{rows}"), "");
-    assert!(complaint.unwrap_err().contains("ids are under “Ref”"));
-    let said = her.import(&format!("ID,Name,Email\n{rows}"), "").unwrap();
+    assert!(complaint.unwrap_err().contains("id is under “Ref”"));
+    let list = format!("ID,Name,Email\n{rows}");
+    let complaint = her.import(&list, "").unwrap_err();
+    assert!(complaint.contains("row 4 may be about “Cy”"), "{complaint}");
+    let said = her.import(&list, "--id ID").unwrap();
     assert!(said.contains("1 new, 2 updated"), "{said}");
 }
 
@@ -102,18 +107,23 @@ fn an_earlier_choice_takes_away_no_other_group_and_hides_no_opt_out() {
     her.import(first, "--groups Block --skip Status").unwrap();
     her.run("add 1 --group Stewards");
     her.import(first, "").unwrap();
-    her.import("ID,Name,Block,Arrears\n1,Ana,Oak,50\n", "")
-        .unwrap();
-    her.import("ID,Name,Tags\n3,Cy,Stewards\n", "").unwrap();
+    for (list, answer) in [
+        ("ID,Name,Block,Arrears\n1,Ana,Elm,50\n", "--field Block"),
+        ("ID,Name,Tags\n3,Cy,Stewards\n", "--groups Tags"),
+    ] {
+        assert!(her.import(list, "").unwrap_err().contains("another list"));
+        her.import(list, answer).unwrap();
+    }
+    her.import(&first.replace("Elm", "Oak"), "").unwrap();
     assert_eq!(
         ["1", "3"].map(|it| her.groups_of(it)),
         ["Oak/Stewards", "Stewards"]
     );
-    for list in [
-        "ID,Status\n1,Unsubscribed\n",
-        &first.replace("new", "Unsubscribed"),
+    for (list, words) in [
+        ("ID,Status\n1,Unsubscribed\n", "left out of another list"),
+        (&first.replace("new", "Unsubscribed"), "opted out"),
     ] {
-        assert!(her.import(list, "").unwrap_err().contains("opted out"));
+        assert!(her.import(list, "").unwrap_err().contains(words));
     }
 }
 
@@ -164,7 +174,7 @@ fn a_phone_is_never_inherited_unasked_whatever_the_headings() {
 #[test]
 fn details_that_are_not_her_name_change_unasked() {
     let her = Organizer::start();
-    her.run("add 1 --name Ana");
+    her.import("ID,Name\n1,Ana\n", "").unwrap();
     her.enrol("1");
     for (headings, old, new) in [
         ("Email", "ana@x.org", "ruiz@y.org"),

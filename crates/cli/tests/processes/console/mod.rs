@@ -3,7 +3,8 @@
 
 mod exports;
 mod identity;
-mod open_bugs;
+mod other_lists;
+mod sequences;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -214,7 +215,7 @@ fn a_guessed_id_column_does_not_add_everyone_again() {
     her.run("add 1 --name Ana");
     her.run("add 2 --name Bo");
     let complaint = her.import(list, "").unwrap_err();
-    assert!(complaint.contains("ids are under “Nr”"), "{complaint}");
+    assert!(complaint.contains("id is under “Nr”"), "{complaint}");
 }
 
 /// The shapes are those of other programs' exports. crates/console/tests has one sheet in each format.

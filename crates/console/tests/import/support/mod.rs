@@ -18,7 +18,6 @@ pub fn read(file: impl AsRef<[u8]>, query: &str) -> Result<(List, Report), Strin
         file.as_ref(),
         &options,
         &[known],
-        &[],
         &Roles::default(),
         &mut report,
     );

@@ -1,0 +1,99 @@
+//! What she chose for one list decides nothing about another.
+
+use crate::support::organizer::Organizer;
+
+impl Organizer {
+    #[track_caller]
+    fn assert_stops(&self, list: &str, words: &str) {
+        let complaint = self.import(list, "").unwrap_err();
+        assert!(complaint.contains(words), "{complaint}");
+    }
+}
+
+#[test]
+fn a_column_that_was_skipped_in_a_side_list_is_a_question_in_the_main_one() {
+    let her = Organizer::start();
+    let main = |month, row| format!("ID,Name,Tags,Quiet,Rent {month}\n{row},600\n");
+    her.import(&main("Jan", "3B,Ana Ruiz,north,"), "--opt-out Quiet")
+        .unwrap();
+    let side = "ID,Name,Tags,Quiet,Arrears\n3B,RUIZ A,batch-7,,90\n";
+    her.import(side, "--skip Name --skip Tags --skip Quiet")
+        .unwrap();
+    her.import(side, "").unwrap();
+    her.import(&main("Jan", "3B,Ana Ruiz,north,"), "").unwrap();
+    let next = main("Feb", "3B,Ana Ruiz,south,yes");
+    for words in ["“Name” was left out", "“Tags” was left out", "“Quiet” had"] {
+        her.assert_stops(&next, words);
+    }
+    her.import(&next, "--name Name --groups Tags --opt-out Quiet")
+        .unwrap();
+    let ana = her.person("3B");
+    assert!(ana.opted_out && ana.person.groups == ["south".into()].into());
+    her.assert_stops(&main("Feb", "3B,Nora Newby,south,"), "same person");
+}
+
+#[test]
+fn another_lists_opt_outs_are_a_question_and_opt_nobody_out() {
+    let her = Organizer::start();
+    her.import("ID,Name,Left\n1,Ana,\n", "").unwrap();
+    her.import("ID,Left\n2,yes\n", "--opt-out Left").unwrap();
+    for list in ["ID,Left,Right\n1,1,2\n", "ID,Name,Left\n1,Ana,1\n"] {
+        her.assert_stops(list, "had opt-outs in another list");
+        her.import(list, "--field Left").unwrap();
+        her.import(list, "").unwrap();
+    }
+    assert!(!her.person("1").opted_out);
+}
+
+#[test]
+fn a_status_that_she_chose_as_a_field_stays_one_in_that_list() {
+    let her = Organizer::start();
+    let list = "ID,Status\n1,No contact\n";
+    her.import(list, "--field Status").unwrap();
+    her.import(list, "").unwrap();
+}
+
+#[test]
+fn one_newcomers_id_column_does_not_become_everyones() {
+    let her = Organizer::start();
+    her.import("ID,Name,Flat\n1,Ana Ruiz,2\n2,Bo Li,1\n", "")
+        .unwrap();
+    her.import("Flat,Name\n9,Cy Dunn\n", "--id Flat").unwrap();
+    her.assert_stops("Flat,Arrears\n2,900\n1,0\n", "with --id");
+    her.assert_stops("ID,Arrears\n9,900\n", "with --id");
+    her.import("Flat,Arrears\n9,50\n", "").unwrap();
+    her.import("ID,Arrears\n1,900\n3,0\n", "").unwrap();
+}
+
+#[test]
+fn a_sign_up_sheet_that_came_first_does_not_key_the_main_list() {
+    let her = Organizer::start();
+    her.import("Email,Name\ncy@x.org,Cy Dunn\n", "").unwrap();
+    her.assert_stops("ID,Name,Email\n1,Ana Ruiz,ana@x.org\n", "with --id");
+    her.import("Email,Name\nana@x.org,Ana Ruiz\n", "").unwrap();
+    her.assert_stops("ID,Name,Opted out\n1,A. Ruiz,yes\n", "with --id");
+}
+
+#[test]
+fn someone_who_was_added_by_hand_does_not_lose_her_the_id_column() {
+    let her = Organizer::start();
+    her.run("add maria --name Maria");
+    let list = |heading, values: [&str; 2]| {
+        format!("Flat,ID,{heading}\n2,1,{}\n1,2,{}\n", values[0], values[1])
+    };
+    her.import(&list("Name", ["Ana Ruiz", "Bo Li"]), "--id Flat")
+        .unwrap();
+    her.import(&list("Jan", ["500", "0"]), "--id Flat").unwrap();
+    her.assert_stops(&list("Feb", ["900", "0"]), "with --id");
+    her.import(&list("Jan", ["700", "0"]), "").unwrap();
+    assert_eq!(her.person("2").person.fields["Jan"], "700");
+}
+
+#[test]
+fn the_first_list_is_checked_against_those_who_were_added_by_hand() {
+    let her = Organizer::start();
+    her.run("add 2 --name Ana");
+    her.assert_stops("ID,Arrears\n2,900\n", "with --id");
+    her.assert_stops("ID,Name\n1,Ana\n", "row 2 may be about “Ana”");
+    her.import("ID,Name\n1,Bo\n2,Ana\n", "").unwrap();
+}
