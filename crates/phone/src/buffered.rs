@@ -26,6 +26,16 @@ pub(crate) struct BufferedConnection<C: ?Sized = dyn Connection> {
     pub heard_ms: u64,
     /// When it last waited for a name or a proxy, or 0.
     pub excused_ms: u64,
+    /// By the date of its answer.
+    pub lead: Option<Lead>,
+}
+
+/// How far the phone's clock is ahead of a server's. An answer is dated after it was asked for and
+/// before it comes, so slowness anywhere can only move these apart.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lead {
+    pub least_ms: i64,
+    pub most_ms: i64,
 }
 
 impl<C: Connection + ?Sized> BufferedConnection<C> {
@@ -43,6 +53,7 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
             is_within_item: false,
             heard_ms: 0,
             excused_ms: 0,
+            lead: None,
         }
     }
 
@@ -57,7 +68,7 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
     }
 
     pub fn send(&mut self, request: Request<'_>, now_ms: u64) {
-        (self.asked_ms, self.is_within_item) = (now_ms, false);
+        (self.asked_ms, self.is_within_item, self.lead) = (now_ms, false, None);
         (self.body, self.refusal, self.has_ended) = (Vec::new(), None, false);
         self.is_light = request.is_light();
         self.connection.send(request);
@@ -142,6 +153,12 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
         let signs_of_life = self.connection.signs_of_life();
         if std::mem::replace(&mut self.signs_of_life, signs_of_life) < signs_of_life {
             self.heard_ms = now_ms;
+        }
+        if let (None, Some(date_ms)) = (self.lead, self.connection.date_ms()) {
+            self.lead = Some(Lead {
+                least_ms: self.asked_ms.max(self.excused_ms) as i64 - (date_ms as i64 + 1000),
+                most_ms: now_ms as i64 - date_ms as i64,
+            });
         }
         match piece {
             Ok(None) => return Poll::Pending,

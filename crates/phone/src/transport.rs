@@ -52,6 +52,10 @@ pub trait Connection {
     fn is_closing(&self) -> bool {
         false
     }
+    /// The `Date` of the answer that has begun: the server's clock, rounded down to a second.
+    fn date_ms(&self) -> Option<u64> {
+        None
+    }
     /// Whether it waits for a name or a proxy, which is not the server's fault and has its own limit.
     fn is_excused(&self) -> bool {
         false

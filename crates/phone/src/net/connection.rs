@@ -94,6 +94,10 @@ impl Connection for HttpConnection {
         self.http.is_closing()
     }
 
+    fn date_ms(&self) -> Option<u64> {
+        self.http.date_ms
+    }
+
     fn is_excused(&self) -> bool {
         self.socket.as_ref().is_ok_and(Socket::is_dialling)
     }

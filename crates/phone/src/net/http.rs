@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use httparse::Status;
+use jiff::fmt::rfc2822::DateTimeParser;
 use lantern_protocol::light::{Frame, Reply, UPGRADE};
 
 use crate::error::Trouble;
@@ -22,6 +23,7 @@ const MAX_FRAME_PREFIX_BYTES: usize = 10;
 pub(super) struct Http {
     /// What the server sent and has not been handed on.
     pub input: Vec<u8>,
+    pub date_ms: Option<u64>,
     expects: Expects,
     interim_responses: usize,
     /// A light reader's first frame, which waits for the upgrade.
@@ -49,7 +51,7 @@ enum Expects {
 impl Http {
     /// What to send.
     pub fn request(&mut self, request: Request<'_>, host: &str, prefix: &str) -> Vec<u8> {
-        (self.expects, self.interim_responses) = (Expects::Headers, 0);
+        (self.expects, self.interim_responses, self.date_ms) = (Expects::Headers, 0, None);
         let target = |path: &str| format!("{prefix}{path} HTTP/1.1\r\nHost: {host}\r\n");
         match request {
             Request::Get(path) => format!("GET {}\r\n", target(path)).into(),
@@ -182,6 +184,10 @@ impl Http {
         let mut options = header("connection").unwrap_or_default().split(',');
         self.is_closing = response.version == Some(0)
             || options.any(|option| option.trim().eq_ignore_ascii_case("close"));
+        self.date_ms = header("date").and_then(|date| {
+            let date = DateTimeParser::new().parse_timestamp(date).ok()?;
+            date.as_millisecond().try_into().ok()
+        });
         let status = response.code.ok_or_else(malformed)?;
         let (expects, refusal) = match (status, number("retry-after"), self.frame.is_some()) {
             (101, _, true) => (Expects::FrameLength, None),

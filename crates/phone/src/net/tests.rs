@@ -43,6 +43,24 @@ impl Connection for Scripted {
     fn is_closing(&self) -> bool {
         self.0.is_closing()
     }
+
+    fn date_ms(&self) -> Option<u64> {
+        self.0.date_ms
+    }
+}
+
+#[test]
+fn a_date_bounds_the_phones_lead_however_long_the_answer_took() {
+    let lead = |date: &str| {
+        let parts = vec![format!("HTTP/1.1 200 OK\r\ndate: {date}\r\n\r\n").into()];
+        let mut connection = BufferedConnection::new(Box::new(Scripted(Http::default(), parts)));
+        connection.send(Request::Get("/"), 59_000);
+        assert!(connection.body(100, 90_000).is_ready());
+        connection.lead.map(|it| (it.least_ms, it.most_ms))
+    };
+    assert_eq!(lead("Thu, 01 Jan 1970 00:01:00 GMT"), Some((-2000, 30_000)));
+    assert_eq!(lead("Wed, 31 Dec 1969 00:01:00 GMT"), None);
+    assert_eq!(lead("soon"), None);
 }
 
 /// The body, and whether the connection could be used again. Neither may depend on how it is cut up.

@@ -9,7 +9,7 @@ use std::task::Poll;
 use lantern_protocol::{CertifiedPage, Directories, RelayEntry, RelayId};
 
 use super::clock::Clock;
-use crate::buffered::BufferedConnection;
+use crate::buffered::{BufferedConnection, Lead};
 use crate::error::Trouble;
 use crate::transport::{Network, Request, Source};
 
@@ -179,6 +179,11 @@ impl Connections {
         if connection.takes(Request::Get("")) && self.spares.len() < MAX_SPARES {
             (self.spares).push((source, connection, self.clock.now_ms.get() + SPARE_MS));
         }
+    }
+
+    /// By the dialogue's last answer.
+    pub fn lead(&self) -> Option<Lead> {
+        self.open.last()?.1.lead
     }
 
     pub fn has_spare(&self, source: Source) -> bool {

@@ -11,7 +11,7 @@ use lantern_protocol::{CertifiedPage, Header};
 use super::connections::{AFTER_EXCUSE_MS, timed_out};
 use super::timetable::RETELL_MS;
 use super::visit::Reading;
-use crate::buffered::BufferedConnection;
+use crate::buffered::{BufferedConnection, Lead};
 use crate::error::Trouble;
 use crate::report::Report;
 use crate::transport::{Head, Source};
@@ -29,6 +29,8 @@ pub(super) struct Opinions {
     best: (Header, u64),
     /// How many more would make a majority.
     lacking: usize,
+    /// Over the source's clock, and over that of each replica that has counted.
+    leads: Vec<Lead>,
     asked: Vec<Asked>,
     /// The next is last.
     unasked: Vec<Source>,
@@ -47,7 +49,8 @@ enum Said {
 }
 
 impl Opinions {
-    fn count(&mut self) {
+    fn count(&mut self, asked: &Asked) {
+        self.leads.extend(asked.connection.lead);
         self.lacking = self.lacking.saturating_sub(1);
     }
 
@@ -73,13 +76,14 @@ impl Reading {
     /// Compares the phone's clock with `newest`, the source's newest page and when it came. If they
     /// disagree, or both may be wrong, it asks for opinions. On a full link a page is late for that
     /// reason, and each opinion would cost a handshake.
-    pub(super) async fn check_clock(&mut self, newest: (Header, u64), is_link_full: bool) {
+    pub(super) async fn check_clock(&mut self, newest: (Header, u64), lead: Option<Lead>, is_link_full: bool) {
         let replicas = self.replicas();
         let others = replicas.iter().rev().filter(|it| **it != self.source);
         let may_ask = !is_link_full || self.timetable.is_in_doubt();
         self.opinions = Some(Opinions {
             best: newest,
             lacking: replicas.len() / 2 + usize::from(!replicas.contains(&self.source)),
+            leads: Vec::from_iter(lead),
             asked: Vec::new(),
             unasked: others.copied().filter(|_| may_ask).collect(),
         });
@@ -114,11 +118,11 @@ impl Reading {
                     opinions.asked.push(asked);
                     self.step_again();
                 }
-                Poll::Ready(Ok(Said::Head(head))) if head.next > head.first => opinions.count(),
+                Poll::Ready(Ok(Said::Head(head))) if head.next > head.first => opinions.count(&asked),
                 Poll::Ready(Ok(Said::Page(page))) => {
                     if let Ok(header) = self.verify_opinion(asked.source, page).await {
                         opinions.add((header, came_ms));
-                        opinions.count();
+                        opinions.count(&asked);
                     }
                 }
                 Poll::Ready(_) => {}
@@ -208,7 +212,7 @@ impl Reading {
         (self.alive_from, self.trusts_clock) = (Some(page.number.next()), true);
         self.recheck_ms = (!fits && opinions.lacking > 0).then_some(self.next_check_ms());
         if opinions.lacking == 0 {
-            self.timetable.saw_majority(self.schedule(&page), seen_ms);
+            self.timetable.saw_majority(self.schedule(&page), seen_ms, &opinions.leads);
         }
         match self.schedule(&page) {
             _ if fits => self.tell_the_time(),
@@ -238,6 +242,7 @@ impl Reading {
             self.recheck_ms = self.recheck_ms.or(Some(self.next_check_ms()));
         }
         if self.timetable.tell(self.now_ms(), is_sure) && is_sure {
+            let federation_ms = self.timetable.proven_ms(self.now_ms());
             self.report(Report::Time { federation_ms });
         }
     }

@@ -4,10 +4,15 @@
 //! just in time. The deadline therefore follows the round of the newest page, not its arrival. The
 //! phone's clock may be wrong, so its error is learnt. That falls with any page that would be from the
 //! future, and rises only when enough sources have been tried and none did better.
+//!
+//! That error also takes in any lag that all sources share. It is good for deadlines, but only the
+//! replicas' own clocks can show that the phone's is fast.
 
 use std::ops::RangeInclusive;
 
 use lantern_protocol::{Directory, Header, Shard};
+
+use crate::buffered::Lead;
 
 /// How late a page may be. One lost round of 2 s must not send a whole shard's phones elsewhere.
 const GRACE_MS: i64 = 2500;
@@ -37,6 +42,8 @@ pub(super) struct Timetable {
     is_in_doubt: bool,
     /// The errors that fit the newest page of a majority, when one was last asked.
     by_majority: Option<RangeInclusive<i64>>,
+    /// The most that the clocks of that majority allow.
+    most_ahead_ms: Option<i64>,
     /// The least error that would excuse a page, since one was last on time.
     least_excuse_ms: Option<i64>,
     /// Sources that have failed since a page was last on time.
@@ -69,6 +76,11 @@ impl Timetable {
 
     pub fn federation_ms(&self, now_ms: u64) -> u64 {
         now_ms.saturating_add_signed(-self.ahead_ms)
+    }
+
+    /// The same, less any lag that was taken for the clock's error.
+    pub fn proven_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_add_signed(-self.ahead_ms.min(self.most_ahead_ms.unwrap_or(i64::MAX)))
     }
 
     /// Notes a page newer than any before. Returns whether it came on time.
@@ -112,7 +124,11 @@ impl Timetable {
         self.ahead_ms > GRACE_MS
     }
 
-    pub fn saw_majority(&mut self, newest: Schedule, seen_ms: u64) {
+    pub fn saw_majority(&mut self, newest: Schedule, seen_ms: u64, leads: &[Lead]) {
+        let surely_ahead = leads.iter().filter(|it| it.least_ms > GRACE_MS);
+        let is_fast = surely_ahead.count() > leads.len() / 2;
+        let most_ms = leads.iter().map(|it| it.most_ms).max();
+        self.most_ahead_ms = most_ms.map(|ms| if is_fast { ms } else { 0 });
         let most_ms = newest.age_ms(seen_ms) + GRACE_MS;
         self.by_majority = Some(most_ms - newest.gap_ms - newest.lag_ms - 2 * GRACE_MS..=most_ms);
     }

@@ -220,6 +220,34 @@ fn relays_that_lag_while_the_others_are_down_never_make_a_right_clock_wrong() {
 }
 
 #[test]
+fn a_shard_that_saves_every_page_late_changes_nothing_that_a_phone_says_of_its_clock() {
+    let mut world = World::new(1, |_| {});
+    world.publish(150);
+    (world.pages[40..].iter_mut()).for_each(|page| page.saved_ms += 18_000);
+    let replicas = world.local.directory.replicas(SHARD);
+    for (seed, reads) in (0..16).zip(every_way().into_iter().cycle()) {
+        for (ahead_ms, relays_ms) in [(0, 0), (0, -60_000), (0, 60_000), (HOUR_MS, 60_000)] {
+            let mut trial = Trial::new(&world, seed);
+            (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
+            trial.link.relays_ahead_ms = replicas[..2].iter().map(|it| (*it, relays_ms)).collect();
+            // Half of them start while the shard is still quick.
+            let from_ms = BEGINS_MS + [20_000, 140_000][seed as usize / 8];
+            trial.run(&world, from_ms..world.now_ms(), 0);
+            let case = format!("seed {seed}, {ahead_ms} ms, {relays_ms} ms");
+            for (_, event) in &trial.events {
+                if let Event::WrongClock { ahead_ms: said_ms } = event {
+                    assert!(said_ms.abs_diff(ahead_ms) < 3000, "{case}: {said_ms}");
+                }
+            }
+            let status = trial.state.status(skewed(world.now_ms(), ahead_ms));
+            assert_eq!(status.clock_ahead_ms.is_some(), ahead_ms != 0, "{case}");
+            let is_dozing = matches!(reads, Reads::Doze { .. });
+            assert!(status.cut_off || is_dozing, "{case}");
+        }
+    }
+}
+
+#[test]
 fn a_cache_that_lags_does_not_change_what_a_phone_knows_of_its_slow_clock() {
     let mut world = World::new(1, |_| {});
     world.publish(90);

@@ -1,6 +1,7 @@
 //! The network between one phone and the simulated relays. Times are true ones.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ pub struct Link {
     pub proxy_ms: Option<u64>,
     /// The relay whose answers a cache passes on, if the phone reads from one.
     pub cache: Option<RelayId>,
+    /// Of those whose clocks are wrong.
+    pub relays_ahead_ms: HashMap<RelayId, i64>,
     /// As in [`Replicas`].
     pub prunes: bool,
     pub made_up: Vec<Arc<Prepared>>,
@@ -79,6 +82,7 @@ struct Wire {
     /// When the segment that is crossing the link will have come.
     segment_ms: Option<u64>,
     received_bytes: u64,
+    date_ms: Option<u64>,
 }
 
 impl Network for Simulated {
@@ -95,6 +99,7 @@ impl Network for Simulated {
             owed: None,
             segment_ms: None,
             received_bytes: 0,
+            date_ms: None,
         })
     }
 }
@@ -130,6 +135,7 @@ impl Drop for Wire {
 impl Connection for Wire {
     fn send(&mut self, request: transport::Request<'_>) {
         let wires = &mut *self.wires.0.borrow_mut();
+        self.date_ms = None;
         if let Some((follow, at_ms)) = self.owed.take() {
             assert!(
                 matches!(request, transport::Request::Pushed),
@@ -180,6 +186,9 @@ impl Connection for Wire {
                 .answer(self.relay, &path, ask.as_ref(), at_ms);
             self.introduction = wires.replicas.introduction;
             let is_heard = !matches!(self.answer[0].1, Part::Silence | Part::Fails(_));
+            let ahead_ms = wires.link.relays_ahead_ms.get(&self.relay).unwrap_or(&0);
+            let date_ms = at_ms.saturating_add_signed(*ahead_ms) / 1000 * 1000;
+            self.date_ms = (is_heard && ask.is_none()).then_some(date_ms);
             if is_heard && self.received_bytes == 0 {
                 (self.answer).push_front((at_ms, Part::Overhead(HANDSHAKE_BYTES)));
                 (self.answer).push_front((at_ms, Part::Overhead(SYN_ACK_BYTES)));
@@ -227,6 +236,10 @@ impl Connection for Wire {
 
     fn signs_of_life(&self) -> u64 {
         self.received_bytes
+    }
+
+    fn date_ms(&self) -> Option<u64> {
+        self.date_ms
     }
 
     fn is_excused(&self) -> bool {

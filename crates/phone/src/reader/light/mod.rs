@@ -160,7 +160,8 @@ impl Reading {
         let head = self.head().await?;
         if self.must_check_clock() && head.next > head.first {
             let newest = self.newest_page(head).await?;
-            (self.check_clock(newest, self.congestion.is_suspected())).await;
+            let (lead, is_link_full) = (self.connections.lead(), self.congestion.is_suspected());
+            self.check_clock(newest, lead, is_link_full).await;
         }
         let [reach, preview] = &mut progress.reach;
         // A query covers pages before the cursor, which are pruned first.

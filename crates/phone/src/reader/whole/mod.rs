@@ -250,7 +250,8 @@ impl Whole<'_> {
         let is_link_full = self.feeds.timeouts.is_congested() || self.feeds.timeouts.is_link_thin();
         let is_newest = Some(header.number.next().0) >= feed.next;
         if is_newest && reading.must_check_clock() {
-            Box::pin(reading.check_clock((header, seen_ms), is_link_full)).await;
+            let lead = feed.connection().lead;
+            Box::pin(reading.check_clock((header, seen_ms), lead, is_link_full)).await;
             reading.announce(header.number.next().0);
         }
         if reading.clock.steps.get() > steps {
