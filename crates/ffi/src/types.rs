@@ -169,6 +169,8 @@ pub enum Event {
         held: Vec<u8>,
         offered: Vec<u8>,
     },
+    /// Light reads have a queue, so alerts may be waiting until the next `Current`.
+    Fetching,
 }
 
 impl Event {
@@ -206,6 +208,7 @@ impl Event {
             WrongClock { ahead_ms } => Self::WrongClock { ahead_ms },
             Current => Self::Current,
             CutOff => Self::CutOff,
+            Fetching => Self::Fetching,
             Pruned(pages) => Self::Pruned {
                 pages: pages.end - pages.start,
             },

@@ -1,4 +1,6 @@
-//! When a run tells its app that the phone is current, or cut off.
+//! When a run tells its app that the phone is current, has a queue, or is cut off.
+
+use std::mem::{Discriminant, discriminant};
 
 use crate::clock::Moment;
 use crate::keeper::{Event, State};
@@ -9,12 +11,12 @@ const CATCH_UP_STALL_MS: u64 = 15_000;
 #[derive(Default)]
 pub(crate) struct Verdict {
     has_caught_up: bool,
-    said_current: Option<bool>,
+    said: Option<Discriminant<Event>>,
 }
 
 impl Verdict {
     pub fn is_given(&self) -> bool {
-        self.said_current.is_some()
+        self.said.is_some()
     }
 
     /// When a run that gets nowhere is cut off, as time since boot.
@@ -29,13 +31,13 @@ impl Verdict {
             true => state.current_for_ms(now),
             false => Self::stalls_ms(state).saturating_sub(now.uptime_ms),
         };
-        let in_time = left_ms > 0;
-        let is_complete = self.has_caught_up && !state.has_queue(now);
-        let is_news =
-            (is_complete || !in_time) && self.said_current.replace(in_time) != Some(in_time);
-        match in_time {
-            true => (is_news.then_some(Event::Current), left_ms),
-            false => (is_news.then_some(Event::CutOff), u64::MAX),
-        }
+        let (event, holds_ms) = match self.has_caught_up {
+            _ if left_ms == 0 => (Event::CutOff, u64::MAX),
+            _ if state.has_queue(now) => (Event::Fetching, left_ms),
+            true => (Event::Current, state.complete_for_ms(now)),
+            false => return (None, left_ms),
+        };
+        let is_news = self.said.replace(discriminant(&event)) != Some(discriminant(&event));
+        (is_news.then_some(event), holds_ms)
     }
 }

@@ -73,6 +73,7 @@ fn event_json(event: &Event) -> Value {
         }),
         Event::Overflow => json!({ "event": "overflow" }),
         Event::CutOff => json!({ "event": "cut_off" }),
+        Event::Fetching => json!({ "event": "fetching" }),
         Event::Current => json!({ "event": "current" }),
         Event::Switched { from, trouble } => json!({
             "event": "switched",
@@ -137,6 +138,10 @@ impl Events {
                 writeln!(out, "{CUT_OFF}. Still trying.{cause}")
             }
             Event::Overflow => writeln!(out, "{OVERFLOW}"),
+            Event::Fetching => writeln!(
+                out,
+                "FETCHING: light reads have a queue, so alerts may be waiting."
+            ),
             Event::Current => {
                 self.cause = None;
                 match self.said_waiting {

@@ -45,7 +45,10 @@ pub enum Event {
     Page(VerifiedPage),
     /// No recent page has come. Until the next [`Event::Current`], silence means nothing.
     CutOff,
-    /// The phone has caught up, at the start of a run or after being cut off. With light reads its
+    /// Pages come, but light reads have a queue, so alerts may be waiting until the next [`Event::Current`].
+    /// It depends on what came, so nothing visible may follow from it.
+    Fetching,
+    /// The phone has caught up, at the start of a run or after either of those. With light reads its
     /// time depends on what came, so nothing visible may follow from it, stopping the run included.
     Current,
     /// The phone's clock is this far ahead of the federation's, or behind it. That costs no alert.

@@ -10,10 +10,13 @@ use super::event::Event;
 use super::member::Left;
 use super::state::State;
 use crate::clock::Moment;
+use crate::options::Light;
 
 /// How much older than the usual gap between pages the newest may be. It covers the promised 10 s
 /// and the round in which that page was made.
 const CURRENT_WITHIN_MS: u64 = 12_000;
+/// From the first moment at which the next page can have been saved.
+const PROMISED_MS: u64 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Status {
@@ -99,7 +102,7 @@ impl State {
             bucket: self.bucket(),
             next_page: self.record.overflow.or(self.next_page()),
             as_of_ms: self.as_of_ms(),
-            cut_off: self.current_for_ms(now) == 0 || self.has_queue(now),
+            cut_off: self.complete_for_ms(now) == 0,
             has_queue: self.has_queue(now),
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
@@ -120,14 +123,32 @@ impl State {
         };
         let gap_ms = self.directories.at_time(reached_ms).settings.page_gap_ms();
         let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
-        allowed_ms.saturating_sub(unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms)))
+        let age_ms = unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms));
+        let promised_ms = self.promised_for_ms(reached_ms, now).unwrap_or(u64::MAX);
+        allowed_ms.saturating_sub(age_ms).min(promised_ms)
+    }
+
+    /// Until the page after the one of `page_ms` may be late. That leaves no room for a clock that is
+    /// a little fast, so it takes a time that pages have borne out, and a phone that reads without long pauses.
+    fn promised_for_ms(&self, page_ms: u64, now: Moment) -> Option<u64> {
+        let now_ms = self.known_time_ms(now)?.min(self.time_ms(now));
+        let directory = self.directories.at_time(page_ms);
+        let settings = &directory.settings;
+        let next = settings.round_at(page_ms + settings.page_gap_ms());
+        let late_ms = directory.offer_time_ms(settings.shard_of(self.bucket())?, next) + PROMISED_MS;
+        (self.record.pause_ms <= Light::default().tick_ms()).then(|| late_ms.saturating_sub(now_ms))
+    }
+
+    /// How much longer no alert can be late that light reads have yet to fetch.
+    pub fn complete_for_ms(&self, now: Moment) -> u64 {
+        let times = self.reached_by_any_run(now).zip(self.as_of_ms());
+        let behind_ms = times.map_or(0, |((reached_ms, _), ms)| reached_ms.saturating_sub(ms));
+        self.current_for_ms(now).saturating_sub(behind_ms)
     }
 
     /// Whether light reads keep up with the pages, but are late with the columns that she wants.
     pub fn has_queue(&self, now: Moment) -> bool {
-        let times = self.reached_by_any_run(now).zip(self.as_of_ms());
-        let behind_ms = times.map_or(0, |((reached_ms, _), ms)| reached_ms.saturating_sub(ms));
-        (1..=behind_ms).contains(&self.current_for_ms(now))
+        self.current_for_ms(now) > 0 && self.complete_for_ms(now) == 0
     }
 
     /// What earlier runs warned of, and still holds.

@@ -128,6 +128,24 @@ fn a_wrong_clock_is_named_and_neither_cuts_a_phone_off_nor_expires_its_alerts() 
 }
 
 #[test]
+fn a_clock_that_is_a_few_seconds_out_never_cuts_a_phone_off() {
+    let mut world = World::new(1, |_| {});
+    world.publish(50);
+    for (seed, reads) in (0..).zip(every_way()) {
+        for ahead_ms in (-12_000..=12_000).step_by(750) {
+            for new in [Trial::new, Trial::with_trusted_clock] {
+                let mut trial = new(&world, seed);
+                (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
+                let from_ms = BEGINS_MS + 20_000 + ahead_ms.rem_euclid(2000) as u64;
+                trial.run(&world, from_ms..world.now_ms(), 0);
+                let said = &trial.verdicts[..];
+                assert!(matches!(said, [(_, Event::Current)]), "{ahead_ms}, {reads:?}: {said:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_stalled_shard_is_not_taken_for_a_fast_clock() {
     let mut world = World::new(1, |_| {});
     world.publish(20);

@@ -69,17 +69,19 @@ fn on_a_full_link_a_phone_still_leaves_a_paused_replica() {
 
 #[test]
 fn a_phone_that_is_far_behind_reads_the_newest_pages_as_soon_as_its_link_clears() {
-    // With six, the link happens to clear just after a dial that the phone must first give up.
-    for (replicas, within_ms) in [(5, 5000), (6, 10_000)] {
+    for replicas in [5, 6] {
         let mut world = World::new(1, |settings| settings.replicas = replicas);
         world.publish(1000);
         let old = world.send(100);
         world.publish(200);
         let new = world.send(100);
         world.publish(1);
-        let (mut trial, now_ms) = (squeezed(&world, 100), world.now_ms());
-        trial.link.clears_ms = Some(now_ms);
-        trial.run(&world, now_ms - 60_000..now_ms + within_ms, 0);
-        assert_eq!(trial.shown_ids(), [new, old]);
+        // The link clears at any point of the phone's dials, which come 10 s apart.
+        for slow_ms in (60_000..70_000).step_by(1000) {
+            let (mut trial, now_ms) = (squeezed(&world, 100), world.now_ms());
+            trial.link.clears_ms = Some(now_ms);
+            trial.run(&world, now_ms - slow_ms..now_ms + 5000, 0);
+            assert_eq!(trial.shown_ids(), [new, old], "{replicas}, {slow_ms} ms");
+        }
     }
 }

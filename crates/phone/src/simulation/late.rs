@@ -6,15 +6,20 @@ use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::light::{light_trial, longest_wait_ms};
 use super::world::{BEGINS_MS, ORDINARY, World};
-use crate::{Light, Reads};
+use crate::{Event, Light, Reads};
 
 const PROMISED_MS: u64 = 10_000;
 
-fn longest_light_wait_ms(texts: &[usize]) -> u64 {
+fn world_with(texts: &[usize]) -> World {
     let mut world = World::new(1, |_| {});
     world.publish(20);
     texts.iter().for_each(|bytes| _ = world.send(*bytes));
     world.publish(100);
+    world
+}
+
+fn longest_light_wait_ms(texts: &[usize]) -> u64 {
+    let world = world_with(texts);
     let mut trial = light_trial(&world, 0);
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     longest_wait_ms(&world, &trial)
@@ -65,11 +70,30 @@ fn a_light_reader_shows_a_burst_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: lagging-relay")]
-fn a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late() {
+fn a_light_reader_says_that_alerts_are_waiting_by_the_time_that_one_is_late() {
+    for (texts, seed) in [&[ORDINARY; 12][..], &[4096], &[ORDINARY]].into_iter().cycle().zip(0..24) {
+        let world = world_with(texts);
+        let mut trial = light_trial(&world, seed);
+        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+        assert_eq!(trial.shown().len(), texts.len());
+        for (shown_ms, id) in trial.shown() {
+            let late_ms = world.pages[world.sent[&id].page.unwrap()].saved_ms + PROMISED_MS;
+            assert!(!(late_ms..shown_ms).any(|ms| trial.seemed_current(ms)));
+        }
+        match &trial.verdicts[..] {
+            [(_, Event::Current)] => assert_eq!(texts, [ORDINARY]),
+            [_, (_, Event::Fetching), .., (_, Event::Current)] => assert_ne!(texts, [ORDINARY]),
+            other => panic!("{other:?}"),
+        }
+        assert!(!trial.verdicts.iter().any(|it| matches!(it.1, Event::CutOff)));
+    }
+}
+
+/// Every relay falls ever further behind, until the phone takes it for a full network. Then only its own does.
+/// Returns when each later page was saved and when it was read.
+fn read_from_a_relay_that_lags() -> (Vec<(u64, u64)>, Trial) {
     let mut world = World::with_relays(48, 1, |_| {});
     world.publish(120);
-    // Every relay falls ever further behind, until the phone takes it for a full network.
     let full_ms = BEGINS_MS + 20_000..BEGINS_MS + 90_000;
     let lag = |relay, during| FaultPeriod {
         relay,
@@ -83,17 +107,34 @@ fn a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late() {
             .extend(liar.map(|it| lag(it, full_ms.start..u64::MAX)));
         (trial.periods).extend((0..48).map(|it| lag(RelayId(it), full_ms.clone())));
         trial.run(&world, BEGINS_MS..world.now_ms() + 120_000, 0);
-        let wait_ms = |page: u64| trial.read_ms[&page] - world.pages[page as usize].saved_ms;
-        ((46..120).map(wait_ms).max().unwrap(), trial)
+        let times = |page: u64| (world.pages[page as usize].saved_ms, trial.read_ms[&page]);
+        (Vec::from_iter((46..120).map(times)), trial)
     };
-    let (honest_ms, control) = run(None);
-    assert!(honest_ms <= PROMISED_MS);
+    let (honest, control) = run(None);
+    assert!(honest.iter().all(|it| it.1 - it.0 <= PROMISED_MS));
     let sender = control.link.senders.iter().find(|it| it.0 > full_ms.end);
-    let (longest_ms, _) = run(Some(sender.unwrap().1));
+    run(Some(sender.unwrap().1))
+}
+
+#[test]
+#[should_panic(expected = "open bug: lagging-relay")]
+fn a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late() {
+    let (pages, _) = read_from_a_relay_that_lags();
+    let longest_ms = pages.iter().map(|it| it.1 - it.0).max().unwrap();
     assert!(
         longest_ms <= PROMISED_MS,
         "open bug: lagging-relay, {longest_ms} ms"
     );
+}
+
+#[test]
+fn a_phone_says_that_it_is_cut_off_while_a_relay_that_lags_makes_a_page_late() {
+    let (pages, trial) = read_from_a_relay_that_lags();
+    assert!(trial.seemed_current(BEGINS_MS + 20_000));
+    for (saved_ms, read_ms) in pages {
+        let unwarned = (saved_ms + PROMISED_MS..read_ms).find(|ms| trial.seemed_current(*ms));
+        assert_eq!(unwarned, None, "saved at {saved_ms}");
+    }
 }
 
 #[test]

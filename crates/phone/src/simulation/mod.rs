@@ -40,6 +40,7 @@ use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
 use crate::report::{Report, Start};
 use crate::store::Store;
+use crate::verdict::Verdict;
 use crate::{AlertId, Event, Reads};
 use faults::FaultPeriod;
 use network::{Link, Request, Simulated, Wires};
@@ -68,6 +69,8 @@ struct Trial {
     requests: Vec<Request>,
     /// When each page first reached the keeper, in order or early.
     read_ms: BTreeMap<u64, u64>,
+    /// What an app would have heard of whether the phone is current, and when.
+    verdicts: Vec<(u64, Event)>,
 }
 
 /// On a phone that is never restarted, and whose clock is `ahead_ms` fast.
@@ -111,6 +114,7 @@ impl Trial {
             events: Vec::new(),
             requests: Vec::new(),
             read_ms: BTreeMap::new(),
+            verdicts: Vec::new(),
         }
     }
 
@@ -127,6 +131,7 @@ impl Trial {
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
         let mut reader = self.reader(start, &wires, true_ms);
+        let mut verdict = Verdict::default();
         while true_ms < online.end {
             let now = skewed(true_ms, ahead_ms);
             wires.borrow_mut().now_ms = true_ms;
@@ -168,7 +173,13 @@ impl Trial {
             }
             (self.events).extend(events.into_iter().map(|event| (true_ms, event)));
             let news_ms = std::mem::replace(&mut wires.borrow_mut().news_ms, u64::MAX);
-            true_ms = news_ms.min(wake_ms.saturating_add_signed(-ahead_ms));
+            let next_ms = news_ms.min(wake_ms.saturating_add_signed(-ahead_ms));
+            while true_ms < next_ms.min(online.end) {
+                let (said, holds_ms) = verdict.review(&self.state, skewed(true_ms, ahead_ms));
+                self.verdicts.extend(said.map(|event| (true_ms, event)));
+                true_ms = true_ms.saturating_add(holds_ms);
+            }
+            true_ms = next_ms;
         }
         drop(reader);
         let wires = Rc::into_inner(wires).unwrap().into_inner();
@@ -219,6 +230,12 @@ impl Trial {
     /// Runs from the world's beginning until well after its last page.
     fn run_through(&mut self, world: &World) {
         self.run(world, BEGINS_MS..world.now_ms() + 30_000, 0);
+    }
+
+    /// Whether an app would have taken the phone for current at that time.
+    fn seemed_current(&self, at_ms: u64) -> bool {
+        let said = self.verdicts.iter().rfind(|it| it.0 <= at_ms);
+        matches!(said, Some((_, Event::Current)))
     }
 
     fn shown(&self) -> Vec<(u64, AlertId)> {

@@ -23,7 +23,7 @@ const SEGMENT_BYTES: usize = 1448;
 pub struct Link {
     /// `None` for no limit.
     pub bytes_per_s: Option<u64>,
-    /// When that limit ends.
+    /// When that limit ends, for what is on its way too.
     pub clears_ms: Option<u64>,
     /// Added to every round trip.
     pub detour_ms: u64,
@@ -116,10 +116,10 @@ impl Wires {
     /// When a segment that is sent now has crossed the link.
     fn carry(&mut self, bytes: usize) -> u64 {
         self.link.carried_bytes += bytes as u64;
-        let is_limited = self.link.clears_ms.is_none_or(|ms| self.now_ms < ms);
-        let rate = self.link.bytes_per_s.filter(|_| is_limited);
+        let rate = self.link.bytes_per_s;
         let takes_ms = rate.map_or(0, |rate| (1000 * bytes as u64).div_ceil(rate));
-        self.busy_until_ms = self.busy_until_ms.max(self.now_ms) + takes_ms;
+        let clears_ms = self.link.clears_ms.unwrap_or(u64::MAX).max(self.now_ms);
+        self.busy_until_ms = (self.busy_until_ms.max(self.now_ms) + takes_ms).min(clears_ms);
         self.busy_until_ms
     }
 }

@@ -40,7 +40,11 @@ fn a_light_reader_with_a_queue_says_so_and_raises_no_alarm() {
             assert!(later.cut_off && !later.has_queue);
         }
         let (said, _) = Verdict::default().review(&trial.state, now);
-        assert_eq!(said.is_none(), is_waiting);
+        match said {
+            Some(Event::Fetching) => assert!(is_waiting),
+            Some(Event::Current) => assert!(!is_waiting),
+            other => panic!("{other:?}"),
+        }
     }
 }
 
@@ -151,13 +155,19 @@ fn a_phone_that_was_away_while_its_shard_moved_asks_the_new_replica_at_once() {
 
 #[test]
 fn a_light_reader_follows_the_directory_while_its_shard_has_one_replica_and_then_reads_on() {
-    let mut world = World::new(1, |settings| settings.replicas = 5);
+    read_on_after_shrinking(&[5, 3, 1]);
+    read_on_after_shrinking(&[6, 5, 3, 1]);
+}
+
+/// The shard has so many replicas in turn, and three again in the end.
+fn read_on_after_shrinking(counts: &[usize]) {
+    let mut world = World::new(1, |settings| settings.replicas = counts[0] as _);
     let all = world.directories.latest().replicas(SHARD).to_vec();
     let have = |replicas: &[RelayId], directory: &mut lantern_protocol::Directory| {
         (directory.settings.replicas, directory.shards[0]) = (replicas.len() as _, replicas.into());
     };
     world.publish(5);
-    for count in [3, 1] {
+    for &count in &counts[1..] {
         world.amend(|directory| have(&all[..count], directory));
         world.publish(1);
     }
@@ -171,7 +181,7 @@ fn a_light_reader_follows_the_directory_while_its_shard_has_one_replica_and_then
     let alert = world.send(ORDINARY);
     world.publish(10);
     let mut trial = light_trial(&world, 0);
-    for version in world.directories.iter().take(3) {
+    for version in world.directories.iter().take(counts.len()) {
         trial.state.directories.add(version.clone()).unwrap();
     }
     trial.run(&world, alone_ms..world.now_ms(), 0);
