@@ -79,3 +79,14 @@ pub(crate) enum Report {
     Directory(SignedDirectory),
     Left(Source, Trouble),
 }
+
+impl Report {
+    /// The time of the newest page that it brings.
+    pub fn newest_ms(&self) -> Option<u64> {
+        match self {
+            Self::Pages(pages) | Self::Preview(pages) => pages.last().map(VerifiedPage::time_ms),
+            Self::Digests { digests, .. } => digests.last().map(ChainedDigest::time_ms),
+            _ => None,
+        }
+    }
+}

@@ -69,7 +69,8 @@ impl Announcements {
 impl State {
     /// A correction is announced if anything that it corrects would be, whichever of them comes first.
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
-        let silences = |it| (self.preferences).silences(it, self.time_ms(now), TimeZone::system);
+        let time_ms = self.announcing_time_ms(now);
+        let silences = |it| (self.preferences).silences(it, time_ms, TimeZone::system);
         let silent = silences(&alert) && self.inbox.corrected(&alert).all(silences);
         let (identity, announcements) = (alert.identity(), &mut self.announcements);
         if silent && alert.corrects.is_some() {

@@ -43,6 +43,11 @@ impl Blocks {
         self.lifted_ms.extend(lifted_ms.filter(|it| !it.is_empty()));
     }
 
+    /// No block that has been lifted can end after the present, whatever the clocks said then.
+    pub fn end_by(&mut self, now_ms: u64) {
+        (self.lifted_ms.iter_mut()).for_each(|it| it.end = it.end.min(now_ms));
+    }
+
     pub fn forget_before(&mut self, time_ms: u64) {
         self.lifted_ms.retain(|it| it.end > time_ms);
     }

@@ -12,6 +12,7 @@ mod rank;
 mod reports;
 mod state;
 mod status;
+mod time;
 mod window;
 
 pub(crate) use announcements::{Announcement, Announcements};

@@ -120,6 +120,7 @@ impl State {
         events: &mut Vec<Event>,
     ) -> Result<(), Error> {
         let is_reading = matches!(report, Report::Pages(_) | Report::Columns { .. });
+        self.run.newest_ms = self.run.newest_ms.max(report.newest_ms());
         match report {
             Report::WentBack => self.run.gap = Some(Gap::Closing),
             _ if matches!(self.run.gap, Some(Gap::Found | Gap::Asked)) => {}
@@ -129,11 +130,7 @@ impl State {
                 self.forget_pages_from(first);
                 self.run.heard = now;
             }
-            Report::Time { federation_ms } => {
-                (self.record.time, self.unsaved) = (Some((federation_ms, now)), true);
-                let ahead_ms = self.clock_ahead_ms(now);
-                events.extend(ahead_ms.map(|ahead_ms| Event::WrongClock { ahead_ms }));
-            }
+            Report::Time { federation_ms } => events.extend(self.learn_time(federation_ms, now)),
             Report::Pages(pages) => {
                 (pages.into_iter()).for_each(|it| self.advance(it, now, events))
             }
@@ -255,6 +252,7 @@ impl State {
         }
         let found = self.member.search(&self.window, Pass::InOrder);
         self.keep(found, now, events);
+        self.undo_drift(page.time_ms(), now);
         self.forget_before(page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = Some(page.encoded());

@@ -15,19 +15,12 @@ use super::event::{Event, Fork};
 use super::inbox::{Alert, Inbox, InboxEntry};
 use super::member::{Joined, Member};
 use super::preferences::Preferences;
+use super::time::CLOCK_TOLERANCE_MS;
 use super::window::{Preview, Window};
 use crate::chain::Cursor;
 use crate::clock::Moment;
 use crate::error::Error;
 use crate::report::Wanted;
-
-/// A clock that is out by less than this is taken to be right.
-const CLOCK_TOLERANCE_MS: u64 = 10_000;
-
-/// A clock that is slower than this could hide a relay that lags by enough to matter.
-const TRUSTED_SLOW_MS: u64 = 2000;
-/// 200 parts in a million, which is more than a crystal is off by.
-const MS_FOR_EACH_OF_DRIFT: u64 = 5000;
 
 pub(crate) struct State {
     pub directories: Directories,
@@ -64,6 +57,10 @@ pub(super) struct Run {
     pub is_whole: bool,
     pub gap: Option<Gap>,
     pub heard: Moment,
+    /// Whether the reader has told it the time.
+    pub has_time: bool,
+    /// The time of the newest page that has come, in order or not.
+    pub newest_ms: Option<u64>,
     /// The time of the newest page that light reads have reached in order, and when they did.
     pub reached: Option<(u64, Moment)>,
     /// After a crash, the app may have been told of pages before this one and this moment.
@@ -244,40 +241,6 @@ impl State {
         Some(further.unwrap_or((as_of_ms, self.progress.moved)))
     }
 
-    /// The federation's time, unless no page has shown it since the phone was last restarted.
-    pub(super) fn known_time_ms(&self, now: Moment) -> Option<u64> {
-        let (then_ms, then) = self.record.time?;
-        Some(then_ms + now.since(then)?)
-    }
-
-    /// The earliest that that time can be. Uptime drifts, and a clock that was right may be so still.
-    pub(super) fn earliest_time_ms(&self, now: Moment) -> Option<u64> {
-        let ((then_ms, then), known_ms) = (self.record.time?, self.known_time_ms(now)?);
-        Some(match then_ms.abs_diff(then.wall_ms) < CLOCK_TOLERANCE_MS {
-            true => known_ms.min(now.wall_ms),
-            false => known_ms - (known_ms - then_ms) / MS_FOR_EACH_OF_DRIFT,
-        })
-    }
-
-    /// The federation's time if the phone's clock is known to be wrong, and else that clock's.
-    pub fn time_ms(&self, now: Moment) -> u64 {
-        let is_far_off = |ms: &u64| ms.abs_diff(now.wall_ms) >= CLOCK_TOLERANCE_MS;
-        (self.known_time_ms(now).filter(is_far_off)).unwrap_or(now.wall_ms)
-    }
-
-    pub(super) fn trusts_clock(&self, now: Moment) -> bool {
-        (self.known_time_ms(now)).is_some_and(|ms| ms <= now.wall_ms + TRUSTED_SLOW_MS)
-    }
-
-    pub fn clock_ahead_ms(&self, now: Moment) -> Option<i64> {
-        Some(now.wall_ms as i64 - self.time_ms(now) as i64).filter(|ms| *ms != 0)
-    }
-
-    /// A time that has surely come, whatever the phone's clock says.
-    pub(super) fn sure_time_ms(&self, now: Moment) -> u64 {
-        (self.known_time_ms(now).or(self.progress.as_of_ms)).unwrap_or(0)
-    }
-
     /// Joining is asking for the organizer's alerts, so it lifts a block.
     pub fn join(
         &mut self,
@@ -308,10 +271,7 @@ impl State {
     ) -> Result<(), Error> {
         let running_ms = self.run_status.map(|it| it.as_of_ms);
         let unread_ms = running_ms.or(self.progress.as_of_ms).map_or(0, |ms| ms + 1);
-        let latest_ms = self
-            .known_time_ms(now)
-            .unwrap_or(now.wall_ms)
-            .max(unread_ms);
+        let latest_ms = self.latest_time_ms(now).max(unread_ms);
         let earliest_ms =
             (self.sure_time_ms(now).saturating_sub(CLOCK_TOLERANCE_MS)).max(unread_ms);
         self.member.change_blocks(id, |blocks| match blocked {
@@ -348,7 +308,8 @@ impl State {
 
     pub fn entry(&self, alert: &Alert, now: Moment) -> InboxEntry {
         let shared = self.member.with(alert.organizer).count() > 1;
-        self.inbox.entry(alert, self.time_ms(now), shared)
+        self.inbox
+            .entry(alert, self.announcing_time_ms(now), shared)
     }
 
     /// Newest first.

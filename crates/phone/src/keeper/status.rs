@@ -135,7 +135,8 @@ impl State {
         let directory = self.directories.at_time(page_ms);
         let settings = &directory.settings;
         let next = settings.round_at(page_ms + settings.page_gap_ms());
-        let late_ms = directory.offer_time_ms(settings.shard_of(self.bucket())?, next) + PROMISED_MS;
+        let late_ms =
+            directory.offer_time_ms(settings.shard_of(self.bucket())?, next) + PROMISED_MS;
         (self.record.pause_ms <= Light::default().tick_ms()).then(|| late_ms.saturating_sub(now_ms))
     }
 

@@ -76,7 +76,12 @@ impl Reading {
     /// Compares the phone's clock with `newest`, the source's newest page and when it came. If they
     /// disagree, or both may be wrong, it asks for opinions. On a full link a page is late for that
     /// reason, and each opinion would cost a handshake.
-    pub(super) async fn check_clock(&mut self, newest: (Header, u64), lead: Option<Lead>, is_link_full: bool) {
+    pub(super) async fn check_clock(
+        &mut self,
+        newest: (Header, u64),
+        lead: Option<Lead>,
+        is_link_full: bool,
+    ) {
         let replicas = self.replicas();
         let others = replicas.iter().rev().filter(|it| **it != self.source);
         let may_ask = !is_link_full || self.timetable.is_in_doubt();
@@ -118,7 +123,9 @@ impl Reading {
                     opinions.asked.push(asked);
                     self.step_again();
                 }
-                Poll::Ready(Ok(Said::Head(head))) if head.next > head.first => opinions.count(&asked),
+                Poll::Ready(Ok(Said::Head(head))) if head.next > head.first => {
+                    opinions.count(&asked)
+                }
                 Poll::Ready(Ok(Said::Page(page))) => {
                     if let Ok(header) = self.verify_opinion(asked.source, page).await {
                         opinions.add((header, came_ms));
@@ -212,7 +219,8 @@ impl Reading {
         (self.alive_from, self.trusts_clock) = (Some(page.number.next()), true);
         self.recheck_ms = (!fits && opinions.lacking > 0).then_some(self.next_check_ms());
         if opinions.lacking == 0 {
-            self.timetable.saw_majority(self.schedule(&page), seen_ms, &opinions.leads);
+            self.timetable
+                .saw_majority(self.schedule(&page), seen_ms, &opinions.leads);
         }
         match self.schedule(&page) {
             _ if fits => self.tell_the_time(),

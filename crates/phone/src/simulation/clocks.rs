@@ -1,16 +1,21 @@
 //! Phones whose clocks are wrong, are corrected, or stand still while they sleep.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
 use lantern_notification::{Content, Pair, RATCHET_MS};
 use lantern_protocol::PageNumber;
 
 use super::faults::{Fault, FaultPeriod};
+use super::scenarios::verified;
 use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
 use super::{Trial, at, skewed};
 use crate::clock::Moment;
 use crate::keeper::{Record, State};
+use crate::report::Report;
 use crate::{AlertId, Event, Kind, Light, Reads};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -139,7 +144,10 @@ fn a_clock_that_is_a_few_seconds_out_never_cuts_a_phone_off() {
                 let from_ms = BEGINS_MS + 20_000 + ahead_ms.rem_euclid(2000) as u64;
                 trial.run(&world, from_ms..world.now_ms(), 0);
                 let said = &trial.verdicts[..];
-                assert!(matches!(said, [(_, Event::Current)]), "{ahead_ms}, {reads:?}: {said:?}");
+                assert!(
+                    matches!(said, [(_, Event::Current)]),
+                    "{ahead_ms}, {reads:?}: {said:?}"
+                );
             }
         }
     }
@@ -326,5 +334,95 @@ fn uptime_that_has_gained_does_not_cut_a_phone_off_behind_a_cache() {
         let status = trial.state.status(skewed(world.now_ms(), ahead_ms));
         assert!(!status.cut_off, "{ahead_ms}");
         assert!(status.clock_ahead_ms.unwrap_or(0).abs_diff(ahead_ms) < 3000);
+    }
+}
+
+#[test]
+fn uptime_that_gains_during_a_run_does_not_cut_a_phone_off_behind_a_cache() {
+    let mut world = World::new(1, |_| {});
+    world.publish(200);
+    // The wall clock is right throughout, or is set back by a minute.
+    for set_back_ms in [0, 60_000] {
+        let mut state = Trial::with_trusted_clock(&world, 0).state;
+        state.begin_run(Reads::Poll, at(BEGINS_MS));
+        (state.apply(Report::Level, at(BEGINS_MS), &mut Vec::new())).unwrap();
+        for (page, number) in world.pages.iter().zip(0..) {
+            let ahead_ms = if number < 190 { 0 } else { -set_back_ms };
+            let mut now = skewed(page.saved_ms, ahead_ms);
+            now.uptime_ms += 150 * number;
+            let report = Report::Pages(vec![verified(&world, &page.bytes)]);
+            state.apply(report, now, &mut Vec::new()).unwrap();
+            let status = state.status(now);
+            assert!(!status.cut_off, "page {number}");
+            assert!(status.clock_ahead_ms.unwrap_or(0).abs_diff(ahead_ms) < 4000);
+        }
+    }
+}
+
+#[test]
+fn no_alert_after_an_unblocking_is_skipped_whichever_clock_has_gained() {
+    let mut world = World::new(1, |_| {});
+    world.publish(40);
+    let (lifted_ms, first) = (world.now_ms(), world.send(100));
+    world.publish(10);
+    let second = world.send(100);
+    world.publish(10);
+    for reads in every_way() {
+        // If both have, only what is saved after the phone has learnt the time can be told apart.
+        for (wall_ms, uptime_ms) in [(0, 60_000), (HOUR_MS, 0), (HOUR_MS, 60_000)] {
+            let mut trial = Trial::with_trusted_clock(&world, 0);
+            (trial.phone_ahead_ms, trial.reads) = (wall_ms, reads);
+            (trial.state.set_blocked(ORGANIZER, true, at(BEGINS_MS))).unwrap();
+            trial.state.record.time.as_mut().unwrap().1.uptime_ms -= uptime_ms;
+            let now = skewed(lifted_ms, wall_ms);
+            trial.state.set_blocked(ORGANIZER, false, now).unwrap();
+            let both = wall_ms > 0 && uptime_ms > 0;
+            let from_ms = if both { lifted_ms } else { world.now_ms() };
+            trial.run(&world, from_ms..world.now_ms() + 30_000, 0);
+            let shown = trial.shown_ids();
+            let case = format!("{reads:?}, {wall_ms}, {uptime_ms}");
+            assert!(
+                shown.contains(&second) && (both || shown.contains(&first)),
+                "{case}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_wrong_clock() {
+    let mut world = World::new(1, |_| {});
+    world.publish(20);
+    for (id, lasts_ms) in [(1, 50_000), (2, HOUR_MS as u64)] {
+        world.send_content(Content {
+            expires_ms: Some(BEGINS_MS + lasts_ms),
+            ..Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six")
+        });
+    }
+    world.publish(40);
+    let local = |ms: i64| {
+        let time = Timestamp::from_millisecond(BEGINS_MS as i64 + ms).unwrap();
+        time.to_zoned(TimeZone::system())
+            .strftime("%H:%M")
+            .to_string()
+    };
+    for reads in every_way() {
+        for ahead_ms in [0, 3 * HOUR_MS, -3 * HOUR_MS] {
+            let mut trial = Trial::new(&world, 0);
+            (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
+            let hours = format!("{}-{}", local(HOUR_MS), local(-HOUR_MS));
+            trial.state.preferences.quiet_hours = Some(hours.parse().unwrap());
+            trial.run(&world, BEGINS_MS + 100_000..world.now_ms(), 0);
+            let said = trial.events.iter().filter_map(|(_, event)| match event {
+                Event::Shown(entry) => Some((entry.alert.id.0, entry.expired)),
+                _ => None,
+            });
+            let said = BTreeMap::from_iter(said);
+            assert_eq!(
+                said,
+                [(1, true), (2, false)].into(),
+                "{reads:?}, {ahead_ms}"
+            );
+        }
     }
 }

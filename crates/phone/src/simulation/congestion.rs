@@ -80,7 +80,7 @@ fn a_phone_that_is_far_behind_reads_the_newest_pages_as_soon_as_its_link_clears(
         for slow_ms in (60_000..70_000).step_by(1000) {
             let (mut trial, now_ms) = (squeezed(&world, 100), world.now_ms());
             trial.link.clears_ms = Some(now_ms);
-            trial.run(&world, now_ms - slow_ms..now_ms + 5000, 0);
+            trial.run(&world, now_ms - slow_ms..now_ms + 4000, 0);
             assert_eq!(trial.shown_ids(), [new, old], "{replicas}, {slow_ms} ms");
         }
     }

@@ -71,7 +71,11 @@ fn a_light_reader_shows_a_burst_in_time() {
 
 #[test]
 fn a_light_reader_says_that_alerts_are_waiting_by_the_time_that_one_is_late() {
-    for (texts, seed) in [&[ORDINARY; 12][..], &[4096], &[ORDINARY]].into_iter().cycle().zip(0..24) {
+    for (texts, seed) in [&[ORDINARY; 12][..], &[4096], &[ORDINARY]]
+        .into_iter()
+        .cycle()
+        .zip(0..24)
+    {
         let world = world_with(texts);
         let mut trial = light_trial(&world, seed);
         trial.run(&world, BEGINS_MS..world.now_ms(), 0);
@@ -85,7 +89,12 @@ fn a_light_reader_says_that_alerts_are_waiting_by_the_time_that_one_is_late() {
             [_, (_, Event::Fetching), .., (_, Event::Current)] => assert_ne!(texts, [ORDINARY]),
             other => panic!("{other:?}"),
         }
-        assert!(!trial.verdicts.iter().any(|it| matches!(it.1, Event::CutOff)));
+        assert!(
+            !trial
+                .verdicts
+                .iter()
+                .any(|it| matches!(it.1, Event::CutOff))
+        );
     }
 }
 

@@ -30,7 +30,7 @@ use crate::error::Error;
 use crate::keeper::{Progress, State, Window};
 use crate::transport::read_page;
 pub(crate) use bookmark::Bookmark;
-use database::{Contents, Database};
+use database::{Contents, Database, is_full};
 use rows::{MEMBER, Rows};
 pub(crate) use run_lock::RunLock;
 
@@ -146,12 +146,19 @@ impl Store {
     fn save(&mut self, state: &State) -> Result<(), Error> {
         let new = Rows::of(state, self.rows.generation().map_or(0, |it| it + 1));
         let was_in_doubt = std::mem::replace(&mut self.in_doubt, true);
-        for copy in &self.copies {
+        for (copy, other) in self.copies.iter().zip(self.copies.iter().rev()) {
             let read = was_in_doubt.then(|| copy.read()).transpose()?;
             let old = read.as_ref().map_or(&self.rows, |it| &it.rows);
             let erases = old.0.get(&MEMBER) != new.0.get(&MEMBER)
                 || old.0.keys().any(|key| !new.0.contains_key(key));
-            copy.write(old, &new, erases)?;
+            let has_twin = || (other.read()).is_ok_and(|it| !it.corrupt && it.rows.is_whole());
+            match copy.write(old, &new, erases) {
+                // Older releases kept no room for erasing.
+                Err(error) if erases && is_full(&error) && has_twin() => {
+                    copy.write_in_place(old, &new)?
+                }
+                outcome => outcome?,
+            }
         }
         (self.rows, self.in_doubt) = (new, false);
         Ok(())

@@ -93,3 +93,35 @@ fn a_copy_that_cannot_be_read_is_written_anew_from_the_other() {
     }
     kill(agent);
 }
+
+#[test]
+fn a_phone_whose_disk_was_full_before_it_was_upgraded_can_delete_and_leave() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    with_one_alert(&world);
+    kill(agent);
+    let folder = world.path("ada");
+    let open = |name: &str| fs::File::options().write(true).open(folder.join(name));
+    for copy in ["phone.db", "mirror.db"] {
+        (open(copy).unwrap().write_all_at(&2u32.to_be_bytes(), 60)).unwrap();
+        let journal = open(&format!("{copy}-journal")).unwrap();
+        journal.set_len(4096).unwrap();
+    }
+    let shim = Shim::new(&world.path("shim"), 1, 0).unwrap();
+    shim.set(Control::DiskFull, 1).unwrap();
+    let [.., status] = ["delete --all", "leave 0", "status"].map(|line| {
+        let mut member = world.command(&format!("member {line} --dir ada"), &[]);
+        shim.preload(&mut member);
+        let output = member.output().unwrap();
+        assert!(output.status.success() || line == "status", "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    });
+    assert!(
+        status.contains("Code to opt out") && !status.contains("REPAIRED"),
+        "{status}"
+    );
+    for file in fs::read_dir(&folder).unwrap() {
+        let bytes = fs::read(file.unwrap().path()).unwrap();
+        assert!(!bytes.windows(5).any(|it| it == b"First"));
+    }
+}

@@ -1,0 +1,95 @@
+//! What time the keeper takes it to be. The phone's clock may be wrong, and its time since boot drifts.
+
+use super::event::Event;
+use super::state::State;
+use crate::clock::Moment;
+
+/// A clock that is out by less than this is taken to be right.
+pub(super) const CLOCK_TOLERANCE_MS: u64 = 10_000;
+/// A clock that is slower than this could hide a relay that lags by enough to matter.
+const TRUSTED_SLOW_MS: u64 = 2000;
+/// 200 parts in a million, which is more than a crystal is off by.
+const MS_FOR_EACH_OF_DRIFT: u64 = 5000;
+
+impl State {
+    pub(super) fn learn_time(&mut self, federation_ms: u64, now: Moment) -> Option<Event> {
+        (self.record.time, self.unsaved) = (Some((federation_ms, now)), true);
+        self.run.has_time = true;
+        (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.end_by(federation_ms));
+        (self.clock_ahead_ms(now)).map(|ahead_ms| Event::WrongClock { ahead_ms })
+    }
+
+    /// Goes back to a clock that was right, and that a new page still fits, once uptime has gained on it.
+    /// Behind a cache a run is not told the time again.
+    pub(super) fn undo_drift(&mut self, page_ms: u64, now: Moment) {
+        let fits = (page_ms..page_ms + CLOCK_TOLERANCE_MS).contains(&now.wall_ms);
+        let may_be_drift = TRUSTED_SLOW_MS..CLOCK_TOLERANCE_MS + self.drift_ms(now);
+        let gain_ms = (self.known_time_ms(now).unwrap_or(0)).saturating_sub(now.wall_ms);
+        if self.run.level && fits && self.was_clock_right() && may_be_drift.contains(&gain_ms) {
+            (self.record.time, self.unsaved) = (Some((now.wall_ms, now)), true);
+        }
+    }
+
+    /// The federation's time, unless no page has shown it since the phone was last restarted.
+    pub(super) fn known_time_ms(&self, now: Moment) -> Option<u64> {
+        let (then_ms, then) = self.record.time?;
+        Some(then_ms + now.since(then)?)
+    }
+
+    /// The earliest that that time can be. Uptime drifts, and a clock that was right may be so still.
+    pub(super) fn earliest_time_ms(&self, now: Moment) -> Option<u64> {
+        let known_ms = self.known_time_ms(now)?;
+        Some(
+            match self.was_clock_right() && now.wall_ms < known_ms + CLOCK_TOLERANCE_MS {
+                true => known_ms.min(now.wall_ms),
+                false => known_ms - self.drift_ms(now),
+            },
+        )
+    }
+
+    /// The latest that it can be, as far as the phone can tell. Uptime may have stood still.
+    pub(super) fn latest_time_ms(&self, now: Moment) -> u64 {
+        match self.known_time_ms(now) {
+            Some(known_ms) if self.was_clock_right() => known_ms.max(now.wall_ms),
+            known_ms => known_ms.unwrap_or(now.wall_ms),
+        }
+    }
+
+    /// A time that has surely come, whatever the phone's clock says.
+    pub(super) fn sure_time_ms(&self, now: Moment) -> u64 {
+        (self.earliest_time_ms(now).max(self.progress.as_of_ms)).unwrap_or(0)
+    }
+
+    /// The federation's time if the phone's clock is known to be wrong, and else that clock's.
+    pub fn time_ms(&self, now: Moment) -> u64 {
+        let is_far_off = |ms: &u64| ms.abs_diff(now.wall_ms) >= CLOCK_TOLERANCE_MS;
+        (self.known_time_ms(now).filter(is_far_off)).unwrap_or(now.wall_ms)
+    }
+
+    /// The time by which an alert is announced. A run finds some before it is told the time, and
+    /// goes by its newest page meanwhile, unless both of the phone's clocks agree.
+    pub(super) fn announcing_time_ms(&self, now: Moment) -> u64 {
+        let agree = self.known_time_ms(now).is_some() && self.clock_ahead_ms(now).is_none();
+        let by_page_ms = (self.run.newest_ms).filter(|_| !self.run.has_time && !agree);
+        by_page_ms.unwrap_or(self.time_ms(now))
+    }
+
+    pub(super) fn trusts_clock(&self, now: Moment) -> bool {
+        (self.known_time_ms(now)).is_some_and(|ms| ms <= now.wall_ms + TRUSTED_SLOW_MS)
+    }
+
+    pub fn clock_ahead_ms(&self, now: Moment) -> Option<i64> {
+        Some(now.wall_ms as i64 - self.time_ms(now) as i64).filter(|ms| *ms != 0)
+    }
+
+    /// When the time was last learnt.
+    fn was_clock_right(&self) -> bool {
+        (self.record.time).is_some_and(|(ms, then)| ms.abs_diff(then.wall_ms) < CLOCK_TOLERANCE_MS)
+    }
+
+    /// The most that uptime can have gained since then.
+    fn drift_ms(&self, now: Moment) -> u64 {
+        let since_ms = self.record.time.and_then(|(_, then)| now.since(then));
+        since_ms.unwrap_or(0) / MS_FOR_EACH_OF_DRIFT
+    }
+}
