@@ -10,4 +10,11 @@
 
 **Test.** `erasing_needs_no_more_room`.
 
-**Still open: `upgraded-on-a-full-disk`.** The next tester filled a 0.4.0 phone's disk before the new program's first write, so no room had been kept. `delete` and `leave` then fail, and say why, until some room is made. Writing row by row when the disk is full may cure it, and has not been tried. Its test is expected to fail.
+## If the disk was full before the upgrade
+
+The next tester filled a 0.4.0 phone's disk before the new program's first write, so no room had been kept, and `delete` and `leave` failed.
+
+If SQLite says that the disk is full, and the other copy is whole, a copy is now erased in place with its journal in memory. A crash then damages at most that one, which the next opening writes anew.
+Writing row by row would have left the moved rows' copies in the file, which is the leak that writing afresh had closed. A file system that copies on write has no room even for this.
+
+The test is `a_phone_whose_disk_was_full_before_it_was_upgraded_can_delete_and_leave`. It replaces an expected failure that only compared files' sizes on a disk with room, where the journal is still meant to grow.

@@ -11,3 +11,8 @@
 **Cost.** One more field in the status.
 
 **Test.** `a_light_reader_with_a_queue_says_so_and_raises_no_alarm`.
+
+## A run said nothing
+
+That left a run which had said `Current` silent through a burst, and `status` current for 14 s after a save. Both now say `FETCHING` by the time that an alert is 10 s old, and the run then says `Current` again.
+It is one more event, and an alert that takes just under 10 s can cause it. The test is `a_light_reader_says_that_alerts_are_waiting_by_the_time_that_one_is_late`.

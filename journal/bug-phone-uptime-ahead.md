@@ -9,3 +9,10 @@
 **Cost.** If a right clock is then set back, a lagging cache can make the figure for its error too small, as in 0.4.0.
 
 **Test.** `uptime_that_has_gained_does_not_cut_a_phone_off_behind_a_cache`, which failed before the fix.
+
+## The same within one run
+
+A second tester found that a phone which kept running behind a cache was cut off once its uptime had gained 14 s, as in 0.4.0. The reader's clock runs on uptime, so it seemed fast, and a cache cannot bear that out.
+
+The keeper now goes back to the wall clock if that was right, a new page still fits it, and the gain is no more than 10 s and drift. A clock that is set back fails the second or the third.
+The test is `uptime_that_gains_during_a_run_does_not_cut_a_phone_off_behind_a_cache`.
