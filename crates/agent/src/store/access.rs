@@ -12,7 +12,8 @@ use super::Store;
 use crate::error::Error;
 
 /// A number in the file's header. Each commit flips its last bit, which tells whether it happened.
-/// The other bits count the commits that the [witness](super::witness) was told of.
+/// The other bits count the commits that the [witness](super::witness) was told of. They skip each
+/// value with an odd number of ones, so that a flipped bit gives no earlier count.
 const COUNTER: &str = "application_id";
 
 #[derive(Default)]
@@ -23,6 +24,10 @@ pub(super) struct Access {
     /// What can be read may not outlast a power cut.
     is_unsynced: Cell<bool>,
     syncs_witness: Cell<bool>,
+}
+
+pub(super) fn is_a_count(counter: i32) -> bool {
+    (counter & !1).count_ones().is_multiple_of(2)
 }
 
 impl Store {
@@ -71,7 +76,10 @@ impl Store {
 
     fn commit(&self) -> Result<(), Error> {
         let before = self.counter()?;
-        let after = (before ^ 1).wrapping_add(self.witness.get().map_or(0, |_| 2));
+        let mut after = (before ^ 1).wrapping_add(self.witness.get().map_or(0, |_| 2));
+        while self.witness.get().is_some() && !is_a_count(after) {
+            after = after.wrapping_add(2);
+        }
         (self.commit_as(after)).or_else(|error| self.settle(before, after, error))?;
         self.tell_witness(after & !1, self.access.syncs_witness.take());
         Ok(())

@@ -13,6 +13,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 
+use super::access::is_a_count;
 use super::{Row, Store, Table, unless_damaged, vault};
 use crate::error::Error;
 
@@ -58,7 +59,8 @@ impl Store {
             return Ok(None);
         };
         let (heard, commits) = (hear(&origin.path(folder)), self.commits()?);
-        let is_ahead = |it: &Testimony| i32::from_be_bytes(it.commits).wrapping_sub(commits) > 0;
+        let is_ahead =
+            |it: &Testimony| it.commits().wrapping_sub(commits) > 0 && !it.corrects(commits);
         let is_behind = heard.as_ref().is_some_and(|(it, _)| is_ahead(it));
         let first_hand = heard.filter(|(it, birth)| it.birth == birth.to_be_bytes());
         let is_unvouched = first_hand.is_none() && origin.birth != self.birth()?;
@@ -82,6 +84,11 @@ impl Store {
             self.put(ORIGIN, &origin)?;
         }
         let (path, mut how) = (origin.path(folder), File::options());
+        if let Some((testimony, _)) = hear(&path)
+            && testimony.corrects(self.commits()?)
+        {
+            self.set_commits(testimony.commits())?;
+        }
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -112,6 +119,17 @@ impl Store {
 
     fn birth(&self) -> Result<u128, Error> {
         Ok(birth(&self.path.metadata()?))
+    }
+}
+
+impl Testimony {
+    fn commits(&self) -> i32 {
+        i32::from_be_bytes(self.commits)
+    }
+
+    /// Whether the store's count is this one, with a flipped bit.
+    fn corrects(&self, commits: i32) -> bool {
+        !is_a_count(commits) && (self.commits() ^ commits).count_ones() == 1
     }
 }
 
@@ -153,18 +171,42 @@ mod tests {
     use super::*;
     use crate::Lock;
 
-    #[test]
-    #[should_panic(expected = "open bug: flipped-counter")]
-    fn a_flipped_bit_in_the_count_of_commits_is_not_taken_for_an_old_copy() {
-        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
-        let witnesses = dir.path().join("witnesses");
-        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
-        let store = Store::open(dir.path(), &lock).unwrap();
+    /// A store that has had so many witnessed commits, and its witnesses' folder.
+    fn witnessed(dir: &Path, commits: usize) -> (Store, PathBuf) {
+        let (lock, witnesses) = (Lock::key([1; 32]), dir.join("witnesses"));
+        Store::create(dir, &lock, |_| Ok(())).unwrap();
+        let store = Store::open(dir, &lock).unwrap();
         store.keep_witness(&witnesses, false).unwrap();
-        store.mark_change_of_key().unwrap();
-        assert!(store.ask_witness(&witnesses).unwrap().is_none());
-        store.set_commits(store.commits().unwrap() ^ 2).unwrap();
-        let is_own = store.ask_witness(&witnesses).unwrap().is_none();
-        assert!(is_own, "open bug: flipped-counter");
+        (0..commits).for_each(|_| store.mark_change_of_key().unwrap());
+        (store, witnesses)
+    }
+
+    #[test]
+    fn a_flipped_bit_in_the_count_of_commits_is_not_taken_for_an_old_copy() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, witnesses) = witnessed(dir.path(), 11);
+        let commits = store.commits().unwrap();
+        for bit in 0..32 {
+            store.set_commits(commits ^ 1 << bit).unwrap();
+            assert!(store.ask_witness(&witnesses).unwrap().is_none());
+            store.keep_witness(&witnesses, false).unwrap();
+            assert_eq!(store.commits().unwrap(), commits);
+        }
+    }
+
+    #[test]
+    fn no_earlier_count_is_taken_for_a_flipped_bit() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((store, witnesses), mut counts) = (witnessed(dir.path(), 0), Vec::new());
+        for _ in 0..20 {
+            counts.push(store.commits().unwrap());
+            store.mark_change_of_key().unwrap();
+            let latest = store.commits().unwrap();
+            for earlier in &counts {
+                store.set_commits(*earlier).unwrap();
+                assert!(store.ask_witness(&witnesses).unwrap().is_some());
+            }
+            store.set_commits(latest).unwrap();
+        }
     }
 }
