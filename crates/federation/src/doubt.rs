@@ -94,8 +94,8 @@ pub enum Remark {
     KeepRunning(RelayId),
     /// The directory does not say how many phones there are, so the pace was fitted to this many.
     AssumedMembers(u32),
-    /// A committee's lanes are kept on a rota, since the directory does not hold roster sizes.
-    LanesOfACommittee,
+    /// A rota has lanes that do not follow rosters, whose sizes the directory does not hold.
+    FewLanes,
     /// A recovery has made this version void.
     PlanDropped(u32),
     /// A recovery has kept her revocation. Version `back_to` lists her device.

@@ -5,7 +5,7 @@
 pub use crate::egress::DEFAULT_UPLINK_MBIT;
 use crate::lanes::{MIN_COLUMNS, most_lanes};
 pub use crate::settings::{digest_bytes, digest_bytes_of};
-use crate::{CertifiedPage, RecordFormat, Selection, Settings, egress};
+use crate::{CertifiedPage, Directory, RecordFormat, Selection, Settings, egress};
 
 /// The record of new federations, and of those that upgrade.
 pub const FORMAT: RecordFormat = RecordFormat::Bundled;
@@ -207,16 +207,44 @@ pub fn lanes(settings: &Settings, roster: u32) -> u16 {
 /// On a rota her lanes are also her part of every page. So she has at least one for each column that a
 /// list of her whole roster takes in a bucket. journal/rota-by-default.md compares other rules.
 pub fn lanes_among(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
+    let list = match has_committee(settings) {
+        true => 0,
+        false => list_columns(settings, roster.into()).ceil() as u16,
+    };
+    usable_lanes(
+        settings,
+        lanes_in_a_round(settings, roster, all_rosters).max(list),
+    )
+}
+
+/// Whether a rota's lanes were sized without regard to lists: for a committee, or before release 0.5.0.
+pub fn has_few_lanes(directory: &Directory) -> bool {
+    let (settings, organizers) = (&directory.settings, &directory.organizers);
+    let members = settings.members.unwrap_or(settings.peak.into());
+    directory.selection() == Selection::Rota
+        && !organizers.is_empty()
+        && organizers.iter().all(|it| it.lanes <= settings.pace)
+        && (directory.total_lanes() as f64) < list_columns(settings, members).floor()
+}
+
+/// A new device's lanes. Where the others [have few](has_few_lanes) so has she, or she would take most of their turns.
+pub fn lanes_beside(directory: &Directory, roster: u32) -> u16 {
+    let settings = &directory.settings;
+    match has_few_lanes(directory) {
+        true => usable_lanes(settings, lanes_in_a_round(settings, roster, u64::MAX)),
+        false => lanes(settings, roster),
+    }
+}
+
+fn list_columns(settings: &Settings, members: u64) -> f64 {
+    bucket_bytes(settings, members as f64, 0.0) / f64::from(settings.column_bytes)
+}
+
+fn lanes_in_a_round(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
     let surge = all_rosters.min(settings.peak.into()).max(1);
     let wanted = (2 * u64::from(roster) * u64::from(settings.pace)).div_ceil(surge);
     let useful = wanted.min(roster.div_ceil(settings.buckets.into()).into());
-    let in_a_round = useful.next_power_of_two().min(settings.pace.into()) as u16;
-    let list = bucket_bytes(settings, roster.into(), 0.0) / f64::from(settings.column_bytes);
-    let lanes = match has_committee(settings) {
-        true => in_a_round,
-        false => in_a_round.max(list.ceil() as u16),
-    };
-    usable_lanes(settings, lanes)
+    useful.next_power_of_two().min(settings.pace.into()) as u16
 }
 
 #[cfg(test)]

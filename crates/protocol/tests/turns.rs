@@ -84,3 +84,26 @@ fn under_a_budget_the_lanes_ahead_of_a_lone_alert_go_at_the_resting_pace() {
     // Forty lanes, in pages of four that come every third round.
     assert_eq!(shares[0].rounds(2), 30);
 }
+
+#[test]
+fn a_newcomer_is_sized_as_the_others_were() {
+    let settings = Settings {
+        buckets: 3,
+        shards: 3,
+        pace: 10,
+        members: Some(3000),
+        ..city()
+    };
+    let by_roster = sizing::lanes(&settings, 3000);
+    let beside = |lanes| sizing::lanes_beside(&listing(settings.clone(), &[lanes]), 3000);
+    assert!(by_roster > 90 && beside(settings.pace) <= settings.pace);
+    assert_eq!(beside(by_roster), by_roster);
+
+    // Small founders do not hold a large newcomer back.
+    let settings = Settings {
+        members: Some(60),
+        ..settings
+    };
+    let small = listing(settings.clone(), &[sizing::lanes(&settings, 30); 2]);
+    assert_eq!(sizing::lanes_beside(&small, 3000), by_roster);
+}

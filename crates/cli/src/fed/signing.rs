@@ -82,9 +82,10 @@ fn print_remark(remark: &Remark, survey: &Survey) {
              --back-to {back_to} --list-again {id}.",
             terminal::plain(name)
         ),
-        Remark::LanesOfACommittee => println!(
-            "A large roster needs more lanes on a rota than a committee gave it. Its organizer runs \
-             `lantern org request`, and you pass that file to `lantern fed replace-organizer`."
+        Remark::FewLanes => println!(
+            "Large rosters may have too few lanes for a rota. Resize them all together, or the first will slow the others: \
+             each one's organizer stops her agent, runs `lantern org request --name NAME --roster N` and starts it again, \
+             and you pass that file to `lantern fed replace-organizer ID`."
         ),
         Remark::AssumedMembers(count) => println!(
             "The uplink is taken to carry {count} phones, as many as the peak. If there are more, pass --members."

@@ -3,7 +3,7 @@
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, sizing};
 
-use crate::doubt::Doubt;
+use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::outline::Outline;
 use crate::request::{self, is_same_name};
@@ -11,7 +11,7 @@ use crate::request::{self, is_same_name};
 pub fn add(next: &mut Directory, request: &Request, outline: &mut Outline) -> Result<(), Error> {
     let used = outline.directories().iter().flat_map(|it| &it.organizers);
     let id = OrganizerId(used.map(|entry| entry.id.0 + 1).max().unwrap_or(0));
-    let entry = entry(id, request, next)?;
+    let entry = entry(id, request, next, outline)?;
     if let Some(was) = newest(outline, |was| was.card.signing == entry.card.signing) {
         return Err(Error::OldOrganizerKey(was.id));
     }
@@ -50,7 +50,7 @@ pub fn replace(
     outline: &mut Outline,
 ) -> Result<(), Error> {
     let was = newest(outline, |was| was.id == id).ok_or(Error::NoSuchId)?;
-    let mut entry = entry(id, request, next)?;
+    let mut entry = entry(id, request, next, outline)?;
     let (key, current) = (entry.card.signing, next.organizer(id));
     if !is_same_name(&was.name, &entry.name) {
         let (name, asking) = (was.name.clone(), entry.name.clone());
@@ -78,8 +78,18 @@ pub fn replace(
 }
 
 /// An entry made after founding, when the other rosters' sizes are no longer known.
-fn entry(id: OrganizerId, request: &Request, next: &Directory) -> Result<OrganizerEntry, Error> {
-    request::organizer(id, request, |roster| sizing::lanes(&next.settings, roster))
+fn entry(
+    id: OrganizerId,
+    request: &Request,
+    next: &Directory,
+    outline: &mut Outline,
+) -> Result<OrganizerEntry, Error> {
+    (outline.remarks).extend(sizing::has_few_lanes(next).then_some(Remark::FewLanes));
+    let is_resized = next.organizer(id).is_some_and(|it| it.card == request.card);
+    request::organizer(id, request, |roster| match is_resized {
+        true => sizing::lanes(&next.settings, roster),
+        false => sizing::lanes_beside(next, roster),
+    })
 }
 
 /// The last entry of its kind that has been in force, or will be.

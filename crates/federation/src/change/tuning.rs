@@ -199,7 +199,7 @@ impl Tuning {
             refit(directory)?;
         }
         if (directory.selection(), self.selection) == (Selection::Committee, Some(Chosen::Rota)) {
-            outline.remarks.push(Remark::LanesOfACommittee);
+            outline.remarks.push(Remark::FewLanes);
         }
         keeping_proportions(directory, |settings, relays| {
             if self.peak.is_some() || self.fit != Fit::default() {
