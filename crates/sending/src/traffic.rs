@@ -68,6 +68,9 @@ pub struct Traffic {
     pub longest_gap_ms: u64,
     /// So is a longer one in its receipts, which come whoever's turn it is.
     pub longest_page_gap_ms: u64,
+    /// On a rota her turn is not overdue before so many pages, however long they take.
+    #[serde(skip)]
+    turn_pages: u64,
     /// When the agent last looked at its links, and last found that it could not have offered.
     #[serde(skip)]
     looked_ms: u64,
@@ -79,6 +82,8 @@ pub struct Traffic {
 pub struct ShardTraffic {
     pub offer_ms: Option<u64>,
     pub receipt_ms: Option<u64>,
+    #[serde(skip)]
+    pages_since_offer: u64,
     /// The latest first.
     #[serde(skip)]
     offers: VecDeque<Offer>,
@@ -109,7 +114,7 @@ impl Offer {
 
 impl ShardTraffic {
     pub(crate) fn note_offer(&mut self, round: Round, relays: usize, now_ms: u64) {
-        self.offer_ms = Some(now_ms);
+        (self.offer_ms, self.pages_since_offer) = (Some(now_ms), 0);
         self.offers.truncate(REMEMBERED - 1);
         let refusals = BTreeMap::new();
         self.offers.push_front(Offer {
@@ -149,6 +154,7 @@ impl Traffic {
 
     pub(crate) fn follow(&mut self, directory: &Directory) {
         self.longest_gap_ms = outage_ms(directory);
+        self.turn_pages = turn_pages(directory);
         self.longest_page_gap_ms = gap_ms(&directory.settings, 1);
     }
 
@@ -187,6 +193,7 @@ impl Traffic {
 
     pub(crate) fn note_receipt(&mut self, shard: Shard, now_ms: u64) {
         let shard = &mut self.shards[usize::from(shard.0)];
+        shard.pages_since_offer += 1;
         let last_ms = shard.receipt_ms.replace(now_ms);
         let is_belated = last_ms.is_some_and(|it| now_ms > it + self.longest_page_gap_ms / 2);
         remember(&mut shard.belated, is_belated);
@@ -243,7 +250,8 @@ impl Traffic {
         let is_live = |it: &ShardTraffic| {
             let awaits_first_turn = it.offer_ms.is_none()
                 && now_ms.abs_diff(self.started_ms) < START_MS + self.longest_gap_ms;
-            (awaits_first_turn || self.has_offers(it, now_ms)) && self.has_pages(it, now_ms)
+            let awaits_turn = awaits_first_turn || it.pages_since_offer < self.turn_pages;
+            (awaits_turn || self.has_offers(it, now_ms)) && self.has_pages(it, now_ms)
         };
         let reasons = BTreeSet::from_iter(self.shards.iter().filter_map(ShardTraffic::refusal));
         let reasons = Vec::from_iter(reasons.into_iter().map(String::from));
@@ -262,10 +270,14 @@ impl Traffic {
     }
 }
 
-/// The longest gap in a healthy shard's offers. A new leader may take up a rota just past her turn, when
-/// she had almost waited out a cycle.
+/// The longest gap in a healthy shard's offers.
 pub fn outage_ms(directory: &Directory) -> u64 {
-    gap_ms(&directory.settings, 2 * directory.cycle_pages() - 1)
+    gap_ms(&directory.settings, turn_pages(directory))
+}
+
+/// A new leader may take up a rota just past her turn, when she had almost waited out a cycle.
+fn turn_pages(directory: &Directory) -> u64 {
+    2 * directory.cycle_pages() - 1
 }
 
 /// The longest that so many pages may take without an outage.
@@ -337,6 +349,23 @@ mod tests {
             (traffic.shards.iter_mut()).for_each(|it| it.note_offer(Round(1), 1, NOW_MS));
         }
         assert_eq!(traffic.troubles(NOW_MS + 10_000), []);
+    }
+
+    #[test]
+    fn after_an_outage_a_rota_is_not_called_stalled_while_she_waits_for_her_turn() {
+        let mut traffic = Traffic {
+            turn_pages: 99,
+            longest_gap_ms: 202_000,
+            ..healthy()
+        };
+        let troubles = (0..100).map(|page| {
+            let now_ms = NOW_MS + 3_600_000 + 2000 * page;
+            (0..4).for_each(|shard| traffic.note_receipt(Shard(shard), now_ms));
+            traffic.troubles(now_ms)
+        });
+        let troubles = Vec::from_iter(troubles);
+        assert!(troubles[..90].iter().all(Vec::is_empty));
+        assert!(matches!(troubles[99][..], [Trouble::Stalled(_)]));
     }
 
     #[test]
