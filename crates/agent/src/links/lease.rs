@@ -193,6 +193,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug: wait-after-crash")]
+    fn with_a_committee_an_agent_that_crashed_long_ago_offers_at_once() {
+        let (dir, settings) = (tempfile::tempdir().unwrap(), Settings::sized_for(1, 100));
+        let open = |now_ms| Leases::open(dir.path(), (&settings, true), now_ms).unwrap();
+        create(dir.path()).unwrap();
+        drop(open(100_000));
+        let is_free = open(3_700_000).1.through <= settings.round_at(3_700_000);
+        assert!(is_free, "open bug: wait-after-crash");
+    }
+
+    #[test]
     fn any_damage_to_the_file_is_noticed() {
         let lease = Lease {
             through: Round(77),
