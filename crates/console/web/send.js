@@ -217,7 +217,7 @@ const showPreview = coalesced(form, async () => {
       Boolean(wanted.send_ms && !wanted.corrects && radios("to").value !== "person") &&
         "Who gets it is decided when it goes.",
       wanted.expires_ms !== null && `Stops mattering on ${time(wanted.expires_ms)}.`,
-      it.queued > 0 && "It may take longer, because other alerts of yours are waiting.",
+      it.queued > 0 && "Other alerts of yours are waiting, and may go first.",
       wanted.merge && it.recipients >= LARGE_AUDIENCE && "Without personal details it would go sooner.",
     ]);
     showSamples(it, wanted);

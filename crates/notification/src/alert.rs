@@ -11,6 +11,7 @@ use crate::error::Error;
 use crate::fields;
 use crate::layout::Layout;
 use crate::room::Packing;
+use crate::spacing::Spacing;
 use crate::text::{self, MAX_TEXT_BYTES};
 
 /// Times travel as 48 bits of milliseconds, which lasts until the year 10889.
@@ -163,6 +164,21 @@ impl Alert {
     pub fn estimated_columns(&self, recipients: usize, layout: Layout) -> usize {
         let packing = Packing::new(layout, self.field_bytes, true);
         packing.columns(packing.whole(self.message(layout).len()), 0, recipients)
+    }
+
+    /// The same with what is sent again at this spacing, for so many records that show the alert and
+    /// so many that follow a cohort's. It errs on the high side.
+    pub fn spaced_columns(
+        &self,
+        (showing, following): (usize, usize),
+        layout: Layout,
+        spacing: Spacing,
+    ) -> usize {
+        let packing = Packing::new(layout, self.field_bytes, true).spaced(spacing);
+        let mut whole = packing.whole(self.message(layout).len());
+        let shared = showing.min(following).min(1);
+        whole.extra |= shared > 0;
+        packing.spaced_columns(whole, shared, showing + following - shared, following > 0)
     }
 
     pub(crate) fn message(&self, layout: Layout) -> &[u8] {

@@ -36,6 +36,7 @@ mod proof;
 mod room;
 mod seal;
 mod segment;
+mod spacing;
 mod symmetric;
 mod tags;
 #[cfg(test)]
@@ -62,6 +63,7 @@ pub use packer::Packer;
 pub use pair::{Pair, RATCHET_MS};
 pub use pending::LOOKBACK_PAGES;
 pub use proof::COHORT_MEMBERS;
+pub use spacing::Spacing;
 pub use tags::{Columns, Starts};
 pub use text::MAX_TEXT_BYTES;
 pub use verified::Verified;

@@ -2,7 +2,10 @@
 
 use crate::bundle;
 use crate::layout::{Layout, RECORD_BYTES, SALT_BYTES, SLOT_BYTES};
+use crate::pending::LOOKBACK_PAGES;
 use crate::segment::{Commitment, MAX_DATA_BYTES, Shape};
+use crate::spacing::{LOADS_PER_REPEAT, Spacing};
+use crate::unvouched::VOUCHER_PAGES;
 
 /// The slots that a segment's marker and header take.
 const FINDABLE_SLOTS: usize = 2;
@@ -103,6 +106,7 @@ pub(crate) struct Packing {
     layout: Layout,
     field_bytes: usize,
     has_bundles: bool,
+    pub spacing: Spacing,
 }
 
 impl Packing {
@@ -111,7 +115,12 @@ impl Packing {
             layout,
             field_bytes,
             has_bundles: may_bundle && layout.has_bundles(),
+            spacing: Spacing::NONE,
         }
+    }
+
+    pub fn spaced(self, spacing: Spacing) -> Self {
+        Self { spacing, ..self }
     }
 
     /// A segment with vouchers has no fields, so a merged text has all its records in bundles.
@@ -158,10 +167,16 @@ impl Packing {
     }
 
     /// Whether the next column is a bundle, when the next signed segment has room for `next` records
-    /// and `shared` of those are waiting. It is unless one more follower would finish the job.
-    pub fn wants_bundle(self, next: usize, shared: usize, own: usize) -> bool {
+    /// and `shared` of those are waiting. It is unless one more follower would finish the job, or
+    /// the segment would come too long after the first bundle, or after the head if it `has_head`.
+    pub fn wants_bundle(self, next: usize, has_head: bool, shared: usize, own: usize) -> bool {
         let pays = self.bundles_all() || shared + own > next + self.followers();
-        self.has_bundles && own > 0 && shared < next && pays
+        let reach = match has_head {
+            true => self.spacing.reach,
+            false => self.spacing.reach * (VOUCHER_PAGES / LOOKBACK_PAGES) as usize,
+        };
+        let is_in_time = shared == 0 || shared + 1 < reach;
+        self.has_bundles && own > 0 && shared < next && pays && is_in_time
     }
 
     /// Whether the head goes now, whatever [`wants_bundle`](Self::wants_bundle) says.
@@ -177,12 +192,7 @@ impl Packing {
         if shared + own == 0 {
             return 0;
         }
-        let cuts = cuts(whole, 0, self.layout);
-        let head = Shape {
-            data_bytes: whole.data_bytes - cuts.iter().sum::<usize>(),
-            linked: !cuts.is_empty(),
-            ..whole
-        };
+        let (cuts, head) = self.cut(whole);
         let empty = Room::new(self.layout);
         let last_tail = cuts.last().map(|&bytes| Shape::tail(bytes));
         // A head that others link to gives up two slots for its marker and header.
@@ -201,6 +211,54 @@ impl Packing {
         }
     }
 
+    /// The columns that her spacing adds, at most, to so many of `records`, while no round is lost.
+    /// Those may include some that follow a cohort's.
+    pub fn repeats(self, tails: usize, head: Shape, records: usize, has_following: bool) -> usize {
+        let (spacing, later) = (self.spacing, records.saturating_sub(1));
+        if !spacing.is_wide(tails) {
+            let each = spacing.near.max(LOADS_PER_REPEAT * (tails + 1) - tails);
+            let misses = tails == 0 && (1..later).contains(&spacing.near);
+            return later / each * (tails + 1) + usize::from(misses);
+        }
+        let follows_text = has_following && !spacing.is_exceeded(tails);
+        let furthest = later + tails * usize::from(follows_text);
+        let heads = match head.data_bytes > 0 && furthest > spacing.reach {
+            true => later.div_ceil(spacing.reach.max(2) + self.vouchers(head)),
+            false => 0,
+        };
+        let passes = (later + heads) / (LOADS_PER_REPEAT * tails).max(1);
+        let is_late = follows_text && furthest + heads > spacing.reach;
+        heads + tails * (passes + usize::from(is_late))
+    }
+
+    /// As [`columns`](Self::columns), with the [`repeats`](Self::repeats).
+    pub fn spaced_columns(self, whole: Shape, shared: usize, own: usize, follow: bool) -> usize {
+        let (mut once, (tails, head)) = (self.columns(whole, shared, own), self.cut(whole));
+        if follow {
+            // The head waits for no bundle.
+            let rest = (shared + own).saturating_sub(self.vouchers(head));
+            once = once.max(tails.len() + 1 + self.further_columns(self.followers(), 0, rest));
+        }
+        once + self.repeats(tails.len(), head, once.saturating_sub(tails.len()), follow)
+    }
+
+    /// How many segments of this shape, with so many records each, share a column.
+    pub fn sharing(self, shape: Shape, records: usize) -> usize {
+        let add = |it: &Room| (it.records(shape) >= records).then(|| it.after(shape, records));
+        std::iter::successors(add(&Room::new(self.layout)), add).count()
+    }
+
+    /// The lengths of a message's tails, and the shape of its head.
+    fn cut(self, whole: Shape) -> (Vec<usize>, Shape) {
+        let cuts = cuts(whole, 0, self.layout);
+        let head = Shape {
+            data_bytes: whole.data_bytes - cuts.iter().sum::<usize>(),
+            linked: !cuts.is_empty(),
+            ..whole
+        };
+        (cuts, head)
+    }
+
     /// The columns that records take, if the first signed segment has room for `next`.
     pub fn further_columns(self, next: usize, shared: usize, own: usize) -> usize {
         self.columns_from(next, next, shared, own)
@@ -217,7 +275,7 @@ impl Packing {
         let mut columns = 0;
         while shared + own > 0 {
             columns += 1;
-            if self.wants_bundle(next, shared, own) {
+            if self.wants_bundle(next, false, shared, own) {
                 (shared, own) = (shared + 1, own.saturating_sub(self.bundled().max(1)));
             } else {
                 let records = if shared + own > next { linked } else { next };

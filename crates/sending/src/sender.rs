@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{AlertId, Layout, Packer, Priority};
+use lantern_notification::{AlertId, Layout, Packer, Priority, Spacing};
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
     Bucket, Directories, PublicKey, Receipt, Round, Selection, Shard, Share, SignedDirectory,
@@ -16,7 +16,7 @@ use crate::queue::{
     Backlog, Coming, KeyDelivery, Notification, PLANNED_ROUNDS, Queue, Recipients, Source,
 };
 use crate::table::{Published, Table};
-use crate::timetable::{TimetableKey, Timetables, Tries};
+use crate::timetable::{Rank, TimetableKey, Timetables, Tries};
 use crate::traffic::{leaves_out, outage_ms};
 use crate::{CLOCK_TOLERANCE_MS, Now};
 
@@ -41,6 +41,7 @@ pub struct Sender {
     key: PublicKey,
     lanes: usize,
     share: Share,
+    spacing: Spacing,
     generation: u64,
     handoff: Arc<Handoff>,
     /// For each bucket.
@@ -110,6 +111,7 @@ impl Sender {
             key: PublicKey(device.verifying_key().to_bytes()),
             lanes: 0,
             share: Share::whole(1),
+            spacing: Spacing::NONE,
             generation: rng.random(),
             handoff,
             tables: tables.collect(),
@@ -135,7 +137,12 @@ impl Sender {
         let entry = directory.organizer_with_key(&self.key);
         self.lanes = entry.map_or(0, |entry| directory.counted_lanes(entry.lanes).into());
         self.share = directory.share(&self.key);
-        for (bucket, table) in (0..).map(Bucket).zip(&self.tables) {
+        self.spacing = match directory.selection() {
+            Selection::Rota => Spacing::of(self.share),
+            Selection::Committee => Spacing::NONE,
+        };
+        for (bucket, table) in (0..).map(Bucket).zip(&mut self.tables) {
+            table.queue.packer.set_spacing(self.spacing);
             if !table.queue.is_empty() {
                 self.needs.entry(bucket).or_insert(Priority::Bulk);
             }
@@ -149,6 +156,16 @@ impl Sender {
 
     pub fn lanes(&self) -> usize {
         self.lanes
+    }
+
+    /// What her alerts are packed for.
+    pub fn spacing(&self) -> Spacing {
+        self.spacing
+    }
+
+    /// About how many of her columns would go before a new one of this rank, if one alert were `gone`.
+    pub fn ahead(&self, bucket: Bucket, rank: Rank, gone: AlertId) -> usize {
+        self.tables[usize::from(bucket.0)].ahead(rank, gone)
     }
 
     /// Whether [`Self::refill`] has work of this priority, or of a more pressing one.

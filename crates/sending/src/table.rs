@@ -11,7 +11,7 @@ use rand::CryptoRng;
 
 use crate::column::{Column, Offer, Salted, State};
 use crate::handoff::RealColumn;
-use crate::queue::{Coming, Notification, Outlook, Queue, Source, Spent};
+use crate::queue::{Coming, Notification, Outlook, Place, Queue, Source, Spent};
 use crate::timetable::Rank;
 
 /// With this many offers for each lane unanswered, nothing more is signed.
@@ -147,9 +147,44 @@ impl Table {
         tokens.map(Notification::from)
     }
 
+    /// `None` if the alert is not here.
     pub fn outlook(&self, alert: AlertId, coming: Coming) -> Option<Outlook> {
-        let signed = self.columns.iter().filter(|it| it.alerts.contains(&alert));
-        self.queue.outlook(alert, signed.count(), coming)
+        self.queue.place(Rank::Key, &[alert])?;
+        let (last, own) = self.left(alert);
+        let all = last.map_or(0.0, |last| self.up_to(last));
+        let [own, all] = [own, all].map(|it| (it.ceil() as usize).max(1));
+        self.queue.outlook(alert, own, all, coming)
+    }
+
+    /// About how many columns would go before a new one of this rank, if one alert were `gone`.
+    pub fn ahead(&self, rank: Rank, gone: AlertId) -> usize {
+        let last = (rank, u64::MAX);
+        let gone = self.unoffered(gone);
+        let gone: f32 = gone.filter(|it| it.0 <= last).map(|it| it.1).sum();
+        (self.up_to(last) - gone).round() as usize
+    }
+
+    /// The place of the alert's last column that is still to be offered, and how many there are.
+    fn left(&self, alert: AlertId) -> (Option<Place>, f32) {
+        let add = |(last, sum): (Option<Place>, f32), (place, columns)| {
+            (last.max(Some(place)), sum + columns)
+        };
+        self.unoffered(alert).fold((None, 0.0), add)
+    }
+
+    fn unoffered(&self, alert: AlertId) -> impl Iterator<Item = (Place, f32)> {
+        let signed = self.signed().filter(move |it| it.1.contains(&alert));
+        (signed.map(|it| (it.0, 1.0))).chain(self.queue.unsigned(alert))
+    }
+
+    fn up_to(&self, last: Place) -> f32 {
+        self.signed().filter(|it| it.0 <= last).count() as f32 + self.queue.unsigned_up_to(last)
+    }
+
+    /// The columns that have yet to be offered, with their alerts.
+    fn signed(&self) -> impl Iterator<Item = (Place, &[AlertId])> {
+        let columns = self.columns.iter().filter(|it| !it.is_offered());
+        columns.filter_map(|it| Some((self.queue.place(it.rank, &it.alerts)?, &it.alerts[..])))
     }
 
     pub fn next_overdue_ms(&self, now_ms: u64) -> Option<u64> {

@@ -360,8 +360,10 @@ impl Tries {
         self.start
     }
 
-    pub(crate) fn columns(&self) -> u64 {
-        self.runs.iter().map(|it| u64::from(it.columns)).sum()
+    /// Those that follow a cohort's record, or all the others.
+    pub(crate) fn columns(&self, following: bool) -> u64 {
+        let runs = (self.runs.iter()).filter(|it| (it.rank == Rank::Following) == following);
+        runs.map(|it| u64::from(it.columns)).sum()
     }
 
     /// The first try of the `nth` timetable in `round` or after it.

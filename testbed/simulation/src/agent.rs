@@ -177,7 +177,8 @@ impl Agent {
         };
         (self.fates).extend(people.into_iter().map(|it| (to(it), (now_ms, None))));
         let (directory, lanes) = (self.sender.directory(), self.sender.lanes() as u16);
-        let columns = |n| alert.estimated_columns(n, Layout::of(&directory.settings));
+        let (layout, spacing) = (Layout::of(&directory.settings), self.sender.spacing());
+        let columns = |shown, following| alert.spaced_columns((shown, following), layout, spacing);
         let unsaved = self.unsaved(number);
         let needs = (unsaved.iter()).flat_map(|(bucket, it)| it.needs(*bucket, priority, columns));
         let timetables =

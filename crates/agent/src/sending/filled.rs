@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use lantern_notification::Layout;
+use lantern_notification::{Alert, Layout};
 use lantern_protocol::Settings;
 use lantern_sending::Recipients;
 
@@ -28,6 +28,8 @@ struct Whole {
 pub struct Filled {
     sampled: HashMap<u32, Whole>,
     mean: Whole,
+    /// For each text, what those share whose values go with their records.
+    shared: Vec<Option<Alert>>,
 }
 
 impl Filled {
@@ -37,6 +39,9 @@ impl Filled {
         settings: &Settings,
     ) -> Result<Self, Error> {
         let (layout, all, mut sampled) = (Layout::of(settings), &alert.unsaved, HashMap::new());
+        let templates = alert.all_texts().map(Template::parse);
+        let templates: Vec<_> = templates.collect::<Result<_, _>>()?;
+        let mut values = vec![Vec::new(); templates.len()];
         let people = all
             .iter()
             .step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
@@ -45,35 +50,46 @@ impl Filled {
                 continue;
             };
             let person = roster.roles.expand(record.person);
-            let template = Template::parse(alert.text(alert.readers.text_of(number)))?;
+            let hers = alert.readers.text_of(number).min(templates.len() - 1);
+            let template = &templates[hers];
             if let Ok(text) = template.fill(&person) {
                 let columns =
                     outbox::encode(alert.content(text))?.estimated_columns(1, layout) as f64;
-                let fits = template
-                    .coded_values(&person)
-                    .is_some_and(|it| it.fit(layout));
-                let needed = if fits { 0.0 } else { columns };
+                let fitting = template.coded_values(&person).filter(|it| it.fit(layout));
+                let needed = if fitting.is_some() { 0.0 } else { columns };
+                values[hers].extend(fitting);
                 sampled.insert(number, Whole { columns, needed });
             }
         }
+        let content = alert.content(String::new());
+        let shared = (templates.iter().zip(&values))
+            .map(|(it, values)| Alert::merged(&content, &it.pieces(), values, layout).ok()?);
+        let shared = shared.collect();
         let mean = |of: fn(&Whole) -> f64| {
             sampled.values().map(of).sum::<f64>() / sampled.len().max(1) as f64
         };
         let (columns, needed) = (mean(|it| it.columns), mean(|it| it.needed));
         let mean = Whole { columns, needed };
-        Ok(Self { sampled, mean })
+        Ok(Self {
+            sampled,
+            mean,
+            shared,
+        })
     }
 
-    /// Beyond those that the bare `template` would take for these people.
-    pub fn more_columns(&self, recipients: &Recipients, template: &Columns) -> usize {
+    /// For these people, who get the `text` that has this bare `template`.
+    pub fn columns(&self, recipients: &Recipients, text: usize, template: &Columns) -> usize {
         let people = recipients.others.iter();
         let wholes = people.map(|it| self.sampled.get(&it.person).unwrap_or(&self.mean));
         let (count, columns, needed) = wholes.fold((0, 0.0, 0.0), |sum, it| {
             (sum.0 + 1, sum.1 + it.columns, sum.2 + it.needed)
         });
-        match count < LEAST_MERGED {
-            true => (columns.round() as usize).saturating_sub(template.of_records(count)),
-            false => needed.round() as usize,
+        match self.shared[text].as_ref().filter(|_| count >= LEAST_MERGED) {
+            Some(shared) => {
+                let merged = shared.spaced_columns((count, 0), template.layout, template.spacing);
+                merged + needed.round() as usize
+            }
+            None => (columns.round() as usize).max(template.of_records(1, 0)),
         }
     }
 }

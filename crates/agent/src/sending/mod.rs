@@ -5,8 +5,8 @@ mod filled;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_notification::{Alert, Layout, Priority};
-use lantern_protocol::{Bucket, Settings, fresh};
+use lantern_notification::{Alert, Layout, Priority, Spacing};
+use lantern_protocol::{Bucket, fresh};
 use lantern_sending::{Need, Notification, Recipients, Sender};
 use rayon::prelude::*;
 
@@ -18,33 +18,35 @@ use crate::store::Store;
 use crate::{Error, threads};
 use filled::Filled;
 
-/// About how many people's records and merged values, or their notices, fit a column.
-const PERSONAL_EACH_COLUMN: usize = 3;
+/// About how many people's notices fit a column.
+const NOTICES_EACH_COLUMN: usize = 3;
 /// About how many columns one signer is given at a time: a few milliseconds' work.
 const PIECE_COLUMNS: usize = 8;
 
 /// About how many columns an alert takes in a bucket.
-pub struct Columns {
+struct Columns {
     encoded: Alert,
-    is_personal: bool,
+    is_notice: bool,
     layout: Layout,
+    spacing: Spacing,
 }
 
 impl Columns {
-    /// `text` is the alert's, or for a merged one an example.
-    pub fn of(alert: &Stored, text: String, settings: &Settings) -> Result<Self, Error> {
+    /// `text` is the alert's, or for a merged one its template.
+    fn of(alert: &Stored, text: String, sender: &Sender) -> Result<Self, Error> {
         Ok(Self {
             encoded: outbox::encode(alert.content(text))?,
-            is_personal: alert.merge || alert.is_notice,
-            layout: Layout::of(settings),
+            is_notice: alert.is_notice,
+            layout: Layout::of(&sender.directory().settings),
+            spacing: sender.spacing(),
         })
     }
 
-    pub fn of_records(&self, records: usize) -> usize {
-        let columns = |records| self.encoded.estimated_columns(records, self.layout);
-        match self.is_personal {
-            true => columns(records.min(1)) + records / PERSONAL_EACH_COLUMN,
-            false => columns(records),
+    fn of_records(&self, showing: usize, following: usize) -> usize {
+        let columns = |records| (self.encoded).spaced_columns(records, self.layout, self.spacing);
+        match self.is_notice {
+            true => columns((showing.min(1), 0)) + showing / NOTICES_EACH_COLUMN,
+            false => columns((showing, following)),
         }
     }
 }
@@ -90,19 +92,24 @@ pub fn needs(
     alert: &Stored,
     buckets: &Buckets,
     roster: (&Roster, &Store),
-    settings: &Settings,
+    sender: &Sender,
 ) -> Result<Vec<Need>, Error> {
-    let columns = (alert.all_texts()).map(|text| Columns::of(alert, text.into(), settings));
+    let settings = &sender.directory().settings;
+    let columns = (alert.all_texts()).map(|text| Columns::of(alert, text.into(), sender));
     let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
     let filled = alert.merge.then(|| Filled::sample(alert, roster, settings));
     let filled = filled.transpose()?;
     let in_bucket = |(bucket, texts): (&Bucket, &BTreeMap<usize, Recipients>)| {
         let each = texts.iter().map(|(text, it)| {
-            let columns = &columns[text % columns.len()];
-            let more = filled
+            let text = text % columns.len();
+            let columns = &columns[text];
+            let filled = filled
                 .as_ref()
-                .map_or(0, |filled| filled.more_columns(it, columns));
-            it.needs(*bucket, alert.priority(), |n| columns.of_records(n) + more)
+                .map(|filled| filled.columns(it, text, columns));
+            let columns = |showing, following| {
+                filled.unwrap_or_else(|| columns.of_records(showing, following))
+            };
+            it.needs(*bucket, alert.priority(), columns)
         });
         each.reduce(|mut all, more| {
             (all.iter_mut().zip(more)).for_each(|(all, more)| all.columns += more.columns);

@@ -1,6 +1,8 @@
 //! Saying what a draft would do.
 
+use lantern_notification::AlertId;
 use lantern_protocol::Selection;
+use lantern_sending::Need;
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -8,7 +10,7 @@ use super::timetables::opening;
 use crate::outbox::Stored;
 use crate::outbox::check::Checked;
 use crate::outbox::submission::{Example, Submission};
-use crate::{Concern, Error, Preview, State, Tally, TextPreview, Traffic, Unmatched, sending};
+use crate::{Concern, Error, Preview, State, Tally, TextPreview, Traffic, Unmatched};
 
 /// How many of a field's other values a preview names.
 const NAMED_VALUES: usize = 20;
@@ -22,7 +24,7 @@ impl Worker {
         let submission = draft.into();
         let earlier = self.checker().earlier(&submission)?;
         let (repeat, is_edit) = (earlier.is_some(), submission.edits.is_some());
-        let checked = match earlier {
+        let mut checked = match earlier {
             None => self.check(submission)?,
             Some(alert) => Checked {
                 original: None,
@@ -32,6 +34,12 @@ impl Worker {
                 alert,
             },
         };
+        if !repeat {
+            let (mut allowance, per_minute) =
+                (self.dispatch.express, self.settings().express_per_minute);
+            checked.alert.express =
+                allowance.take(&checked.alert, per_minute, self.clock.wall_ms());
+        }
         let (alert, examples) = (&checked.alert, &checked.examples);
         let in_place = match &checked.original {
             _ if is_edit => 0,
@@ -51,13 +59,14 @@ impl Worker {
         let first = alert.recipients.min().unwrap_or(u32::MAX);
         let taken_in = alert.to.mix().map(|it| self.checker().taken_in(it));
         let left_out = (taken_in.unwrap_or_default() & self.roster.enrolled()) - &alert.recipients;
+        let replaces = checked.original.as_ref().map_or(alert.id, |it| it.1.id);
         let lengths = examples.iter().map(|it| it.longest.len());
         Ok(Preview {
             recipients: alert.recipients.len(),
             not_enrolled: checked.not_enrolled.len(),
             left_out: left_out.len(),
             text_bytes: lengths.max().unwrap_or(0),
-            estimated_ms: Some(self.estimate_ms(alert, &parts, examples)?).filter(|_| is_going),
+            estimated_ms: Some(self.estimate_ms(alert, replaces)?).filter(|_| is_going),
             sample: examples[alert.readers.text_of(first)].first.clone(),
             texts: self.texts(alert, &parts, examples)?,
             unmatched: self.unmatched(alert, left_out)?,
@@ -107,27 +116,25 @@ impl Worker {
         self.roster.tally(&self.store, field, people, NAMED_VALUES)
     }
 
-    fn estimate_ms(
-        &self,
-        alert: &Stored,
-        parts: &[RoaringBitmap],
-        examples: &[Example],
-    ) -> Result<u64, Error> {
-        let settings = self.settings();
-        let mut in_buckets = vec![0; settings.buckets.into()];
-        for (people, example) in parts.iter().zip(examples) {
-            let columns = sending::Columns::of(alert, example.longest.clone(), settings)?;
-            for (bucket, people) in self.roster.by_bucket(people) {
-                in_buckets[usize::from(bucket.0)] += columns.of_records(people.len());
-            }
-        }
-        let columns = in_buckets.into_iter().max().unwrap_or(0);
-        let share = self.dispatch.sender.directory().share(&self.listing.key);
+    /// From the send time. What is left of the alert that it `replaces` is not ahead of it.
+    fn estimate_ms(&self, alert: &Stored, replaces: AlertId) -> Result<u64, Error> {
+        let (settings, sender) = (self.settings(), &self.dispatch.sender);
+        let mut needs = self.needs(alert, &self.recipients(0, alert))?;
+        needs.retain(|it| it.columns > 0);
+        let share = sender.directory().share(&self.listing.key);
+        let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
+        let until_sent = alert.send_ms.saturating_sub(self.clock.now_ms()) / round_ms;
+        let in_bucket = |needs: &[Need]| {
+            let own: u64 = needs.iter().map(|it| u64::from(it.columns)).sum();
+            let ahead = |it: &Need| sender.ahead(it.bucket, it.rank, replaces);
+            let behind = share.rounds(own + needs.last().map_or(0, ahead) as u64);
+            share.rounds(own).max(behind.saturating_sub(until_sent))
+        };
+        let turns = needs.chunk_by(|a, b| a.bucket == b.bucket).map(in_bucket);
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
-        let rounds = delay + share.rounds(columns as u64);
-        let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
-        let window = match self.dispatch.sender.directory().selection() {
+        let rounds = delay + turns.max().unwrap_or(0);
+        let window = match sender.directory().selection() {
             Selection::Committee => opening.least_window(alert.send_ms, round_ms),
             Selection::Rota => 1,
         };

@@ -5,7 +5,7 @@
 
 use lantern_notification::AlertId;
 use lantern_protocol::Bucket;
-use lantern_sending::{Bookings, Opening, Timetables};
+use lantern_sending::{Bookings, Need, Opening, Timetables};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -181,7 +181,20 @@ impl Worker {
         Ok(())
     }
 
-    fn recipients(&self, number: u32, alert: &Stored) -> sending::Buckets {
+    pub(super) fn needs(
+        &self,
+        alert: &Stored,
+        buckets: &sending::Buckets,
+    ) -> Result<Vec<Need>, Error> {
+        sending::needs(
+            alert,
+            buckets,
+            (&self.roster, &self.store),
+            &self.dispatch.sender,
+        )
+    }
+
+    pub(super) fn recipients(&self, number: u32, alert: &Stored) -> sending::Buckets {
         sending::recipients(
             number,
             alert,
@@ -199,8 +212,7 @@ impl Worker {
         send_ms: u64,
     ) -> Result<Timetables, Error> {
         let (directory, now_ms) = (self.dispatch.sender.directory(), self.clock.wall_ms());
-        let roster = (&self.roster, &self.store);
-        let needs = sending::needs(alert, buckets, roster, &directory.settings)?;
+        let needs = self.needs(alert, buckets)?;
         // Nothing is offered meanwhile, and it is booked for good once a directory gives her lanes.
         let Some(lanes) = self.listing.entry(now_ms).map(|entry| entry.lanes) else {
             return Ok(Bookings::default().book(directory, 1, (now_ms, Opening::Prompt), needs));

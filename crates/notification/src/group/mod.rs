@@ -4,7 +4,8 @@
 //! and it links to the tails, if there are any. A notification is wholly saved when a reader can
 //! follow the links from its record to the end. A reader looks for each segment from
 //! [`LOOKBACK_PAGES`] before the page on which it learnt the link, until the end of the day after the
-//! record's. Whatever is too old for that is sent again.
+//! record's. Whatever is too old for that is sent again. So where her turns are far apart, each segment
+//! goes after those that lead to it.
 //!
 //! Where it saves a column, members' records go in bundles, and signed segments hold the vouchers.
 
@@ -24,6 +25,7 @@ use crate::pair::Day;
 use crate::room::{self, Packing, Room};
 use crate::seal::Plan;
 use crate::segment::{Name, Shape};
+use crate::spacing::{LOADS_PER_REPEAT, Spacing};
 use bundles::Bundles;
 pub(crate) use fates::Dropped;
 use load::Queue::{self, Cohorts, Following, FollowingVouchers, Showing, ShowingVouchers};
@@ -92,10 +94,10 @@ struct Span {
 
 impl Group {
     /// An express column always has a spare copy, and each copy of a bundle needs a voucher.
-    pub fn new(alert: Alert, layout: Layout, is_express: bool) -> Self {
+    pub fn new(alert: Alert, layout: Layout, spacing: Spacing, is_express: bool) -> Self {
         Self {
             head_bytes: alert.message(layout).len(),
-            packing: Packing::new(layout, alert.field_bytes, !is_express),
+            packing: Packing::new(layout, alert.field_bytes, !is_express).spaced(spacing),
             alert,
             layout,
             bundles: Bundles::default(),
@@ -112,6 +114,10 @@ impl Group {
             has_strays: false,
             unsure: Vec::new(),
         }
+    }
+
+    pub fn set_spacing(&mut self, spacing: Spacing) {
+        self.packing = self.packing.spaced(spacing);
     }
 
     pub fn push(&mut self, recipient: Recipient) {
@@ -154,7 +160,49 @@ impl Group {
                 .packing
                 .further_columns(self.packing.followers(), shared, own),
         };
-        rest + self.tails.queued().count() * usize::from(!self.tails.give_way())
+        rest + self.tails.queued().count() * usize::from(!self.tails_give_way())
+    }
+
+    /// About how many more columns are to show the alert, and how many to follow those. A short one
+    /// takes only part of a column.
+    pub fn columns_left(&self) -> [f32; 2] {
+        let (shown, following) = (self.pressing(true), self.pressing(false));
+        let (shape, tails) = (self.head_shape(), self.tails.count());
+        let columns = |(shared, own): (usize, usize), follow: bool| {
+            if self.needs_head() && tails == 0 {
+                return match (shared + own > 0).then(|| self.packing.sharing(shape, shared + own)) {
+                    Some(sharing @ 1..) if !self.packing.bundles_all() => 1.0 / sharing as f32,
+                    _ => self.packing.spaced_columns(shape, shared, own, follow) as f32,
+                };
+            }
+            let records = match self.needs_head() {
+                true => self.packing.columns(shape, shared, own),
+                false => (self.packing).further_columns(self.packing.followers(), shared, own),
+            };
+            let repeats = self.packing.repeats(tails, shape, records, follow);
+            (self.tails.queued().count() + records + repeats) as f32
+        };
+        let both = (shown.0 + following.0, shown.1 + following.1);
+        let all = columns(both, following.1 > 0);
+        let showing = match self.role() {
+            Some(Role::Show) if self.packing.spacing.is_exceeded(tails) => all,
+            Some(Role::Show) => columns(shown, false).min(all),
+            _ => 0.0,
+        };
+        [showing, all - showing]
+    }
+
+    /// Whether her turns are so far apart that tails would grow too old for records that came after them.
+    fn is_wide(&self) -> bool {
+        self.packing.spacing.is_wide(self.tails.count())
+    }
+
+    /// Whether queued records go before queued tails. In a very long list, the first do not wait for the last.
+    fn tails_give_way(&self) -> bool {
+        match self.is_wide() {
+            true => self.textless.len() < LOADS_PER_REPEAT * self.tails.count(),
+            false => self.tails.give_way(),
+        }
     }
 
     /// How many shared and own records are queued that show the alert, or else that follow.
@@ -196,11 +244,24 @@ impl Group {
         if self.tails.count() == 0 && self.head.is_none() && self.span.retired.is_empty() {
             self.cut(*room, may_split, rng);
         }
-        let pressing = if self.unshown > 0 { SHOWING } else { ALL };
-        let load = if self.tails.give_way() && self.queues.count(pressing) > 0 {
-            self.load_records(room)?
+        // Following records go first too, where they would surely need the whole text again.
+        let can_follow = !self.packing.spacing.is_exceeded(self.tails.count());
+        let pressing = match self.unshown > 0 && can_follow {
+            true => SHOWING,
+            false => ALL,
+        };
+        let is_wide = self.is_wide();
+        let load = if self.tails_give_way() && self.queues.count(pressing) > 0 {
+            // A text for one member may have been cut to fill this gap.
+            let fills_gap = is_wide && self.unsaved == 1;
+            let records = self.load_records(room);
+            records.or_else(|| {
+                fills_gap
+                    .then(|| self.tails.load(room, is_wide))?
+                    .map(Load::Tail)
+            })?
         } else {
-            let tail = self.tails.load(room).map(Load::Tail);
+            let tail = self.tails.load(room, is_wide).map(Load::Tail);
             tail.or_else(|| self.load_records(room))?
         };
         self.tails.handle_load();
@@ -238,11 +299,9 @@ impl Group {
         };
         let (shared, own) = self.pressing(self.queues.count(SHOWING) > 0);
         let opens = is_head && self.packing.opens_with_head(shared, own);
-        if !opens
-            && self
-                .packing
-                .wants_bundle(self.packing.vouchers(shape(self)), shared, own)
-        {
+        let next = self.packing.vouchers(shape(self));
+        let has_head = self.head.is_some();
+        if !opens && self.packing.wants_bundle(next, has_head, shared, own) {
             return self.load_bundle(room);
         }
         self.skip_needless_cohorts(room.records(Shape {

@@ -3,16 +3,18 @@
 //! A phone that has just come back gets only that much of its backlog quickly. Two rules send something
 //! again for its sake. Both are rationed, so that an alert whose tries are far apart, or whose columns keep
 //! losing, still ends after a bounded number of columns. journal/returning-phones.md has their price.
+//! Neither applies where her turns are too far apart for it to help.
+//!
+//! A head that no reader could look back to is replaced in any case, since records that linked to it would be lost.
 
 use lantern_protocol::feed::SPAN_PAGES;
 
 use super::load::{Load, Textless};
 use super::{Group, Head, SHOWING};
 use crate::packed::PackedId;
+use crate::pending::LOOKBACK_PAGES;
 use crate::segment::Name;
-
-/// A text is repeated only after this many times its own columns.
-pub(super) const LOADS_PER_REPEAT: usize = 6;
+use crate::spacing::{LOADS_PER_REPEAT, SLACK_PAGES};
 
 impl Group {
     /// Repeats the text, if records that are to show it would be too far from it in `page`.
@@ -21,13 +23,24 @@ impl Group {
         if self.head.as_ref().is_some_and(is_outdated) && self.queues.count(SHOWING) > 0 {
             self.repeat_text();
         }
+        let is_gone = |head: &Head| self.is_out_of_reach(head, page);
+        if self.head.as_ref().is_some_and(is_gone) {
+            self.span.retired.extend(self.head.take());
+        }
     }
 
     /// Whether a packed column has waited so long that it had better link to a newer head, to go in `page`.
     pub fn is_too_far(&self, load: &Load, page: u64) -> bool {
         let head = load.head().and_then(|name| self.head_named(name));
-        head.is_some_and(|head| self.is_outdated(head, page))
-            && load.records().iter().any(|it| it.shows() > 0)
+        let shows = load.records().iter().any(|it| it.shows() > 0);
+        head.is_some_and(|it| {
+            self.is_out_of_reach(it, page) || (shows && self.is_outdated(it, page))
+        })
+    }
+
+    fn is_out_of_reach(&self, head: &Head, page: u64) -> bool {
+        (head.saved_at).is_some_and(|at| at.page + LOOKBACK_PAGES < page + SLACK_PAGES)
+            && self.has_room_for_text()
     }
 
     /// A head is outdated only if there is, or may be, another to take its place.
@@ -35,6 +48,7 @@ impl Group {
         let is_retired = self.head.as_ref().is_none_or(|it| it.name != head.name);
         let has_paid = self.span.loads > LOADS_PER_REPEAT * (1 + self.tails.count());
         head.saved_at.is_some_and(|at| at.page + SPAN_PAGES < page)
+            && !self.is_wide()
             && (is_retired || (has_paid && self.has_room_for_text()))
     }
 
@@ -61,6 +75,7 @@ impl Group {
             && whole.records.iter().any(|it| it.shows() > 0)
             && (self.alert.field_bytes, self.tails.count()) == (0, 0)
             && self.has_room_for_text()
+            && self.packing.spacing.near > 0
             && !(self.span.has_repeated_records || self.has_strays);
         if repeats {
             self.span.has_repeated_records = true;

@@ -3,11 +3,11 @@
 use rand::CryptoRng;
 
 use super::load::{SavedAt, Textless};
-use super::span::LOADS_PER_REPEAT;
 use crate::pending::LOOKBACK_PAGES;
 use crate::room::Room;
 use crate::seal::Plan;
 use crate::segment::{Name, Shape, Tail};
+use crate::spacing::LOADS_PER_REPEAT;
 use crate::symmetric::Secret;
 
 #[derive(Default)]
@@ -80,14 +80,15 @@ impl Tails {
         });
     }
 
-    /// Packs the queued tail that fills most of `room`.
-    pub fn load(&mut self, room: &mut Room) -> Option<usize> {
+    /// Packs the queued tail that fills most of `room`, or else the first that a reader needs.
+    pub fn load(&mut self, room: &mut Room, is_in_order: bool) -> Option<usize> {
         let free = room.findable()?;
         let bytes = |index: usize| self.cuts[index].tail.data.len();
         let fitting = self
             .queued()
             .filter(|&index| bytes(index) <= free.tail_bytes());
-        let index = fitting.min_by_key(|&index| free.tail_bytes() - bytes(index))?;
+        let left = |&index: &usize| (!is_in_order).then(|| free.tail_bytes() - bytes(index));
+        let index = fitting.min_by_key(left)?;
         *room = free.after(Shape::tail(bytes(index)), 0);
         (self.cuts[index].state, self.patience) = (CutState::Packed, 0);
         Some(index)

@@ -20,6 +20,7 @@ use crate::proof::COHORT_MEMBERS;
 use crate::room::Room;
 use crate::seal::{self, Named};
 use crate::segment::Shape;
+use crate::spacing::Spacing;
 
 /// How many of the next alerts are tried for what is left of a column.
 const CANDIDATES: usize = 8;
@@ -50,6 +51,7 @@ struct Out {
 pub struct Packer {
     device: Arc<SigningKey>,
     layout: Layout,
+    spacing: Spacing,
     groups: BTreeMap<Rank, Group>,
     /// Exactly the groups that have something to pack.
     ready: BTreeSet<(Role, Rank)>,
@@ -75,6 +77,7 @@ impl Packer {
         Self {
             device,
             layout,
+            spacing: Spacing::NONE,
             groups: BTreeMap::new(),
             ready: BTreeSet::new(),
             ranks: HashMap::new(),
@@ -191,6 +194,12 @@ impl Packer {
             position: position as u8,
             members,
         });
+    }
+
+    /// Her turns are this far apart from now on.
+    pub fn set_spacing(&mut self, spacing: Spacing) {
+        self.spacing = spacing;
+        (self.groups.values_mut()).for_each(|it| it.set_spacing(spacing));
     }
 
     /// The bucket has this page. Call it for each, ahead of [`saved`](Self::saved), and the packer keeps
@@ -327,6 +336,16 @@ impl Packer {
         groups.map(Group::showing_columns).sum()
     }
 
+    /// About how many more columns each alert has to pack in each role. An alert may come several times.
+    pub fn columns_left(&self) -> impl Iterator<Item = (AlertId, Role, Priority, f32)> {
+        self.ready.iter().flat_map(|(_, rank)| {
+            let group = &self.groups[rank];
+            let roles = [Role::Show, Role::Follow].into_iter();
+            let left = roles.zip(group.columns_left()).filter(|it| it.1 > 0.0);
+            left.map(|(role, columns)| (group.alert.id(), role, rank.0, columns))
+        })
+    }
+
     fn alerts_in(&self, contents: &Contents) -> BTreeSet<AlertId> {
         match contents {
             Contents::Alerts(loads) => {
@@ -383,7 +402,8 @@ impl Packer {
         let rank = *rank.or_insert((priority, self.serial));
         let group = self.groups.entry(rank);
         let group = group.or_insert_with(|| {
-            Group::new(alert.clone(), self.layout, priority == Priority::Express)
+            let is_express = priority == Priority::Express;
+            Group::new(alert.clone(), self.layout, self.spacing, is_express)
         });
         recipients
             .into_iter()

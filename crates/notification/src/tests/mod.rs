@@ -15,6 +15,7 @@ mod randomness;
 mod repeats;
 mod review;
 mod spans;
+mod turns;
 mod vectors;
 
 use std::sync::Arc;

@@ -41,7 +41,11 @@ fn play(
 ) -> (Contest, Vec<(usize, u32, BTreeSet<u32>)>) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let (lanes, longest) = cycle.map_or((6, 400), |_| (1 + seed as u16 % 4, 1500));
-    let mut contest = Contest::with_turns(cycle, 20, &[(lanes, MEMBERS as usize); 2], seed);
+    let mut organizers = vec![(lanes, MEMBERS as usize); 2];
+    // In every second score of seeds, idle organizers fill the cycle, so that she packs for it.
+    let idle = cycle.map_or(0, |it| (it - 1) * (seed / 20 % 2));
+    organizers.extend((0..idle).map(|_| (20, 0)));
+    let mut contest = Contest::with_turns(cycle, 20, &organizers, seed);
     let cycle = cycle.unwrap_or(1);
     let (mut sent, mut cancelled, mut corrected) = ([0; 2], Vec::new(), Vec::new());
     contest.mishaps = mishaps;
@@ -94,7 +98,7 @@ fn all_is_saved_in_the_end_saved_means_shown_and_a_correction_reaches_all_who_we
 
 #[test]
 fn so_it_is_on_a_rota_however_far_apart_her_turns_are() {
-    for_each_seed("0..20", |seed| {
+    for_each_seed("0..40", |seed| {
         play_and_judge(seed, Some([1, 2, 5, 15, 30][seed as usize % 5]))
     });
 }

@@ -17,6 +17,7 @@ mod roster;
 mod slices;
 mod steps;
 mod timetables;
+mod turns;
 mod upkeep;
 mod whole;
 
@@ -96,6 +97,11 @@ impl Bench {
     }
 
     fn with_settings(people: usize, adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::among(people, &[LANES], adjust)
+    }
+
+    /// The first of the organizers' `lanes` are hers.
+    fn among(people: usize, lanes: &[u16], adjust: impl FnOnce(&mut Settings)) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
         let mut settings = Settings::sized_for(6, 2000);
         (settings.buckets, settings.shards) = (4, 2);
@@ -103,7 +109,7 @@ impl Bench {
         adjust(&mut settings);
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); 6];
         let round = settings.round_at(now_ms());
-        let local = founding::local(settings, &addresses, &[LANES], &mut rng).unwrap();
+        let local = founding::local(settings, &addresses, lanes, &mut rng).unwrap();
         let (dir, (sender, events)) = (TempDir::new().unwrap(), mpsc::unbounded_channel());
         let directories = Directories::new(local.directory.clone()).unwrap();
         Agent::create(

@@ -11,19 +11,19 @@ use crate::{AlertId, Filter, Mix, Person, Refusal, State};
 
 const HOUR_MS: u64 = 3_600_000;
 
-fn noise(bench: &mut Bench, bytes: usize) -> String {
+pub fn noise(bench: &mut Bench, bytes: usize) -> String {
     let letters = (0..bytes).map(|_| char::from(bench.rng.sample(Alphanumeric)));
     letters.collect()
 }
 
-fn urgent(draft: Draft) -> Draft {
+pub fn urgent(draft: Draft) -> Draft {
     Draft {
         urgent: true,
         ..draft
     }
 }
 
-fn merged(draft: Draft) -> Draft {
+pub fn merged(draft: Draft) -> Draft {
     Draft {
         merge: true,
         ..draft
@@ -49,20 +49,20 @@ fn with_fields(id: usize, fields: impl IntoIterator<Item = (String, String)>) ->
     })
 }
 
-fn set(bench: &mut Bench, id: usize, fields: &[(&str, &str)]) {
+pub fn set(bench: &mut Bench, id: usize, fields: &[(&str, &str)]) {
     let fields = fields.iter().map(|it| (it.0.into(), it.1.into()));
     let person = with_fields(id, fields);
     bench.worker().upsert(vec![person]).unwrap();
 }
 
-fn wait_ms(bench: &mut Bench, id: AlertId) -> u64 {
+pub fn wait_ms(bench: &mut Bench, id: AlertId) -> u64 {
     bench.work();
     let worker = bench.worker();
     let expected_ms = worker.alert(id).unwrap().expected_ms.unwrap();
     expected_ms.saturating_sub(worker.clock.wall_ms())
 }
 
-fn is_saved(bench: &mut Bench, id: AlertId) -> bool {
+pub fn is_saved(bench: &mut Bench, id: AlertId) -> bool {
     bench.worker().alert(id).unwrap().state == State::Saved
 }
 
@@ -456,15 +456,4 @@ fn removing_people_who_each_await_an_alert_costs_little_more_than_a_start() {
     let removal = spent() - started;
     assert_eq!(bench.status().queued, 0);
     assert!(removal < 8 * start, "{removal:?} against {start:?}");
-}
-
-#[test]
-#[should_panic(expected = "open bug: estimate-ignores-queue")]
-fn on_a_rota_an_estimate_counts_her_earlier_alerts() {
-    let mut bench = Bench::new(400);
-    let first = bench.sent(to_all("Meeting"));
-    let alone_ms = wait_ms(&mut bench, first);
-    let later = Vec::from_iter((0..20).map(|_| bench.sent(to_all("Meeting"))));
-    let behind_ms = wait_ms(&mut bench, later[19]);
-    assert!(behind_ms > 5 * alone_ms, "open bug: estimate-ignores-queue");
 }

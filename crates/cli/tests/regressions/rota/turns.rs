@@ -6,6 +6,9 @@ use lantern_agent::{Concern, Status};
 use lantern_protocol::Selection;
 use lantern_protocol::clock::now_ms;
 use lantern_testbed::shim::Control;
+use rand::distr::Alphanumeric;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::world::{ROUND_MS, Rota};
 use crate::support::within;
@@ -47,6 +50,25 @@ fn estimates_count_the_turns() {
     let sent = rota.json("send --to m Soon");
     let alert = rota.json(&format!("sent {}", sent["alert"].as_str().unwrap()));
     assert!(alert["expected_ms"].as_u64().unwrap() >= sent_ms + cycle_ms - ROUND_MS);
+}
+
+#[test]
+fn a_phone_that_returns_between_the_pieces_of_an_alert_shows_it() {
+    let rota = Rota::new(7, true);
+    let letters = StdRng::seed_from_u64(1).sample_iter(Alphanumeric).take(500);
+    let text = String::from_iter(letters.map(char::from));
+    let before = offers(&rota.status());
+    rota.json(&format!("send --to m {text}"));
+    rota.wait("two turns", |it| offers(it) >= before + 2);
+    rota.run("member run --once --dir m");
+    rota.wait("the last piece", |it| it.queued == 0);
+    let shows = || {
+        rota.run("member run --once --dir m");
+        rota.run("member inbox --dir m")
+            .contains(&text)
+            .then_some(())
+    };
+    assert!(within(Duration::from_secs(60), shows).is_some());
 }
 
 /// Each lease has run out before it is on the disk. The status waits for the disk too, so the relays

@@ -3,12 +3,16 @@
 //! A notification waits in the backlog as two numbers. Its text and pair are looked up only when its
 //! alert has a try and the packer runs low, so memory follows the lanes, and not the roster.
 
+mod outlook;
+
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use lantern_notification::{Alert, AlertId, CohortKey, Fields, Packer, Pair, Priority, Role};
 use lantern_protocol::{Bucket, PageNumber, Round, Share};
 
 use crate::timetable::{Need, Rank, TimetableKey, Tries};
+pub(crate) use outlook::{Outlook, Place};
 
 /// So many alerts may share a column, so that a packer has short ones to choose from for its gaps.
 const CANDIDATES: usize = 8;
@@ -79,8 +83,8 @@ pub(crate) enum Backlog {
 struct Job {
     serial: u64,
     backlog: Backlog,
-    /// How many notifications it began with.
-    size: usize,
+    /// How many records it began with that show it, and how many that follow.
+    size: [usize; 2],
     tries: Tries,
     /// In each of the planned rounds.
     planned: [u16; PLANNED_ROUNDS],
@@ -106,13 +110,6 @@ pub(crate) struct Coming {
     pub now_ms: u64,
 }
 
-/// When what is left of an alert in one bucket can have been offered.
-pub(crate) struct Outlook {
-    pub by_tries: Round,
-    /// If its timetables were new.
-    pub at_best: Round,
-}
-
 /// The tries of one round that columns have taken, by alert.
 #[derive(Default)]
 pub(crate) struct Spent {
@@ -127,6 +124,8 @@ pub(crate) struct Queue {
     due: BTreeSet<(Rank, u64, AlertId)>,
     /// How many alerts have a backlog.
     backlogs: usize,
+    /// The columns of the backlogs up to each place, until a job changes.
+    totals: OnceCell<Vec<(Place, f32)>>,
     serial: u64,
     timetable_key: TimetableKey,
     /// The coming round. `None` if every job may always use all lanes.
@@ -146,15 +145,16 @@ impl Notification {
 }
 
 impl Recipients {
-    /// `columns` says how many columns the alert takes with so many records.
+    /// `columns` says how many columns the alert takes with so many records that show it, and so many
+    /// that follow.
     pub fn needs(
         &self,
         bucket: Bucket,
         priority: Priority,
-        columns: impl Fn(usize) -> usize,
+        columns: impl Fn(usize, usize) -> usize,
     ) -> [Need; 2] {
         let showing = self.cohorts.len() + self.others.len();
-        let (shown, all) = (columns(showing), columns(showing + self.members.len()));
+        let (shown, all) = (columns(showing, 0), columns(showing, self.members.len()));
         let ranks = [Rank::of(Role::Show, priority), Rank::Following];
         [(ranks[0], shown), (ranks[1], all.saturating_sub(shown))].map(|(rank, columns)| Need {
             bucket,
@@ -205,6 +205,18 @@ impl Backlog {
             Self::Alert { .. } => (self.len() > 0).then_some(Rank::Following),
             Self::Key(delivery) => delivery.as_ref().map(|_| Rank::Key),
         }
+    }
+
+    /// Those of an alert that show it, and those that follow.
+    fn records(&self) -> [usize; 2] {
+        let Self::Alert { texts, .. } = self else {
+            return [0; 2];
+        };
+        let showing = texts
+            .iter()
+            .map(|(it, _)| it.cohorts.len() + it.others.len());
+        let following = texts.iter().map(|(it, _)| it.members.len());
+        [showing.sum(), following.sum()]
     }
 
     fn len(&self) -> usize {
@@ -258,6 +270,7 @@ impl Queue {
             jobs: HashMap::new(),
             due: BTreeSet::new(),
             backlogs: 0,
+            totals: OnceCell::new(),
             serial: 0,
             timetable_key,
             round: None,
@@ -270,7 +283,7 @@ impl Queue {
         self.serial += 1;
         let mut job = Job {
             serial: self.serial,
-            size: backlog.len(),
+            size: backlog.records(),
             backlog,
             tries,
             planned: Default::default(),
@@ -388,25 +401,6 @@ impl Queue {
         Ok(has_fed)
     }
 
-    /// `signed` is how many of its columns wait in the table. `None` if the alert is not here.
-    pub fn outlook(&self, id: AlertId, signed: usize, coming: Coming) -> Option<Outlook> {
-        let job = self.jobs.get(&id)?;
-        let unfed = job.tries.columns() as usize * job.backlog.len() / job.size.max(1);
-        let columns = (unfed + self.packer.queued_columns(id) + signed).max(1);
-        let (next, tries) = (coming.next, &job.tries);
-        let by_lanes = Round(next.0 + coming.share.rounds(columns as u64) - 1);
-        let timed = (coming.round).map(|_| {
-            (
-                tries.last_due(),
-                tries.reach(&self.timetable_key, next, columns),
-            )
-        });
-        let (due, reach) = timed.unwrap_or_default();
-        let at_best = by_lanes.max(due);
-        let by_tries = at_best.max(reach);
-        Some(Outlook { by_tries, at_best })
-    }
-
     pub fn handle_offer(&mut self, alerts: &[AlertId], round: Round) {
         for id in alerts {
             if let Some(job) = self.jobs.get_mut(id) {
@@ -450,12 +444,14 @@ impl Queue {
 
     fn take(&mut self, id: AlertId) -> Option<Job> {
         let job = self.jobs.remove(&id)?;
+        self.totals.take();
         job.place(id).map(|place| self.due.remove(&place));
         self.backlogs -= usize::from(job.has_alert_backlog());
         Some(job)
     }
 
     fn put(&mut self, id: AlertId, job: Job) {
+        self.totals.take();
         self.due.extend(job.place(id));
         self.backlogs += usize::from(job.has_alert_backlog());
         self.jobs.insert(id, job);
