@@ -71,7 +71,7 @@ impl State {
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
         let time_ms = self.announcing_time_ms(now);
         let silences = |it| (self.preferences).silences(it, time_ms, TimeZone::system);
-        let silent = silences(&alert) && self.inbox.corrected(&alert).all(silences);
+        let silent = silences(&alert) && self.inbox.corrected(&self.member, &alert).all(silences);
         let (identity, announcements) = (alert.identity(), &mut self.announcements);
         if silent && alert.corrects.is_some() {
             announcements.held.push(identity);
@@ -81,7 +81,7 @@ impl State {
         }
         for later in self
             .inbox
-            .corrections(&alert)
+            .corrections(&self.member, &alert)
             .into_iter()
             .map(Alert::identity)
         {

@@ -10,6 +10,7 @@ use lantern_protocol::{OrganizerId, PageNumber};
 use serde::{Deserialize, Serialize};
 
 use super::enrolment::Enrolment;
+use super::member::Member;
 
 /// The enrolment of alerts from before the phone recorded it.
 pub(crate) const NO_ENROLMENT: u32 = 0;
@@ -147,14 +148,14 @@ impl Inbox {
 
     /// Deletes the alerts that `chosen` picks by what they are and when they came, and counts them.
     /// What they correct goes too, or it would pass for right again, even if it has yet to come.
-    pub fn delete(&mut self, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
+    pub fn delete(&mut self, member: &Member, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
         let picked = self.iter().filter(|(alert, got_ms)| chosen(alert, *got_ms));
         let mut picked: Vec<_> = picked.map(|(alert, _)| alert.identity()).collect();
         let before = self.alerts.len();
         while let Some(identity) = picked.pop() {
             if let Some((alert, got_ms)) = self.alerts.remove(&identity) {
                 (alert.mentions()).for_each(|it| _ = self.mentions.remove(&it));
-                picked.extend(self.corrected(&alert).map(Alert::identity));
+                picked.extend(self.corrected(member, &alert).map(Alert::identity));
                 let original = alert
                     .corrects
                     .map(|id| (alert.organizer, alert.enrolment, id));
@@ -169,33 +170,49 @@ impl Inbox {
         (self.deleted).retain(|(_, got_ms)| cursor_ms < got_ms + REMEMBER_DELETED_MS);
     }
 
-    pub fn entry(&self, alert: &Alert, now_ms: u64, shared: bool) -> InboxEntry {
-        let original_sent_ms = self.corrected(alert).map(|it| it.sent_ms).max();
+    pub fn entry(&self, member: &Member, alert: &Alert, now_ms: u64) -> InboxEntry {
+        let original_sent_ms = self.corrected(member, alert).map(|it| it.sent_ms).max();
         InboxEntry {
             alert: alert.clone(),
             expired: alert.expires_ms.is_some_and(|ms| ms <= now_ms),
-            corrected_by: self.corrections(alert).last().map(|it| it.id),
+            corrected_by: self.corrections(member, alert).last().map(|it| it.id),
             original_sent_ms,
             lacks_original: alert.corrects.is_some() && original_sent_ms.is_none(),
-            shared,
+            shared: member.with(alert.organizer).count() > 1,
         }
     }
 
     /// The alerts in the inbox that `alert` corrects.
-    pub fn corrected<'a>(&'a self, alert: &'a Alert) -> impl Iterator<Item = &'a Alert> {
-        (self.thread(alert).into_iter()).filter(|it| it.is_before(alert))
+    pub fn corrected<'a>(
+        &'a self,
+        member: &Member,
+        alert: &'a Alert,
+    ) -> impl Iterator<Item = &'a Alert> + use<'a> {
+        (self.thread(member, alert).into_iter()).filter(|it| it.is_before(alert))
     }
 
     /// The alerts in the inbox that correct `alert`, the latest last.
-    pub fn corrections(&self, alert: &Alert) -> Vec<&Alert> {
-        let mut later = self.thread(alert);
+    pub fn corrections(&self, member: &Member, alert: &Alert) -> Vec<&Alert> {
+        let mut later = self.thread(member, alert);
         later.retain(|it| alert.is_before(it));
         later.sort_by_key(|it| (it.sent_ms, it.id));
         later
     }
 
+    /// Whether one is for an enrolment that has ended, and the other for a later one that never had the
+    /// thread's first alert. She may have no name, or have had it put right.
+    fn is_inherited(&self, member: &Member, mut pair: [&Alert; 2]) -> bool {
+        pair.sort_by_key(|it| it.enrolment);
+        let [old, new] = pair;
+        let first = (new.organizer, new.enrolment, old.corrects.unwrap_or(old.id));
+        old.organizer == new.organizer
+            && member.has_ended(old.enrolment)
+            && !self.alerts.contains_key(&first)
+            && self.deleted.iter().all(|(it, _)| *it != first)
+    }
+
     /// A correction may name the thread's first alert or any later one.
-    fn thread(&self, alert: &Alert) -> Vec<&Alert> {
+    fn thread(&self, member: &Member, alert: &Alert) -> Vec<&Alert> {
         let mut ids = Vec::from_iter(alert.mentions().map(|(id, _)| id));
         let (mut seen, mut thread) = (BTreeSet::new(), BTreeMap::new());
         while let Some(id) = ids.pop() {
@@ -205,7 +222,7 @@ impl Inbox {
             let from = (id, (alert.organizer, NO_ENROLMENT, AlertId(0)));
             for (_, identity) in self.mentions.range(from..).take_while(|it| it.0 == id) {
                 if let Some((other, _)) = self.alerts.get(identity)
-                    && other.has_same_reader(alert)
+                    && (other.has_same_reader(alert) || self.is_inherited(member, [alert, other]))
                 {
                     ids.extend(other.mentions().map(|(id, _)| id));
                     thread.insert(identity, other);

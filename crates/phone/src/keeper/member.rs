@@ -148,6 +148,13 @@ impl Member {
         self.enrolments.iter().filter(move |it| it.organizer == id)
     }
 
+    /// Whether the organizer or the member has ended the enrolment with this number.
+    pub(super) fn has_ended(&self, number: u32) -> bool {
+        let enrolment = self.enrolments.iter().find(|it| it.number == number);
+        enrolment
+            .is_none_or(|it| matches!(it.state, EnrolmentState::Removed | EnrolmentState::Replaced))
+    }
+
     /// Changes the blocks of each enrolment with the organizer.
     pub(super) fn change_blocks(
         &mut self,

@@ -299,7 +299,7 @@ impl State {
     }
 
     fn delete_where(&mut self, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
-        let count = self.inbox.delete(chosen);
+        let count = self.inbox.delete(&self.member, chosen);
         if count > 0 {
             self.member.shown.extend(self.inbox.identities());
         }
@@ -307,9 +307,7 @@ impl State {
     }
 
     pub fn entry(&self, alert: &Alert, now: Moment) -> InboxEntry {
-        let shared = self.member.with(alert.organizer).count() > 1;
-        self.inbox
-            .entry(alert, self.announcing_time_ms(now), shared)
+        (self.inbox).entry(&self.member, alert, self.announcing_time_ms(now))
     }
 
     /// Newest first.

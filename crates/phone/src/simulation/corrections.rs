@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use super::scenarios::verified;
 use super::world::{BEGINS_MS, World};
 use super::{Trial, at};
-use crate::keeper::State;
+use crate::keeper::{EnrolmentState, State};
 use crate::report::Report;
 use crate::{AlertId, Event, Kind};
 
@@ -125,6 +125,34 @@ fn a_correction_finds_the_original_of_her_earlier_enrolment_and_not_another_pers
         };
         assert_eq!(original.corrected_by.is_some(), is_hers);
         assert_eq!(correction.lacks_original, !is_hers);
+    }
+}
+
+#[test]
+fn whatever_her_name_a_correction_finds_an_ended_enrolments_original_unless_she_has_her_own() {
+    for names in [[None, None], [Some("Ana Ruis"), Some("Ana Ruiz")]] {
+        for has_own in [false, true] {
+            let phone = &mut phone();
+            phone.1.member.enrolments[0].person = names[0].map(String::from);
+            deliver(phone, nth(0, None));
+            phone.1.member.enrolments[0].state = EnrolmentState::Removed;
+            phone.0.pair = phone.0.enrol_again();
+            let mut again = phone.0.member.enrolments[1].clone();
+            again.person = names[1].map(String::from);
+            phone.1.member.enrolments.push(again);
+            if has_own {
+                deliver(phone, nth(0, None));
+            }
+            let event = deliver(phone, nth(1, Some(0)));
+            assert!(matches!(event, Some(Event::Shown(it)) if !it.lacks_original));
+            let entries = phone.1.entries(at(BEGINS_MS));
+            let first = entries.last().unwrap();
+            assert_eq!(
+                (first.alert.enrolment, first.corrected_by.is_some()),
+                (1, !has_own)
+            );
+            assert_eq!(phone.1.delete(&[id(1)]).unwrap(), 2);
+        }
     }
 }
 
