@@ -10,6 +10,11 @@
 
 **Test.** `uptime_that_has_gained_does_not_cut_a_phone_off_behind_a_cache`, which failed before the fix.
 
+## With a clock that had been wrong
+
+The floor still outweighed a clock that was wrong when the time was learnt and had been set right since, if uptime then jumped by more than drift. Any clock that has been set since now counts as perhaps right, at the same cost.
+The test is `uptime_that_has_gained_does_not_outweigh_a_clock_that_was_set_right_behind_a_cache`.
+
 ## The same within one run
 
 A second tester found that a phone which kept running behind a cache was cut off once its uptime had gained 14 s, as in 0.4.0. The reader's clock runs on uptime, so it seemed fast, and a cache cannot bear that out.

@@ -36,15 +36,17 @@ impl State {
         Some(then_ms + now.since(then)?)
     }
 
-    /// The earliest that that time can be. Uptime drifts, and a clock that was right may be so still.
+    /// The earliest that that time can be. Uptime drifts, and the clock may be right unless it was
+    /// wrong then and has not been set since.
     pub(super) fn earliest_time_ms(&self, now: Moment) -> Option<u64> {
-        let known_ms = self.known_time_ms(now)?;
-        Some(
-            match self.was_clock_right() && now.wall_ms < known_ms + CLOCK_TOLERANCE_MS {
-                true => known_ms.min(now.wall_ms),
-                false => known_ms - self.drift_ms(now),
-            },
-        )
+        let ((then_ms, then), known_ms) = (self.record.time?, self.known_time_ms(now)?);
+        let (unset_ms, drift_ms) = (then.wall_ms + (known_ms - then_ms), self.drift_ms(now));
+        let is_set = unset_ms.abs_diff(now.wall_ms) >= CLOCK_TOLERANCE_MS + drift_ms;
+        Some(match (self.was_clock_right(), is_set) {
+            (true, _) if now.wall_ms < known_ms + CLOCK_TOLERANCE_MS => known_ms.min(now.wall_ms),
+            (_, true) => (known_ms - drift_ms).min(now.wall_ms),
+            (_, false) => known_ms - drift_ms,
+        })
     }
 
     /// The latest that it can be, as far as the phone can tell. Uptime may have stood still.

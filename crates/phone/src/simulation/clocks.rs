@@ -426,3 +426,20 @@ fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_wrong_cloc
         }
     }
 }
+
+#[test]
+fn uptime_that_has_gained_does_not_outweigh_a_clock_that_was_set_right_behind_a_cache() {
+    let mut world = World::new(1, |_| {});
+    world.publish(60);
+    for then_ms in [-HOUR_MS, HOUR_MS] {
+        let mut trial = Trial::new(&world, 0);
+        trial.phone_ahead_ms = then_ms;
+        trial.run(&world, BEGINS_MS + 10_000..BEGINS_MS + 20_000, 0);
+        trial.state.record.time.as_mut().unwrap().1.uptime_ms -= 22_000;
+        let cache = world.local.directory.replicas(SHARD)[0];
+        (trial.phone_ahead_ms, trial.reads, trial.link.cache) = (0, Reads::Poll, Some(cache));
+        trial.run(&world, BEGINS_MS + 60_000..world.now_ms(), 0);
+        let status = trial.state.status(at(world.now_ms()));
+        assert_eq!((status.cut_off, status.clock_ahead_ms), (false, None));
+    }
+}
