@@ -21,3 +21,11 @@ In 320 seeds all was saved in the end, and every correction reached all who were
 thread that holds its table, so `Group::missed` can race only with the links' taking of a column, and the test's starved agents play that. We changed nothing.
 
 **Test.** `so_it_is_on_a_rota_however_far_apart_her_turns_are`.
+
+## A third attempt
+
+That test now also packs for [wide turns](bug-long-text-goes-twice.md), and passed seeds 100 to 300. The packer's own passed 1,000 to 3,000. Seeds 6,034 and 6,322 were the one near miss that goes again by design, and have a test.
+
+One of 95 seeds of the crowded rota's test of faults never ended. That was the simulation's fault: a relay whose cut ended while it was down got no new links when it restarted.
+
+We know of no way for an alert to stay shown and unsaved while its agent runs and rounds go on, so there is no test that is expected to fail. One that is cancelled or expires first counts under `may_have`.

@@ -296,7 +296,9 @@ impl World {
                 Party::Relay(relay) => self.relays[relay].restart(now_ms),
                 Party::Agent(agent) => self.agents[agent].restart(now_ms),
             }
-            self.cut_off(party, false);
+            // Its links are new even if a cut ended while it was down.
+            self.network.cut.remove(&party);
+            self.relink(party);
         }
         let stopped = &self.stopped;
         let round_trip_ms = self.network.conditions.trip_ms * 3 / 2;
