@@ -16,4 +16,10 @@ So the liar is found by elimination, which takes up to two rounds, and again onc
 
 **Cost.** Starved relays keep 67 and 27% of their rounds, where they kept 69 and 28%. The control `Unthrottled` has to ignore committees that are at work here too, or it keeps 3%.
 
-**Still open.** With six replicas, one of five places for the helper cost 4 rounds of 30 on the same seed. `a_helper_that_delays_every_message_costs_no_more_with_six_replicas` is expected to fail.
+## With six replicas
+
+One of five places for the helper cost 4 rounds of 30, and the test was held to five replicas. Six had only changed the timing.
+
+**Cause.** A crawling committee delays the leader's next probe. A late probe left no time for answers, so the leader seated the first three that came, although one had sat on both rounds that failed.
+
+**Fix.** A late probe waits for half the time that is left. That loses no candidate, since the duty takes as long as the probe did. The test now runs six seeds with five replicas and with six.

@@ -151,7 +151,9 @@ impl Leader {
         self.probe = Some(Probe {
             round,
             sent_ms: now_ms,
-            due_ms: (now_ms + schedule.eighth_ms).min(schedule.last_seat_ms - schedule.eighth_ms),
+            // Even a late start leaves half the time to the answers, since the duty takes no longer.
+            // The first three to answer might be those that spoilt the last rounds.
+            due_ms: (now_ms + schedule.eighth_ms).min(now_ms.midpoint(schedule.last_seat_ms)),
             answers: candidates.iter().map(|relay| (*relay, None)).collect(),
         });
         let probes = candidates.into_iter();

@@ -122,17 +122,11 @@ fn pages_beside_a_dawdler(replicas: u8, seed: u64) -> usize {
 
 #[test]
 fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
-    assert!(pages_beside_a_dawdler(5, 1) >= 27);
-}
-
-#[test]
-#[should_panic(expected = "open bug: dawdling-helper")]
-fn a_helper_that_delays_every_message_costs_no_more_with_six_replicas() {
-    for seed in 1..=6 {
-        assert!(
-            pages_beside_a_dawdler(6, seed) >= 27,
-            "open bug: dawdling-helper"
-        );
+    for replicas in [5, 6] {
+        for seed in 1..=6 {
+            let pages = pages_beside_a_dawdler(replicas, seed);
+            assert!(pages >= 27, "{pages} of {replicas}, seed {seed}");
+        }
     }
 }
 
