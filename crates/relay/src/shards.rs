@@ -48,6 +48,8 @@ pub struct Held {
     pub replica: Replica,
     pub progress: watch::Receiver<Progress>,
     repaired_by: u32,
+    /// One round.
+    grace: Duration,
 }
 
 /// What the agents that follow a shard wait on.
@@ -98,8 +100,13 @@ impl Held {
     }
 
     fn lag(&self) -> Option<Refusal> {
-        let (refusal, from) = self.progress.borrow().trouble?;
-        (Instant::now() >= from).then_some(refusal)
+        let trouble = self.progress.borrow().trouble;
+        // Trouble that is noticed late, as after a pause, has had its grace.
+        let is_old = !self.replica.may_be_current(self.grace);
+        match trouble {
+            Some((refusal, from)) => (is_old || Instant::now() >= from).then_some(refusal),
+            None => is_old.then_some(Refusal::CatchingUp),
+        }
     }
 }
 
@@ -224,6 +231,7 @@ impl Keeper {
                     directories: Directories::clone(&directories),
                 };
                 let stopped = void.as_ref().map(|it| &it.replica);
+                let grace = Duration::from_millis(directories.latest().settings.round_ms.into());
                 let held = Held {
                     replica: Replica::start_after(stopped, config, move |event| {
                         router.route(event)
@@ -231,6 +239,7 @@ impl Keeper {
                     .map_err(|error| Error::Replica(shard, error))?,
                     progress: watcher,
                     repaired_by,
+                    grace,
                 };
                 self.shards.held.write().insert(shard, Arc::new(held));
             }

@@ -61,6 +61,8 @@ enum Input {
 struct Shared {
     status: Status,
     refreshed: Instant,
+    /// When the status was last found to be current.
+    current_at: Option<Instant>,
     agents: Arc<BTreeSet<PublicKey>>,
     /// Kept out of the queue, which may drop things.
     directories: Directories,
@@ -142,6 +144,7 @@ impl Replica {
         let shared = Arc::new(Mutex::new(Shared {
             status: node.status(),
             refreshed: started,
+            current_at: None,
             agents: Arc::default(),
             queued: BTreeMap::new(),
             directories,
@@ -230,6 +233,13 @@ impl Replica {
     /// It goes stale by itself if the replica stands still.
     pub fn status(&self) -> Status {
         self.shared.lock().status.clone()
+    }
+
+    /// Whether it was current so lately that it could have lost touch at most `grace` ago. Unlike the
+    /// status, this is right from the moment that a paused process resumes.
+    pub fn may_be_current(&self, grace: Duration) -> bool {
+        let limit = Duration::from_millis(LEADERLESS_MS) + grace;
+        (self.shared.lock().current_at).is_some_and(|it| it.elapsed() < limit)
     }
 
     pub fn archive(&self) -> Archive {
@@ -349,9 +359,11 @@ impl Worker {
                 self.node.tick(now(self.started));
             }
             (self.node).flush(now(self.started), &mut |event| outlet.emit(event))?;
-            let status = self.node.status();
+            let flushed = Instant::now();
+            let status = self.node.status_at(now(self.started));
             outlet.update_status(|shared| {
                 shared.refreshed = Instant::now();
+                shared.current_at = status.current.then_some(flushed).or(shared.current_at);
                 Some(status)
             });
             if let Some(note) = self.note.as_ref().filter(|_| Instant::now() >= note_due) {

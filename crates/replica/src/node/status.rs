@@ -5,6 +5,7 @@ use rand::RngExt;
 
 use super::state::Node;
 use super::timing::{ELECTION_TICKS, LEVEL_WITHIN};
+use crate::clock::Now;
 use crate::membership::majority;
 use crate::recovery::Trust;
 use crate::status::{Refusal, Role, Status};
@@ -14,6 +15,12 @@ use crate::store::Store;
 pub(crate) const LEADERLESS_MS: u64 = 3_000;
 
 impl<S: Store> Node<S> {
+    /// A flush may have taken any time.
+    pub fn status_at(&mut self, now: Now) -> Status {
+        self.now = now;
+        self.status()
+    }
+
     pub fn status(&self) -> Status {
         let membership = &self.chain.membership;
         let role = match self.gate.trust {

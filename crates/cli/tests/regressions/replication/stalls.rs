@@ -105,6 +105,27 @@ fn a_leader_whose_disk_hangs_is_neither_current_nor_healthy_and_runs_no_rounds()
 }
 
 #[test]
+fn a_replica_that_resumes_from_a_pause_is_not_current_until_it_has_caught_up() {
+    let mut trio = Trio::new();
+    let [leader, paused, _] = trio.relays();
+    let mut client = trio.client(paused);
+    for _ in 0..3 {
+        trio.cluster.pause(paused).unwrap();
+        // Longer than the 3 s and a round for which a replica that is cut off stays current.
+        std::thread::sleep(Duration::from_secs(4));
+        assert!(trio.publishes(leader, 1));
+        let missed = within(LIMIT, || trio.status(leader).1["next_page"].as_u64()).unwrap();
+        trio.cluster.resume(paused).unwrap();
+        let current = || {
+            let head: Value =
+                serde_json::from_slice(&client.get("/v1/buckets/0/head").ok()?).ok()?;
+            head["next"].as_u64().filter(|_| head["current"] == true)
+        };
+        assert!(within(LIMIT, current).expect("a current head") >= missed);
+    }
+}
+
+#[test]
 fn a_process_that_is_killed_just_after_its_log_was_replaced_counts_again_at_once() {
     let mut trio = Trio::new();
     let [leader, victim, dead] = trio.relays();
