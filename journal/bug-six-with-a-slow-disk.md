@@ -1,9 +1,21 @@
-# Six replicas bear a slow disk less well than five
+# Six replicas bore a slow disk less well than five
 
-**Found** by a model testing six replicas. **It is open.**
+**Found** by a model testing six replicas.
 
-**How it shows.** With two down and a third taking 1.2 s for a sync, alerts took 6 to 19 s to save and a phone said `CUT OFF` on and off, in 3 runs of 3. Five replicas took about 5 s.
+**How it showed.** With two down and a third taking 1.2 s for a sync, alerts took 6 to 25 s to save and a phone said `CUT OFF` on and off. Five replicas took about 5 s.
 
-**Cause, by reading.** The third sync of a round runs after the other two, so a disk keeps up only if a sync takes under a third of a round.
+**Cause.** A slow replica hears of a commit together with the next entry, and one sync saves both. It then synced the commit again. With the page that made three syncs between two answers,
+which is longer than the 3 s that a replica may be out of touch.
 
-**Fix.** None has been tried. There is no test yet.
+**Fix.** A commit that is on the disk is not synced again.
+
+| One run each, real processes | Pages | Alerts saved after | `CUT OFF` |
+| --- | --- | --- | --- |
+| Before | 26 in 44 rounds | 5 to 25 s | 5 times |
+| After | 38 in 42 rounds | 7 to 11 s | Once |
+
+**Tried.** Leaving every new commit to the next flush rules out a third sync altogether. In the simulation that gave 76 pages for 71 with a slow follower, but 55 for 104 with a slow leader, and 37 for 43 with all slow. It was undone.
+
+**What remains.** A page still waits for three syncs in turn, which is [the price of six](six-replicas.md). So with such a disk, and no replica to spare, six take about twice as long as five to save an alert.
+
+**Test.** `a_slow_disk_that_four_need_syncs_twice_between_its_answers`.

@@ -112,7 +112,7 @@ impl<S: Store> Node<S> {
             let mut agreement = Agreement::new(&committed.hashes, before, shard);
             agreement.note_confirmation(self.setup.me, true);
             (self.certifier).begin(committed, directory, agreement, source, self.now.steady_ms);
-            self.confirm(number);
+            self.confirm(number, index);
         }
         if proposal.directory >= self.setup.directories.at(proposal.round).version {
             self.certifier.release();

@@ -16,6 +16,8 @@ pub(super) struct Writes {
     pub must_rewrite: bool,
     /// Set when a confirmation is to go out that must outlast a crash.
     pub must_save_commit: bool,
+    /// The commit index on the disk.
+    pub saved_commit: u64,
     /// Raft's batch that is waiting for the disk.
     pub ready: Option<Ready>,
     pub backfilled: Vec<Certified>,
@@ -31,6 +33,7 @@ impl Writes {
             unsaved_after: None,
             must_rewrite: true,
             must_save_commit: false,
+            saved_commit: 0,
             ready: None,
             backfilled: Vec::new(),
             unsynced: Vec::new(),

@@ -13,13 +13,14 @@ use crate::witness::witnesses;
 const ANSWER_WAIT_MS: u64 = 400;
 
 impl<S: Store> Node<S> {
-    /// Tells the others of a round that has just been committed here.
-    pub(super) fn confirm(&mut self, number: u64) {
+    /// Tells the others of a round that has just been committed here, as entry `index`.
+    pub(super) fn confirm(&mut self, number: u64, index: u64) {
         let Some(agreement) = self.certifier.agreement(number) else {
             return;
         };
         // A replica that restarted and forgot the commit could be told another, and confirm that too.
-        self.writes.must_save_commit |= excludes_forks(&agreement.before);
+        self.writes.must_save_commit |=
+            excludes_forks(&agreement.before) && index > self.writes.saved_commit;
         let (hash, quorum) = (agreement.hash, agreement.large_quorum());
         let replicas = agreement.before.replicas(self.setup.shard).iter();
         let is_able = |id: &&RelayId| {
