@@ -1,5 +1,7 @@
 //! A shard forks on real processes, and `fed repair` brings everyone back to one log.
 
+use std::collections::BTreeSet;
+
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Identity, RelayId, Repair, Shard};
 
@@ -57,7 +59,6 @@ fn a_bare_majority_goes_on_through_a_repair() {
 #[test]
 fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once() {
     let mut world = World::founded_with(6, "--buckets 1");
-    let all = Vec::from_iter((0..6).map(RelayId));
     let newest = world.newest();
     let [liar, a, b, c, d, outsider] = newest.shards[0][..] else {
         unreachable!()
@@ -72,27 +73,57 @@ fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once
     world.wait_for("the sixth to leave", || {
         !world.path(&format!("r{outsider}/data/shard-0")).exists()
     });
+    fork_and_repair(&mut world, &[liar], [a, b, c, d], &[outsider]);
+    assert_eq!(world.newest().shards[0], [outsider, a, b, c, d]);
+}
+
+/// One liar cannot fork six, so here two forget together.
+#[test]
+fn after_a_fork_of_six_both_liars_are_named_and_the_alerts_of_both_branches_are_shown_once() {
+    let mut world = World::founded_with(8, "--buckets 1");
+    let held = world.newest().shards[0].clone();
+    let outsiders = Vec::from_iter((0..8).map(RelayId).filter(|it| !held.contains(it)));
+    let (liars, honest) = held.split_last_chunk().unwrap();
+    fork_and_repair(&mut world, liars, *honest, &outsiders);
+    let repaired = world.newest();
+    assert!(liars.iter().all(|it| repaired.relay(*it).unwrap().retiring));
+    // A repair gives away one place, and leaves the other to a rebalance.
+    assert!(outsiders.contains(&repaired.shards[0][0]) && repaired.shards[0][1..] == held[1..]);
+}
+
+fn fork_and_repair(
+    world: &mut World,
+    liars: &[RelayId],
+    [a, b, c, d]: [RelayId; 4],
+    outsiders: &[RelayId],
+) {
+    let with = |honest: &[RelayId]| [liars, honest, outsiders].concat();
+    let (all, version) = (with(&[a, b, c, d]), world.newest().version);
     assert!(world.ok("fed repair 0").contains("nothing was signed"));
-    kill(&mut world, &all);
-    start(&mut world, &all);
+    kill(world, &all);
+    start(world, &all);
     world.wait_until_clean();
     world.deliver("ana", "before");
 
-    kill(&mut world, &all);
-    copy_log(&world, &format!("r{liar}"), "forgotten");
-    start(&mut world, &[liar, a, b, outsider]);
+    kill(world, &all);
+    for liar in liars {
+        copy_log(world, &format!("r{liar}"), &format!("forgotten{liar}"));
+    }
+    start(world, &with(&[a, b]));
     world.deliver("ana", "one");
     world.kill("phone");
     world.ok("org --dir ana send --to m1 --wait unread");
     let end = world.pages(a).len();
-    kill(&mut world, &[liar, a, b, outsider]);
+    kill(world, &with(&[a, b]));
 
-    copy_log(&world, "forgotten", &format!("r{liar}"));
-    start(&mut world, &[liar, c, d, outsider]);
+    for liar in liars {
+        copy_log(world, &format!("forgotten{liar}"), &format!("r{liar}"));
+    }
+    start(world, &with(&[c, d]));
     world.wait_for("a longer branch", || world.pages(c).len() > end + 2);
     world.ok("org --dir ana send --to m1 --wait other");
     world.start("phone", "member --dir phone run");
-    start(&mut world, &[a, b]);
+    start(world, &[a, b]);
     world.wait_for("the dispute", || {
         String::from_utf8_lossy(&world.run("fed status").stdout).contains("fed repair")
     });
@@ -105,13 +136,18 @@ fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once
 
     world.refused("fed repair", "--yes");
     let said = world.ok("fed repair --yes --in 2");
+    let named = Vec::from_iter(
+        BTreeSet::from_iter(liars)
+            .into_iter()
+            .map(RelayId::to_string),
+    );
+    let named = named.join(" ");
     assert!(
-        said.contains(&format!("forked at page {fork}. Relay {liar} signed both")),
+        said.contains(&format!("forked at page {fork}. Relay {named} signed both")),
         "{said}"
     );
-    kill(&mut world, &[liar, c]);
-    start(&mut world, &[c]);
-    assert_eq!(world.newest().shards[0], [outsider, a, b, c, d]);
+    kill(world, &[liars, &[c]].concat());
+    start(world, &[c]);
     world.deliver("ana", "after");
     world.wait_for("every alert", || world.inbox().len() >= 5);
     let mut inbox = world.inbox();
@@ -120,8 +156,8 @@ fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once
 
     let log = world.pages(a);
     assert!(log[..fork].iter().zip(&one).all(|(a, b)| a.page == b.page));
-    assert_eq!(log[fork].page.header.directory, 3);
-    for relay in [outsider, b, c, d] {
+    assert_eq!(log[fork].page.header.directory, version + 1);
+    for relay in [&world.newest().shards[0][..1], &[b, c, d]].concat() {
         world.wait_for("one log", || world.pages(relay).len() >= log.len());
         assert!(
             world
