@@ -10,4 +10,4 @@ With five replicas the liar need not give it to anyone in time.
 
 **What bounds it.** The columns were offered before the revocation, and an honest leader would have published them then. With all replicas in touch they are refused.
 
-**Test.** `rounds_held_past_a_revocation_are_refused_by_followers_that_cannot_hear_each_other`, expected to fail.
+**Tests.** `rounds_held_past_a_revocation_are_refused_…` in `liar/open.rs`, with five and with six, are expected to fail.

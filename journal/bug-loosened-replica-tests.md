@@ -12,7 +12,18 @@
 | Four trips to a page | Passes with the rules on. Rounds go on for the first 3 s of its wait, since a leader that idles for 5 s is rightly replaced |
 | A leader that hears late of a directory | Passes with the rules on, since [a fix](bug-late-directory.md) |
 
-**Still open.** A first replica that was passed over waits ten minutes, while another leads. Trying it again after 30 s would meet the old limit, and would cost
-members another stall of 9 s whenever it is still unable. We kept the wait, and `a_first_replica_that_was_passed_over_leads_within_a_minute_…` is expected to fail.
-A shorter trial does not help. Nothing shows that a leader can publish but letting it lead, which takes about three rounds, and `every_replica_gets_its_turn_…` allows two to be lost in the same minute.
-No promise depends on who leads.
+## Still open: `first-replica-waits`
+
+A first replica that was passed over waits ten minutes, while another leads. No promise depends on who leads. Nothing shows that it can publish but letting it lead, so to have it back within a minute
+it must be tried every minute. Two attempts did that, and both were undone:
+
+| Passed over for | Rounds lost of 2,400, while it stays unable | `every_replica_gets_its_turn_…` |
+| --- | --- | --- |
+| Ten minutes, as now | 9 | Passes |
+| 50 s | 190 | Fails |
+| 50 s, and then given only 1¼ rounds to publish | 23 | Fails: it hands on to a replica that is unable too |
+
+Both made `a_first_replica_that_was_passed_over_leads_within_a_minute_…` pass. The second could be taught to hand back, but it has two more faults. With syncs of 300 ms the first replica failed every trial.
+And the ten minutes are also what keeps a liar that was passed over from unseating leaders: beside one, 562 of 600 rounds made a page, and with the second attempt 93. That is worse than the bug.
+
+So the test is still expected to fail, and `settle` lets another lead if the first was passed over. Ten tests need that.

@@ -9,7 +9,17 @@ the other three cannot confirm a rival. The page of a majority of the honest fiv
 
 **Cost.** A replica that has dropped its page logs the leader that sent it, and no longer lists dissenters in its status.
 
-**Still open.** A replica that restarted cannot tell whether it signed, and one whose page names other replicas may not drop it. The liar can also split the logs in entries that are no page, or keep peers recovering with false
-reports. With five replicas or fewer, each of two rival pages may have been certified, so neither pair can give way without the administrator.
+**Fix, for a liar that is replaced.** Any replica can stop its shard by answering or standing in later terms, or by saying that the others have restarted: 0 to 6 pages in 600 rounds, among six. Replacing it did not help,
+because a replica with no leader took a dropped relay back at once. The others now first get 30 s without it if they have a vote to spare, and 1.5 s if not. With three replicas, or with one down, a slow election can still let it back in.
 
-**Tests.** `followers_that_were_told_different_pages_go_on_by_themselves`, and the search for forks among six. The open part is `followers_that_were_each_told_another_page_go_on_by_themselves`, with five.
+**Each trick against six.** Every scripted lie now runs against five and six, and so does the random liar. None forks six, and 700 seeds of the search for forks find none. These still stop six:
+
+| Trick | Until | What was tried, or what it would take |
+| --- | --- | --- |
+| It splits them three and two, and the two restart | A repair | They cannot tell whether they signed. Letting them drop the page anyway forked 5 of 200 seeds, and was undone. A note of each signature would be a fourth sync on the way to every page |
+| It calls rival entries committed that are no pages, or are of different terms | A repair | 29 of 200 seeds stall. Dropping the entries before an outvoted page too left 27, and was undone. In the rest no page is outvoted, and to take back commits on a leader's word would let one liar undo a change of voters |
+| It forges terms or restarts | It is replaced | Raft believes any peer's term, and the gate any peer's word of a restart. Both would have to be signed by a majority or by the replica that they name, which is a protocol for Byzantine faults |
+
+**With five or fewer**, each of two rival pages may have been certified, so neither pair can give way without the administrator.
+
+**Tests.** `followers_that_were_told_different_pages_go_on_by_themselves`, `a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement`, and the searches for forks among six. The three rows, and the case of five, each have a test that is expected to fail.

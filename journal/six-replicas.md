@@ -27,8 +27,17 @@ A replica whose disk is lost forgets its confirmation, and the three peers that 
 | Trips to a page with two down | 6 | 5 |
 | A shard is down, if each relay is with chance p | 10p³ | 20p³ |
 
-`fed rebalance` lowers the pace with the sixth replica if it no longer fits: a simulated city that kept 22 was slow with its backlog. Two tests that pass with five fail narrowly with six, and are open:
+`fed rebalance` lowers the pace with the sixth replica if it no longer fits: a simulated city that kept 22 was slow with its backlog. Two tests that passed with five failed narrowly with six:
 [late pages after all relays restart](bug-late-after-all-restart.md) and [a dawdling helper](bug-dawdling-helper.md). A split into three and three stops a shard. Releases before 0.5.0 refuse a directory with six, so `fed rebalance` asks first in a federation that one of them founded, and takes that step last.
+
+## Tests that were held to five
+
+| Test | With six |
+| --- | --- |
+| A fork and its repair, on real processes | It has a twin in which two replicas lie, since one cannot fork six |
+| A dawdling helper, and the scripted and random lies | They run with both |
+| A log from before committees | None can exist: the releases that wrote such logs had no sixth replica |
+| Strangers and bad frames at a relay | It needs a relay that lacks a shard, and has no fault of replication |
 
 ## What is forced with fewer
 

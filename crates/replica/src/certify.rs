@@ -293,6 +293,15 @@ impl Certifier {
         self.waiting.get(&number)?.signed.get(&signer)
     }
 
+    #[cfg(test)]
+    pub fn rounds_from(&self, number: u64) -> Vec<lantern_protocol::Round> {
+        Vec::from_iter(
+            self.waiting
+                .range(number..)
+                .map(|it| it.1.committed.receipt.round),
+        )
+    }
+
     pub fn waiting_below(&self, end: u64) -> u64 {
         self.waiting.range(..end).count() as u64
     }

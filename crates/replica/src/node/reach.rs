@@ -11,13 +11,18 @@ use lantern_protocol::{PublicKey, RelayId, Selection};
 use super::state::Node;
 use crate::membership::majority;
 use crate::message::Body;
+use crate::recovery::Trust;
 use crate::store::Store;
 
 const TELL_EVERY_MS: u64 = 1_000;
 /// Longer than an agent takes to link to all relays.
 const LACK_MS: u64 = 5_000;
-/// A replica that has followed no leader for this long after its start needs every voter.
-const START_MS: u64 = 3_000;
+/// A replica that has waited this long for a leader after its start, or for a certificate, needs every voter.
+const STALL_MS: u64 = 3_000;
+/// A stall may be the dropped relay's own doing, so the others first get this long without it, and
+/// longer if they have a vote to spare.
+const RECOVERY_MS: u64 = 1_500;
+const SPARED_MS: u64 = 30_000;
 
 #[derive(Default)]
 pub(super) struct Reach {
@@ -27,6 +32,8 @@ pub(super) struct Reach {
     /// Since when each agent has been linked to the others, and not to us.
     lacking: BTreeMap<PublicKey, u64>,
     due_ms: u64,
+    /// When it last had pages coming, or no voter that the directory has dropped.
+    calm_ms: u64,
     pub needed: BTreeSet<RelayId>,
 }
 
@@ -88,15 +95,35 @@ impl<S: Store> Node<S> {
 
     /// The directory drops a replaced relay at once, which is right for one that was seized. It stays a
     /// voter until the swap, so a replica that cannot go on without it takes it back until then.
+    /// Having a leader is not enough: each signer must hear the confirmations for itself.
     fn review_needed(&mut self) {
         let own = self.report();
         let reports = self.gate.reports().map(|(_, it)| it).chain([&own]);
         let newest = reports.max_by_key(|it| it.commit.index).unwrap_or(&own);
-        let voters = newest.membership.everyone();
-        let mut voters = BTreeSet::from_iter(voters.filter(|it| newest.membership.votes(*it)));
-        if self.is_following() || self.now.steady_ms - self.gate.since_ms < START_MS {
-            voters.retain(|it| self.reach.needed.contains(it));
+        let (group, now_ms) = (&newest.membership, self.now.steady_ms);
+        let in_force = self.setup.directories.at_time(self.now.wall_ms);
+        let stays = |id: &RelayId| in_force.replicas(self.setup.shard).contains(id);
+        let mut dropped =
+            BTreeSet::from_iter(group.everyone().filter(|it| group.votes(*it) && !stays(it)));
+        let is_able = |id: &&RelayId| match self.gate.report_of(**id) {
+            _ if **id == self.setup.me => own.trust != Trust::Lost,
+            report => report.is_some_and(|it| it.trust != Trust::Lost && it.echo.is_some()),
+        };
+        let has_spare = |set: &[RelayId]| {
+            set.is_empty()
+                || set.iter().filter(|it| stays(it) && is_able(it)).count() > majority(set.len())
+        };
+        let wait_ms = match has_spare(&group.voters) && has_spare(&group.outgoing) {
+            true => SPARED_MS,
+            false => RECOVERY_MS,
+        };
+        let mut overdue = self.certifier.overdue(now_ms.saturating_sub(STALL_MS));
+        if dropped.is_empty() || self.is_following() && overdue.next().is_none() {
+            self.reach.calm_ms = now_ms;
         }
-        self.reach.needed = voters;
+        if now_ms - self.reach.calm_ms <= wait_ms || now_ms - self.gate.since_ms < STALL_MS {
+            dropped.retain(|it| self.reach.needed.contains(it));
+        }
+        self.reach.needed = dropped;
     }
 }

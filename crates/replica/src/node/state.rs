@@ -180,6 +180,13 @@ impl<S: Store> Node<S> {
         &self.chain
     }
 
+    /// The rounds of a disputed page that `leader` sent and of those built on it, unless they are certified.
+    #[cfg(test)]
+    pub fn disputed_rounds_from(&self, leader: RelayId) -> Vec<lantern_protocol::Round> {
+        let dispute = (self.certifier.dissent.first).filter(|it| it.sent_by == Some(leader));
+        dispute.map_or(Vec::new(), |it| self.certifier.rounds_from(it.page.0))
+    }
+
     /// A version that repairs the shard takes effect only in a new node.
     pub fn set_directories(&mut self, directories: Directories) {
         self.setup.directories = directories;

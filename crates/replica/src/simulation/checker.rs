@@ -68,9 +68,9 @@ impl Checker {
         self.stale_start |= status.current && status.next_page.0 < pages_at_start;
     }
 
-    /// A round that only this machine had from a liar was on no majority, and so was never saved.
-    pub fn note_deceived(&mut self, machine: usize) {
-        (self.committed).retain(|_, by| by.iter().any(|it| *it != machine));
+    /// A liar sent the machine this round. If no other had it, it was on no majority, and so was never saved.
+    pub fn note_deceived(&mut self, machine: usize, round: Round) {
+        (self.committed).retain(|it, by| *it != round || by.iter().any(|it| *it != machine));
     }
 
     pub fn led(&mut self, log: u32, term: u64, leader: RelayId) -> Result<(), Violation> {

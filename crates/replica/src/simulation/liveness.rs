@@ -91,9 +91,10 @@ fn a_connected_majority_publishes_while_the_rest_stay_faulty() {
 }
 
 /// A relay is replaced, dead or alive, while the others reboot one at a time.
-fn replace_during_reboots(seed: u64) -> Outcome {
+fn replace_during_reboots(seed: u64, drops_replaced: bool) -> Outcome {
     let replicas = [3, 5, 6][seed as usize % 3];
     let mut world = World::new(seed, replicas as u8, None);
+    world.network.drops_replaced = drops_replaced;
     world.publish(8, 30_000)?;
     let (place, rounds) = (
         world.rng.random_range(0..replicas),
@@ -104,10 +105,6 @@ fn replace_during_reboots(seed: u64) -> Outcome {
     let mut dead = Vec::from_iter(0..replicas);
     dead.shuffle(&mut world.rng);
     dead.truncate(spare);
-    // The new version must have a majority without the newcomer, which cannot sign until it has the log.
-    if !dead.contains(&place) && replicas == 6 {
-        dead[0] = place;
-    }
     dead.iter().for_each(|&index| world.kill(index));
     world.replace(place, rounds);
     (0..=replicas).for_each(|index| world.spread_directories(index));
@@ -129,7 +126,16 @@ fn replace_during_reboots(seed: u64) -> Outcome {
 
 #[test]
 fn pages_go_on_when_a_relay_is_replaced_during_reboots() {
-    super::assert_each_passes(super::seeds(), replace_during_reboots);
+    super::assert_each_passes(super::seeds(), |seed| replace_during_reboots(seed, false));
+}
+
+#[test]
+fn pages_go_on_when_a_relay_is_replaced_during_reboots_and_loses_its_links() {
+    super::assert_each_passes(super::seeds(), |seed| replace_during_reboots(seed, true));
+    // In these a signer has a leader again before it misses the replaced relay.
+    for seed in [197, 236, 257] {
+        replace_during_reboots(seed, true).unwrap();
+    }
 }
 
 #[test]

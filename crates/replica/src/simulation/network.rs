@@ -28,6 +28,8 @@ pub struct Network {
     pub garbling: f64,
     /// Loses every copy of a certified page that one replica sends another.
     pub loses_pages: bool,
+    /// A replaced relay has links only to replicas that say they need it, as in the mesh.
+    pub drops_replaced: bool,
     /// Makes every message take exactly this long.
     pub trip_ms: Option<u64>,
     in_flight: Flights<Packet>,
@@ -99,5 +101,6 @@ impl Network {
     pub fn heal(&mut self) {
         self.cut.clear();
         self.held.clear();
+        self.drops_replaced = false;
     }
 }

@@ -120,6 +120,67 @@ fn a_replaced_relay_stays_until_a_page_names_its_successor() -> Outcome {
     world.settle()
 }
 
+/// The first replica was once cut off, and leads again. Then replica 2 is replaced.
+fn replace_after_a_stall(down: &[usize]) -> Result<World, Violation> {
+    let mut world = running_among(6, 1);
+    world.network.isolate(&[0], 6);
+    world.run_for(5_000)?;
+    world.network.heal();
+    world.run_until(60_000, "its first", |it| it.leader() == Some(0))?;
+    world.network.drops_replaced = true;
+    down.iter().for_each(|&index| world.kill(index));
+    world.replace(2, 0);
+    (0..7).for_each(|index| world.spread_directories(index));
+    world.run_for(6_000).map(|()| world)
+}
+
+/// Only the leader needs the replaced relay's vote, but all four signers need its confirmation.
+#[test]
+fn with_two_down_every_signer_takes_a_replaced_relay_back() -> Outcome {
+    let mut world = replace_after_a_stall(&[4, 5])?;
+    world.start(6);
+    world.publish(8, 15_000)?;
+    world.publish(20, 30 * ROUND_MS)?;
+    world.settle()
+}
+
+#[test]
+fn an_earlier_stall_does_not_keep_a_replaced_relay_linked() -> Outcome {
+    let mut world = replace_after_a_stall(&[])?;
+    let is_needed = |index| world.status(index).unwrap().needed.contains(&RelayId(2));
+    assert!(![0, 1, 3, 4, 5].into_iter().any(is_needed));
+    world.settle()
+}
+
+/// Three of its syncs are longer than the 3 s that a replica may be out of touch, and two are not.
+#[test]
+fn a_slow_disk_that_four_need_syncs_twice_between_its_answers() -> Outcome {
+    const SYNC_MS: u64 = 1_200;
+    for slow in [1..2, 0..1, 0..4] {
+        let mut world = running_among(6, 1);
+        world.compact_every = 1_000;
+        (0..6).for_each(|index| world.kill(index));
+        (0..4).for_each(|index| world.start(index));
+        world.publish(4, 10_000)?;
+        (world.machines[slow.clone()].iter())
+            .for_each(|it| it.disk.0.borrow_mut().sync_ms = SYNC_MS);
+        let before = world.checker.pages();
+        for _ in 0..1_200 {
+            world.run_for(100)?;
+            let answers_ms = world.now_ms + 2 * SYNC_MS;
+            assert!(
+                world
+                    .machines
+                    .iter()
+                    .all(|it| it.busy_until_ms <= answers_ms)
+            );
+        }
+        assert!(world.checker.pages() - before >= 120_000 / (3 * SYNC_MS));
+        world.settle()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_page_is_served_four_trips_after_its_proposal_and_five_with_two_down() -> Outcome {
     const TRIP_MS: u64 = 100;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     Directories, RecordFormat, RelayId, Repair, Round, Selection, Settings, Shard, Signature,
+    SignedDirectory,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -265,7 +266,20 @@ impl World {
         Ok(())
     }
 
+    /// Whether the relay on machine `index` would keep its links to `other`.
+    fn admits(&self, index: usize, other: usize) -> bool {
+        let (directories, other) = (&self.machines[index].directories, RelayId(other as u16));
+        let lists = |it: &SignedDirectory| it.replicas(SHARD).contains(&other);
+        (directories.current_and_coming(self.clock_of(index).wall_ms)).any(lists)
+            || !directories.iter().any(lists)
+            || (self.status(index)).is_some_and(|it| it.needed.contains(&other))
+    }
+
     fn receive(&mut self, packet: Packet) {
+        let Packet { from, to, .. } = packet;
+        if self.network.drops_replaced && !(self.admits(from, to) && self.admits(to, from)) {
+            return;
+        }
         let Some(machine) = self.machines.get_mut(packet.to) else {
             return;
         };
@@ -396,7 +410,14 @@ impl World {
         }
         if self.now_ms >= machine.tick_due_ms {
             machine.tick_due_ms = self.now_ms + TICK_MS;
+            // Machine 0 plays the liar, and a replica among six may drop what only it was told.
+            let disputed = node.disputed_rounds_from(RelayId(0));
             node.tick(now);
+            for round in disputed {
+                if node.chain().last_round < Some(round) {
+                    self.checker.note_deceived(index, round);
+                }
+            }
         }
         let mut events = Vec::new();
         let flushed = node.flush(now, &mut |event| {

@@ -5,19 +5,19 @@ use lantern_protocol::committee::{self, Attestation, Duty, Seats};
 use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{CertifiedReceipt, Hash, RelayId, Round, Selection, Settings, Shard};
 
-use super::leader::Liar;
+use super::leader::{Liar, SIZES};
 use crate::chain::{Command, Proposal};
 use crate::simulation::checker::Violation;
 use crate::store::Store;
 
 impl Liar {
     /// Version 2 has this selection, and is in force.
-    fn under(selection: Selection) -> Self {
-        Self::under_settings(|it| it.selection = Some(selection))
+    fn under(replicas: u8, selection: Selection) -> Self {
+        Self::under_settings(replicas, |it| it.selection = Some(selection))
     }
 
-    fn under_settings(edit: impl FnOnce(&mut Settings)) -> Self {
-        let mut liar = Self::new();
+    fn under_settings(replicas: u8, edit: impl FnOnce(&mut Settings)) -> Self {
+        let mut liar = Self::among(replicas, 1);
         let world = &mut liar.world;
         let mut next = world.directories.latest().successor(Round(1));
         edit(&mut next.settings);
@@ -25,7 +25,7 @@ impl Liar {
             .directories
             .add(next.sign(&world.local.federation).unwrap()))
         .unwrap();
-        (0..10).for_each(|index| world.spread_directories(index));
+        (0..world.machines.len()).for_each(|index| world.spread_directories(index));
         liar
     }
 
@@ -92,63 +92,71 @@ impl Liar {
 
 #[test]
 fn a_committees_pages_are_published_and_the_receipt_names_its_seats() {
-    let mut liar = Liar::under(Selection::Committee);
-    let proposal = liar.attested(1);
-    let seats = proposal.attestation.as_ref().unwrap().seats;
-    assert_eq!(liar.outcome_of(proposal), Ok(Some(Some(seats))));
+    for replicas in SIZES {
+        let mut liar = Liar::under(replicas, Selection::Committee);
+        let proposal = liar.attested(1);
+        let seats = proposal.attestation.as_ref().unwrap().seats;
+        assert_eq!(liar.outcome_of(proposal), Ok(Some(Some(seats))));
+    }
 }
 
 #[test]
 fn no_replica_takes_pages_that_the_committee_did_not_sign() {
-    let lies: [fn(&mut Proposal); 4] = [
-        |it| it.attestation = None,
-        |it| it.columns[0] = vec![8; it.columns[0].len()].into(),
-        |it| it.round = it.round.next(),
-        |it| it.attestation.as_mut().unwrap().signatures.swap(0, 1),
-    ];
-    for lie in lies {
-        let mut liar = Liar::under(Selection::Committee);
-        let mut proposal = liar.attested(1);
-        lie(&mut proposal);
-        assert_eq!(liar.outcome_of(proposal), Ok(None));
+    for replicas in SIZES {
+        let lies: [fn(&mut Proposal); 4] = [
+            |it| it.attestation = None,
+            |it| it.columns[0] = vec![8; it.columns[0].len()].into(),
+            |it| it.round = it.round.next(),
+            |it| it.attestation.as_mut().unwrap().signatures.swap(0, 1),
+        ];
+        for lie in lies {
+            let mut liar = Liar::under(replicas, Selection::Committee);
+            let mut proposal = liar.attested(1);
+            lie(&mut proposal);
+            assert_eq!(liar.outcome_of(proposal), Ok(None));
+        }
     }
 }
 
 #[test]
 fn a_rotas_receipt_names_no_seats() {
-    let mut liar = Liar::under(Selection::Rota);
-    let proposal = Proposal {
-        attestation: None,
-        ..liar.attested(1)
-    };
-    assert_eq!(liar.outcome_of(proposal), Ok(Some(None)));
-    let proposal = liar.attested(1);
-    assert_eq!(liar.outcome_of(proposal), Ok(None));
+    for replicas in SIZES {
+        let mut liar = Liar::under(replicas, Selection::Rota);
+        let proposal = Proposal {
+            attestation: None,
+            ..liar.attested(1)
+        };
+        assert_eq!(liar.outcome_of(proposal), Ok(Some(None)));
+        let proposal = liar.attested(1);
+        assert_eq!(liar.outcome_of(proposal), Ok(None));
+    }
 }
 
 #[test]
 fn a_leader_cannot_go_back_to_a_directory_that_needed_no_attestation() {
-    // With the flaw, the round gets into the log.
-    for flaws in [&[][..], &[Flaw::TakesHeldRounds]] {
-        let mut liar = Liar::under(Selection::Committee);
-        let proposal = liar.attested(1);
-        assert!(liar.outcome_of(proposal).unwrap().is_some());
-        let older = Proposal {
-            attestation: None,
-            directory: 1,
-            ..liar.attested(2)
-        };
-        assert_eq!(planted::with(flaws, || liar.outcome_of(older)), Ok(None));
-        liar.report.last = liar.world.machines[1].node.as_ref().unwrap().report().last;
-        let proposal = liar.attested(3);
-        assert!(liar.outcome_of(proposal).unwrap().flatten().is_some());
+    for replicas in SIZES {
+        // With the flaw, the round gets into the log.
+        for flaws in [&[][..], &[Flaw::TakesHeldRounds]] {
+            let mut liar = Liar::under(replicas, Selection::Committee);
+            let proposal = liar.attested(1);
+            assert!(liar.outcome_of(proposal).unwrap().is_some());
+            let older = Proposal {
+                attestation: None,
+                directory: 1,
+                ..liar.attested(2)
+            };
+            assert_eq!(planted::with(flaws, || liar.outcome_of(older)), Ok(None));
+            liar.report.last = liar.world.machines[1].node.as_ref().unwrap().report().last;
+            let proposal = liar.attested(3);
+            assert!(liar.outcome_of(proposal).unwrap().flatten().is_some());
+        }
     }
 }
 
 /// Whether a round of this age that no committee signed gets into a log that is marked as one of
 /// release 0.2.0, as a snapshot before the first page is if its sender likes.
 fn takes_unsigned(is_version_old: bool, age_ms: u64) -> bool {
-    let mut liar = Liar::under_settings(|it| {
+    let mut liar = Liar::under_settings(5, |it| {
         it.selection = Some(Selection::Committee);
         it.parcel_buckets = is_version_old.then_some(1);
     });

@@ -13,6 +13,9 @@ use crate::simulation::world::{DAY_MS, ROUND_MS, World};
 
 pub const DAY_ROUNDS: u64 = DAY_MS as u64 / ROUND_MS;
 
+/// The numbers of replicas that each lie is told to.
+pub const SIZES: [u8; 2] = [5, 6];
+
 pub struct Liar {
     pub world: World,
     /// One of its last honest messages, whose body it swaps.

@@ -35,9 +35,11 @@ impl Liar {
     }
 
     fn some_membership(&mut self) -> Membership {
-        let sets: [&[u16]; 5] = [&[], &[0], &[5], &[0, 1, 2, 3, 4], &[5, 1, 2, 3, 4]];
+        let spare = self.chain.membership.voters.len() as u16;
+        let led_by = |first| Vec::from_iter([first].into_iter().chain(1..spare));
+        let sets = [vec![], vec![0], vec![spare], led_by(0), led_by(spare)];
         let mut set = |choices: &[usize]| {
-            let set = sets[*choices.choose(&mut self.world.rng).unwrap()];
+            let set = &sets[*choices.choose(&mut self.world.rng).unwrap()];
             set.iter().copied().map(RelayId).collect()
         };
         Membership {
@@ -120,8 +122,8 @@ impl Liar {
 
 /// Whether the shard needed a repair. One message can leave followers in different states, as when
 /// it comes during an election.
-fn run(seed: u64) -> Result<bool, Violation> {
-    let mut liar = Liar::seeded(seed);
+fn run(replicas: u8, seed: u64) -> Result<bool, Violation> {
+    let mut liar = Liar::among(replicas, seed);
     let denounced_at = liar.world.rng.random_range(0..LIES);
     for lie in 0..LIES {
         if lie == denounced_at {
@@ -132,14 +134,20 @@ fn run(seed: u64) -> Result<bool, Violation> {
     match liar.world.settle() {
         Err(Violation::Stuck(_)) => {
             let end = liar.world.checker.pages();
-            for index in 1..5 {
-                let dispute = liar.world.status(index).and_then(|it| it.dispute);
-                if dispute.is_some_and(|it| it.sent_by == Some(RelayId(0))) {
-                    liar.world.checker.note_deceived(index);
+            for index in 1..replicas.into() {
+                let node = liar.world.machines[index].node.as_ref();
+                for round in node.map_or(Vec::new(), |it| it.disputed_rounds_from(RelayId(0))) {
+                    liar.world.checker.note_deceived(index, round);
                 }
             }
             liar.world.repair(end, 0);
             liar.world.settle().map(|()| true)
+        }
+        // The checker looks for this last. Six may end a dispute by themselves.
+        Err(Violation::Dissent) if replicas == 6 => {
+            let mut statuses = (1..=6).filter_map(|index| liar.world.status(index));
+            let is_over = statuses.all(|it| it.dissenters.is_empty());
+            is_over.then_some(false).ok_or(Violation::Dissent)
         }
         outcome => outcome.map(|()| false),
     }
@@ -147,7 +155,16 @@ fn run(seed: u64) -> Result<bool, Violation> {
 
 #[test]
 fn shards_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
-    let outcomes: Vec<_> = seeds().into_par_iter().map(|it| (it, run(it))).collect();
+    assert_little_harm(5);
+}
+
+#[test]
+fn shards_of_six_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
+    assert_little_harm(6);
+}
+
+fn assert_little_harm(replicas: u8) {
+    let outcomes = Vec::from_par_iter(seeds().into_par_iter().map(|it| (it, run(replicas, it))));
     let failures = Vec::from_iter(outcomes.iter().filter(|(_, outcome)| outcome.is_err()));
     assert!(
         failures.is_empty(),
@@ -163,7 +180,12 @@ fn shards_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
 #[test]
 fn a_follower_that_alone_was_deceived_is_mended_by_a_repair() {
     assert_eq!(
-        [3124, 10786].map(run).map(|it| it.map(drop)),
+        [3124, 10786].map(|it| run(5, it).map(drop)),
         [Ok(()), Ok(())]
     );
+}
+
+#[test]
+fn a_follower_of_six_that_alone_was_deceived_needs_no_repair() {
+    assert_eq!(run(6, 424), Ok(false));
 }

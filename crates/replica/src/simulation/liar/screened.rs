@@ -3,7 +3,7 @@
 use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{Hash, RelayId, Round};
 
-use super::leader::{DAY_ROUNDS, Liar};
+use super::leader::{DAY_ROUNDS, Liar, SIZES};
 use crate::chain::{Chain, Command};
 use crate::membership::{Change, Membership};
 use crate::message::RaftMessage;
@@ -13,52 +13,62 @@ use crate::simulation::world::ROUND_MS;
 
 #[test]
 fn tomorrows_round_is_refused_even_if_called_committed() -> Outcome {
-    let mut liar = Liar::new();
-    liar.publish(DAY_ROUNDS, 1)?;
-    liar.replace()
+    SIZES.into_iter().try_for_each(|replicas| {
+        let mut liar = Liar::among(replicas, 1);
+        liar.publish(DAY_ROUNDS, 1)?;
+        liar.replace()
+    })
 }
 
 #[test]
 fn small_steps_do_not_walk_the_shard_into_the_future() -> Outcome {
-    let mut liar = Liar::new();
-    (1..100).try_for_each(|step| liar.publish(6 * step, 1))?;
-    liar.replace()
+    SIZES.into_iter().try_for_each(|replicas| {
+        let mut liar = Liar::among(replicas, 1);
+        (1..100).try_for_each(|step| liar.publish(6 * step, 1))?;
+        liar.replace()
+    })
 }
 
 #[test]
 fn a_round_under_an_unknown_directory_is_refused() -> Outcome {
-    let mut liar = Liar::new();
-    liar.publish(1, 9)?;
-    liar.replace()
+    SIZES.into_iter().try_for_each(|replicas| {
+        let mut liar = Liar::among(replicas, 1);
+        liar.publish(1, 9)?;
+        liar.replace()
+    })
 }
 
 #[test]
 fn a_round_under_a_directory_that_is_not_yet_in_force_is_refused() -> Outcome {
-    let mut liar = Liar::new();
-    liar.denounce(20);
-    liar.publish(1, 2)?;
-    liar.world.settle()
+    SIZES.into_iter().try_for_each(|replicas| {
+        let mut liar = Liar::among(replicas, 1);
+        liar.denounce(20);
+        liar.publish(1, 2)?;
+        liar.world.settle()
+    })
 }
 
 #[test]
 fn only_the_directory_decides_who_is_in_the_group() -> Outcome {
-    let swap = |version, voters: &[u16]| {
-        let voters = voters.iter().copied().map(RelayId).collect();
-        vec![Change::BeginSwap { version, voters }, Change::FinishSwap]
-    };
-    let strangers = (100..200).map(|id| Change::AddLearner(RelayId(id)));
-    for changes in [
-        swap(1, &[0]),
-        swap(u32::MAX, &[0, 1, 2, 3, 4]),
-        strangers.collect(),
-    ] {
-        let mut liar = Liar::new();
-        for change in changes {
-            liar.commit(Command::Membership(change))?;
+    SIZES.into_iter().try_for_each(|replicas| {
+        let swap = |version, voters: &[u16]| {
+            let voters = voters.iter().copied().map(RelayId).collect();
+            vec![Change::BeginSwap { version, voters }, Change::FinishSwap]
+        };
+        let strangers = (100..200).map(|id| Change::AddLearner(RelayId(id)));
+        for changes in [
+            swap(1, &[0]),
+            swap(u32::MAX, &[0, 1, 2, 3, 4]),
+            strangers.collect(),
+        ] {
+            let mut liar = Liar::among(replicas, 1);
+            for change in changes {
+                liar.commit(Command::Membership(change))?;
+            }
+            liar.replace()?;
         }
-        liar.replace()?;
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 #[test]
@@ -74,74 +84,86 @@ fn the_group_does_not_go_back_to_an_older_directory() {
 
 #[test]
 fn a_false_snapshot_neither_breaks_the_chain_nor_empties_the_archive() {
-    let lies: [fn(&mut Chain); 8] = [
-        |chain| chain.last_round = Some(Round(u64::MAX)),
-        |chain| chain.heads[0] = Hash::default(),
-        |chain| chain.first_page = chain.next_page,
-        |chain| chain.next_page += 500,
-        |chain| (chain.next_page, chain.last_round) = (0, None),
-        |chain| chain.membership.voters.truncate(1),
-        |chain| chain.membership.outgoing = vec![RelayId(0)],
-        |chain| chain.applied.index = MAX_COUNTER - 1,
-    ];
-    let outcomes = lies.map(|lie| {
-        let mut liar = Liar::new();
-        liar.send_snapshot(lie)?;
-        liar.replace()
-    });
-    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    for replicas in SIZES {
+        let lies: [fn(&mut Chain); 8] = [
+            |chain| chain.last_round = Some(Round(u64::MAX)),
+            |chain| chain.heads[0] = Hash::default(),
+            |chain| chain.first_page = chain.next_page,
+            |chain| chain.next_page += 500,
+            |chain| (chain.next_page, chain.last_round) = (0, None),
+            |chain| chain.membership.voters.truncate(1),
+            |chain| chain.membership.outgoing = vec![RelayId(0)],
+            |chain| chain.applied.index = MAX_COUNTER - 1,
+        ];
+        let outcomes = lies.map(|lie| {
+            let mut liar = Liar::among(replicas, 1);
+            liar.send_snapshot(lie)?;
+            liar.replace()
+        });
+        assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    }
 }
 
 /// A log that ends in an earlier term loses elections to one that lacks its pages.
 #[test]
 fn a_snapshot_does_not_age_a_log() -> Outcome {
-    let mut liar = Liar::new();
-    liar.audience = vec![2, 3, 4];
-    liar.publish(1, 1)?;
-    liar.world.run_for(100)?;
-    let mut chain = liar.chain_of(2);
-    chain.applied.term = 1;
-    liar.say(RaftMessage::Snapshot(chain))?;
-    liar.replace()
+    SIZES.into_iter().try_for_each(|replicas| {
+        let mut liar = Liar::among(replicas, 1);
+        liar.audience = (2..replicas.into()).collect();
+        liar.publish(1, 1)?;
+        liar.world.run_for(100)?;
+        let mut chain = liar.chain_of(2);
+        chain.applied.term = 1;
+        liar.say(RaftMessage::Snapshot(chain))?;
+        liar.replace()
+    })
 }
 
 #[test]
 fn terms_cannot_be_used_up() -> Outcome {
-    let today = Liar::new().world.clock_of(0).wall_ms * 1_000;
-    for term in [today, MAX_COUNTER - 1] {
-        let mut liar = Liar::new();
-        liar.report.term = term;
-        liar.say(RaftMessage::Heartbeat { commit: 0 })?;
-        liar.replace()?;
-    }
-    Ok(())
+    SIZES.into_iter().try_for_each(|replicas| {
+        let today = Liar::among(replicas, 1).world.clock_of(0).wall_ms * 1_000;
+        for term in [today, MAX_COUNTER - 1] {
+            let mut liar = Liar::among(replicas, 1);
+            liar.report.term = term;
+            liar.say(RaftMessage::Heartbeat { commit: 0 })?;
+            liar.replace()?;
+        }
+        Ok(())
+    })
 }
 
 #[test]
 fn starts_can_be_neither_used_up_nor_crowded_out() -> Outcome {
-    let used_up: Vec<_> = (1..5).map(|id| (RelayId(id), u64::MAX)).collect();
-    let crowd = (100..351).map(|id| (RelayId(id), 1)).collect();
-    for starts in [used_up, crowd] {
-        let mut liar = Liar::new();
-        for (relay, count) in starts {
-            liar.envelope.incarnations.forge(relay, count);
+    SIZES.into_iter().try_for_each(|replicas| {
+        let used_up: Vec<_> = (1..replicas.into())
+            .map(|id| (RelayId(id), u64::MAX))
+            .collect();
+        let crowd = (100..351).map(|id| (RelayId(id), 1)).collect();
+        for starts in [used_up, crowd] {
+            let mut liar = Liar::among(replicas, 1);
+            for (relay, count) in starts {
+                liar.envelope.incarnations.forge(relay, count);
+            }
+            liar.say(RaftMessage::Alive)?;
+            liar.replace()?;
         }
-        liar.say(RaftMessage::Alive)?;
-        liar.replace()?;
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 /// The liar fills the logs, so the round that ends the wait must pass every limit on their length.
 /// The flaws stand for followers that do not hear each other's reports.
 #[test]
 fn pages_that_hide_a_directory_are_not_certified_until_a_page_names_it() -> Outcome {
-    hide_a_directory(&[])?;
-    hide_a_directory(&[Flaw::TakesHeldRounds, Flaw::KeepsIdleLeader])
+    SIZES.into_iter().try_for_each(|replicas| {
+        hide_a_directory(replicas, &[])?;
+        hide_a_directory(replicas, &[Flaw::TakesHeldRounds, Flaw::KeepsIdleLeader])
+    })
 }
 
-fn hide_a_directory(flaws: &[Flaw]) -> Outcome {
-    let mut liar = Liar::new();
+fn hide_a_directory(replicas: u8, flaws: &[Flaw]) -> Outcome {
+    let mut liar = Liar::among(replicas, 1);
     liar.denounce(0);
     let (before, Position { index, .. }) = (liar.world.checker.pages(), liar.report.last);
     planted::with(flaws, || {
@@ -172,52 +194,54 @@ fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down
 /// Each lie is told 1,000 times in 20 s, and fits the log as it then is.
 #[test]
 fn a_leader_cannot_make_its_followers_sync_empty_entries_without_end() {
-    let lies: [fn(&mut Liar) -> Outcome; 7] = [
-        |liar| liar.commit(Command::Nothing),
-        |liar| liar.commit(Command::Membership(Change::FinishSwap)),
-        |liar| liar.publish(0, 1),
-        |liar| {
-            liar.report.term += 1;
-            liar.commit(Command::Nothing)
-        },
-        |liar| {
-            liar.report.term += 1;
-            liar.say(RaftMessage::Heartbeat { commit: 0 })
-        },
-        |liar| {
-            let mut chain = liar.chain_of(1);
-            chain.applied.index += 1;
-            liar.say(RaftMessage::Snapshot(chain))
-        },
-        |liar| {
-            liar.envelope
-                .incarnations
-                .forge(RelayId(0), liar.world.now_ms);
-            liar.say(RaftMessage::Alive)
-        },
-    ];
-    let syncs = lies.map(|lie| {
-        let mut liar = Liar::new();
-        liar.world.compact_every = 32;
-        (1..5).for_each(|index| liar.world.kill(index));
-        liar.world.start_all();
-        let syncs = |liar: &Liar| liar.world.machines[1].disk.0.borrow().syncs;
-        let mut counted = vec![syncs(&liar)];
-        for _ in 0..5 {
-            for _ in 0..200 {
-                liar.report = liar.world.machines[1].node.as_ref().unwrap().report();
-                lie(&mut liar).unwrap();
+    for replicas in SIZES {
+        let lies: [fn(&mut Liar) -> Outcome; 7] = [
+            |liar| liar.commit(Command::Nothing),
+            |liar| liar.commit(Command::Membership(Change::FinishSwap)),
+            |liar| liar.publish(0, 1),
+            |liar| {
+                liar.report.term += 1;
+                liar.commit(Command::Nothing)
+            },
+            |liar| {
+                liar.report.term += 1;
+                liar.say(RaftMessage::Heartbeat { commit: 0 })
+            },
+            |liar| {
+                let mut chain = liar.chain_of(1);
+                chain.applied.index += 1;
+                liar.say(RaftMessage::Snapshot(chain))
+            },
+            |liar| {
+                liar.envelope
+                    .incarnations
+                    .forge(RelayId(0), liar.world.now_ms);
+                liar.say(RaftMessage::Alive)
+            },
+        ];
+        let syncs = lies.map(|lie| {
+            let mut liar = Liar::among(replicas, 1);
+            liar.world.compact_every = 32;
+            (1..usize::from(replicas)).for_each(|index| liar.world.kill(index));
+            liar.world.start_all();
+            let syncs = |liar: &Liar| liar.world.machines[1].disk.0.borrow().syncs;
+            let mut counted = vec![syncs(&liar)];
+            for _ in 0..5 {
+                for _ in 0..200 {
+                    liar.report = liar.world.machines[1].node.as_ref().unwrap().report();
+                    lie(&mut liar).unwrap();
+                }
+                counted.push(syncs(&liar));
             }
-            counted.push(syncs(&liar));
-        }
-        counted
-            .array_windows()
-            .map(|[before, after]| after - before)
-            .max()
-    });
-    assert!(syncs.iter().all(|it| *it < Some(110)), "{syncs:?}");
-    let mut liar = Liar::new();
-    let before = liar.world.machines[1].disk.0.borrow().syncs;
-    (0..200).for_each(|_| liar.commit(Command::Nothing).unwrap());
-    assert!(liar.world.machines[1].disk.0.borrow().syncs - before < 100);
+            counted
+                .array_windows()
+                .map(|[before, after]| after - before)
+                .max()
+        });
+        assert!(syncs.iter().all(|it| *it < Some(110)), "{syncs:?}");
+        let mut liar = Liar::among(replicas, 1);
+        let before = liar.world.machines[1].disk.0.borrow().syncs;
+        (0..200).for_each(|_| liar.commit(Command::Nothing).unwrap());
+        assert!(liar.world.machines[1].disk.0.borrow().syncs - before < 100);
+    }
 }

@@ -5,12 +5,14 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::forks::LONG_MS;
-use super::leader::Liar;
+use super::leader::{Liar, SIZES};
 use crate::Status;
 use crate::chain::Command;
 use crate::membership::Change;
-use crate::message::Body;
+use crate::message::{Body, RaftMessage};
+use crate::position::Position;
 use crate::simulation::checker::Violation;
+use crate::simulation::liveness::stuck_by;
 use crate::simulation::scenarios::Outcome;
 use crate::simulation::{assert_each_passes, seeds};
 
@@ -179,6 +181,129 @@ fn followers_that_were_told_different_pages_go_on_by_themselves() {
         match liar.certifiable() {
             0 | 1 => Ok(()),
             _ => Err(Violation::Fork(liar.chain.next_page)),
+        }
+    });
+}
+
+/// Two of them must drop their page, and after a restart they cannot tell whether they signed it.
+#[test]
+#[should_panic(expected = "open bug: stopped-by-a-liar")]
+fn followers_that_were_told_different_pages_go_on_after_two_of_them_restart() {
+    let mut liar = Liar::among(6, 1);
+    liar.cut(&[4, 5], &[1, 2, 3]);
+    liar.branch_unsigned(&[4, 5]).unwrap();
+    liar.hold_for(400).unwrap();
+    (4..6).for_each(|index| liar.world.kill(index));
+    liar.world.start_all();
+    liar.branch_unsigned(&[1, 2, 3]).unwrap();
+    liar.hold_for(400).unwrap();
+    liar.world.network.heal();
+    liar.world.proposing = true;
+    stuck_by("stopped-by-a-liar", liar.world.publish(1, 120_000));
+}
+
+/// It splits its followers at random a few times, with entries of any kind, and falls silent.
+fn split_and_leave(seed: u64) -> Outcome {
+    let mut liar = Liar::among(6, seed);
+    let mut followers = liar.audience.clone();
+    let makes_pages_only = seed % 2 == 0;
+    for _ in 0..liar.world.rng.random_range(2..5) {
+        followers.shuffle(&mut liar.world.rng);
+        let audience = &followers[..liar.world.rng.random_range(1..4)];
+        liar.signs = liar.world.rng.random();
+        liar.report.term += liar.world.rng.random_range(0..2);
+        if makes_pages_only || liar.world.rng.random() {
+            liar.branch(audience)?;
+        } else {
+            liar.audience = audience.to_vec();
+            liar.commit(Command::Nothing)?;
+            liar.report.last.index -= 1;
+        }
+        let wait_ms = liar.world.rng.random_range(0..600);
+        liar.hold_for(wait_ms)?;
+    }
+    liar.world.proposing = true;
+    let outcome = liar.world.publish(8, 30_000).map(drop);
+    match liar.certifiable() {
+        0 | 1 => outcome,
+        _ => Err(Violation::Fork(liar.chain.next_page)),
+    }
+}
+
+#[test]
+fn splits_in_entries_of_any_kind_fork_nothing() {
+    assert_each_passes(seeds(), |seed| match split_and_leave(seed) {
+        Err(Violation::Stuck(_)) => Ok(()),
+        outcome => outcome,
+    });
+}
+
+#[test]
+#[should_panic(expected = "open bug: stopped-by-a-liar")]
+fn followers_go_on_after_splits_in_entries_of_any_kind() {
+    stuck_by("stopped-by-a-liar", (0..64).try_for_each(split_and_leave));
+}
+
+/// It need not lead for these: it answers in a later term, stands in one, or says that the others have restarted.
+const HECKLES: [fn(&mut Liar) -> RaftMessage; 3] = [
+    |_| RaftMessage::Appended {
+        index: 0,
+        commit: 0,
+    },
+    |liar| RaftMessage::Canvass {
+        trial: false,
+        handover: true,
+        last: liar.report.last,
+        commit: Position::default(),
+    },
+    |liar| {
+        for id in 1..6 {
+            (liar.envelope.incarnations).forge(RelayId(id), liar.world.now_ms);
+        }
+        RaftMessage::Alive
+    },
+];
+
+/// The pages that come while it does so four times a second.
+fn heckle(
+    liar: &mut Liar,
+    lie: fn(&mut Liar) -> RaftMessage,
+    for_ms: u64,
+) -> Result<u64, Violation> {
+    let before = liar.world.checker.pages();
+    liar.world.proposing = true;
+    for _ in 0..for_ms / 250 {
+        liar.learn_of_restarts();
+        liar.report.term += 2;
+        let message = lie(liar);
+        liar.say(message)?;
+        liar.world.run_for(230)?;
+    }
+    Ok(liar.world.checker.pages() - before)
+}
+
+#[test]
+#[should_panic(expected = "open bug: stopped-by-a-liar")]
+fn pages_go_on_while_a_follower_keeps_unseating_leaders() {
+    let pages = HECKLES.map(|lie| heckle(&mut Liar::among(6, 1), lie, 60_000).unwrap());
+    assert!(
+        pages.iter().all(|it| *it >= 60),
+        "open bug: stopped-by-a-liar"
+    );
+}
+
+#[test]
+fn a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement() {
+    assert_each_passes(seeds(), |seed| {
+        let mut liar = Liar::among(SIZES[seed as usize % 2], seed);
+        let lie = HECKLES[seed as usize % 3];
+        liar.world.network.drops_replaced = true;
+        heckle(&mut liar, lie, 10_000)?;
+        liar.denounce(0);
+        heckle(&mut liar, lie, 20_000)?;
+        match heckle(&mut liar, lie, 20_000)? {
+            38.. => liar.world.settle(),
+            _ => Err(Violation::Stuck(liar.world.describe())),
         }
     });
 }
