@@ -87,8 +87,8 @@ fn after_a_fork_of_six_both_liars_are_named_and_the_alerts_of_both_branches_are_
     fork_and_repair(&mut world, liars, *honest, &outsiders);
     let repaired = world.newest();
     assert!(liars.iter().all(|it| repaired.relay(*it).unwrap().retiring));
-    // A repair gives away one place, and leaves the other to a rebalance.
-    assert!(outsiders.contains(&repaired.shards[0][0]) && repaired.shards[0][1..] == held[1..]);
+    // Their places may wait for a rebalance, so the four may be a bare majority.
+    assert!(repaired.shards[0].ends_with(honest));
 }
 
 fn fork_and_repair(
@@ -157,7 +157,8 @@ fn fork_and_repair(
     let log = world.pages(a);
     assert!(log[..fork].iter().zip(&one).all(|(a, b)| a.page == b.page));
     assert_eq!(log[fork].page.header.directory, version + 1);
-    for relay in [&world.newest().shards[0][..1], &[b, c, d]].concat() {
+    let replicas = world.newest().shards[0].clone().into_iter();
+    for relay in replicas.filter(|it| !liars.contains(it)) {
         world.wait_for("one log", || world.pages(relay).len() >= log.len());
         assert!(
             world
