@@ -9,10 +9,10 @@ which is longer than the 3 s that a replica may be out of touch.
 
 **Fix.** A commit that is on the disk is not synced again.
 
-| One run each, real processes | Pages | Alerts saved after | `CUT OFF` |
+| Real processes | Pages | Alerts saved after | `CUT OFF` |
 | --- | --- | --- | --- |
-| Before | 26 in 44 rounds | 5 to 25 s | 5 times |
-| After | 38 in 42 rounds | 7 to 11 s | Once |
+| Before, one run | 26 in 44 rounds | 5 to 25 s | 5 times |
+| After, three runs | 37 to 39 in 40 to 42 rounds | 5 to 11 s | Once in all |
 
 **Tried.** Leaving every new commit to the next flush rules out a third sync altogether. In the simulation that gave 76 pages for 71 with a slow follower, but 55 for 104 with a slow leader, and 37 for 43 with all slow. It was undone.
 

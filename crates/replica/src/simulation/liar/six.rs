@@ -206,7 +206,7 @@ fn followers_that_were_told_different_pages_go_on_after_two_of_them_restart() {
 fn split_and_leave(seed: u64) -> Outcome {
     let mut liar = Liar::among(6, seed);
     let mut followers = liar.audience.clone();
-    let makes_pages_only = seed % 2 == 0;
+    let makes_pages_only = seed.is_multiple_of(2);
     for _ in 0..liar.world.rng.random_range(2..5) {
         followers.shuffle(&mut liar.world.rng);
         let audience = &followers[..liar.world.rng.random_range(1..4)];
