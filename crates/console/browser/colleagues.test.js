@@ -78,6 +78,18 @@ step("a correction's question quotes the last of several", async () => {
   await reaches("ada", "Room four.");
 });
 
+step("her correction still goes to all, after a colleague's to one group", async () => {
+  const alert = send("--to", "ada", "--to", "chen", "--wait", "Yard one.");
+  await press("Yard one", "Correct");
+  await message().fill("Yard three.");
+  await see("Goes to 2 people");
+  send("--corrects", alert, "--group", "north", "--wait", "Yard two.");
+  await button("Send").click();
+  await answer("Yes, use mine");
+  await settle();
+  for (const phone of ["ada", "chen"]) await reaches(phone, "Yard three.");
+});
+
 step("a correction that a colleague makes after her last look is not replaced", async () => {
   const alert = send("--to", "ada", "--wait", "Gate one.");
   await press("Gate one", "Correct");

@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use lantern_agent::http::{Caller, Problem};
-use lantern_agent::{Agent, Lock, Login};
+use lantern_agent::{Agent, Error, Lock, Login};
 use lantern_protocol::fresh;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -106,8 +106,12 @@ async fn login(
         return Ok(([(header::RETRY_AFTER, seconds)], problem).into_response());
     }
     let lock = Lock::passphrase(&given.passphrase);
-    let login = gate.agent.log_in(given.name.as_deref(), lock).await?;
-    tries.lock().succeed(login.name().is_none());
+    let login = gate.agent.log_in(given.name.as_deref(), lock).await;
+    // A conflict is told only to someone whose passphrase was right.
+    if matches!(login, Ok(_) | Err(Error::Conflict(_))) {
+        tries.lock().succeed(given.name.is_none());
+    }
+    let login = login?;
     let Session { cookie, token, .. } = gate.sessions.lock().open(
         login,
         cookie(&headers, &gate.cookie_name),

@@ -35,7 +35,8 @@ impl Outbox {
                 true => people.is_subset(&alert.unsure),
                 false => alert.unsure.len() == alert.unsaved.len(),
             };
-            if alert.is_notice || is_written {
+            // What has ended is offered no more, and its row is narrowed once, by `settle_doubts`.
+            if alert.is_notice || is_written || !alert.state.is_open() {
                 continue;
             }
             if cohorts.is_empty() {

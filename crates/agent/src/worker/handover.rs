@@ -3,6 +3,7 @@
 //! The old device was to send them, and may have edited or cancelled them since the review. Nothing
 //! tells this one, so each waits for its organizer to renew or cancel it.
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::Worker;
@@ -17,6 +18,8 @@ struct Reviewed {
     at_ms: u64,
     /// Alerts from this number on were written here.
     next_number: u32,
+    /// Those that were open, until the takeover has settled whom the old device had them for.
+    inherited: RoaringBitmap,
 }
 
 impl Row for Reviewed {
@@ -24,11 +27,52 @@ impl Row for Reviewed {
 }
 
 impl Worker {
+    fn reviewed(&self) -> Result<Option<Reviewed>, Error> {
+        Ok(unless_damaged(self.store.find(0))?.flatten())
+    }
+
+    /// Before its decisions end any alert.
     pub(super) fn note_review(&self) -> Result<(), Error> {
+        let earlier = self.reviewed()?.map(|it| it.inherited).unwrap_or_default();
+        let is_listed = self.listing.joined_ms(self.clock.wall_ms()).is_some();
         let reviewed = Reviewed {
             at_ms: self.clock.now_ms(),
             next_number: self.outbox.open.next_number,
+            inherited: match is_listed {
+                true => earlier,
+                false => earlier | &self.outbox.open.numbers,
+            },
         };
+        self.store.put(0, &reviewed)
+    }
+
+    /// The old device looked each audience up when its alert fell due, whatever was decided here. So at
+    /// the takeover, whoever has joined such an audience since the review may have the alert too.
+    pub(super) fn widen_inherited(&mut self) -> Result<(), Error> {
+        let Some(takeover_ms) = self.listing.joined_ms(self.clock.wall_ms()) else {
+            return Ok(());
+        };
+        let Some(mut reviewed) = self.reviewed()?.filter(|it| !it.inherited.is_empty()) else {
+            return Ok(());
+        };
+        for number in std::mem::take(&mut reviewed.inherited) {
+            if !self.outbox.has(&self.store, number)? {
+                continue;
+            }
+            let mut alert = self.outbox.read(&self.store, number)?;
+            if alert.started_ms.is_some() || alert.send_ms > takeover_ms {
+                continue;
+            }
+            alert.state = State::Scheduled;
+            let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
+            let alert = self.outbox.change(&self.store, number, |alert| {
+                alert.address(audience | &alert.recipients);
+                alert.unsure = alert.unsaved.clone();
+                alert.clone()
+            })?;
+            self.outbox.doubts.handle_forgotten(number, &alert);
+        }
+        self.outbox.flush(&self.store)?;
         self.store.put(0, &reviewed)
     }
 
@@ -41,7 +85,7 @@ impl Worker {
         if alert.state != State::Scheduled || !is_anothers {
             return Ok(false);
         }
-        let reviewed: Option<Reviewed> = unless_damaged(self.store.find(0))?.flatten();
+        let reviewed = self.reviewed()?;
         Ok(reviewed.is_some_and(|it| number < it.next_number && alert.send_ms > it.at_ms))
     }
 

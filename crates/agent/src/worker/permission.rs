@@ -142,12 +142,12 @@ impl Worker {
             (people(&given.keep)?, people(&given.withdraw)?),
             (given.other_invitations).map(|it| it == InvitationDecision::Withdraw),
         )?;
+        self.note_review()?;
         (cancelled.iter()).try_for_each(|number| self.end(number, State::Cancelled))?;
         self.renew_all()?;
         self.outbox.flush(&self.store)?;
         self.edit(|edit| withdrawn.iter().try_for_each(|it| edit.withdraw(it)))?;
         self.store.write_off_losses()?;
-        self.note_review()?;
         (self.profile).change(&self.store, |it| it.unreviewed = None)?;
         self.requeue()
     }

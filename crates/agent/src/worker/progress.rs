@@ -237,6 +237,7 @@ impl Worker {
                 self.resume(number, alert)?;
             }
         }
+        self.widen_inherited()?;
         self.health.troubled = false;
         if std::mem::take(&mut self.outbox.behind.at_start) {
             self.outbox.flush_ahead(&self.store)?;

@@ -72,6 +72,29 @@ impl Bench {
     }
 }
 
+#[test]
+fn a_stop_forgets_nobody_whom_a_cancelled_alerts_cohorts_were_shown_it() {
+    let mut bench = with_keys();
+    let wrong = bench.sent(to_all("wrong"));
+    // Only one shard has her turn, so the cancel narrows who may have it.
+    let under_way = bench.offer_in([LANES, 0], |_| true);
+    bench.worker().cancel(wrong).unwrap();
+    // Its buckets are signed for again while that offer has no receipt.
+    bench.sent(to_all("other"));
+    let next = bench.offer(|_| true);
+    for pages in [under_way, next] {
+        let receipts = bench.publish(pages);
+        bench.receive(receipts);
+    }
+    bench.worker().settle_doubts().unwrap();
+    let misled = bench.phones_with("wrong");
+    assert!((PEOPLE / 4..PEOPLE).contains(&misled));
+    bench.stop_and_start();
+    let right = bench.sent(steps::correction(wrong, "right"));
+    bench.drain_after(right);
+    assert_eq!(bench.phones_with("right"), misled);
+}
+
 /// Three lanes in each of four buckets, with nine records in a column.
 const WITHOUT_KEYS: usize = 3 * 4 * 9;
 

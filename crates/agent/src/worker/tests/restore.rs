@@ -341,6 +341,41 @@ fn a_successor_can_edit_only_what_the_old_device_will_not_send() {
 }
 
 #[test]
+fn a_successor_corrects_those_who_joined_the_audience_under_the_old_device() {
+    for cancels_at_once in [false, true] {
+        let mut bench = Bench::new(3);
+        bench.put("0", "", &["North"]);
+        let to = crate::Audience::Group("North".into());
+        let id = bench.sent(later(
+            Draft {
+                to,
+                ..to_all("Monday")
+            },
+            3_600_000,
+        ));
+        let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+        restore(&mut bench, &backup, Some(&device));
+        let decision = [AlertDecision::Send, AlertDecision::Cancel][usize::from(cancels_at_once)];
+        let decisions = Decisions {
+            other_alerts: Some(decision),
+            ..Decisions::default()
+        };
+        bench.worker().confirm(decisions).unwrap();
+        bench.put("1", "", &["North"]);
+        std::thread::sleep(Duration::from_millis(5));
+        bench.bring_forward(id);
+        list(&mut bench, Some(&device));
+        bench.put("2", "", &["North"]);
+        bench.stop_and_start();
+        bench.worker().cancel(id).unwrap();
+        let right = bench.sent(correction(id, "Tuesday"));
+        bench.drain_after(right);
+        let corrected = ["0", "1", "2"].map(|it| bench.texts(it) == ["Tuesday"]);
+        assert_eq!(corrected, [true, true, false], "{cancels_at_once}");
+    }
+}
+
+#[test]
 fn a_new_device_sends_what_fell_due_after_the_old_one_was_revoked() {
     let (bench, _) = taken_over(true);
     assert_eq!(bench.texts("0"), ["overdue", "between", "after"]);

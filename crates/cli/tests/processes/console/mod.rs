@@ -409,7 +409,8 @@ fn a_login_from_a_backup_waits_for_the_review() {
     her.run("backup with-bo.backup");
     let her = Organizer::restore(&her.root.path().join("with-bo.backup"));
     let log_in = || her.ask("POST /console/login", &[], &login.to_string()).0;
-    assert_eq!(log_in(), 409);
+    // They are no wrong guesses, which would lock the owner out after five.
+    (0..6).for_each(|_| assert_eq!(log_in(), 409));
     her.client.post::<Value>("review", &json!({})).unwrap();
     assert_eq!(log_in(), 200);
 }
