@@ -197,6 +197,22 @@ step("a change that becomes a correction asks about the colleague's text", async
   await reaches("ada", "Post at three.");
 });
 
+step("so it goes to all her audience, though the colleague corrected one group", async () => {
+  const alert = send("--to", "ada", "--to", "chen", "--at", "2h", "Lift at one.");
+  await go("Sent");
+  await press("Lift at one", "Edit");
+  await see("Goes to 2 people");
+  const edited = JSON.parse(org("edit", "--json", alert, "--at", "1s", "Lift at one.")).alert;
+  for (const phone of ["ada", "chen"]) await reaches(phone, "Lift at one.");
+  await settle();
+  send("--corrects", edited, "--group", "north", "--wait", "Lift at two.");
+  await message().fill("Lift at three.");
+  await see("Your draft is now a correction");
+  await button("Send").click();
+  await answer("Yes, use mine");
+  for (const phone of ["ada", "chen"]) await reaches(phone, "Lift at three.");
+});
+
 step("two tabs stay logged in, and a copy of a tab sends its own alert", async () => {
   await go("Send");
   await write("Everyone", "");

@@ -132,15 +132,13 @@ function preview({ purpose, original }, wanted) {
   return post(purpose === "edit" ? `alerts/${original?.alert}/previews` : "previews", wanted);
 }
 
-/** The alert that a draft is now about, and in words any change or correction of it that she has not seen.
+/** The alert that a draft is about as it now is, and in words any change or correction of it that she has not seen.
  * @param {Written} written @returns {Promise<{original?: Alert, last?: Alert, unseen?: string}>} */
-async function catchUp({ purpose, original, seen = original }) {
+async function catchUp({ original, seen = original }) {
   const now = original && (await findAlert(original.alert));
   if (!now || !seen) return { original };
   const last = await newest(now);
-  const isNews = last.alert !== seen.alert;
-  const about = purpose === "correct" && isNews ? await lastWord(now) : now;
-  return { original: about, last, unseen: isNews ? await news(seen, last) : undefined };
+  return { original: now, last, unseen: last.alert === seen.alert ? undefined : await news(seen, last) };
 }
 
 /** Puts the audience that she saw into the form, since "as before" would now mean another.
@@ -158,12 +156,13 @@ function pinAudience({ original, values }) {
  * Returns whether it did. @param {Written} written @param {Alert | undefined} now @param {string} [unseen] */
 async function hasMissedItsTime(written, now, unseen) {
   if (written.purpose !== "edit" || !now || now.state === "scheduled") return false;
-  const last = await lastWord(now);
-  const isLive = ["scheduled", "queued"].includes(last.state) || last.saved > 0 || last.unsure;
+  const isLive = [now, await lastWord(now)].some(
+    (it) => ["scheduled", "queued"].includes(it.state) || it.saved > 0 || it.unsure,
+  );
   const isHers = written.values.to === "same" && hasSameAudience(written.original ?? now, now);
   const corrects = isLive && isHers;
   pinAudience(written);
-  drafts.repurpose(written, corrects ? last : undefined);
+  drafts.repurpose(written, corrects ? now : undefined);
   restore();
   showSend();
   const what =
@@ -437,7 +436,7 @@ async function send(written) {
     const answer = await asked("Put yours in its place?", unseen, [theirs, mine]);
     if (answer === theirs && written.purpose !== "new") {
       drafts.discard(written);
-      await rewrite(written.purpose, original);
+      await rewrite(written.purpose, written.purpose === "correct" ? await lastWord(original) : original);
       await showSend();
     }
     if (answer !== mine) return;
