@@ -9,6 +9,7 @@ But one link, the leader's, is enough for a leader. A replica that had once been
 never lost the replaced relay, and a signer that had started since never missed it. The same fault kept a seized relay linked until the swap.
 
 **Fix.** A replica also takes the relay back when a page has waited 3 s for its certificate. Only a stall since the drop counts (`node/reach.rs`).
+The same tester found that a relay which was taken back kept the links that it had dialled after the swap, since callers were reviewed only when the version changed. Relays are now reviewed every second.
 
 **Why the simulation missed it.** Its network kept a replaced relay's links, and `replace_during_reboots` left this case out for six. The case is back, and passed at once. With the links modelled, 3 of 300 seeds stalled in the state that the tester saw.
 None of 700 does now.
@@ -16,3 +17,4 @@ None of 700 does now.
 **Cost.** A stall that needs the replaced relay lasts about 2 s longer, for the reason in [the liar's entry](bug-stopped-by-a-liar.md).
 
 **Tests.** `with_two_down_every_signer_takes_a_replaced_relay_back`, `an_earlier_stall_does_not_keep_a_replaced_relay_linked` and `pages_go_on_when_a_relay_is_replaced_during_reboots_and_loses_its_links`.
+On real processes, `a_reboot_before_a_newcomer_has_its_vote_…` waits for the links to end.

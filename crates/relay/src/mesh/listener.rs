@@ -163,10 +163,10 @@ impl Listener {
     async fn drop_revoked(&mut self) {
         let directories = self.mesh.versions.get();
         let version = directories.at_time(now_ms()).version;
-        if std::mem::replace(&mut self.reviewed_version, version) == version {
-            return;
-        }
+        let is_new = std::mem::replace(&mut self.reviewed_version, version) != version;
+        // A relay that was taken back for its vote loses that with no new version.
         let revoked: Vec<(Id, PublicKey)> = (self.admitted.iter())
+            .filter(|(_, it)| is_new || it.caller != Caller::Agent)
             .filter(|(key, it)| identify(&self.mesh, &directories, key) != Some(it.caller))
             .map(|(key, it)| (it.session.id(), *key))
             .collect();

@@ -162,6 +162,10 @@ fn a_reboot_before_a_newcomer_has_its_vote_does_not_stop_the_shard() {
     assert!(went_on.is_some());
     world.wait_until_clean();
     world.deliver("ana", "replaced");
+    world.wait_for("the replaced relay to lose its links again", || {
+        let status = world.run("relay --dir r2 status").stdout;
+        String::from_utf8_lossy(&status).contains(" 0 of 3 other relays answer")
+    });
 }
 
 #[test]
