@@ -9,5 +9,6 @@ Those now count the filled fields, and what [wide turns](bug-long-text-goes-twic
 
 **Cost.** A preview sorts its recipients into buckets and cohorts, as sending does. With a committee, a merged alert is booked for the columns that it takes, where it had one for three people.
 An alert that waits unpacked counts as a whole column at least, so behind 20 very short ones the estimate was twice the wait.
+Under a budget both estimates still take the lanes between hers to go at the resting pace, and were four to ten times the wait at ε = 1.
 
 **Tests.** `worker/tests/turns.rs` holds both estimates to the rounds that are played, also behind the notices of 400 newcomers.
