@@ -29,8 +29,18 @@ The new relay is an unoptimized build of the first commit of this fix. A third r
 | New; 0.4.0 | 1; 5.3 s | 0.8; 0.8; 8.0; 60.3 s |
 | New; today's, unoptimized | 409; 29.7 s | 4.9; 8.9; 49.3; 61.7 s |
 
-0.4.0's dozing phones were not late here, so these runs show only that the fix for those does no harm. **The last row is not explained.** Its phones dialled slowly, so they may only have lacked processor time.
+0.4.0's dozing phones were not late here, so these runs show only that the fix for those does no harm. Those of the last row dialled slowly, and probably lacked processor time.
 Light readers had a median of 23 s there, without the greedy client too. With 400 phones and no limit on uplinks, the same programs had none late, and light readers a median of 4.7 s.
-It still needs a run with optimized programs on a quiet machine.
+The same load, with mixed readers, no greedy client and no crowd, was played again, once for each row:
+
+| Programs | Light readers from saved to shown: median; longest | Streams |
+| --- | --- | --- |
+| Optimized | 3.8; 7.7 s | 0.2; 1.2 s |
+| Optimized, from before opinions were asked side by side | 5.3; 10.2 s | 0.2; 2.2 s |
+| Unoptimized | 4.8; 8.6 s | 0.5; 4.1 s |
+| Unoptimized, with the one process of all 3,000 phones stopped for 0.2 s in every 0.3 | 15.6; 27.3 s | 1.4; 12.9 s |
+
+So starving that process brings the pattern back, and nothing else that we tried does. Light readers suffer most, presumably since an alert takes them several exchanges in a row.
+With 300 organizers on a rota, 400 light readers, `--lossy` and one of six relays silent, none of 432 alerts took over 7.1 s.
 
 **A tester's runs**, with optimized programs, one each. With 3,000 mixed phones and no crowd, none was late. With a third returning, 22 of 816 alerts that were saved after the return took over 10 s, against 51 of 637 in 0.4.0. With `--greedy 300` as well, 168 of 3,027 were late, and there is no figure for 0.4.0. So real processes are better than they were and still miss the 10 s, which the simulation does not show. The cause is not traced.
