@@ -17,6 +17,9 @@ Over 210 cases, with 1 to 70 pages between turns, the least is 1,920 turns. They
 On real processes, with rounds of 200 ms and of 2 s, phones were stopped before a long text or killed in its middle, and came back before its last piece or after it. Whole and light readers, of this release and of 0.4.0,
 all showed it within 2 s of its being saved, and the Python reader shows it too. That was ten phones on idle relays, and says nothing of a returning crowd. A text that is corrected halfway is never shown, and leaves phones current.
 
+A tester's lead, of a cycle of 280 pages, showed followers that were signed for heads that they could never reach. With turns that far apart every signed segment is now a head.
+With 280 pages between turns, one list of 28 still took 14 turns for an estimate of 12.
+
 Two designs were set aside on paper. Putting the whole message in tails, after all records, would make a standing group wait for its members' own records. Holding a signed head back for its followers needs a second order in the table.
 
 **Cost.** The first members of a list see a long text later, and the last much sooner. In 5 of the 210 cases a standing group's own records need one more head.

@@ -170,7 +170,8 @@ impl Packing {
     /// and `shared` of those are waiting. It is unless one more follower would finish the job, or
     /// the segment would come too long after the first bundle, or after the head if it `has_head`.
     pub fn wants_bundle(self, next: usize, has_head: bool, shared: usize, own: usize) -> bool {
-        let pays = self.bundles_all() || shared + own > next + self.followers();
+        let further = self.followers() * usize::from(self.can_share_head());
+        let pays = self.bundles_all() || shared + own > next + further;
         let reach = match has_head {
             true => self.spacing.reach,
             false => self.spacing.reach * (VOUCHER_PAGES / LOOKBACK_PAGES) as usize,
@@ -179,12 +180,17 @@ impl Packing {
         self.has_bundles && own > 0 && shared < next && pays && is_in_time
     }
 
+    /// Whether her next column is sure to land within reach of a head.
+    pub fn can_share_head(self) -> bool {
+        self.spacing.reach > 0
+    }
+
     /// Whether the head goes now, whatever [`wants_bundle`](Self::wants_bundle) says.
     pub fn opens_with_head(self, shared: usize, own: usize) -> bool {
         let is_long =
             own + shared * self.bundled() > BUNDLES_BEFORE_HEAD * self.bundled() + self.followers();
         // A merged text's head has only vouchers, so it waits for the first.
-        shared == usize::from(self.bundles_all()) && is_long
+        shared == usize::from(self.bundles_all()) && is_long && self.can_share_head()
     }
 
     /// The columns that a message and its records take when they share none with another alert.
@@ -222,7 +228,7 @@ impl Packing {
         }
         let follows_text = has_following && !spacing.is_exceeded(tails);
         let furthest = later + tails * usize::from(follows_text);
-        let heads = match head.data_bytes > 0 && furthest > spacing.reach {
+        let heads = match head.data_bytes > 0 && (1..furthest).contains(&spacing.reach) {
             true => later.div_ceil(spacing.reach.max(2) + self.vouchers(head)),
             false => 0,
         };
@@ -280,7 +286,10 @@ impl Packing {
             } else {
                 let records = if shared + own > next { linked } else { next };
                 (shared, own) = self.without(records, shared, own);
-                next = self.followers().max(1);
+                if self.can_share_head() {
+                    next = self.followers();
+                }
+                next = next.max(1);
                 linked = next;
             }
         }

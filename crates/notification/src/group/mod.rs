@@ -315,7 +315,9 @@ impl Group {
             ALL
         };
         let queued = self.queues.count(queues);
-        let shared = is_head && room.records(shape).min(queued) < self.queued();
+        let shared = is_head
+            && self.packing.can_share_head()
+            && room.records(shape).min(queued) < self.queued();
         let free = if shared { room.findable()? } else { *room };
         let count = Some(free.records(shape).min(queued)).filter(|count| *count > 0)?;
         *room = free.after(shape, count);

@@ -80,7 +80,7 @@ fn a_lost_turn_costs_a_long_text_only_that_turn() {
 
 #[test]
 fn a_list_takes_no_longer_than_its_estimate_and_not_much_less() {
-    for gap in [1, 5, 25, 49, 70] {
+    for gap in [1, 5, 25, 49, 70, 140] {
         for members in [3, 12, 45, 130] {
             for bytes in [40, 125, 160, 290, 900, 3000] {
                 let (mut world, alert) = list(members, bytes);
