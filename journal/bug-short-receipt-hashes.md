@@ -1,4 +1,4 @@
-# K15: two seats can fake a hash in a committee's receipt (open)
+# K15: two seats can fake a hash in a committee's receipt (fixed with six replicas)
 
 **Found by** a model reviewing the round. A rota's receipts have 16 bytes for each column, and are not affected.
 
@@ -9,8 +9,12 @@
 wins once in 2^52. No one round has time for that, but the chances add up. At 5 billion columns a second for 4 s, about one graphics card, it is one round in 200,000:
 five days of rounds in which they hold two seats and 600 columns are left out. Twelve bytes would make it 2^40 times as long.
 
-**Why it is not fixed.** No change was built. Replicas work a receipt out from the entry in their log, and a majority must sign the same bytes. So a wider hash cannot simply follow from the release:
-old entries must keep their width, and during an upgrade neither width might have a majority. It needs a setting that the directory signs, and so a new format of the directory.
+**Fix, with six replicas.** Their receipts have the rota's plain hashes of 16 bytes, which every agent already reads. Replicas work a receipt out from the entry in their log, and a majority must sign the same bytes,
+so the width must follow from the version that the entry names. Release 0.4.0 refuses a version with six replicas, so under one no replica can still make the short hashes, and no stored entry changes.
+
+**Cost.** By the model, a city's agent with a committee downloads 0.53 Mbit/s where it was 0.32, about as much as on a rota. It was not measured again.
+
+**Still open** with a committee and five replicas or fewer, since nothing in such a version shows that all its replicas are upgraded. It would take a setting of its own, and so a new format of the directory, which was not built.
 The agent cannot check more by itself, since to fetch the page would show which buckets she had written to.
 
-**Test.** `a_receipts_hashes_are_too_long_to_search` is expected to fail.
+**Tests.** `a_receipt_includes_its_columns_and_no_others` and `a_receipts_hashes_are_too_long_to_search_among_six`. Its twin with five is expected to fail.

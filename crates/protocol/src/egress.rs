@@ -110,7 +110,7 @@ impl AgentTraffic {
             Selection::Rota => ROTA_ROUND,
         };
         let offered = columns * buckets * f64::from(settings.column_bytes);
-        let hashes = buckets * PageHashes::wire_bytes(selection, settings.pace) as f64;
+        let hashes = buckets * PageHashes::wire_bytes(settings, selection, settings.pace) as f64;
         let rounds_per_s = 1000.0 / f64::from(settings.round_ms);
         Self {
             up: rounds_per_s * (shards * round.up + offered * UP_PER_BYTE + STAMPS.up),
@@ -138,7 +138,7 @@ pub fn figure(value: f64) -> String {
 mod tests {
     use super::*;
 
-    /// The figures are those of `benches/agent-traffic.sh`.
+    /// The figures are those of `benches/agent-traffic.sh`, with five replicas and so with short hashes.
     #[test]
     fn an_agents_traffic_is_within_a_twentieth_of_what_was_measured() {
         for (pace, column_bytes, lanes, up, down) in [
@@ -148,6 +148,7 @@ mod tests {
             let settings = Settings {
                 pace,
                 column_bytes,
+                replicas: 5,
                 ..Settings::sized_for(48, 600_000)
             };
             let said = AgentTraffic::with_committee(&settings, lanes);

@@ -6,13 +6,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::committee::{Absent, Attestation, Seats};
 use crate::{
     Certificate, CertificateError, Directory, Hash, OrganizerId, Page, PageNumber, Round,
-    Selection, Shard, merkle,
+    Selection, Settings, Shard, merkle,
 };
 
 /// A rota's leader knows an agent's column and may publish what it likes, so passing off another
 /// column must take a second preimage.
 const PLAIN_BYTES: usize = 16;
-/// No seat can steer a committee's pages, so none can search for a match under their key. A column
+/// No one seat can steer a committee's pages, so none can search for a match under their key. A column
 /// that is not among 20 matches by chance once in 2^51. journal/traffic.md has the other widths.
 const KEYED_BYTES: usize = 7;
 
@@ -39,7 +39,7 @@ pub struct Receipt {
     pub directory: u32,
     /// The columns of each of the shard's buckets, in order.
     pub buckets: Vec<PageHashes>,
-    /// `None` on a rota, and in rounds of releases up to 0.3.0, whose hashes are plain.
+    /// `None` on a rota, among six replicas, and in rounds of releases up to 0.3.0, whose hashes are plain.
     pub key: Option<ReceiptKey>,
     /// The committee whose attestation the replicas checked. `None` if no committee chose the pages.
     pub seats: Option<Seats>,
@@ -73,11 +73,11 @@ impl PageHashes {
     }
 
     /// What a page of this many columns adds to a new receipt.
-    pub fn wire_bytes(selection: Selection, columns: u16) -> usize {
+    pub fn wire_bytes(settings: &Settings, selection: Selection, columns: u16) -> usize {
         usize::from(columns)
             * match selection {
-                Selection::Committee => KEYED_BYTES,
-                Selection::Rota => PLAIN_BYTES,
+                Selection::Committee if has_short_hashes(settings) => KEYED_BYTES,
+                _ => PLAIN_BYTES,
             }
     }
 
@@ -99,7 +99,7 @@ impl Receipt {
     /// # Panics
     /// If there are no pages.
     pub fn of(
-        shard: Shard,
+        (settings, shard): (&Settings, Shard),
         previous_round: Round,
         attestation: Option<&Attestation>,
         (pages, heads): (&[Page], &[Hash]),
@@ -107,7 +107,7 @@ impl Receipt {
         let header = pages[0].header;
         let absent = attestation.and_then(|it| it.absent.clone());
         // A round from an earlier release's log keeps the receipt that some replicas have signed.
-        let key = absent.is_some().then(|| {
+        let key = (absent.is_some() && has_short_hashes(settings)).then(|| {
             let heads = Vec::from_iter(heads.iter().flat_map(|head| head.0));
             ReceiptKey(half(Hash::of(&[b"lantern receipt key\0", &heads])))
         });
@@ -170,6 +170,12 @@ impl CertifiedReceipt {
     }
 }
 
+/// Two seats that collude could search for a match with a short hash. But replicas must sign the same
+/// bytes, so they stay wherever one may be of release 0.4.0, which refuses a version with six.
+fn has_short_hashes(settings: &Settings) -> bool {
+    settings.replicas < 6
+}
+
 fn hash(key: Option<ReceiptKey>, column: &[u8]) -> [u8; PLAIN_BYTES] {
     match key {
         Some(key) => half(Hash::of(&[b"lantern column\0", &key.0, column])),
@@ -202,7 +208,7 @@ mod tests {
     use super::*;
     use crate::{Bucket, Header, RelayId, Signature};
 
-    fn receipt(absent: Option<Absent>, head: u8) -> Receipt {
+    fn receipt(relays: u16, absent: Option<Absent>, head: u8) -> Receipt {
         let header = Header {
             bucket: Bucket(0),
             number: PageNumber(3),
@@ -223,13 +229,21 @@ mod tests {
             absent,
         };
         let pages = (&[page][..], &[Hash([head; 32])][..]);
-        Receipt::of(Shard(0), Round(8), Some(&attestation), pages)
+        Receipt::of(
+            (&Settings::sized_for(relays, 1000), Shard(0)),
+            Round(8),
+            Some(&attestation),
+            pages,
+        )
     }
 
     #[test]
     fn a_receipt_includes_its_columns_and_no_others() {
-        for (absent, bytes) in [(Some(Absent::default()), 140), (None, 320)] {
-            let Receipt { buckets, key, .. } = receipt(absent, 1);
+        let counted = Some(Absent::default());
+        for (relays, absent, bytes) in
+            [(5, counted.clone(), 140), (5, None, 320), (6, counted, 320)]
+        {
+            let Receipt { buckets, key, .. } = receipt(relays, absent, 1);
             assert_eq!(buckets[0].0.len(), bytes);
             for first in 0..200u8 {
                 let column = [0, 1, 2, 3].map(|nth| first + nth);
@@ -241,7 +255,7 @@ mod tests {
 
     #[test]
     fn a_match_found_for_one_page_is_none_for_another() {
-        let [one, other] = [1, 2].map(|head| receipt(Some(Absent::default()), head));
+        let [one, other] = [1, 2].map(|head| receipt(5, Some(Absent::default()), head));
         assert!(!other.buckets[0].includes(one.key, &[0, 1, 2, 3]));
     }
 }

@@ -142,7 +142,7 @@ impl Chain {
         let attestation = proposal.attestation.as_deref();
         self.heads = pages.iter().map(|page| page.head(directory)).collect();
         let receipt = Receipt::of(
-            shard,
+            (&directory.settings, shard),
             self.last_round.unwrap_or_default(),
             attestation,
             (&pages, &self.heads),

@@ -145,7 +145,7 @@ fn print_row(what: &str, unit: &str, quiet: Option<f64>, peak: f64) {
 fn stored_bytes(directory: &Directory, pace: u16) -> usize {
     let settings = &directory.settings;
     let page = CertifiedPage::wire_bytes(settings, pace)
-        + PageHashes::wire_bytes(directory.selection(), pace);
+        + PageHashes::wire_bytes(settings, directory.selection(), pace);
     let receipt = ROUND_RECORD_BYTES + settings.majority() * size_of::<(RelayId, Signature)>();
     usize::from(settings.buckets) * page + usize::from(settings.shards) * receipt
 }

@@ -114,7 +114,7 @@ fn free_bytes(folder: &Path) -> io::Result<u64> {
 
 fn disk_days(directory: &Directory, me: RelayId, free_bytes: u64, pages_held: u64) -> Option<u64> {
     let settings = &directory.settings;
-    let receipt_bytes = PageHashes::wire_bytes(directory.selection(), settings.pace);
+    let receipt_bytes = PageHashes::wire_bytes(settings, directory.selection(), settings.pace);
     let page_bytes = CertifiedPage::wire_bytes(settings, settings.pace) + receipt_bytes;
     let shards = directory.shards_held_by(me);
     let buckets: usize = shards.map(|shard| settings.buckets_of(shard).len()).sum();

@@ -131,9 +131,23 @@ fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
 }
 
 /// Two seats that collude can try pages until one has a column with the hash of one that was left out.
+fn receipt_bits(replicas: u8) -> usize {
+    let plan = Plan {
+        replicas: Some(replicas),
+        ..plan_of_one_shard(6, Selection::Committee)
+    };
+    let mut world = running(&plan, 1);
+    assert!(lone_wait_ms(&mut world, 0) <= 3 * ROUND_MS);
+    8 * PageHashes::wire_bytes(&world.keys.directory.settings, Selection::Committee, 1)
+}
+
+#[test]
+fn a_receipts_hashes_are_too_long_to_search_among_six() {
+    assert!(receipt_bits(6) >= 96);
+}
+
 #[test]
 #[should_panic(expected = "open bug: short-receipt-hashes")]
-fn a_receipts_hashes_are_too_long_to_search() {
-    let bits = 8 * PageHashes::wire_bytes(Selection::Committee, 1);
-    assert!(bits >= 96, "open bug: short-receipt-hashes");
+fn a_receipts_hashes_are_too_long_to_search_among_five() {
+    assert!(receipt_bits(5) >= 96, "open bug: short-receipt-hashes");
 }
