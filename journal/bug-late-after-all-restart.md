@@ -21,5 +21,22 @@ told to wait dials the next relay. Keeping its request until the relay has caugh
 
 **Test:** `when_all_48_relays_restart_no_page_is_late`, which was an expected failure.
 
-**Open again with six replicas.** The same run then has 30 late pages of about 194,000. The margin was thin already, and what uses it up is not traced. We kept six, since a fork loses alerts.
-`when_all_48_relays_restart_no_page_is_late_with_six_replicas` is expected to fail.
+## With six replicas
+
+The same run then had 30 late pages of about 194,000. Tracing those phones showed two causes. Every second dial went to a replica, so some relays had a queue of 7 s and a link that lagged by 4 s.
+And a new feed's first page counted as just published, so it waited behind all others there. The phone gave its dial up after 10 s, with the answer about to come.
+
+**Fix.** In a relay's first 20 s, the first page of a phone that has had none since the stop passes new pages. A phone that has two dials queued, one of them at a replica, no longer prefers a replica for the third.
+
+| Rules | Late pages on seeds 1, 2, ... |
+| --- | --- |
+| Before | 30 |
+| A phone that is told to wait makes no dial for 2 s; 3 s | 17, 34; 19, 36 |
+| A second dial after 1.5 s, not 2.5; after 4 s | 20, 19; 54, 68 |
+| Fewer dials to replicas | 8, 17 |
+| No preference for replicas, which a phone needs when every follower is down | 0, 0 |
+| Every new feed's first page passes others. Phones that only change relay then add to the lag | 0, 0, 0, 0 |
+| Only that of a phone which was cut off | 0, 0, 0, 0, 0, 1, 0 |
+| **That, and fewer dials to replicas** | None on 14 seeds. The slowest page comes 8.0 to 9.1 s after the majority is back |
+
+The test has the city's six replicas again, at both paces, and two more seeds. Phones that poll are in time too. [Light and dozing ones](bug-pulling-phones-late.md#what-stays-open) are not always.

@@ -28,6 +28,7 @@ The longest wait in the city, in seconds, with 12 relays and 2,400 phones. An in
 
 `uneven_uplinks_add_up` has its 2 s again, and `large_networks_stay_ahead_*` its 3 s. Two controls no longer did as badly as their tests demanded, and were replaced.
 Without weights and moves, 52 pages take over 4 s, not 100, so the control must now have 100 over 2 s and some over 4. Without words a crawl now recovers, so the control must crowd a relay with over 1,200 connections, and the real run must not.
+A tester judged that looser, and both have their first demands again. The crawl's control must not recover, as well. The uneven one needs 100 pages over 4 s, and runs for 120 s as the real run does, since the harm now comes later: 10 such pages in 60 s, and 803 in 120.
 
 ## What stays open, and why it must
 

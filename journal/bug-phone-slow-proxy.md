@@ -15,4 +15,4 @@ A replica is asked for its page only if its head is newer. A light reader no lon
 
 **Still open: `all-phones-restart`.** That showed what the trusted start had hidden. If all 2,400 phones of the small city begin a first run within 10 s, their handshakes fill the uplinks, and 594 pages in 52,000 are over 10 s late.
 Asking for heads alone brought that to 85, and the longest wait from 14.1 to 12.3 s. A tenth of the phones do no harm. Putting the question off would bring K12 back, in which a phone says that it is current and is not.
-The tests are in `testbed/city/tests/restarted.rs`. The city's other cases keep phones that have run since their restart.
+[Later attempts](bug-all-phones-restart.md) failed too. The tests are in `testbed/city/tests/restarted.rs`. The city's other cases keep phones that have run since their restart.

@@ -43,4 +43,4 @@ The same load, with mixed readers, no greedy client and no crowd, was played aga
 So starving that process brings the pattern back, and nothing else that we tried does. Light readers suffer most, presumably since an alert takes them several exchanges in a row.
 With 300 organizers on a rota, 400 light readers, `--lossy` and one of six relays silent, none of 432 alerts took over 7.1 s.
 
-**A tester's runs**, with optimized programs, one each. With 3,000 mixed phones and no crowd, none was late. With a third returning, 22 of 816 alerts that were saved after the return took over 10 s, against 51 of 637 in 0.4.0. With `--greedy 300` as well, 168 of 3,027 were late, and there is no figure for 0.4.0. So real processes are better than they were and still miss the 10 s, which the simulation does not show. The cause is not traced.
+**A tester's runs**, with optimized programs, one each. With 3,000 mixed phones and no crowd, none was late. With a third returning, 22 of 816 alerts that were saved after the return took over 10 s, against 51 of 637 in 0.4.0. With `--greedy 300` as well, 168 of 3,027 were late, and there is no figure for 0.4.0. They were [light readers and polling phones](bug-pulling-phones-late.md), and [alerts that began long before](bug-scattered-alerts.md).

@@ -23,6 +23,6 @@ Seeds 7 to 12 gave 1.27, 1.14, 1.25, 1.26, 1.26 and 1.26, and ten times the phon
 Behind a few large networks a relay's fill does not fall when phones leave, so at first it shed them without end. The correction now needs a median fill of a half.
 
 **What is left.** The 1.5% of the link that a relay leaves unused is 9% of the spare room, and handshakes take about 4%. The relay that was silent stands partly idle for half a minute after it is back, which is about 10%:
-a phone that is asked to move picks its next relay at random. A `Move` that names an idle relay is the next thing to try.
+a phone that is asked to move picks its next relay at random. Having a phone with a backlog go back to its first choice four times as soon, or ten, gained 1 to 3 s of 135 and was undone: seeds 8 and 10 stayed at 1.30 and 1.27. A `Move` that names an idle relay was not tried.
 
-An alert that began over three pages before a crowd's return still waits for the backlog, as on a rota. Nothing was tried for that.
+An alert that [began over three pages before](bug-scattered-alerts.md) a crowd's return waits for the backlog too.

@@ -126,6 +126,12 @@ impl Demand {
         asked.bytes_per_s + asked.backlog.bytes_per_s as u64 > self.most_bytes_per_s
     }
 
+    /// Whether the network's pulls of the newest pages alone take far more than it counts for.
+    pub fn pulls_much(&self, network: Network) -> bool {
+        let most = self.most_bytes_per_s.saturating_mul(GREEDY_TIMES);
+        (self.networks.get(&network)).is_some_and(|it| it.pulls.bytes_per_s > most as f64)
+    }
+
     /// For a new feed, with the wire bytes of its first pages and lead-in, and of all its backlog.
     pub fn add_feed(
         &mut self,
@@ -164,6 +170,29 @@ impl Demand {
             has_room && debts.borrow(bytes, (0, stream_bytes_per_s), most) == Credit::All;
         if is_hurried {
             self.add_credited(bytes.1);
+            self.add_lead_in(wire_bytes);
+        }
+        is_hurried
+    }
+
+    /// Whether the network has credit for this answer, which is part of a lead-in, and the link has time
+    /// to lend. A light reader's can be ten times a feed's, and must make no feed late.
+    pub fn hurries_lead_in(
+        &mut self,
+        (network, wire_bytes): (Network, usize),
+        uplink: &Uplink,
+        stream_bytes_per_s: f64,
+    ) -> bool {
+        let lent_bytes = (self.lent_bytes + wire_bytes) as f64;
+        if (uplink.bytes_per_s()).is_some_and(|link| self.lent_s + lent_bytes / link > MOST_LENT_S)
+        {
+            return false;
+        }
+        let most = self.most(uplink);
+        let asked = self.networks.entry(network).or_default();
+        let feeds = (asked.streams, stream_bytes_per_s);
+        let is_hurried = asked.debts.borrow((wire_bytes as u64, 0), feeds, most) > Credit::None;
+        if is_hurried {
             self.add_lead_in(wire_bytes);
         }
         is_hurried

@@ -26,7 +26,16 @@ pub enum Class {
     Recent,
     /// Backlog from the disk.
     Old,
+    /// What a phone that has just come back asks for before it can show a new alert. It waits among the newest.
+    LeadIn,
 }
+
+/// About what a stream gets in a round.
+pub(crate) const SMALL_BYTES: usize = 4 << 10;
+/// The widest query of a light reader that dozes or has just restarted.
+pub const LIGHT_RECENT_PAGES: u64 = 320;
+/// Larger replies to a light reader are a long backlog's.
+const LIGHT_RUN_BYTES: usize = 16 << 10;
 
 /// The virtual time that a byte of each class takes. When all are waiting, handshakes get a fifth of the
 /// link. Backlog keeps a little, so that no number of streams can stop it.
@@ -83,10 +92,27 @@ impl Class {
     /// The class of a page that is this far from the end: 1 for the newest.
     pub fn of_age(pages: u64) -> Self {
         match pages {
-            // With the lead-in of a phone that polls.
-            _ if pages <= MAX_NEWEST + SPAN_PAGES => Self::Newest,
+            ..=1 => Self::Newest,
+            _ if pages <= MAX_NEWEST + SPAN_PAGES => Self::LeadIn,
             _ if pages <= RECENT_PAGES => Self::Recent,
             _ => Self::Old,
+        }
+    }
+
+    /// The class of a light reader's digests or sums, which reach back so many pages. It reads them in order.
+    pub fn of_light_reply(pages: u64, bytes: usize) -> Self {
+        match bytes {
+            ..=SMALL_BYTES => Self::Newest,
+            _ if pages <= LIGHT_RECENT_PAGES => Self::LeadIn,
+            _ if bytes <= LIGHT_RUN_BYTES => Self::Recent,
+            _ => Self::Old,
+        }
+    }
+
+    fn index(self) -> usize {
+        match self {
+            Self::LeadIn => Self::Newest as usize,
+            _ => self as usize,
         }
     }
 }
@@ -118,7 +144,7 @@ impl<T> Queue<T> {
         let flows = &mut self.classes[match (class, self.greedy.contains(&network)) {
             (Class::Newest, true) => GREEDY_NEWEST,
             (Class::Recent | Class::Old, true) => GREEDY_BACKLOG,
-            _ => class as usize,
+            _ => class.index(),
         }];
         if flows.waiting.is_empty() {
             flows.class_start = flows.class_start.max(self.now);
@@ -145,12 +171,16 @@ impl<T> Queue<T> {
         self.classes[Class::Newest as usize].now += bytes;
     }
 
-    /// Nothing that a network has had in the newest class counts against it, nor against what waits.
-    pub fn forgive_all(&mut self) {
+    /// Nothing that a network has had in the newest class counts against it, nor against these of its items.
+    pub fn forgive_all(&mut self, is_forgiven: impl Fn(&T) -> bool) {
         let flows = &mut self.classes[Class::Newest as usize];
         flows.finishes.clear();
         let now = flows.now as i64;
-        let later = flows.waiting.split_off(&(now, 0));
+        let later = Vec::from_iter(
+            flows
+                .waiting
+                .extract_if((now, 0).., |_, (item, _)| is_forgiven(item)),
+        );
         (flows.waiting).extend(later.into_iter().map(|((_, order), it)| ((now, order), it)));
     }
 
@@ -202,7 +232,7 @@ impl<T> Queue<T> {
     }
 
     pub fn bytes(&self, class: Class) -> usize {
-        self.classes[class as usize].bytes
+        self.classes[class.index()].bytes
     }
 
     /// Puts these handshakes behind all others.

@@ -1,7 +1,7 @@
 //! Plays one case at any size. The whole city is `--phones 2000000 --buckets 256`.
 
 use clap::Parser;
-use lantern_city::{Case, Part, Size, run};
+use lantern_city::{Case, Greed, Part, Size, run};
 
 #[derive(Parser)]
 struct Options {
@@ -32,9 +32,27 @@ struct Options {
     /// A tenth of the phones poll and a tenth doze, in any case.
     #[arg(long)]
     mixed: bool,
+    /// A tenth of the phones read lightly.
+    #[arg(long)]
+    light: bool,
+    /// The pages before the one that saves an alert in which it may begin.
+    #[arg(long)]
+    span: Option<u64>,
+    /// So many phones in ten have just been restarted.
+    #[arg(long, default_value_t = 0)]
+    restarted: usize,
+    /// Pages from before the start.
+    #[arg(long)]
+    history: Option<u64>,
+    /// Leaves out the case's outages.
+    #[arg(long)]
+    no_outages: bool,
     /// The greedy client's connections to each relay.
     #[arg(long)]
     greedy: Option<u32>,
+    /// Those pull, in a case that has no greedy client of its own.
+    #[arg(long)]
+    pulls: bool,
     /// Prints the relays' figures for every so many seconds.
     #[arg(long)]
     every: Option<usize>,
@@ -50,7 +68,20 @@ fn main() {
     scenario.networks = options.networks;
     scenario.duration_ms = options.seconds.map_or(scenario.duration_ms, |it| 1000 * it);
     scenario.is_mixed |= options.mixed;
-    scenario.greed = (scenario.greed).map(|(greed, each)| (greed, options.greedy.unwrap_or(each)));
+    scenario.history_pages = options.history.unwrap_or(scenario.history_pages);
+    scenario.outages.retain(|_| !options.no_outages);
+    scenario.has_light_readers = options.light;
+    scenario.restarted_tenths = options.restarted;
+    scenario.span_pages = options.span.unwrap_or(scenario.span_pages);
+    let greed = scenario.greed.map_or(
+        if options.pulls {
+            Greed::Pulls
+        } else {
+            Greed::Streams
+        },
+        |it| it.0,
+    );
+    scenario.greed = (options.greedy.map(|each| (greed, each))).or(scenario.greed);
     let outcome = run(scenario.clone());
     for (second, relays) in (1..).zip(&outcome.seconds) {
         if options.every.is_some_and(|every| second % every == 0) {

@@ -1,5 +1,6 @@
 //! The cases that the design is held to.
 
+use lantern_protocol::feed::SPAN_PAGES;
 use lantern_protocol::{Directory, Shard};
 use rand::seq::index;
 
@@ -57,7 +58,6 @@ impl Case {
             duration_ms: 180_000,
             history_pages: 0,
             pace: None,
-            replicas: None,
             surge: (SURGE_MS, LIST_COLUMNS),
             rests_until_ms: None,
             round_loss_rate: 0.0,
@@ -70,6 +70,8 @@ impl Case {
             restarted_tenths: 0,
             networks: None,
             is_mixed: self == Self::Mixed,
+            has_light_readers: false,
+            span_pages: SPAN_PAGES,
             greed: None,
             starved: None,
             is_uneven: self == Self::Uneven,

@@ -15,13 +15,15 @@ pub enum Group {
     Returning,
     Polling,
     Dozing,
+    Light,
 }
 
-const GROUPS: [Group; 4] = [
+const GROUPS: [Group; 5] = [
     Group::Streaming,
     Group::Returning,
     Group::Polling,
     Group::Dozing,
+    Group::Light,
 ];
 
 /// The weight of each wait, in milliseconds.

@@ -29,8 +29,6 @@ pub struct Scenario {
     pub history_pages: u64,
     /// Columns in a page, if not the default.
     pub pace: Option<u16>,
-    /// In place of the number that fits the relays.
-    pub replicas: Option<u8>,
     /// The surge's start, and the columns that it puts in each bucket.
     pub surge: (u64, u32),
     /// With a budget, when the pace leaves its rest.
@@ -53,6 +51,10 @@ pub struct Scenario {
     pub networks: Option<u32>,
     /// A tenth of the phones poll, and a tenth doze.
     pub is_mixed: bool,
+    /// A tenth of the phones read lightly.
+    pub has_light_readers: bool,
+    /// An alert may begin so many pages before the one that saves it.
+    pub span_pages: u64,
     /// One client's connections to each relay, from the surge on.
     pub greed: Option<(Greed, u32)>,
     /// So many relays have only this part of a core for serving, from the surge on. It takes 0.35.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::rc::Rc;
 
 use lantern_phone::{Connection, Network, Piece, Request, Trouble};
@@ -16,6 +17,8 @@ pub struct Wires {
     pub now_ms: u64,
     pub post: Post,
     pub dials: u32,
+    /// The pages of the fetch that the last packet answered.
+    pub fetched: Option<Range<u64>>,
     thread: u16,
     ends: HashMap<ConnectionId, End>,
 }
@@ -27,7 +30,7 @@ struct End {
     relay: RelayId,
     is_secured: bool,
     /// A request that waits for the handshake.
-    unsent: Option<String>,
+    unsent: Option<ToRelay>,
     last_ms: u64,
     signs_of_life: u64,
     pieces: VecDeque<Result<Piece, Trouble>>,
@@ -50,6 +53,7 @@ impl Wires {
             now_ms: 0,
             post,
             dials: 0,
+            fetched: None,
             thread,
             ends: HashMap::new(),
         }))
@@ -64,8 +68,8 @@ impl Wires {
             ToClient::Accepted => {}
             ToClient::Secured => {
                 end.is_secured = true;
-                if let Some(path) = end.unsent.take() {
-                    self.send(connection, ToRelay::Get(connection, path));
+                if let Some(request) = end.unsent.take() {
+                    self.send(connection, request);
                 }
             }
             ToClient::Fed(signals, page) => {
@@ -80,6 +84,10 @@ impl Wires {
                     Piece::Refused(Refused { status, retry_s }.into())
                 });
                 end.pieces.extend([Ok(piece), Ok(Piece::End)]);
+            }
+            ToClient::Light(reply, pages) => {
+                end.pieces.extend([Ok(Piece::Bytes(reply)), Ok(Piece::End)]);
+                self.fetched = pages;
             }
             ToClient::Reset => {
                 end.signs_of_life -= 1;
@@ -131,13 +139,16 @@ impl Network for Access {
 
 impl Connection for Wire {
     fn send(&mut self, request: Request<'_>) {
-        let Request::Get(path) = request else {
-            panic!("the city's phones read whole pages");
-        };
         let (wires, connection) = (&mut *self.0.borrow_mut(), self.1);
+        let request = match request {
+            Request::Get(path) => ToRelay::Get(connection, path.to_owned()),
+            Request::Light(bucket, ask) => ToRelay::Light(connection, bucket, ask.clone().into()),
+            Request::Pushed => return,
+            Request::Post(..) => panic!("phones post nothing"),
+        };
         match wires.end(connection).is_secured {
-            true => wires.send(connection, ToRelay::Get(connection, path.to_owned())),
-            false => wires.end(connection).unsent = Some(path.to_owned()),
+            true => wires.send(connection, request),
+            false => wires.end(connection).unsent = Some(request),
         }
     }
 

@@ -1,11 +1,12 @@
 //! What all threads share: the scenario, the federation and the shards' logs.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
+use lantern_protocol::light::Prepared;
 use lantern_protocol::{
-    Bucket, Budget, Directories, Directory, RelayId, Round, Settings, Shard, sizing,
+    Bucket, Budget, CertifiedPage, Directories, Directory, RelayId, Round, Settings, Shard, sizing,
 };
 use parking_lot::RwLock;
 use rand::SeedableRng;
@@ -40,6 +41,8 @@ pub struct World {
 pub struct Saved {
     /// One for each bucket.
     pub pages: Vec<Bytes>,
+    /// The same, once a light reader has needed them.
+    pub prepared: OnceLock<Vec<Arc<Prepared>>>,
     pub round: Round,
     /// 0 in the history.
     pub saved_ms: u64,
@@ -55,7 +58,6 @@ impl World {
         let size = scenario.size;
         let mut settings = Settings::sized_for(size.relays, 600_000);
         (settings.buckets, settings.shards) = (size.buckets, size.buckets.min(size.relays));
-        settings.replicas = scenario.replicas.unwrap_or(settings.replicas);
         settings.pace = scenario.pace.unwrap_or_else(usual_pace);
         settings.budget = scenario.rests_until_ms.map(|_| Budget::new(1000));
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); size.relays.into()];
@@ -106,12 +108,22 @@ impl World {
     }
 
     pub fn page(&self, bucket: Bucket, number: u64) -> Bytes {
-        let shard = self.shard_of(bucket);
-        let place = self
-            .settings()
-            .buckets_of(shard)
-            .position(|it| it == bucket);
-        self.saved(shard, number).pages[place.expect("it is in its shard")].clone()
+        self.saved(self.shard_of(bucket), number).pages[self.place(bucket)].clone()
+    }
+
+    pub fn prepared(&self, bucket: Bucket, number: u64) -> Arc<Prepared> {
+        let saved = self.saved(self.shard_of(bucket), number);
+        let prepare = |page: &Bytes| {
+            let page = CertifiedPage::decode(page.clone()).expect("a sound page");
+            Arc::new(Prepared::new(page, self.directory()))
+        };
+        let all = (saved.prepared).get_or_init(|| saved.pages.iter().map(prepare).collect());
+        all[self.place(bucket)].clone()
+    }
+
+    fn place(&self, bucket: Bucket) -> usize {
+        let mut buckets = self.settings().buckets_of(self.shard_of(bucket));
+        (buckets.position(|it| it == bucket)).expect("it is in its shard")
     }
 
     /// Those that are up and have recovered. The first leads.

@@ -159,8 +159,8 @@ fn those_who_stayed_do_not_notice_a_third_back_from_a_night_away() {
 fn uneven_uplinks_add_up() {
     let outcome = play(Case::Uneven, &[], 120);
     assert!(outcome.all().online.longest_ms() < 2000 && surge_ms(&outcome) <= LISTS_MS * 101 / 100);
-    let control = play(Case::Uneven, &[Part::Weights, Part::Moves], 60);
-    assert!(control.all().online.over(2000) > 100 && control.all().online.over(4000) > 0);
+    let control = play(Case::Uneven, &[Part::Weights, Part::Moves], 120);
+    assert!(control.all().online.over(4000) > 100);
 }
 
 #[test]
@@ -189,17 +189,17 @@ fn when_all_relays_restart_phones_are_soon_back() {
     assert!(outcome.handshakes() >= u64::from(SMALL.phones));
 }
 
-fn late_when_all_48_relays_restart(replicas: u8, pace: u16) -> u64 {
+fn late_when_all_48_relays_restart(seed: u64, pace: Option<u16>) -> u64 {
     let size = Size {
         relays: 48,
         buckets: 8,
         phones: 4800,
-        ..SMALL
+        threads: 1,
+        seed,
     };
     let outcome = run(Scenario {
         duration_ms: 115_000,
-        replicas: Some(replicas),
-        pace: Some(pace),
+        pace,
         ..Case::AllRestart.scenario(size)
     });
     assert!(outcome.all().online.count() > 100_000);
@@ -208,15 +208,15 @@ fn late_when_all_48_relays_restart(replicas: u8, pace: u16) -> u64 {
 
 #[test]
 fn when_all_48_relays_restart_no_page_is_late() {
-    assert_eq!(late_when_all_48_relays_restart(5, 22), 0);
+    for pace in [None, Some(22)] {
+        assert_eq!(late_when_all_48_relays_restart(1, pace), 0, "{pace:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug: late-after-all-restart")]
-fn when_all_48_relays_restart_no_page_is_late_with_six_replicas() {
-    for pace in [21, 22] {
-        let late = late_when_all_48_relays_restart(6, pace);
-        assert_eq!(late, 0, "open bug: late-after-all-restart");
+fn when_all_48_relays_restart_no_page_is_late_on_other_seeds() {
+    for seed in 2..=3 {
+        assert_eq!(late_when_all_48_relays_restart(seed, None), 0, "{seed}");
     }
 }
 
@@ -316,6 +316,7 @@ fn rounds_that_crawl_make_no_phone_dial() {
     };
     let control = play(Case::Crawl, &[Part::Words], 150);
     assert!(is_crowded(&control) && !is_crowded(&outcome));
+    assert!(!has_recovered(&control));
 }
 
 #[test]

@@ -9,13 +9,13 @@ use std::collections::VecDeque;
 
 use lantern_protocol::feed::{MAX_NEWEST, Request, SPAN_PAGES};
 
+use crate::allowance::JUST_BACK_US;
+
 /// From a phone's dial to its request, if the relay does not keep it waiting.
 const DIAL_US: u64 = 500_000;
 /// A phone asks for a newest page for each interval since it woke. One that has been trying for longer
 /// than this many had no network, and the pages that it starts with hold its lead-in.
 const MOST_TRYING_GAPS: u64 = 2;
-/// With the promised 10 s, dozing phones that only just missed them would wait behind all who came later.
-const JUST_BACK_US: u64 = 30_000_000;
 /// The rest of the 10 s is for a page's way to the relay, and from there to the phone.
 const DUE_US: u64 = 8_800_000;
 /// What the backlog gets of a phone that may have spent its 10 s at another relay.

@@ -1,5 +1,6 @@
 //! What the dispatcher works out from demand: its load, the queue's weights, idle time and who should move.
 
+use super::answer::Haste;
 use super::stream::{Part, Stream};
 use super::{Dispatcher, Item, Pages, StreamId, Waiter, What};
 use crate::queue::{Class, Network};
@@ -20,16 +21,21 @@ const LONGEST_HANDSHAKE_US: u64 = 7_000_000;
 const STARTING_US: u64 = 20_000_000;
 
 impl<W: Waiter> Dispatcher<W> {
-    /// For bytes that have just gone.
+    pub(super) fn is_starting(&self, now_us: u64) -> bool {
+        now_us < self.started_us + STARTING_US
+    }
+
+    /// For bytes that have just gone. Only an answer has a `haste`.
     pub(super) fn idle_if_heavy(
         &mut self,
         (class, network): (Class, Network),
-        is_answer: bool,
+        haste: Option<Haste>,
         wire_bytes: usize,
         now_us: u64,
     ) {
-        let is_pulled_backlog = is_answer && class != Class::Newest;
+        let is_pulled_backlog = haste.is_some() && class != Class::Newest;
         if (is_pulled_backlog && self.demand.add_pulled_backlog(network, wire_bytes))
+            || haste == Some(Haste::Heavy)
             || (class != Class::Handshake && self.queue.greedy.contains(&network))
         {
             self.uplink.send(wire_bytes / IDLE_DIVISOR, now_us);
@@ -68,7 +74,9 @@ impl<W: Waiter> Dispatcher<W> {
         let was_roomy = self.demand.is_roomy;
         self.load = (self.demand).measure(&self.uplink, self.stream_bytes_per_s, elapsed_s);
         if self.demand.is_roomy && !was_roomy {
-            self.queue.forgive_all();
+            // Answers count as asked for only when they are queued, so any number of them may be waiting.
+            self.queue
+                .forgive_all(|item| matches!(item.what, What::Stream(..)));
         }
         self.queue.recent_part = self.demand.steady_part(self.load);
         self.queue.greedy = self.demand.greedy(self.load);
@@ -79,11 +87,11 @@ impl<W: Waiter> Dispatcher<W> {
         self.queue.is_processor_short = !is_link_full && self.load.lag_ms > SHORT_LAG_MS;
         self.queue.sweep(|item| match &item.what {
             What::Stream(id, _) => self.streams.contains_key(id),
-            What::Answer(waiter, _) | What::Handshake(waiter) => !waiter.is_gone(),
+            What::Answer(waiter, ..) | What::Handshake(waiter) => !waiter.is_gone(),
         });
         self.queue
             .put_off_handshakes(|item| item.queued_at_us + LONGEST_HANDSHAKE_US <= now_us);
-        self.queue.is_starting = now_us < self.started_us + STARTING_US;
+        self.queue.is_starting = self.is_starting(now_us);
         let owed = self.audiences.iter().map(|(bucket, audience)| {
             let held = pages.held(*bucket);
             let owed = (audience.streams.iter()).map(|id| self.streams[id].backlog_pages(&held));

@@ -6,6 +6,7 @@
 //! Call [`Dispatcher::poll`] after any input and at [`Dispatcher::due_us`], and
 //! [`Dispatcher::handle_time`] about ten times a second.
 
+mod answer;
 mod hurry;
 mod interface;
 mod lead_in;
@@ -20,11 +21,12 @@ use std::ops::Range;
 use lantern_protocol::feed::{self, Request};
 use lantern_protocol::{Bucket, egress};
 
-use crate::allowance::{Allowance, usual_bytes_per_s};
+use crate::allowance::usual_bytes_per_s;
 use crate::demand::Demand;
 use crate::load::Load;
 use crate::queue::{Class, Network, Queue, Turn};
 use crate::uplink::Uplink;
+use answer::Haste;
 pub use interface::{Conditions, Counts, Output, Pages, StreamId, Waiter};
 use lead_in::{LeadIn, Returns};
 use stream::{Part, Stream};
@@ -69,6 +71,8 @@ struct Audience {
     published_us: VecDeque<u64>,
     /// The page after those.
     end: u64,
+    /// The same when the relay first had a page.
+    first_end: Option<u64>,
 }
 
 struct Item<W> {
@@ -82,7 +86,7 @@ struct Item<W> {
 
 enum What<W> {
     Stream(StreamId, Part),
-    Answer(W, usize),
+    Answer(W, usize, Haste),
     Handshake(W),
 }
 
@@ -161,6 +165,10 @@ impl<W: Waiter> Dispatcher<W> {
         let first_pages =
             held.end.saturating_sub(stream.next) + stream.pages_from(lead_in.due.oldest);
         let bytes = [first_pages, stream.backlog_pages(&held)].map(|it| it * page_bytes as u64);
+        let first_end = self.audiences[&place.0].first_end.unwrap_or(held.end);
+        stream.was_cut_off = self.is_starting(now_us)
+            && request.newest >= feed::MAX_NEWEST
+            && request.from.is_some_and(|it| it <= first_end);
         stream.credit =
             (self.demand).add_feed(place.1, bytes.into(), &self.uplink, self.stream_bytes_per_s);
         let id = self.begin(stream, pages, now_us);
@@ -189,6 +197,7 @@ impl<W: Waiter> Dispatcher<W> {
         audience.published_us.truncate(feed::MAX_NEWEST as usize);
         audience.published_us.push_front(now_us);
         audience.end = held.end;
+        audience.first_end.get_or_insert(held.end);
         let bytes = Self::page_bytes(bucket, &held, pages);
         for id in Vec::from_iter(self.streams(bucket)) {
             // It comes back with its cursor.
@@ -232,26 +241,6 @@ impl<W: Waiter> Dispatcher<W> {
             .entry(id)
             .and_modify(|stream| (stream.is_blocked, stream.ready_us) = (false, now_us));
         self.requeue(id, pages, now_us);
-    }
-
-    /// An answer of this many bytes is ready. Returns the waiter if it need not wait.
-    pub fn handle_answer(
-        &mut self,
-        allowance: &mut Allowance,
-        (wanted, bytes): (Class, usize),
-        waiter: W,
-        now_us: u64,
-    ) -> Option<W> {
-        let mut class = allowance.class((wanted, bytes), self.stream_bytes_per_s, now_us);
-        let pull @ (network, wire_bytes) = (allowance.network, egress::with_packets(bytes));
-        if class == Class::Newest {
-            self.demand.add_pull(network, wire_bytes);
-        } else if wanted == Class::Recent
-            && (self.demand).hurries_pull(pull, &self.uplink, self.stream_bytes_per_s)
-        {
-            class = Class::Newest;
-        }
-        self.wait(What::Answer(waiter, bytes), (class, network), bytes, now_us)
     }
 
     /// A phone has connected. Returns the waiter if its handshake need not wait.
@@ -313,16 +302,17 @@ impl<W: Waiter> Dispatcher<W> {
         while self.uplink.idle_at_us() <= now_us {
             let item = self.queue.pop()?;
             self.note_wait(&item, now_us);
-            let (before, is_answer) = (
-                self.counts.wire_bytes,
-                matches!(item.what, What::Answer(..)),
-            );
+            let before = self.counts.wire_bytes;
+            let haste = match item.what {
+                What::Answer(.., haste) => Some(haste),
+                _ => None,
+            };
             let output = match item.what {
                 What::Stream(id, part) => self.write(id, part, pages, now_us),
                 what => self.grant(what, item.class, now_us).map(Output::Grant),
             };
             let wire_bytes = (self.counts.wire_bytes - before) as usize;
-            self.idle_if_heavy((item.class, item.network), is_answer, wire_bytes, now_us);
+            self.idle_if_heavy((item.class, item.network), haste, wire_bytes, now_us);
             if output.is_some() {
                 return output;
             }
@@ -399,7 +389,8 @@ impl<W: Waiter> Dispatcher<W> {
                     stream.is_credited(part),
                 )
             }
-            _ => (0.0, false),
+            What::Answer(_, _, haste) => (haste.ahead_s(), haste == Haste::LeadIn),
+            What::Handshake(_) => (0.0, false),
         };
         let ahead_bytes = (ahead_s * usual_bytes_per_s(self.stream_bytes_per_s)) as i64;
         let item = Item {
@@ -446,7 +437,7 @@ impl<W: Waiter> Dispatcher<W> {
 
     fn grant(&mut self, what: What<W>, class: Class, now_us: u64) -> Option<W> {
         match what {
-            What::Answer(waiter, bytes) if !waiter.is_gone() => {
+            What::Answer(waiter, bytes, _) if !waiter.is_gone() => {
                 self.serve(class, bytes, now_us);
                 Some(waiter)
             }

@@ -14,11 +14,11 @@ use crate::queue::{Class, Network};
 
 /// While its phone is just back, a feed's first two minutes of backlog pass that of the others.
 /// A dozing phone then reads in time beside a crowd that is still catching up.
-const JUST_BACK_AHEAD_S: f64 = 60.0;
+pub(super) const JUST_BACK_AHEAD_S: f64 = 60.0;
 /// Spare room goes to lead-ins before any other backlog.
 const LEAD_IN_AHEAD_S: f64 = 3600.0;
 /// A page that is hurried passes new pages that have waited for less than this.
-const HURRIED_AHEAD_S: f64 = 4.0;
+pub(super) const HURRIED_AHEAD_S: f64 = 4.0;
 /// Until its lead-in has gone, a feed's new pages let others' pass for this long after their publication.
 /// The phones that cause the lag then bear more of it, and still too little to make them change relay.
 const BEHIND_S: f64 = 1.5;
@@ -40,6 +40,8 @@ pub(super) struct Stream {
     pub network: Network,
     /// Since when the phone has been able to take pages. Any wait before that was its own.
     pub ready_us: u64,
+    /// The relay has just started, and the phone has been trying for a page since before that.
+    pub was_cut_off: bool,
     /// The page to send next in order.
     pub next: u64,
     /// Pages from this one on go without their context.
@@ -87,6 +89,7 @@ impl Stream {
             bucket,
             network,
             ready_us: 0,
+            was_cut_off: false,
             next,
             chained_from,
             feed: None,
@@ -195,6 +198,7 @@ impl Stream {
         let age_s = now_us.saturating_sub(published_us) as f64 / 1e6;
         match part {
             Part::LeadIn => HURRIED_AHEAD_S,
+            Part::Live if feed.start.is_some() && self.was_cut_off => HURRIED_AHEAD_S,
             Part::Live if feed.start.is_some() => 0.0,
             Part::Live if self.lacks_lead_in() => (age_s - BEHIND_S).min(CATCH_UP_S),
             Part::Live => age_s.min(CATCH_UP_S),

@@ -6,7 +6,7 @@ use lantern_protocol::feed::Signal;
 use lantern_protocol::page::CONTEXT_BYTES;
 
 use super::*;
-use crate::Recent;
+use crate::{Allowance, Recent};
 
 const BUCKET: Bucket = Bucket(0);
 const SECOND: u64 = 1_000_000;
@@ -470,4 +470,33 @@ fn a_blocked_stream_costs_the_link_nothing_and_ends_when_its_page_leaves_memory(
     );
     relay.run_rounds(feed::RECENT_PAGES);
     assert_eq!(relay.take(stuck)[1..], [Frame::End]);
+}
+
+/// How long an answer waits when it is asked for so long after a third of the phones have returned.
+fn answer_in_a_crowd_us(answer: (Class, usize), rounds: u64) -> u64 {
+    let mut relay = Relay::new(300);
+    (0..200).for_each(|it| _ = relay.feed(it, 200, 1, 0..0));
+    (200..300).for_each(|it| _ = relay.feed(it, 170, 1, 0..0));
+    relay.run_rounds(rounds);
+    relay.publish();
+    let (allowance, asked_us) = (&mut Allowance::new(Network(999)), relay.now_us);
+    let at_once = (relay.dispatcher).handle_answer(allowance, answer, 7, asked_us);
+    assert_eq!(at_once, None);
+    relay.run(2 * SECOND);
+    relay.run_rounds(30);
+    relay.granted_at_us[&7] - asked_us
+}
+
+#[test]
+fn a_light_readers_ticks_and_its_catching_up_wait_for_no_crowd() {
+    for bytes in [300, 4200, 17_000] {
+        let wait_us = answer_in_a_crowd_us((Class::of_light_reply(160, bytes), bytes), 1);
+        assert!(wait_us < SECOND / 2, "{bytes}: {wait_us}");
+    }
+}
+
+#[test]
+fn backlog_that_a_phone_pulls_is_level_with_that_of_feeds() {
+    let wait_us = answer_in_a_crowd_us((Class::of_age(20), 4500), 7);
+    assert!(wait_us < 2 * SECOND, "{wait_us}");
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lantern_feed::Refusal;
+use lantern_feed::{LIGHT_RECENT_PAGES, Refusal};
 use lantern_protocol::light::Prepared;
 use lantern_protocol::{Bucket, CertifiedPage};
 use parking_lot::RwLock;
@@ -13,8 +13,6 @@ use quick_cache::sync::Cache;
 
 use crate::cache::PageCache;
 
-/// The widest query of a phone that dozes or has just restarted.
-const RECENT_PAGES: u64 = 320;
 /// Room for the widest queries of a few backlogs at once.
 const OLDER_PAGES: usize = 8192;
 
@@ -38,7 +36,7 @@ impl Kept {
 
     /// Whether a page is among the newest while `next` is the one to come.
     pub fn is_recent(number: u64, next: u64) -> bool {
-        number >= next.saturating_sub(RECENT_PAGES)
+        number >= next.saturating_sub(LIGHT_RECENT_PAGES)
     }
 
     pub async fn recent(

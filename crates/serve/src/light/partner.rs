@@ -126,8 +126,11 @@ async fn answer(
     bucket: Bucket,
     query: Option<Query>,
 ) -> Result<Bytes, Refusal> {
+    let first = query.as_ref().map_or(0, |it| it.pages().start);
     let sums = light.sums.answer(bucket, query).await?;
     // The link stands for many phones, so each answer has an allowance of its own.
-    light.admit(&mut Allowance::new(network), sums.len()).await;
+    light
+        .admit(&mut Allowance::new(network), (bucket, first), sums.len())
+        .await;
     Ok(sums)
 }

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use lantern_feed::{Allowance, Class};
+use lantern_protocol::Bucket;
 
 use super::links::Links;
 use super::sums::Sums;
 use super::tickets::Tickets;
 use crate::shared::{OWN_BYTES, Shared};
-
-/// A reply this small goes ahead of backlogs, a few at a time. It is about what a stream gets.
-const TICK_BYTES: usize = 4 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Light {
@@ -30,13 +28,20 @@ impl Light {
         }
     }
 
-    /// Waits until the uplink has room for a reply.
-    pub(super) async fn admit(&self, allowance: &mut Allowance, bytes: usize) {
-        let class = match bytes {
-            ..=TICK_BYTES => Class::Newest,
-            _ if bytes <= OWN_BYTES => Class::Recent,
-            _ => Class::Old,
-        };
+    /// Waits until the uplink has room for a reply, which is about the bucket's pages from `first` on.
+    pub(super) async fn admit(
+        &self,
+        allowance: &mut Allowance,
+        (bucket, first): (Bucket, u64),
+        bytes: usize,
+    ) {
+        let next = self
+            .shared
+            .cache
+            .source
+            .pages(bucket)
+            .map_or(u64::MAX, |held| held.end);
+        let class = Class::of_light_reply(next.saturating_sub(first), bytes);
         self.shared.uplink.answer(allowance, class, bytes).await;
     }
 

@@ -46,6 +46,12 @@ pub(crate) async fn converse(
             None => asks.next(stream).await,
         };
         let mut room = Room::default();
+        let first = match &ask {
+            Ok(Ask::Follow(follow)) => follow.from,
+            Ok(Ask::Fetch(_, fetch) | Ask::FetchAndFollow(fetch, _)) => fetch.first,
+            Ok(Ask::Read(read)) => read.first,
+            _ => 0,
+        };
         let reply = match ask {
             Ok(Ask::Follow(follow)) => digests(light, bucket, follow, &mut room).await,
             Ok(Ask::Fetch(new, fetch)) => {
@@ -76,7 +82,9 @@ pub(crate) async fn converse(
         };
         match reply.map(|reply| reply.frame()) {
             Ok(frame) => {
-                light.admit(&mut allowance, frame.len()).await;
+                light
+                    .admit(&mut allowance, (bucket, first), frame.len())
+                    .await;
                 send(stream, &frame).await?;
             }
             Err(refusal) => break refusal,

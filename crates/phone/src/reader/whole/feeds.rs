@@ -285,9 +285,14 @@ impl Feeds {
         reading.list_sources();
         let is_free = |source| self.open.iter().all(|feed| feed.source != source);
         let (order, now_ms) = (&reading.order, reading.now_ms());
+        // More dials would only lengthen the replicas' queues, when all relays have just started.
+        let is_queued = |it: &&Feed| it.next.is_none() && it.connection().heard_ms > 0;
+        let queued = Vec::from_iter(self.open.iter().filter(is_queued).map(|it| it.source));
+        let has_replica =
+            queued.len() > 1 && order.replicas(now_ms).iter().any(|it| queued.contains(it));
         let replica =
             (order.best(now_ms, |it| it.is_replica && is_free(it.source))).filter(|(_, at_ms)| {
-                self.seeks_replica && !self.was_last_a_replica && *at_ms <= now_ms
+                self.seeks_replica && !self.was_last_a_replica && !has_replica && *at_ms <= now_ms
             });
         let best = replica.or_else(|| order.best(now_ms, |it| is_free(it.source)));
         let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();

@@ -1,5 +1,7 @@
 //! A relay's ends of its connections, its uplink and its processor.
 
+mod light;
+
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
@@ -11,6 +13,7 @@ use lantern_feed::{
     StreamId, Waiter,
 };
 use lantern_protocol::feed::{self, MAX_NEWEST, Signal};
+use lantern_protocol::light::Follow;
 use lantern_protocol::{Bucket, RelayId, egress};
 
 use super::link::Link;
@@ -36,6 +39,10 @@ pub struct Serving<'a> {
     poll_limits: Flights<(Bucket, u64, ConnectionId)>,
     /// Handshakes whose first flight is on its way.
     hellos: Flights<ConnectionId>,
+    /// Light readers' fetches that wait for a partner, and the digests that they are to be sent unasked.
+    partner_limits: Flights<ConnectionId>,
+    pushes: Flights<(ConnectionId, Bucket, Follow)>,
+    is_up: Rc<()>,
     processor: Processor,
     /// They have their turn on the uplink, and wait for a worker.
     granted: VecDeque<Waiting>,
@@ -45,6 +52,7 @@ pub struct Serving<'a> {
 struct End {
     allowance: Allowance,
     stream: Option<StreamId>,
+    light: light::Session,
     dialled_ms: u64,
     /// Until the end of its handshake, which comes with the first request.
     waited_ms: Option<u64>,
@@ -53,8 +61,7 @@ struct End {
 }
 
 pub struct Waiting {
-    connection: ConnectionId,
-    packet: ToClient,
+    packet: Packet,
     bytes: usize,
     is_open: Weak<()>,
 }
@@ -83,6 +90,9 @@ impl<'a> Serving<'a> {
             polls: BTreeMap::new(),
             poll_limits: Flights::default(),
             hellos: Flights::default(),
+            partner_limits: Flights::default(),
+            pushes: Flights::default(),
+            is_up: Rc::default(),
             processor: Processor::default(),
             granted: VecDeque::new(),
             sample: Sample::default(),
@@ -102,6 +112,7 @@ impl<'a> Serving<'a> {
         let end = End {
             allowance: Allowance::new(network),
             stream: None,
+            light: light::Session::default(),
             dialled_ms: now_ms,
             waited_ms: None,
             last_ms: 0,
@@ -183,6 +194,7 @@ impl<'a> Serving<'a> {
                 self.answer(connection, page, Class::Newest, now_ms);
             }
         }
+        self.step_light(now_ms, post);
         while self.processor.writer_us > 0.0
             && let Some(output) = self.dispatcher.poll(&self.memory, 1000 * now_ms)
         {
@@ -195,6 +207,17 @@ impl<'a> Serving<'a> {
                 }
                 Output::Grant(waiting) => self.granted.push_back(waiting),
             }
+        }
+        // Light readers have threads of their own, which no handshake holds up.
+        let is_light = |it: &Waiting| {
+            matches!(
+                it.packet,
+                Packet::Relay(..) | Packet::Client(_, ToClient::Light(..))
+            )
+        };
+        while let Some(index) = self.granted.iter().position(is_light) {
+            let waiting = self.granted.remove(index).expect("it was found");
+            self.grant(waiting, now_ms, post);
         }
         while self.processor.workers_us > 0.0
             && let Some(waiting) = self.granted.pop_front()
@@ -277,8 +300,9 @@ impl<'a> Serving<'a> {
     }
 
     fn refuse_backlog(&self, class: Class) -> Result<(), Refusal> {
+        let is_backlog = matches!(class, Class::Recent | Class::Old);
         let is_full = self.dispatcher.counts().owed_bytes > 125 * self.world.uplink_kbit(self.me);
-        match self.world.scenario.lacks(Part::Queueing) && class != Class::Newest && is_full {
+        match self.world.scenario.lacks(Part::Queueing) && is_backlog && is_full {
             true => Err(Refusal::CatchingUp),
             false => Ok(()),
         }
@@ -346,7 +370,7 @@ impl<'a> Serving<'a> {
     }
 
     fn grant(&mut self, waiting: Waiting, now_ms: u64, post: &mut Post) {
-        let is_handshake = matches!(waiting.packet, ToClient::Secured);
+        let is_handshake = matches!(waiting.packet, Packet::Client(_, ToClient::Secured));
         self.dispatcher.handle_handshakes_begun(is_handshake.into());
         if waiting.is_gone() {
             return;
@@ -358,7 +382,14 @@ impl<'a> Serving<'a> {
             ANSWER_US
         };
         let wire_bytes = egress::with_packets(waiting.bytes);
-        self.send(waiting.connection, waiting.packet, wire_bytes, now_ms, post);
+        match waiting.packet {
+            Packet::Client(to, packet) => self.send(to, packet, wire_bytes, now_ms, post),
+            packet => post.send(
+                (self.link.carry(wire_bytes, now_ms), &mut 0),
+                wire_bytes,
+                packet,
+            ),
+        }
     }
 
     fn write(&mut self, id: StreamId, signals: Vec<u8>, page: Bytes, now_ms: u64, post: &mut Post) {
@@ -398,8 +429,7 @@ impl<'a> Serving<'a> {
 impl End {
     fn waiting(&self, connection: ConnectionId, packet: ToClient, bytes: usize) -> Waiting {
         Waiting {
-            connection,
-            packet,
+            packet: Packet::Client(connection, packet),
             bytes,
             is_open: Rc::downgrade(&self.is_open),
         }

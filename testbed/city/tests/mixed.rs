@@ -1,0 +1,125 @@
+//! Phones that stream, poll, doze and read lightly side by side, and alerts whose pieces are far apart.
+
+use lantern_city::{Case, Greed, Group, Outcome, Scenario, Size, run};
+
+const SMALL: Size = Size {
+    relays: 12,
+    buckets: 4,
+    phones: 2400,
+    threads: 1,
+    seed: 1,
+};
+
+fn mixed(case: Case, seed: u64) -> Scenario {
+    Scenario {
+        duration_ms: 115_000,
+        is_mixed: true,
+        has_light_readers: true,
+        ..case.scenario(Size { seed, ..SMALL })
+    }
+}
+
+/// With every relay up.
+fn third_returns(seed: u64) -> Scenario {
+    Scenario {
+        outages: Vec::new(),
+        ..mixed(Case::ThirdReturns, seed)
+    }
+}
+
+fn play(scenario: Scenario) -> Outcome {
+    let outcome = run(scenario);
+    println!("{outcome}");
+    outcome
+}
+
+fn late(outcome: &Outcome, group: Group) -> u64 {
+    assert!(outcome.tallies[group].online.count() > 4000, "{group:?}");
+    outcome.tallies[group].late
+}
+
+fn assert_whole_readers_in_time(outcome: &Outcome) {
+    for group in [Group::Streaming, Group::Returning, Group::Polling] {
+        assert_eq!(late(outcome, group), 0, "{group:?}");
+    }
+}
+
+#[test]
+fn phones_that_poll_or_read_lightly_are_never_late_when_a_third_return() {
+    let (feeds, pulls) = (Some((Greed::Streams, 30)), Some((Greed::Pulls, 150)));
+    for (seed, greed) in [(1, None), (1, feeds), (2, feeds), (1, pulls)] {
+        let outcome = play(Scenario {
+            greed,
+            ..third_returns(seed)
+        });
+        assert_whole_readers_in_time(&outcome);
+        assert_eq!(late(&outcome, Group::Light), 0);
+    }
+}
+
+#[test]
+fn phones_that_poll_are_never_late_beside_a_silent_relay_and_a_greedy_client_too() {
+    assert_whole_readers_in_time(&play(Scenario {
+        greed: Some((Greed::Streams, 30)),
+        ..mixed(Case::ThirdReturns, 1)
+    }));
+}
+
+#[test]
+fn phones_that_poll_are_never_late_when_all_relays_restart() {
+    let outcome = play(mixed(Case::AllRestart, 1));
+    assert_eq!(late(&outcome, Group::Streaming), 0);
+    assert_eq!(late(&outcome, Group::Polling), 0);
+}
+
+/// Each light reader that returns needs the digests of 292 pages, which are as large as 34 whole ones.
+fn long_absence() -> Outcome {
+    play(Scenario {
+        history_pages: 250,
+        is_mixed: false,
+        ..mixed(Case::Night, 1)
+    })
+}
+
+#[test]
+fn light_readers_that_have_much_to_catch_up_make_no_feed_late() {
+    let outcome = long_absence();
+    assert_eq!(late(&outcome, Group::Streaming), 0);
+    assert_eq!(late(&outcome, Group::Returning), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-backlog")]
+fn light_readers_that_have_much_to_catch_up_are_never_late_in_a_crowd() {
+    let late = late(&long_absence(), Group::Light);
+    assert_eq!(late, 0, "open bug: light-backlog");
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-margin")]
+fn light_readers_are_never_late_when_their_replica_fails_in_a_crowd() {
+    let outcomes = [Case::ThirdReturns, Case::AllRestart].map(|case| play(mixed(case, 1)));
+    let late = outcomes.map(|it| late(&it, Group::Light));
+    assert_eq!(late, [0, 0], "open bug: light-margin");
+}
+
+#[test]
+#[should_panic(expected = "open bug: dozing-in-a-crowd")]
+fn dozing_phones_are_never_late_in_a_crowd() {
+    let cases = [third_returns(1), mixed(Case::AllRestart, 1)];
+    let late = cases.map(|it| late(&play(it), Group::Dozing));
+    assert_eq!(late, [0, 0], "open bug: dozing-in-a-crowd");
+}
+
+/// No order of sending can do this. journal/bug-scattered-alerts.md counts the bytes.
+#[test]
+#[should_panic(expected = "open bug: scattered-alerts")]
+fn an_alert_that_began_twenty_pages_earlier_is_never_late_when_a_third_return() {
+    let outcome = play(Scenario {
+        span_pages: 20,
+        ..third_returns(1)
+    });
+    assert_eq!(late(&outcome, Group::Streaming), 0);
+    let late = late(&outcome, Group::Returning);
+    assert_eq!(late, 0, "open bug: scattered-alerts");
+}
