@@ -14,7 +14,7 @@ So the liar is found by elimination, which takes up to two rounds, and again onc
 
 **Test.** `a_helper_that_delays_every_message_costs_one_round_in_ten_at_most`.
 
-**Cost.** Starved relays keep 67 and 27% of their rounds, where they kept 69 and 28%. The control `Unthrottled` has to ignore committees that are at work here too, or it keeps 3%.
+**Cost.** Starved relays keep 67 and 27% of their rounds, where they kept 69 and 28%. The control `Unthrottled` at first had to ignore committees that are at work here too, or it kept 3%. It keeps none without that now, and is as it was.
 
 ## With six replicas
 

@@ -221,13 +221,12 @@ impl Rounds {
             }
             let leader = (self.leaders.entry(shard)).or_insert_with(|| Leader::new(self.me, shard));
             // The throttle takes some rounds to act, and more work now would sink what is under way.
-            let own = self.sittings.range((shard, Round(0))..(shard, round));
-            let mut own = own.filter(|_| !Flaw::Unthrottled.is_planted());
+            let mut own = self.sittings.range((shard, Round(0))..(shard, round));
             leader.unfinished = Vec::from_iter(
                 own.clone()
                     .filter_map(|(key, it)| Some((key.1, it.seats()?))),
             );
-            let is_behind = own.any(|(_, it)| it.is_crawling());
+            let is_behind = own.any(|(_, it)| it.is_crawling()) && !Flaw::Unthrottled.is_planted();
             let moves = match seated.is_some() || is_behind {
                 true => Vec::new(),
                 false => leader.handle_time(&directories, surroundings, self.agents.len()),
