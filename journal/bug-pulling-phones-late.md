@@ -33,9 +33,13 @@ On real processes, with 8 relays and 3,000 mixed phones on a rota, a third of wh
 | Relays | No greedy client | `--greedy 300` |
 | --- | --- | --- |
 | Before | 18, all light readers'; 18 | 84, of which 72 light readers'; 56 |
-| The first version of this fix | None; none | 1; 20 |
+| The first version of this fix | None; 0 | 1; 20 |
+| As it is, two runs | None; 0. None; 6, by 0.2 s at most | 14; 75. 27; 67 |
 
-The new alerts that are left are streams', and we infer that they [began long before](bug-scattered-alerts.md). The replay does not record an alert's pages.
+No phone that stayed had a late alert after the fix, nor did any light reader. With all relays killed for 5 s as the surge began, none of 3,027 was late.
+
+**Beside the greedy client, returning streams are still late**, and perhaps more often: 12 and 14 of their new alerts were before, and light readers now take some of the spare room. We infer that those alerts [began long before](bug-scattered-alerts.md), since they
+come as late as the backlog does. The replay does not record an alert's pages, so that is not shown.
 
 **Cost.** In the crowd, feeds that stayed wait up to 1.6 s where they waited 0.8. With a silent relay and a greedy client as well, 4 of 190 rounds are skipped, where none was.
 
