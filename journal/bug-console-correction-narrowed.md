@@ -6,6 +6,9 @@
 
 **Cause.** The page moved her draft on to the newest correction, and a correction goes to the recipients of what it names.
 
-**Fix.** That step is gone. Her draft stays about the alert that she chose, and gives the newest version only as `seen`. An edit that turns into a correction took the same step, and no longer does. The agent already corrects a replaced alert through what replaced it.
+**Fix.** The draft moves on only to a correction that is known to be for all of her recipients: one that replaced the alert, or went to its recipients or to everyone. Otherwise it stays, and the question says that others keep the colleague's text.
+An edit that turns into a correction follows the same rule.
 
-**Test.** "her correction still goes to all, after a colleague's to one group" in `colleagues.test.js`, which failed before the fix, and "so it goes to all her audience".
+**What failed.** We first never moved on, having misread the agent's rule for a replaced alert: it refuses that, and does not forward it. A tester found that her correction could then never be sent.
+
+**Test.** "her correction still goes to all, after a colleague's to one group" in `colleagues.test.js`, which failed before the fix, "so it goes to all her audience" and "hers takes the place of a colleague's".

@@ -85,6 +85,7 @@ step("her correction still goes to all, after a colleague's to one group", async
   await see("Goes to 2 people");
   send("--corrects", alert, "--group", "north", "--wait", "Yard two.");
   await button("Send").click();
+  await page.getByRole("alertdialog").getByText("Anyone else who has theirs keeps it").waitFor();
   await answer("Yes, use mine");
   await settle();
   for (const phone of ["ada", "chen"]) await reaches(phone, "Yard three.");
@@ -211,6 +212,31 @@ step("so it goes to all her audience, though the colleague corrected one group",
   await button("Send").click();
   await answer("Yes, use mine");
   for (const phone of ["ada", "chen"]) await reaches(phone, "Lift at three.");
+});
+
+step("hers takes the place of a colleague's that took the original's, or went to everyone", async () => {
+  const scheduled = send("--to", "ada", "--at", "2h", "Roof one.");
+  await go("Sent");
+  await press("Roof one", "Edit");
+  await see("Goes to 1 person");
+  const theirs = send("--corrects", scheduled, "Roof two.");
+  await message().fill("Roof three.");
+  await see("Your draft is now a correction");
+  await button("Send").click();
+  await answer("Yes, use mine");
+  await card("Roof three").waitFor();
+  const { state, corrected_by } = JSON.parse(org("sent", theirs, "--json"));
+  assert.equal(state, "replaced");
+  org("cancel", corrected_by);
+
+  const alert = send("--to", "ada", "--wait", "Attic one.");
+  await press("Attic one", "Correct");
+  await message().fill("Attic three.");
+  await see("Goes to 1 person");
+  send("--corrects", alert, "--all", "--wait", "Attic two.");
+  await button("Send").click();
+  await answer("Yes, use mine");
+  for (const phone of ["ada", "chen"]) await reaches(phone, "Attic three.");
 });
 
 step("two tabs stay logged in, and a copy of a tab sends its own alert", async () => {

@@ -126,6 +126,19 @@ step("a middle name goes before a last name that the file has first", async () =
   assert.match(org("people"), /Eve J Fox/);
 });
 
+step("so are parts that she names one by one, in answer to a question", async () => {
+  await chooseList("Member number,Last name,First name,Hat\n502,RAY,B,7\n");
+  for (const part of ["Last name", "First name"]) await assign(part, "skip");
+  await finish();
+  await chooseList("Member number,Last name,First name,Glove\n506,Kim,Joe,8\n");
+  await see("“First name” was left out");
+  await assign("Last name", "name");
+  await page.getByText("“Last name” was left out").waitFor({ state: "hidden" });
+  await assign("First name", "name");
+  await finish();
+  assert.match(org("people"), /Joe Kim/);
+});
+
 step("a choice for another column does not answer which has the ids", async () => {
   await chooseList("Ref,Name,Email,SMS opt out\n504,Siti binti Ali,siti@example.org,yes\n");
   await see("may say who has opted out");

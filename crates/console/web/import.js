@@ -35,6 +35,8 @@ let chosen = [];
 let changes = 0;
 /** The preview that is shown. @type {Report | null} */
 let shown = null;
+/** The parts of a name as they were joined before she chose anything. @type {string[]} */
+let usualNames = [];
 /** What the questions on the page are about. */
 let questioned = "";
 /** Why the preview was made again, until her next change. */
@@ -104,6 +106,7 @@ const preview = coalesced(form, async () => {
   offer($("select", "import-sheet"), [["", "Automatic"], ...report.sheets.map((it) => [it, it])]);
   showColumns(report.columns);
   shown = report;
+  if (chosen.length === 0) usualNames = report.names;
   const { renamed, missing, problem } = report;
   const isUndecided = renamed.first.some((it) => !it.decision);
   // The questions stay as they are while she answers them, unless the roster changes under her.
@@ -147,7 +150,7 @@ export function openImport() {
 
 /** The file's order, unless that puts the last name first. @param {string[]} headings of a name's parts */
 function inOrderOfJoining(headings) {
-  const joined = (shown?.names ?? []).filter((it) => headings.includes(it));
+  const joined = usualNames.filter((it) => headings.includes(it));
   if (joined.join() === headings.filter((it) => joined.includes(it)).join()) return headings;
   return [...joined.slice(0, -1), ...headings.filter((it) => !joined.includes(it)), ...joined.slice(-1)];
 }

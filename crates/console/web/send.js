@@ -23,7 +23,7 @@ import { choicesOf, mix, offerMix, showMix } from "./mix.js";
 import { labelled, offerTexts, showTexts, texts } from "./texts.js";
 import { duration, moments, time, typed, zone } from "./time.js";
 import { allCounted } from "./values.js";
-import { hasSameAudience, lastWord, newest, news } from "./versions.js";
+import { hasSameAudience, lastWord, newest, news, toCorrect } from "./versions.js";
 
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
@@ -132,13 +132,18 @@ function preview({ purpose, original }, wanted) {
   return post(purpose === "edit" ? `alerts/${original?.alert}/previews` : "previews", wanted);
 }
 
-/** The alert that a draft is about as it now is, and in words any change or correction of it that she has not seen.
+/** The alert that a draft is now about, and in words any change or correction of it that she has not seen.
  * @param {Written} written @returns {Promise<{original?: Alert, last?: Alert, unseen?: string}>} */
-async function catchUp({ original, seen = original }) {
+async function catchUp({ purpose, original, seen = original }) {
   const now = original && (await findAlert(original.alert));
   if (!now || !seen) return { original };
   const last = await newest(now);
-  return { original: now, last, unseen: last.alert === seen.alert ? undefined : await news(seen, last) };
+  if (last.alert === seen.alert) return { original: now, last };
+  const about = purpose === "correct" ? await toCorrect(now) : now;
+  const isApart = purpose === "correct" && about.alert !== last.alert;
+  const apart =
+    "\nYours goes to those who got the alert that you chose. Anyone else who has theirs keeps it.";
+  return { original: about, last, unseen: (await news(seen, last)) + (isApart ? apart : "") };
 }
 
 /** Puts the audience that she saw into the form, since "as before" would now mean another.
@@ -162,7 +167,7 @@ async function hasMissedItsTime(written, now, unseen) {
   const isHers = written.values.to === "same" && hasSameAudience(written.original ?? now, now);
   const corrects = isLive && isHers;
   pinAudience(written);
-  drafts.repurpose(written, corrects ? now : undefined);
+  drafts.repurpose(written, corrects ? await toCorrect(now) : undefined);
   restore();
   showSend();
   const what =

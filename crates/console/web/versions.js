@@ -27,6 +27,15 @@ export async function lastWord(alert) {
   return next ? lastWord(next) : alert;
 }
 
+/** What a correction of `alert` is to name: the last correction of it that is known to be for all of its recipients.
+ * @param {Alert} alert @returns {Promise<Alert>} */
+export async function toCorrect(alert) {
+  const next = alert.corrected_by && (await findAlert(alert.corrected_by));
+  if (!next || ["cancelled", "expired"].includes(next.state)) return alert;
+  const isForAll = alert.state === "replaced" || next.to === "everyone" || "recipients_of" in next.to;
+  return isForAll ? toCorrect(next) : alert;
+}
+
 /** The newest version in its series, whomever that is for. @param {Alert} alert */
 export const newest = async (alert) => (alert.latest && (await findAlert(alert.latest))) || alert;
 

@@ -64,6 +64,34 @@ impl Assigned<'_> {
         }
     }
 
+    /// Naming one column for names or groups takes that role from the others. If she named it only
+    /// because it was contested, she may not have meant that, so these are questions too.
+    pub fn fellows_of_answers(&self, is_known: bool, choices: Choices) -> Vec<usize> {
+        let options = choices.options;
+        let is_among =
+            |it: &Column, named: &[String]| named.iter().any(|name| same(&it.heading, name));
+        let is_answer = |it: &&Column| {
+            let named = match it.role {
+                Role::Name => &options.name,
+                Role::Groups => &options.groups,
+                _ => return false,
+            };
+            is_among(it, named) && contest(it, is_known, choices.roles).is_some()
+        };
+        let answered = Vec::from_iter(self.columns.iter().filter(is_answer).map(|it| it.role));
+        let named = [
+            &options.field,
+            &options.skip,
+            &options.opt_out,
+            &options.groups,
+            &options.name,
+            options.id.as_slice(),
+        ];
+        let is_fellow =
+            |it: &Column| answered.contains(&it.role) && !named.iter().any(|all| is_among(it, all));
+        Vec::from_iter((0..self.columns.len()).filter(|it| is_fellow(&self.columns[*it])))
+    }
+
     pub fn choose(&mut self, Choices { options, .. }: Choices) -> Result<(), Error> {
         let chosen = [
             (Role::Field, &options.field[..]),

@@ -7,7 +7,7 @@ use encoding_rs::Encoding;
 
 use super::options::Choices;
 use super::table::Table;
-use super::{Error, MAX_COLUMNS, MAX_ROW_BYTES, TOP_ROWS, layout, quote};
+use super::{Error, MAX_COLUMNS, MAX_ROW_BYTES, TOP_ROWS, layout, quote, quotes};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 /// Appended to the text. It comes out as a row of its own unless a quote was left open.
@@ -90,6 +90,14 @@ fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> 
                 )));
             }
             _ => table.push(number, record.iter())?,
+        }
+        // Ditto marks in the last column. Once a cell is trimmed, nothing shows the line break.
+        let holds_a_row = |cell: &&str| {
+            cell.starts_with(['\n', '\r'])
+                && cell.matches(separator).count() >= (record.len() - 1).max(1)
+        };
+        if let Some(cell) = record.iter().find(holds_a_row) {
+            return Err(quotes::joins_rows(number, cell.trim()));
         }
         let is_spaced = |cell: &str| cell.starts_with(' ') && !cell.trim().is_empty();
         if record.iter().skip(1).any(is_spaced) {

@@ -80,11 +80,16 @@ impl Layout {
         if export.is_none() {
             assigned.remember(choices.roles);
         }
+        let is_known = choices
+            .roles
+            .lists
+            .of(&assigned::keys(assigned.columns))
+            .is_some();
+        let fellows = assigned.fellows_of_answers(is_known, choices);
         assigned.choose(choices)?;
         let (names, mut sources) = (assigned.names, assigned.sources);
         report.names = Vec::from_iter(names.iter().map(|it| columns[*it].heading.clone()));
         let headed = header.map_or(columns.len(), Row::filled_width);
-        let is_known = choices.roles.lists.of(&assigned::keys(columns)).is_some();
         let mut questions = Vec::new();
         for (index, column) in columns.iter_mut().enumerate() {
             let full = table.rows().skip(first).filter(|row| !row.is_lone());
@@ -98,6 +103,9 @@ impl Layout {
             let question = match headings::sense(given(index)) {
                 _ if let Some(question) = contest => question,
                 _ if column.example.is_empty() => continue,
+                _ if export.is_none() && fellows.contains(&index) => {
+                    "may have the role that you gave to another column"
+                }
                 _ if sources[index] == Source::Remembered
                     && usual_consent(given(index), column.role).is_some_and(|consent| {
                         (cells.clone())
@@ -343,7 +351,11 @@ fn guess(columns: &mut [Column], choices: Choices) -> Vec<usize> {
         // The roster's ids may have come from a sign-up sheet, and this be the list of members.
         let is_for_ids = |it: &Column| headings::is_for_ids(&it.heading);
         let is_plain = (columns.iter()).any(|it| rank(it) == Some(best) && is_for_ids(it));
-        let is_likely = |it: &Column| rank(it) == Some(best) || (!is_plain && is_for_ids(it));
+        let is_likely = |it: &Column| {
+            rank(it) == Some(best)
+                || headings::is_plain_id(&it.heading)
+                || (!is_plain && is_for_ids(it))
+        };
         let likeliest = columns.iter_mut().filter(|it| is_likely(it));
         likeliest.for_each(|it| it.role = Role::Id);
     }

@@ -30,6 +30,8 @@ pub struct List {
     pub(super) columns: HashMap<String, usize>,
     /// The columns of the id, the name or groups that are kept as fields too.
     pub(super) copied: Vec<usize>,
+    /// The keys of other lists' headings that stop standing for everyone's id.
+    pub(super) former_ids: Vec<String>,
     index: Index,
 }
 
@@ -78,6 +80,7 @@ impl List {
             layout,
             options: options.clone(),
             copied: Vec::new(),
+            former_ids: Vec::new(),
             index: Index::default(),
         };
         list.index = list.index(known, report)?;

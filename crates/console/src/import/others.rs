@@ -63,6 +63,34 @@ impl List {
         Ok(())
     }
 
+    /// "Flat" may have given everyone's id so far, and says nothing of this file's newcomers. It becomes
+    /// a field, of which those who are on the roster get a copy.
+    pub(super) async fn end_other_ids(
+        &mut self,
+        agent: &Agent,
+        on_roster: u64,
+        in_file: u64,
+    ) -> Result<(), Error> {
+        let own = group_key(&self.layout.columns[self.layout.id].heading);
+        let others = (self.roles.of_ids())
+            .filter(|it| !it.is_field && it.key != own && !headings::is_for_ids(&it.key));
+        let keys = Vec::from_iter(others.map(|it| it.key.clone()));
+        if keys.is_empty() || self.layout.is_export {
+            return Ok(());
+        }
+        let (mut next, mut found) = (Some(0), on_roster);
+        while let Some(from) = next {
+            let others;
+            (others, next) = self.others(agent, from).await?;
+            found = found.saturating_sub(others.len() as u64);
+        }
+        if found < in_file {
+            (keys.iter()).for_each(|key| self.roles.set(key, Some(Meaning::Id), true));
+            self.former_ids = keys;
+        }
+        Ok(())
+    }
+
     /// Whether the column's heading gave everyone's id or name, and will not after this import.
     pub(super) fn ends(&self, earlier: &Roles, column: usize) -> bool {
         let heading = &self.layout.columns[column].heading;

@@ -5,6 +5,14 @@ use super::rows::{Survey, shape};
 use super::table::Row;
 use super::{Error, cell, quote};
 
+pub fn joins_rows(row: u32, cell: &str) -> Error {
+    Error::Unreadable(format!(
+        "row {row}: a stray quotation mark joins several rows at {}; remove it, or if that is one \
+         cell, save the list as xlsx or ods",
+        quote(cell)
+    ))
+}
+
 impl<'a> Survey<'a> {
     /// An id or a name that has one mark.
     pub fn stray_mark(&self, row: Row<'a>) -> Option<&'a str> {
@@ -35,12 +43,7 @@ impl<'a> Survey<'a> {
         let has_swallowed = |column: &usize| self.has_swallowed(row, *column) == Some(true);
         match (0..row.width()).find(has_swallowed) {
             None => Ok(()),
-            Some(column) => Err(Error::Unreadable(format!(
-                "row {}: a stray quotation mark joins several rows at {}; remove it, or save the \
-                 list as xlsx or ods",
-                row.number,
-                quote(row.cell(column))
-            ))),
+            Some(column) => Err(joins_rows(row.number, row.cell(column))),
         }
     }
 
@@ -61,13 +64,6 @@ impl<'a> Survey<'a> {
             _ if *headed == 1 => row.number != self.layout.header_row,
             _ if separators == 0 => false,
             _ if is_who || (count > 1 && in_row == (count + 1) * in_one_row) => true,
-            // As in an address, if this file has no space between its cells.
-            _ if self.table.spaced.is_empty()
-                && column > 0
-                && text.matches(&format!("{separator} ")).count() == separators =>
-            {
-                false
-            }
             Some(cell) => {
                 let is_id = self.shapes.contains_key(&shape(cell::value(cell.trim())));
                 is_id

@@ -52,6 +52,7 @@ pub async fn import(
         id_column::check(agent, &list, &earlier, report).await?;
     }
     list.keep_fields(agent, &earlier).await?;
+    list.end_other_ids(agent, some.total, report.people).await?;
     let list = &list;
     let mut it = Comparison {
         is_known: vec![false; report.people as usize],
@@ -92,7 +93,7 @@ impl Comparison<'_> {
     async fn keep_shown(&mut self, earlier: &Roles) -> Result<(), Error> {
         let (list, columns) = (self.list, &self.list.layout.columns);
         let ended = (0..columns.len()).filter(|it| list.ends(earlier, *it));
-        let ended = Vec::from_iter(ended.map(|it| &columns[it].heading));
+        let ended = Vec::from_iter(ended.map(|it| &columns[it].heading).chain(&list.former_ids));
         let mut next = Some(0);
         while let Some(from) = next.filter(|_| !ended.is_empty()) {
             let others;

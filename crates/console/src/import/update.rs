@@ -4,6 +4,7 @@ use lantern_agent::{Listed, Meaning, Person, Stage, group_key, is_within};
 
 use super::assigned::Source;
 use super::list::field_key;
+use super::others::own_value;
 use super::{Entry, Error, List, Role, consent, headings};
 
 impl List {
@@ -45,6 +46,13 @@ impl List {
             was_blank || !value.is_empty()
         });
         after.fields.extend(added);
+        for key in self
+            .former_ids
+            .iter()
+            .filter(|it| own_value(before, it).is_none())
+        {
+            after.fields.insert(key.clone(), after.id.clone());
+        }
         if !self.options.keep_groups && layout.with_role(Role::Groups).all(is_read) {
             let replaces = |group: &str| {
                 layout

@@ -172,6 +172,24 @@ fn a_stray_quotation_mark_swallows_no_row_of_a_file_with_spaces() {
 }
 
 #[test]
+fn a_cell_that_may_be_an_address_or_a_swallowed_row_stops_the_import() {
+    for cell in ["has key\n2, Bo Li, door 32", "Flat 2\n14, High St, London"] {
+        let list = format!("ID,Name,Notes\n1,Ana,\"{cell}\"\n3,Cy,none\n");
+        assert_stops(list, SKIP, "save the list as xlsx or ods");
+    }
+}
+
+#[test]
+fn ditto_marks_in_the_last_column_swallow_no_row() {
+    for last in ["\"", "door 32\""] {
+        let list = format!("ID,Name,Street\n1,Ana,Elm Road\n2,Bo,\"\n3,Cy,{last}\n4,Di,Oak Road\n");
+        assert_stops(list, SKIP, "joins several rows");
+    }
+    let padded = "ID,Name,Street\n1,Ana,\"\nElm Road, Leeds\"\n";
+    assert_eq!(people(padded, "").len(), 1);
+}
+
+#[test]
 fn what_may_be_an_opt_out_is_a_question() {
     for status in [
         "No contact (3 May 2030)",

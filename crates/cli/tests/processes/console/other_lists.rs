@@ -66,6 +66,53 @@ fn one_newcomers_id_column_does_not_become_everyones() {
 }
 
 #[test]
+fn a_list_with_two_plain_columns_of_ids_is_a_question() {
+    let her = Organizer::start();
+    her.import("ID,Name\n1041,Ana Ruiz\n", "").unwrap();
+    let form = "ID,Member no,Opted out\n1,1041,yes\n";
+    her.assert_stops(form, "with --id");
+    her.import(&form.replace("Member no", "MemberNo"), "--id MemberNo")
+        .unwrap();
+    assert!(her.person("1041").opted_out);
+}
+
+#[test]
+fn a_heading_that_gave_ids_stands_for_nobodys_who_came_by_another() {
+    let her = Organizer::start();
+    her.import("Flat,Name\n12,Cy Dunn\n14,Di Wu\n", "--id Flat")
+        .unwrap();
+    her.import("Tenant,Arrears\n12,5\n", "--id Tenant").unwrap();
+    her.import("ID,Name\n2,Bo Li\n14,Di Wu\n", "--id ID")
+        .unwrap();
+    let flat = |id| her.person(id).person.fields.remove("flat");
+    assert_eq!(
+        ["2", "12", "14"].map(flat),
+        [None, Some("12".into()), Some("14".into())]
+    );
+    her.assert_stops("Flat,Arrears\n2,900\n", "with --id");
+}
+
+#[test]
+fn an_answer_about_one_column_of_groups_or_names_does_not_decide_its_fellow() {
+    let her = Organizer::start();
+    her.import("ID,Tags,Last\n1,batch-7,RUIZ\n", "--skip Tags --skip Last")
+        .unwrap();
+    let list = "ID,First,Last,Group,Tags\n1,Ana,Ruiz,north,steward\n";
+    let complaint = her.import(list, "--groups Tags --name Last").unwrap_err();
+    assert!(
+        complaint.contains("“First” may") && complaint.contains("“Group” may"),
+        "{complaint}"
+    );
+    her.import(
+        list,
+        "--groups Tags --groups Group --name First --name Last",
+    )
+    .unwrap();
+    let ana = her.person("1").person;
+    assert_eq!((&*ana.name, ana.groups.len()), ("Ana Ruiz", 2));
+}
+
+#[test]
 fn a_sign_up_sheet_that_came_first_does_not_key_the_main_list() {
     let her = Organizer::start();
     her.import("Email,Name\ncy@x.org,Cy Dunn\n", "").unwrap();
