@@ -1,5 +1,8 @@
 //! The federation that the fuzz targets decode against.
 
+pub mod agent;
+pub mod folder;
+
 use std::sync::{Arc, LazyLock};
 
 use lantern_local_federation::founding::{self, Local};
