@@ -134,7 +134,10 @@ impl Home {
         let failed = |error| Error::File(self.0.clone(), error);
         let folder = File::open(&self.0).map_err(failed)?;
         match folder.try_lock() {
-            Ok(()) => Ok(folder),
+            Ok(()) => {
+                files::sweep(&self.0);
+                Ok(folder)
+            }
             Err(TryLockError::WouldBlock) => Err(Error::InUse(self.0.clone())),
             Err(TryLockError::Error(error)) => Err(failed(error)),
         }
@@ -174,6 +177,15 @@ mod tests {
     use rustix::process::{Uid, getuid};
 
     use super::*;
+
+    #[test]
+    fn a_start_deletes_the_partial_files_that_a_crash_left() {
+        let root = tempfile::tempdir().unwrap();
+        let left = root.path().join(format!(".tmpAbCdEf{}", files::PARTIAL));
+        fs::write(&left, "part").unwrap();
+        Home::new(root.path()).lock().unwrap();
+        assert!(!left.exists());
+    }
 
     #[test]
     fn a_directories_folder_that_cannot_be_written_is_refused() {

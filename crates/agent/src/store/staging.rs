@@ -7,26 +7,37 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
+use lantern_protocol::files::{self, PARTIAL};
 use tempfile::NamedTempFile;
 
-const SUFFIX: &str = ".lantern-partial";
+const JOURNAL: &str = "-journal";
 
 pub fn stage(folder: &Path) -> io::Result<NamedTempFile> {
     let mut names = tempfile::Builder::new();
-    names.prefix("").suffix(SUFFIX).tempfile_in(folder)
+    names.prefix("").suffix(PARTIAL).tempfile_in(folder)
 }
 
+/// SQLite's journal of a partial store holds its rows too, and goes after it.
 pub fn sweep(folder: &Path) {
+    files::sweep(folder);
     for entry in folder.read_dir().into_iter().flatten().flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
+        if let Some(store) = name
+            .strip_suffix(JOURNAL)
+            .filter(|it| it.ends_with(PARTIAL))
+        {
+            if !folder.join(store).exists() {
+                let _gone_or_stuck = std::fs::remove_file(entry.path());
+            }
         // Releases up to 0.4 named them as any program might.
-        let may_be_old = name.starts_with(".tmp") || name.starts_with(".snapshot-");
-        if (name.ends_with(SUFFIX) || may_be_old)
+        } else if (name.starts_with(".tmp") || name.starts_with(".snapshot-"))
             && entry.file_type().is_ok_and(|it| it.is_file())
             && let Ok(file) = File::options().read(true).write(true).open(entry.path())
-            && (name.ends_with(SUFFIX) || is_store(&file))
+            && is_store(&file)
             && file.try_lock().is_ok()
         {
+            // Only the store shows whose its journal is, so here that goes first.
+            let _if_any = std::fs::remove_file(folder.join(name + JOURNAL));
             let _gone_or_stuck = std::fs::remove_file(entry.path());
         }
     }
@@ -72,5 +83,28 @@ mod tests {
         save(&mut &b"new"[..], &path("new.backup"), true).unwrap();
         assert!(!crashed.exists() && !path(".tmpAbCdEf").exists());
         assert!(under_way.path().exists() && path(".tmpTheirs").exists());
+    }
+
+    #[test]
+    fn a_crash_in_a_write_to_a_partial_store_leaves_no_journal() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name: &str| dir.path().join(name);
+        Store::create(dir.path(), &Lock::key([1; 32]), |_| Ok(())).unwrap();
+        let staged = [(); 3].map(|()| stage(dir.path()).unwrap());
+        let names = staged.each_ref().map(|it| it.path().to_owned());
+        let [crashed, failed, under_way] = staged;
+        crashed.keep().unwrap();
+        drop(failed);
+        under_way.as_file().lock().unwrap();
+        std::fs::copy(path("agent.db"), path(".tmpAbCdEf")).unwrap();
+        let journals = (names
+            .into_iter()
+            .chain([".tmpAbCdEf", ".tmpTheirs"].map(path)))
+        .map(|it| format!("{}-journal", it.display()));
+        let journals = Vec::from_iter(journals);
+        (journals.iter()).for_each(|it| std::fs::write(it, "rows as they were").unwrap());
+        Store::open(dir.path(), &Lock::key([1; 32])).unwrap();
+        let stayed = Vec::from_iter(journals.iter().map(|it| Path::new(it).exists()));
+        assert_eq!(stayed, [false, false, true, false, true]);
     }
 }

@@ -95,7 +95,7 @@ impl Store {
 
     pub fn lock_for_run(&self) -> Result<RunLock, Error> {
         let _lock = self.lock()?;
-        RunLock::take(&self.folder)
+        RunLock::take(&self.folder).inspect(|_| files::sweep(&self.folder))
     }
 
     pub fn bookmark(&self) -> Bookmark {
@@ -258,4 +258,13 @@ impl Store {
         }
         Some(window)
     }
+}
+
+#[test]
+fn a_run_deletes_the_partial_files_that_a_crash_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let left = folder.path().join(format!(".tmpAbCdEf{}", files::PARTIAL));
+    fs::write(&left, "pages").unwrap();
+    Store::at(folder.path()).lock_for_run().unwrap();
+    assert!(!left.exists());
 }
