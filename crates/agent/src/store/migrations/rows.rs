@@ -22,7 +22,7 @@ pub(super) fn rewrite(
     let mut next = db.prepare("SELECT * FROM rows WHERE place > ? ORDER BY place LIMIT 1")?;
     let mut last: i64 = (table << 32) - 1;
     let read = |row: &rusqlite::Row| {
-        let sealed = row.get_ref(1)?.as_blob().unwrap_or_default();
+        let sealed = row.get_ref(1)?.as_bytes().unwrap_or_default();
         Ok((row.get::<_, i64>(0)?, sealed.to_vec()))
     };
     while let Some((place, sealed)) = next.query_row([last], read).optional()?
@@ -38,4 +38,21 @@ pub(super) fn rewrite(
         }
     }
     Ok(())
+}
+
+#[test]
+fn a_row_that_a_flipped_bit_has_marked_as_text_is_rewritten_too() {
+    let (mut db, vault) = (
+        rusqlite::Connection::open_in_memory().unwrap(),
+        Vault::generate(),
+    );
+    db.execute_batch(super::FORMAT_1).unwrap();
+    let (db, place) = (db.transaction().unwrap(), PEOPLE << 32);
+    let sealed = vault.seal(&place.to_be_bytes(), b"old".into());
+    let sql = "INSERT INTO rows VALUES (?, CAST(? AS TEXT))";
+    db.execute(sql, (place, sealed)).unwrap();
+    rewrite(&db, &vault, PEOPLE, |_, it| Some([it, b"+new"].concat())).unwrap();
+    let sealed = crate::store::spares::copy(&db, "rows", place).unwrap();
+    let plain = vault.open(&place.to_be_bytes(), &sealed.unwrap());
+    assert_eq!(plain.unwrap()[..], *b"old+new");
 }
