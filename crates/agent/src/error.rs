@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use lantern_protocol::OrganizerId;
 use rusqlite::ErrorCode;
+use rusqlite::ffi::SQLITE_IOERR_SHORT_READ;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -157,6 +158,10 @@ impl From<rusqlite::Error> for Error {
         match error.sqlite_error_code() {
             Some(ErrorCode::DiskFull) => Self::Refused(Refusal::DiskFull),
             Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) => Self::Unreadable,
+            // The file ends in the middle of a long row.
+            _ if error.sqlite_extended_error_code() == Some(SQLITE_IOERR_SHORT_READ) => {
+                Self::Unreadable
+            }
             // SQLite takes neither a used-up quota nor a sync with no room for a full disk. Its own
             // `sqlite3_system_errno` reads the same value.
             Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lantern_protocol::{files, fresh};
 use rand::RngExt;
-use rusqlite::ffi::SQLITE_IOERR_CORRUPTFS;
+use rusqlite::ffi::{SQLITE_IOERR_CORRUPTFS, SQLITE_IOERR_SHORT_READ};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rusqlite_migration::{M, Migrations};
 use rustix::io::Errno;
@@ -210,6 +210,12 @@ pub(super) fn is_full(error: &Error) -> bool {
 fn is_damage(error: &Error) -> bool {
     use ErrorCode::*;
     match error {
+        // The file ends in the middle of a long row.
+        Error::Database(rusqlite::Error::SqliteFailure(it, _))
+            if it.extended_code == SQLITE_IOERR_SHORT_READ =>
+        {
+            true
+        }
         Error::Database(error) => !matches!(
             error.sqlite_error_code(),
             Some(CannotOpen | DiskFull | OutOfMemory | PermissionDenied | SystemIoFailure)
@@ -255,6 +261,18 @@ mod tests {
         let before = sizes();
         database.write(&rows(0..60), &rows(1..60), true).unwrap();
         assert_eq!(sizes(), before);
+    }
+
+    #[test]
+    fn a_file_that_ends_inside_a_long_row_is_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database(folder.path().join("phone.db"));
+        let long = Rows([((5, 0), vec![7; 20_000].into())].into());
+        database.rewrite(&long).unwrap();
+        database.connect().unwrap().execute("VACUUM", []).unwrap();
+        let file = File::options().write(true).open(&database.0).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 4000).unwrap();
+        assert!(database.read().unwrap().corrupt);
     }
 
     #[test]

@@ -202,3 +202,21 @@ fn a_flipped_bit_in_the_index_hides_no_alert_and_frees_no_key() {
         bench.worker = None;
     }
 }
+
+#[test]
+fn a_file_that_ends_inside_a_long_alert_is_rebuilt_from_the_other_copy() {
+    let mut bench = Bench::new(1);
+    let text = hex::encode(Vec::from_iter((0..2000).map(|_| bench.rng.random::<u8>())));
+    bench.send(to("0", &text)).unwrap();
+    bench.worker().store.compact().unwrap();
+    bench.worker = None;
+    let path = bench.dir.path().join("agent.db");
+    let sound = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &sound[..sound.len() - 4000]).unwrap();
+    let refused = bench.try_restart();
+    assert!(matches!(refused, Err(Error::Unreadable)), "{refused:?}");
+    bench.worker = None;
+    crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+    bench.restart();
+    assert_eq!(bench.status().queued, 1);
+}
