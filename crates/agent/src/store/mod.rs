@@ -157,6 +157,10 @@ impl Store {
         let db = file::connect(path)?;
         salvage::check_first_page(&db)?;
         let vault = Vault::unwrap(&wrapped_key(&db)?, lock)?;
+        // A second copy that is made from a damaged tree would vouch for it.
+        if !spares::exist(&db)? {
+            file::check_integrity(&db, "1")?;
+        }
         let mut store = Self::migrated(db, path, vault.into())?;
         spares::complete(&store.db)?;
         store.lineage = store.find(rekey::LINEAGE)?.unwrap_or_default();

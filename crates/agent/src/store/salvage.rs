@@ -3,6 +3,7 @@
 //! If either copy of the rows is sound, nothing is lost. Otherwise the new file has every row that
 //! can still be reached.
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -88,7 +89,9 @@ impl Store {
             new.reconcile_index()
         })?;
         new.lineage = new.find(rekey::LINEAGE)?.unwrap_or_default();
-        new.transaction(|| adjust(&new, sound.is_some()))?;
+        // An older release's store has no second copy to compare with.
+        let is_whole = sound.is_some() && spares::exist(&self.db)?;
+        new.transaction(|| adjust(&new, is_whole))?;
         drop(new);
         copy.persist(&self.path).map_err(|it| it.error)?;
         Ok(File::open(dir)?.sync_all()?)
@@ -146,8 +149,14 @@ impl Store {
     }
 }
 
+/// A tree whose root has been overwritten can be sound and yet lack rows, so the fuller counts.
 fn sound_table(db: &Connection) -> Option<&'static str> {
-    (ROW_TABLES.into_iter()).find(|table| file::check_integrity(db, table).is_ok())
+    let count = |table: &&str| {
+        let sql = format!("SELECT count(*) FROM {table}");
+        db.query_row(&sql, [], |row| row.get::<_, i64>(0)).ok()
+    };
+    let sound = (ROW_TABLES.into_iter()).filter(|table| file::check_integrity(db, table).is_ok());
+    sound.min_by_key(|table| Reverse(count(table)))
 }
 
 /// The file as it is, or a copy with a new first page. A wrong header can make all others seem broken.
@@ -223,4 +232,62 @@ fn copy_tags(from: &Connection, to: &Connection, table: &str, order: &str) -> Re
         to.execute("INSERT OR IGNORE INTO alert_tags VALUES (?, ?)", tag)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Outage;
+    use crate::store::Table;
+
+    /// A store whose first table has lost all but one leaf, which was written over its root.
+    fn with_a_misplaced_block(then: &str) -> (tempfile::TempDir, Lock) {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let fill = |store: &Store| {
+            (0..40).try_for_each(|number| {
+                let place = Table::Outages.place(number);
+                let sealed = store.vault.seal(&place.to_be_bytes(), vec![0; 500]);
+                Ok(file::write_row(&store.db, place, &sealed)?)
+            })
+        };
+        Store::create(dir.path(), &lock, fill).unwrap();
+        let path = dir.path().join(file::NAME);
+        let db = file::connect(&path).unwrap();
+        db.execute_batch(then).unwrap();
+        let sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'rows'";
+        let root: u32 = db.query_row(sql, [], |row| row.get(0)).unwrap();
+        drop(db);
+        let (mut bytes, start) = (std::fs::read(&path).unwrap(), |page| {
+            (page as usize - 1) * 4096
+        });
+        let leaf = u32::from_be_bytes(bytes[start(root)..].as_chunks().0[2]);
+        bytes.copy_within(start(leaf)..start(leaf + 1), start(root));
+        std::fs::write(path, bytes).unwrap();
+        (dir, lock)
+    }
+
+    #[test]
+    fn a_table_that_is_sound_but_cut_short_gives_way_to_the_other() {
+        let (dir, lock) = with_a_misplaced_block("");
+        let has_all = |new: &Store, is_whole| {
+            assert!(is_whole && new.all::<Outage>()?.len() == 40);
+            Ok(())
+        };
+        Store::salvage(dir.path(), &lock, has_all).unwrap();
+    }
+
+    #[test]
+    fn a_store_that_had_one_copy_is_not_called_whole() {
+        let (dir, lock) = with_a_misplaced_block(
+            "DROP TRIGGER row_added; DROP TRIGGER row_changed; DROP TRIGGER row_deleted;
+             DROP TRIGGER key_added; DROP TRIGGER key_changed;
+             DROP TABLE spare_rows; DROP TABLE spare_vault",
+        );
+        drop(Store::open(dir.path(), &lock));
+        let is_told = |_: &Store, is_whole: bool| {
+            assert!(!is_whole);
+            Ok(())
+        };
+        Store::salvage(dir.path(), &lock, is_told).unwrap();
+    }
 }
