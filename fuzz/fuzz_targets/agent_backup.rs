@@ -53,7 +53,7 @@ libfuzzer_sys::fuzz_target!(init: { LazyLock::force(&BACKUPS); }, |input: (u8, b
     match restore(&edited, to.path(), lock) {
         Ok(()) => Listing::of(to.path(), lock).unwrap().assert_equals(original),
         Err(error) => {
-            assert!(edited != *backup, "{error}");
+            assert!(edited != *backup, "{error:?}");
             assert!(to.path().read_dir().unwrap().next().is_none());
         }
     }

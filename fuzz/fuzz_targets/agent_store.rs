@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(init: { LazyLock::force(&STORES); }, |input: (u8, Ve
     for _ in 0..2 {
         match Listing::of(folder.path(), lock) {
             Ok(listing) => listing.assert_equals_or_tells_of_loss(original),
-            Err(error) => assert!(edited != *store, "{error}"),
+            Err(error) => assert!(edited != *store, "{error:?}"),
         }
     }
 });

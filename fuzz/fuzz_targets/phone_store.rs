@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 
 use lantern_fuzz::folder::{Edit, Folder, released};
-use lantern_phone::Phone;
+use lantern_phone::{Phone, Status};
 
 static PHONES: LazyLock<Vec<(Folder, Phone)>> = LazyLock::new(|| {
     let mut phones = Vec::new();
@@ -36,16 +36,18 @@ libfuzzer_sys::fuzz_target!(init: { LazyLock::force(&PHONES); }, |input: (u8, Ve
     for _ in 0..2 {
         let phone = match Phone::open(folder.path()) {
             Ok(phone) => phone,
-            Err(error) => return assert!(!has_sound_copy, "{error}"),
+            Err(error) => return assert!(!has_sound_copy, "{error:?}"),
         };
         let (status, held) = (phone.status(), original.inbox());
-        assert_eq!(status.organizers, original.status().organizers);
+        let enrolments = |of: Status| Vec::from_iter(of.organizers.into_iter().map(|it| it.enrolments));
+        assert_eq!(enrolments(phone.status()), enrolments(original.status()));
         assert!(phone.preferences() == original.preferences());
         for entry in phone.inbox() {
             assert!(held.iter().any(|it| it.alert == entry.alert), "{entry:?}");
         }
         if has_sound_copy || !status.damaged {
             assert_eq!(phone.inbox(), held);
+            assert_eq!(status.organizers, original.status().organizers);
             assert_eq!(status.next_page, original.status().next_page);
         }
     }

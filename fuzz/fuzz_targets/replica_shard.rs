@@ -6,9 +6,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_fuzz::{FEDERATION, Splice, splice};
+use lantern_fuzz::{FEDERATION, Splice, WITH_COMMITTEE, splice};
 use lantern_protocol::committee::{self, Attestation, Duty, Seats};
-use lantern_protocol::{Directories, Hash, PageNumber, RelayId, Round, Shard};
+use lantern_protocol::{
+    Directories, Hash, PageNumber, RelayId, Round, Selection, Shard, SignedDirectory,
+};
 use lantern_replica::{Event, MemoryReplica, Role};
 
 const SHARD: Shard = Shard(0);
@@ -16,11 +18,20 @@ const FIRST: Round = Round(1000);
 const STEP_MS: u64 = 50;
 const STEPS: u64 = 80;
 
-fn propose(replica: &mut MemoryReplica, leader: RelayId, round: Round, now_ms: u64) {
-    let directory = &FEDERATION.directory;
+fn propose(
+    directory: &SignedDirectory,
+    replica: &mut MemoryReplica,
+    leader: RelayId,
+    round: Round,
+    now_ms: u64,
+) {
     let columns = committee::MIN_COLUMNS.min(directory.settings.pace);
     let bytes = usize::from(columns) * usize::from(directory.settings.column_bytes);
     let pages = vec![Bytes::from(vec![7; bytes]); directory.settings.buckets_of(SHARD).count()];
+    if directory.selection() == Selection::Rota {
+        let _ = replica.propose(round, pages, None, now_ms);
+        return;
+    }
     let mut helpers = directory.candidates(SHARD, round);
     helpers.retain(|id| *id != leader);
     let seats = Seats([leader, helpers[0], helpers[1], helpers[2]]);
@@ -55,8 +66,12 @@ fn propose(replica: &mut MemoryReplica, leader: RelayId, round: Round, now_ms: u
     let _ = replica.propose(round, pages, Some(attestation), now_ms);
 }
 
-libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, Splice)>)| {
-    let (directory, (liar, edits)) = (&FEDERATION.directory, input);
+libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<(u8, Splice)>)| {
+    let (has_committee, liar, edits) = input;
+    let directory = match has_committee {
+        true => &WITH_COMMITTEE.directory,
+        false => &FEDERATION.directory,
+    };
     let (ids, start_ms) = (
         directory.replicas(SHARD),
         directory.settings.round_start_ms(FIRST),
@@ -80,7 +95,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, Splice)>)| {
         let mut flying = Vec::new();
         for (&id, replica) in ids.iter().zip(&mut replicas) {
             if step % 30 == 10 && replica.status().role == Role::Leader {
-                propose(replica, id, Round(FIRST.0 + step / 30), now_ms);
+                propose(directory, replica, id, Round(FIRST.0 + step / 30), now_ms);
             }
             for event in replica.poll(now_ms) {
                 if let Event::Send { to, message } = event {

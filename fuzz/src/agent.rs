@@ -61,7 +61,7 @@ impl Listing {
         let people = (people.people.into_iter())
             .map(|it| format!("{:?}", (it.uid, it.person, it.stage, it.opted_out)));
         let alerts = (alerts.alerts.into_iter())
-            .map(|it| format!("{:?}", (it.alert, it.text, it.to, it.urgent, it.send_ms)));
+            .map(|it| format!("{:?}", (it.alert, it.text, it.kind, it.urgent, it.send_ms)));
         let warnings = agent.status().await?.warnings;
         let mut damage = warnings.iter().filter(|it| it.kind == Concern::Damage);
         Ok(Self {

@@ -6,7 +6,7 @@ pub mod folder;
 use std::sync::{Arc, LazyLock};
 
 use lantern_local_federation::founding::{self, Local};
-use lantern_protocol::{Budget, Directories, Settings, Shard};
+use lantern_protocol::{Budget, Directories, Selection, Settings, Shard};
 use lantern_replica::{Config, Error, Replica};
 use rand::SeedableRng;
 use tempfile::TempDir;
@@ -15,10 +15,21 @@ use tempfile::TempDir;
 pub static FEDERATION: LazyLock<Local> =
     LazyLock::new(|| federation(&["relay.invalid:1"; 6], None));
 
+/// The same, where a committee and no rota fills the pages.
+pub static WITH_COMMITTEE: LazyLock<Local> = LazyLock::new(|| {
+    let mut settings = FEDERATION.directory.settings.clone();
+    settings.selection = Some(Selection::Committee);
+    with_settings(&["relay.invalid:1"; 6], settings)
+});
+
 /// A relay for each of these mesh addresses, and two organizers. The keys are always the same.
 pub fn federation(addresses: &[&str], budget: Option<Budget>) -> Local {
     let mut settings = Settings::sized_for(addresses.len() as u16, 2_000);
     settings.budget = budget;
+    with_settings(addresses, settings)
+}
+
+fn with_settings(addresses: &[&str], settings: Settings) -> Local {
     let pair = |mesh: &&str| (mesh.to_string(), "relay.invalid:2".into());
     let addresses: Vec<_> = addresses.iter().map(pair).collect();
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
