@@ -13,7 +13,7 @@ The store that showed it is now refused, since its settings are gone too.
 
 **Cost.** One more read of the file, at the upgrade only. Until an agent has started and rebuilt it, other commands refuse an older release's store whose structure is damaged.
 
-**Neighbours.** Sixteen single bits were flipped in the structure of a store by 0.4.0, on real processes. Release 0.4.0 starts on 13, the code before this fix on 11, and this on 12.
-The one that is left has a wrong count of free pages, probably because the migrations write to the damaged file before it is rebuilt. It is refused, and 0.4.0 can rebuild the same file.
+**Neighbours.** Sixteen single bits were flipped in the structure of a store by 0.4.0, on real processes. Release 0.4.0 starts on 13, the code before this fix on 11, and this on the same 13 as 0.4.0.
+One of those had a wrong count of free pages, on which the migrations failed before any rebuild. A rebuild now migrates a fresh copy of an older store.
 
-**Tests.** `a_table_that_is_sound_but_cut_short_gives_way_to_the_other` and `a_store_that_had_one_copy_is_not_called_whole`.
+**Tests.** `a_table_that_is_sound_but_cut_short_gives_way_to_the_other`, `a_store_that_had_one_copy_is_not_called_whole` and `an_older_store_with_a_wrong_count_of_free_pages_is_rebuilt`.

@@ -162,7 +162,7 @@ fn sound_table(db: &Connection) -> Option<&'static str> {
 /// The file as it is, or a copy with a new first page. A wrong header can make all others seem broken.
 fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>), Error> {
     let as_it_is = match file::connect(path).and_then(|db| check_first_page(&db).map(|()| db)) {
-        Ok(db) if sound_table(&db).is_some() => return Ok((db, None)),
+        Ok(db) if sound_table(&db).is_some() => return fit_to_migrate(db, path),
         Err(error @ Error::AlreadyRunning) => return Err(error),
         doubtful => doubtful,
     };
@@ -173,6 +173,22 @@ fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>), Err
         true => Ok((db, Some(copy))),
         false => Ok((as_it_is?, None)),
     }
+}
+
+/// Migrations write, which a damaged list of free pages forbids, so an older store is copied if it can be.
+fn fit_to_migrate(
+    db: Connection,
+    path: &Path,
+) -> Result<(Connection, Option<NamedTempFile>), Error> {
+    if !spares::exist(&db)? {
+        let copy = staging::stage(&path.with_file_name("."))?;
+        if let Some(name) = copy.path().to_str()
+            && db.execute("VACUUM INTO ?", [name]).is_ok()
+        {
+            return Ok((file::connect(copy.path())?, Some(copy)));
+        }
+    }
+    Ok((db, None))
 }
 
 /// The page of the header and the schema, of which the file has no second copy.
@@ -240,6 +256,11 @@ mod tests {
     use crate::Outage;
     use crate::store::Table;
 
+    const ONE_COPY: &str = "
+        DROP TRIGGER row_added; DROP TRIGGER row_changed; DROP TRIGGER row_deleted;
+        DROP TRIGGER key_added; DROP TRIGGER key_changed;
+        DROP TABLE spare_rows; DROP TABLE spare_vault;";
+
     /// A store whose first table has lost all but one leaf, which was written over its root.
     fn with_a_misplaced_block(then: &str) -> (tempfile::TempDir, Lock) {
         let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
@@ -278,16 +299,25 @@ mod tests {
 
     #[test]
     fn a_store_that_had_one_copy_is_not_called_whole() {
-        let (dir, lock) = with_a_misplaced_block(
-            "DROP TRIGGER row_added; DROP TRIGGER row_changed; DROP TRIGGER row_deleted;
-             DROP TRIGGER key_added; DROP TRIGGER key_changed;
-             DROP TABLE spare_rows; DROP TABLE spare_vault",
-        );
+        let (dir, lock) = with_a_misplaced_block(ONE_COPY);
         drop(Store::open(dir.path(), &lock));
         let is_told = |_: &Store, is_whole: bool| {
             assert!(!is_whole);
             Ok(())
         };
         Store::salvage(dir.path(), &lock, is_told).unwrap();
+    }
+
+    #[test]
+    fn an_older_store_with_a_wrong_count_of_free_pages_is_rebuilt() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let path = dir.path().join(file::NAME);
+        let sql = format!("{ONE_COPY} DROP TABLE spare_tags; PRAGMA user_version = 8; VACUUM");
+        file::connect(&path).unwrap().execute_batch(&sql).unwrap();
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[1], 39).unwrap();
+        Store::salvage(dir.path(), &lock, |_, _| Ok(())).unwrap();
+        Store::open(dir.path(), &lock).unwrap();
     }
 }
