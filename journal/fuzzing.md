@@ -1,6 +1,6 @@
 # Fuzzing the decoders
 
-Most decoders are new or changed since 0.2.0. Sixteen targets ran for ten minutes each against the crates of commit d7f91b9.
+[The runs for 0.5.0](#the-runs-for-050) are at the end. Before them, most decoders were new or changed since 0.2.0, and sixteen targets ran for ten minutes each against the crates of commit d7f91b9.
 None crashed, hung or broke a memory limit. No input took a second, and no process grew past 130 MB.
 
 ## Method and results
@@ -60,3 +60,45 @@ unedited run succeeds showed that. `committee` now has the same assertion.
 - **Decoders with no target.** The agent's store, backups, leases and API, the phone's store, the foreign interface, requests to the console and
   to a relay's HTTP server, the relay's saved sums, and the Python reader.
 - **Wrong answers and leaks.** Beyond a few assertions, a target notices only a panic, a hang or an allocation.
+
+## The runs for 0.5.0
+
+Three new targets damage the files that releases left, and those files once today's code has written them. They flip bits, overwrite or misplace sectors and
+blocks, and cut files short. The program must refuse the result, or list all that it held, or list a part and say that something is lost. `Lock::key` takes
+the key that the archive's passphrase stretches to, so no input waits for Argon2. The agents dial only a silent proxy.
+
+All targets were built as above, from commit ee97855 or a little later, and shared three cores, at times four at once. The new ones had `-max_len=64 -len_control=0`, without which they
+spent their first 20 s on inputs of a few bytes. The table counts only runs that ended without a finding, after the fixes. Four of `agent_store`'s minutes, and none of `agent_backup`'s,
+had every fix to the agent's store. No input took a second, and no process grew past 130 MB.
+
+| Target | Minutes | Inputs | Findings before that |
+| --- | ---: | ---: | --- |
+| `agent_backup` | 10 | 46,369 | [A row marked as text](bug-row-marked-as-text.md) |
+| `agent_store` | 13 | 17,045 | [A tree cut short](bug-tree-cut-short.md) |
+| `budget` | 0.5 | 73,742 | None |
+| `codes` | 0.5 | 158,222 | None |
+| `columns` | 3 | 13,360 | None |
+| `committee` | 2 | 2,395 | None |
+| `directory` | 2.5 | 738,257 | None |
+| `feed` | 2.5 | 880,549 | None |
+| `frames` | 2 | 10,835,754 | The target was out of date |
+| `http` | 2 | 35,957 | None |
+| `import` | 6 | 644,848 | None |
+| `light` | 2 | 8,649,793 | None |
+| `link_pair` | 2.5 | 41,740 | None |
+| `link_session` | 1.5 | 603,295 | None |
+| `lists` | 3 | 37,740 | None |
+| `page` | 1.5 | 954,767 | None |
+| `phone_store` | 10 | 53,682 | [A file cut short](bug-file-cut-short.md) |
+| `relay_links` | 3.5 | 1,457,851 | None |
+| `replica_files` | 3 | 16,469 | None |
+| `replica_messages` | 3 | 441,895 | None |
+| `replica_shard` | 5.5 | 1,016 | The target was out of date |
+| `text` | 0.5 | 65,813 | None |
+
+`frames` and `replica_shard` assumed a committee, and had failed since the rota became the default. CI does not run the targets, so nobody saw it. Each now tries both.
+Two more stops came from new assertions that were too strict: after a reported loss, an alert's audience can lack a name, and so can a phone's organizer.
+
+Only the new targets had ten minutes. The older ones started with no seeds, so `replica_shard`, `committee` and `replica_files` ran too few inputs to say much.
+The store targets judge what is listed, and not what is then sent or read. They do not forge seals or a phone's checksums, undo a write, or touch a lease, a witness or a phone's small files.
+The agent's API and the other decoders in the list above still have no target.
