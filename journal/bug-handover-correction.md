@@ -8,6 +8,6 @@
 
 **Fix.** Until the directory lists this device, every scheduled alert may have been sent by the old one. When it does, those that are still to come are cleared.
 
-**Cost.** A correction of one that was cancelled before the handover goes to all whom it was for.
+**Cost.** A correction of one that was cancelled, and was due before the handover, goes to all whom it was for.
 
 **Test.** `a_new_device_corrects_what_the_old_one_*` in `worker/tests/corrections.rs`.

@@ -18,8 +18,8 @@ fn command(folder: &Path, line: &str) -> Command {
 fn relays_that_are_short_of_uplink_skip_at_most_half_the_rounds_and_lose_nothing() {
     // At the full pace each relay's 60 phones would take 3.6 Mbit/s, and its committees 2.
     skip_rounds_and_lose_nothing("committee", "4.8");
-    // A rota takes far less than a committee, so this leaves the phones as short.
-    skip_rounds_and_lose_nothing("rota", "3.2");
+    // A rota takes 1.1 less than a committee, so this leaves the phones as short.
+    skip_rounds_and_lose_nothing("rota", "3.7");
 }
 
 fn skip_rounds_and_lose_nothing(selection: &str, uplink_mbit: &str) {

@@ -8,6 +8,7 @@ use lantern_protocol::{
 use serde::Serialize;
 
 use crate::network::{self, Network};
+use crate::releases;
 use crate::survey::Survey;
 
 /// Relays ping each other every 2 s, and an agent that runs is never quiet for longer than this.
@@ -78,6 +79,9 @@ pub fn is_cut_off(survey: &Survey, id: RelayId) -> bool {
         && !relay(survey, id).is_some_and(is_linked)
 }
 
+/// Earlier releases cannot link with this one.
+const OLDEST_LINK: Release = Release(0, 4, 0);
+
 fn problem(
     survey: &Survey,
     contact: Option<&LastContact>,
@@ -94,11 +98,11 @@ fn problem(
     let relays = survey
         .answered()
         .filter_map(|it| it.report.release.parse::<Release>().ok());
-    let series = |Release(major, minor, _)| (major, minor);
+    let needed = Some(OLDEST_LINK.max(releases::oldest_reader(directory)));
     if contact.heard_ms < since_ms {
         Some("her agent is off, or cannot reach the relays")
-    } else if contact.release.map(series) < relays.max().map(series) {
-        Some("her agent runs an older release than the relays")
+    } else if contact.release < needed && relays.max() >= needed {
+        Some("her agent's release is too old for the relays")
     } else if directory.settings.record_format == lantern_protocol::RecordFormat::Long {
         Some("her agent holds its alerts until you run `lantern fed upgrade`")
     } else if are_rounds_held && !offers {
@@ -136,5 +140,29 @@ fn merge(one: LastContact, other: LastContact) -> LastContact {
         heard_ms: newer.heard_ms,
         release: newer.release.or(older.release.filter(|_| is_close)),
         last_offer: newer.last_offer.max(older.last_offer),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::health::tests::sound_with;
+
+    #[test]
+    fn an_older_agent_is_a_problem_only_if_it_cannot_work_with_the_relays() {
+        let is_problem = |replicas, release| {
+            let mut survey = sound_with(6, replicas);
+            (survey.answers.values_mut().flatten())
+                .for_each(|it| it.report.release = "0.5.0".into());
+            let contact = LastContact {
+                heard_ms: survey.began_ms(),
+                release: Some(release),
+                last_offer: None,
+            };
+            problem(&survey, Some(&contact), false).is_some()
+        };
+        assert!(!is_problem(5, Release(0, 4, 0)));
+        assert!(is_problem(5, Release(0, 3, 0)));
+        assert!(is_problem(6, Release(0, 4, 0)));
     }
 }

@@ -14,7 +14,7 @@ fn has_six(version: &Directory) -> bool {
 }
 
 /// An earlier release refuses this version, and so all that follow it.
-fn oldest_reader(version: &Directory) -> Release {
+pub fn oldest_reader(version: &Directory) -> Release {
     if has_six(version) {
         Release(0, 5, 0)
     } else if version.settings.record_format >= RecordFormat::Bundled {

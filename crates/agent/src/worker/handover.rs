@@ -47,7 +47,8 @@ impl Worker {
     }
 
     /// The old device looked each audience up when its alert fell due, whatever was decided here. So at
-    /// the takeover, whoever has joined such an audience since the review may have the alert too.
+    /// the takeover, whoever has joined such an audience since the review may have the alert too. What
+    /// is due later has reached nobody.
     pub(super) fn widen_inherited(&mut self) -> Result<(), Error> {
         let Some(takeover_ms) = self.listing.joined_ms(self.clock.wall_ms()) else {
             return Ok(());
@@ -59,8 +60,15 @@ impl Worker {
             if !self.outbox.has(&self.store, number)? {
                 continue;
             }
-            let mut alert = self.outbox.read(&self.store, number)?;
-            if alert.started_ms.is_some() || alert.send_ms > takeover_ms {
+            let alert = unless_damaged(self.outbox.read(&self.store, number))?;
+            let Some(mut alert) = alert.filter(|it| it.started_ms.is_none()) else {
+                continue;
+            };
+            if alert.send_ms > takeover_ms {
+                self.outbox.doubts.forget(number);
+                self.outbox.change(&self.store, number, |alert| {
+                    (alert.unsure, alert.former) = Default::default();
+                })?;
                 continue;
             }
             alert.state = State::Scheduled;
@@ -79,8 +87,9 @@ impl Worker {
     /// What was overdue at the review, she chose to send knowing that.
     pub(super) fn was_old_devices(&self, number: u32, alert: &Stored) -> Result<bool, Error> {
         let then = self.listing.directories.at_time(alert.send_ms);
-        let is_anothers = (self.listing.entry(self.clock.wall_ms()))
-            .and_then(|mine| then.organizer(mine.id))
+        let listed = self.listing.entry(self.clock.wall_ms()).map(|it| it.id);
+        let is_anothers = (listed.or(self.profile.organizer))
+            .and_then(|mine| then.organizer(mine))
             .is_some_and(|it| it.card.signing != self.listing.key);
         if alert.state != State::Scheduled || !is_anothers {
             return Ok(false);

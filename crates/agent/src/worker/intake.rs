@@ -82,15 +82,14 @@ impl Worker {
         let (is_mailing, is_edit) = (submission.is_mailing, submission.edits.is_some());
         let checked = self.check(submission)?;
         let (mut alert, original) = (checked.alert, checked.original);
-        if is_edit
-            && original
-                .as_ref()
-                .is_some_and(|it| self.goes_from_a_copy(&it.1))
+        self.check_may_send(alert.send_ms)?;
+        if original
+            .as_ref()
+            .is_some_and(|it| self.goes_from_a_copy(&it.1))
         {
             let reason = "that alert may go out as it was, from the device that the backup came from; cancel it, and then correct it";
             return Err(Error::Conflict(reason.into()));
         }
-        self.check_may_send(alert.send_ms)?;
         let accepted = accepted(&alert, false);
         // An edit must not drop someone who was named and is between phones.
         if alert.state == State::Scheduled && matches!(alert.to, Audience::People(_)) {
@@ -136,11 +135,13 @@ impl Worker {
         Ok(accepted)
     }
 
-    /// Whether a restored alert is due before this device is its only sender. An edit would give it
-    /// another id, and no correction could then name the text that phones have.
+    /// Whether a restored alert is due before this device is its only sender. An edit, or a
+    /// correction in its place, would go to today's audience and forget who may have the old text.
     fn goes_from_a_copy(&self, alert: &Stored) -> bool {
         let takeover_ms = self.listing.joined_ms(u64::MAX).unwrap_or(u64::MAX);
-        !alert.reached().is_empty() && alert.send_ms <= takeover_ms.max(self.clock.now_ms())
+        alert.state == State::Scheduled
+            && !alert.reached().is_empty()
+            && alert.send_ms <= takeover_ms.max(self.clock.now_ms())
     }
 
     /// Scheduled alerts have a bound of their own, so that they crowd out nothing that goes now. Those

@@ -63,9 +63,15 @@ impl Listing {
         versions.find_map(|version| version.organizer_with_key(&self.key))
     }
 
+    /// A plan that was withdrawn or overtaken never takes effect.
+    fn not_void(&self) -> impl Iterator<Item = &SignedDirectory> {
+        (self.directories.iter())
+            .filter(|it| self.directories.at(it.activation).version == it.version)
+    }
+
     /// When this device joined the directory, if it has by now.
     pub fn joined_ms(&self, now_ms: u64) -> Option<u64> {
-        let mut versions = self.directories.iter();
+        let mut versions = self.not_void();
         let first = versions.find(|it| it.organizer_with_key(&self.key).is_some())?;
         Some(first.settings.round_start_ms(first.activation)).filter(|ms| *ms <= now_ms)
     }
@@ -90,7 +96,7 @@ impl Listing {
 
     /// When it changed to them.
     pub fn short_records_ms(&self) -> Option<u64> {
-        let mut versions = self.directories.iter();
+        let mut versions = self.not_void();
         let first = versions.find(|it| it.settings.record_format != RecordFormat::Long)?;
         Some(first.settings.round_start_ms(first.activation))
     }

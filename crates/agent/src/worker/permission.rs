@@ -142,6 +142,8 @@ impl Worker {
             (people(&given.keep)?, people(&given.withdraw)?),
             (given.other_invitations).map(|it| it == InvitationDecision::Withdraw),
         )?;
+        // She may have entered people since the restore, and they may have what was due.
+        self.requeue()?;
         self.note_review()?;
         (cancelled.iter()).try_for_each(|number| self.end(number, State::Cancelled))?;
         self.renew_all()?;

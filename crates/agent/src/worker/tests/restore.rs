@@ -375,6 +375,109 @@ fn a_successor_corrects_those_who_joined_the_audience_under_the_old_device() {
     }
 }
 
+/// A new device that has kept an alert to the group North, which has "0" of three people.
+fn successor(due_in_ms: u64) -> (Bench, Identity, crate::AlertId) {
+    let mut bench = Bench::new(3);
+    bench.put("0", "", &["North"]);
+    let to = crate::Audience::Group("North".into());
+    let id = bench.sent(later(
+        Draft {
+            to,
+            ..to_all("Monday")
+        },
+        due_in_ms,
+    ));
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    restore(&mut bench, &backup, Some(&device));
+    let decisions = Decisions {
+        send: vec![id],
+        ..Decisions::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    (bench, device, id)
+}
+
+#[test]
+fn a_handover_that_was_withdrawn_counts_for_nothing() {
+    let (mut bench, device, id) = successor(3_600_000);
+    let first = bench.local.directory.clone();
+    let in_a_day = first.settings.round_at(now_ms() + backups::DAY_MS);
+    let mut plan = first.successor(in_a_day);
+    plan.organizers[0].card = device.card();
+    bench.publish_directory(plan);
+    let plan = bench.worker().listing.directories.latest().clone();
+    let withdrawal = plan.successor_with(first.taking_effect(first.settings.round_at(now_ms())));
+    bench.publish_directory(withdrawal);
+    bench.local.directory = bench.worker().listing.directories.latest().clone();
+    std::thread::sleep(Duration::from_millis(5));
+    bench.bring_forward(id);
+    bench.worker().clock.handle_receipt(now_ms());
+    bench.work();
+    list(&mut bench, Some(&device));
+    bench.round(|_| true);
+    bench.drain();
+    assert!(bench.texts("0").is_empty());
+    bench.worker().renew(id).unwrap();
+    assert!(bench.alert(id).send_ms <= now_ms());
+}
+
+#[test]
+fn what_a_successor_cancels_and_is_due_after_the_takeover_has_reached_nobody() {
+    let (mut bench, device, id) = successor(36_000_000);
+    let edit = bench
+        .worker()
+        .accept(vec![Submission::edit(id, to_all("Tuesday"))]);
+    assert!(matches!(
+        edit[0],
+        Err(Error::Refused(Refusal::NotInDirectory))
+    ));
+    bench.worker().cancel(id).unwrap();
+    list(&mut bench, Some(&device));
+    assert_eq!(bench.alert(id).may_have, 0);
+    assert!(bench.send(correction(id, "Tuesday")).is_err());
+}
+
+#[test]
+fn a_waiting_alert_is_corrected_for_those_who_may_have_it_and_not_for_todays_group() {
+    let (mut bench, device, id) = successor(3_600_000);
+    std::thread::sleep(Duration::from_millis(5));
+    bench.bring_forward(id);
+    list(&mut bench, Some(&device));
+    bench.put("0", "", &[]);
+    bench.put("1", "", &["North"]);
+    let refusal = bench.send(correction(id, "Tuesday"));
+    assert!(matches!(refusal, Err(Error::Conflict(_))));
+    bench.worker().cancel(id).unwrap();
+    let right = bench.sent(correction(id, "Tuesday"));
+    bench.drain_after(right);
+    assert_eq!(["0", "1"].map(|it| bench.texts(it).len()), [1, 0]);
+}
+
+#[test]
+fn whoever_is_entered_in_an_overdue_alerts_group_before_the_review_may_have_it() {
+    let mut bench = Bench::new(3);
+    bench.put("0", "", &["North"]);
+    let to = crate::Audience::Group("North".into());
+    let id = bench.sent(later(
+        Draft {
+            to,
+            ..to_all("Monday")
+        },
+        3_600_000,
+    ));
+    let backup = bench.backup().unwrap();
+    restore(&mut bench, &backup, None);
+    bench.bring_forward(id);
+    bench.restart();
+    bench.put("1", "", &["North"]);
+    let decisions = Decisions {
+        cancel: vec![id],
+        ..Decisions::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    assert_eq!(bench.alert(id).may_have, 2);
+}
+
 #[test]
 fn a_new_device_sends_what_fell_due_after_the_old_one_was_revoked() {
     let (bench, _) = taken_over(true);
