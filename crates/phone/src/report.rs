@@ -15,6 +15,8 @@ pub(crate) struct Start {
     pub directories: Directories,
     pub bucket: Bucket,
     pub cursor: Option<Cursor>,
+    /// Where the reader starts instead, after an upgrade.
+    pub search_start: Option<Cursor>,
     /// Whether the keeper has the pages before the cursor, in which a record's text may lie.
     pub has_lookback: bool,
     /// Whether it takes over from a reader whose reports were dropped.

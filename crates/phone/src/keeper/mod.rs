@@ -13,6 +13,7 @@ mod reports;
 mod state;
 mod status;
 mod time;
+mod unsearched;
 mod window;
 
 pub(crate) use announcements::{Announcement, Announcements};

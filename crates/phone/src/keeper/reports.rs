@@ -79,6 +79,7 @@ impl State {
             directories: self.directories.clone(),
             bucket: self.bucket(),
             cursor: self.progress.cursor,
+            search_start: self.search_start(),
             has_lookback: self.run.is_whole && self.has_lookback(),
             goes_back: self.run.gap.is_some(),
             known_ms: self.earliest_time_ms(now).unwrap_or(0),
@@ -242,6 +243,7 @@ impl State {
         self.window.push(page.clone());
         self.run.heard = now;
         let number = page.header().number;
+        self.note_searched(number, CHECKPOINT_PAGES);
         if self.progress.cursor.is_some_and(|it| number < it.next) {
             let found = self.member.search(&self.window, Pass::Back);
             return self.keep(found, now, events);
@@ -316,23 +318,10 @@ impl State {
         self.unsaved = true;
     }
 
-    /// Has the pages read again in which the text of a waiting record may lie. Releases up to 0.4.0
-    /// could pass it by. A round makes at most one page.
-    pub fn seek_passed_texts(&mut self) {
-        let (cursor, read_ms) = (self.progress.cursor, self.progress.as_of_ms);
-        if let Some((since_ms, (cursor, read_ms))) =
-            self.member.waits_since_ms().zip(cursor.zip(read_ms))
-        {
-            let round_ms = self.directories.latest().settings.round_ms;
-            let rounds = read_ms.saturating_sub(since_ms).div_ceil(round_ms.into());
-            let page = PageNumber(cursor.next.0.saturating_sub(rounds + 1));
-            self.read_again_from(page, &mut Vec::new());
-        }
-    }
-
     /// Erasing cannot be undone, so neither the relays' clock nor the phone's decides it alone.
     fn forget_before(&mut self, page_ms: u64, now: Moment) {
-        if self.record.overflow.is_none() {
+        if !self.needs_whole_reads() {
+            self.forget_unsearched();
             let first_day_ms = self.member.first_day_ms();
             self.member.forget_before(page_ms.min(now.wall_ms));
             self.unsaved |= self.member.first_day_ms() != first_day_ms;

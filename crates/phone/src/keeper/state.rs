@@ -16,6 +16,7 @@ use super::inbox::{Alert, Inbox, InboxEntry};
 use super::member::{Joined, Member};
 use super::preferences::Preferences;
 use super::time::CLOCK_TOLERANCE_MS;
+use super::unsearched::Unsearched;
 use super::window::{Preview, Window};
 use crate::chain::Cursor;
 use crate::clock::Moment;
@@ -107,6 +108,9 @@ pub(crate) struct Record {
     /// The app has been told of no page from this one on. It has a row of its own.
     #[serde(skip)]
     pub told_before: PageNumber,
+    /// So has this.
+    #[serde(skip)]
+    pub unsearched: Option<Unsearched>,
 }
 
 /// The part of the state that changes with every page.

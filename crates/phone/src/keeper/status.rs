@@ -106,7 +106,7 @@ impl State {
             has_queue: self.has_queue(now),
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
-            overflowed: self.record.overflow.is_some(),
+            overflowed: self.needs_whole_reads(),
             forked_pages: self.forks.iter().map(|fork| fork.page).collect(),
             repairs: self.record.repairs,
             damaged: self.record.damaged,
@@ -155,7 +155,7 @@ impl State {
     /// What earlier runs warned of, and still holds.
     pub fn standing_warnings(&self) -> impl Iterator<Item = Event> {
         let forks = self.forks.iter().cloned().map(Event::Fork);
-        forks.chain(self.record.overflow.map(|_| Event::Overflow))
+        forks.chain(self.needs_whole_reads().then_some(Event::Overflow))
     }
 
     /// Tells of each organizer who has left the directory since the last call, or has come back. A

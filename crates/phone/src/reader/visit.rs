@@ -101,6 +101,7 @@ impl Reading {
             Some(_) if !start.has_lookback => with_lookback(cursor),
             _ => cursor,
         });
+        let cursor = start.search_start.or(cursor);
         let needed_from = cursor.map_or(0, |it| it.next.0);
         let cursor = cursor.map(|it| match start.goes_back {
             true => Cursor::well_before(it.next),

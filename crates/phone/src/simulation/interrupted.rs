@@ -123,8 +123,8 @@ fn replays_after_a_restart_do_not_push_out_a_record_that_waits_for_its_text() {
 }
 
 #[test]
-fn the_upgrade_has_a_phone_read_again_only_if_a_record_waits_for_a_text_that_it_passed() {
-    for passes_tails in [true, false] {
+fn the_upgrade_finds_a_text_that_was_passed_and_shows_no_relay_whether_there_was_one() {
+    let [waiting, idle] = [true, false].map(|passes_tails| {
         let mut history = History::new(1);
         history.send_to_list(0, 1000);
         (0..3 * LOOKBACK_PAGES).for_each(|_| history.publish(1.0));
@@ -147,13 +147,13 @@ fn the_upgrade_has_a_phone_read_again_only_if_a_record_waits_for_a_text_that_it_
             .1
             .status(at(world.now_ms()));
         assert_eq!((status.overflowed, status.repairs), (passes_tails, 0));
-        assert!(
-            restart(folder.path(), world)
-                .shown_ids()
-                .iter()
-                .eq(&history.saved)
-        );
-    }
+        let trial = restart(folder.path(), world);
+        assert!(trial.shown_ids().iter().eq(&history.saved));
+        assert!(!(trial.events.iter()).any(|(_, it)| matches!(it, Event::Page(_))));
+        assert!(trial.state.has_caught_up() && trial.state.record.unsearched.is_none());
+        trial.requests
+    });
+    assert_eq!(waiting, idle);
 }
 
 #[test]

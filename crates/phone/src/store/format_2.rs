@@ -13,7 +13,7 @@ pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
     if let Some(generation) = old.generation().filter(|_| old.is_whole())
         && let Ok(mut state) = old.state()
     {
-        state.seek_passed_texts();
+        state.note_upgrade();
         table::write_afresh(transaction, &Rows::of(&state, generation))?;
     }
     Ok(())

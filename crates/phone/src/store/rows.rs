@@ -26,6 +26,7 @@ const ANNOUNCEMENTS: Key = (7, 0);
 /// What each enrolment has opened. Within the member's row, every alert would make that look like an erasure.
 const OPENED: Key = (8, 0);
 const TOLD: Key = (9, 0);
+const UNSEARCHED: Key = (10, 0);
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Rows(pub BTreeMap<Key, Value>);
@@ -73,6 +74,7 @@ impl Rows {
             (ANNOUNCEMENTS, encode(parts.announcements)),
             (OPENED, encode(&opened)),
             (TOLD, encode(&parts.record.told_before)),
+            (UNSEARCHED, encode(&parts.record.unsearched)),
         ]);
         for (version, file) in (1..).zip(&parts.directories) {
             rows.insert((DIRECTORY, version), file.to_vec().into());
@@ -103,6 +105,7 @@ impl Rows {
         let mut state = State::new(directories, member, self.get(RECORD).unwrap_or_default());
         state.preferences = preferences;
         state.record.told_before = self.get(TOLD).unwrap_or_default();
+        state.record.unsearched = self.get(UNSEARCHED).flatten();
         state.forks = self.all(FORK).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {
