@@ -6,6 +6,6 @@
 
 **Fix.** Until a run is told the time, it announces by its newest page, unless its clock agrees with the time that it knew. Holding alerts until the time is known was set aside: without a majority it may never be.
 
-**Cost.** After a reboot, behind a stalled shard or a cache that lags, an alert that has expired since the newest page is announced as live. The inbox marks it.
+**Cost.** A stale page then misled a phone whose clock was right, which is [mended too](bug-stale-page-silences.md).
 
 **Test.** `an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_wrong_clock`.

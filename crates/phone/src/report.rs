@@ -52,6 +52,10 @@ pub(crate) enum Report {
     Time {
         federation_ms: u64,
     },
+    /// The time by the first source that has dated an answer, on its word alone.
+    Dated {
+        source_ms: u64,
+    },
     /// The next pages in order. A run may begin with some from before the cursor.
     Pages(Vec<VerifiedPage>),
     /// The newest pages, while there is still a backlog before them.

@@ -69,8 +69,10 @@ impl Announcements {
 impl State {
     /// A correction is announced if anything that it corrects would be, whichever of them comes first.
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
-        let time_ms = self.announcing_time_ms(now);
-        let silences = |it| (self.preferences).silences(it, time_ms, TimeZone::system);
+        // Silence is for good, so while these differ it takes both.
+        let times_ms = [self.announcing_time_ms(now), self.time_ms(now)];
+        let silences_at = |it, ms| (self.preferences).silences(it, ms, TimeZone::system);
+        let silences = |it| times_ms.iter().all(|ms| silences_at(it, *ms));
         let silent = silences(&alert) && self.inbox.corrected(&self.member, &alert).all(silences);
         let (identity, announcements) = (alert.identity(), &mut self.announcements);
         if silent && alert.corrects.is_some() {

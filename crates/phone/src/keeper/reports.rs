@@ -132,6 +132,7 @@ impl State {
                 self.run.heard = now;
             }
             Report::Time { federation_ms } => events.extend(self.learn_time(federation_ms, now)),
+            Report::Dated { source_ms } => self.run.dated = Some((source_ms, now)),
             Report::Pages(pages) => {
                 (pages.into_iter()).for_each(|it| self.advance(it, now, events))
             }

@@ -60,6 +60,8 @@ pub(super) struct Run {
     pub heard: Moment,
     /// Whether the reader has told it the time.
     pub has_time: bool,
+    /// The time by a source's clock at that moment.
+    pub dated: Option<(u64, Moment)>,
     /// The time of the newest page that has come, in order or not.
     pub newest_ms: Option<u64>,
     /// The time of the newest page that light reads have reached in order, and when they did.

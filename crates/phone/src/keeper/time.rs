@@ -68,12 +68,16 @@ impl State {
         (self.known_time_ms(now).filter(is_far_off)).unwrap_or(now.wall_ms)
     }
 
-    /// The time by which an alert is announced. A run finds some before it is told the time, and
-    /// goes by its newest page meanwhile, unless both of the phone's clocks agree.
+    /// The time by which an alert is announced. A run finds some before it is told the time.
+    /// Unless both of the phone's clocks agree, the time is then in doubt. The newest page may be
+    /// stale, and any one clock wrong, so it goes past that page only as far as the phone's clock and
+    /// the source's both have.
     pub(super) fn announcing_time_ms(&self, now: Moment) -> u64 {
         let agree = self.known_time_ms(now).is_some() && self.clock_ahead_ms(now).is_none();
         let by_page_ms = (self.run.newest_ms).filter(|_| !self.run.has_time && !agree);
-        by_page_ms.unwrap_or(self.time_ms(now))
+        let by_source_ms = (self.run.dated).and_then(|(ms, then)| Some(ms + now.since(then)?));
+        let by_both_ms = by_source_ms.unwrap_or(0).min(self.time_ms(now));
+        by_page_ms.map_or(self.time_ms(now), |ms| ms.max(by_both_ms))
     }
 
     pub(super) fn trusts_clock(&self, now: Moment) -> bool {

@@ -73,6 +73,16 @@ impl Reading {
         (self.recheck_ms).is_some_and(|at_ms| at_ms <= self.now_ms())
     }
 
+    /// For the alerts that are found before the time is known. A delay can only make it too early.
+    pub(super) fn tell_the_date(&mut self, lead: Option<Lead>) {
+        if let Some(lead) = lead
+            && !std::mem::replace(&mut self.has_told_date, true)
+        {
+            let source_ms = self.now_ms().saturating_add_signed(-lead.most_ms);
+            self.report(Report::Dated { source_ms });
+        }
+    }
+
     /// Compares the phone's clock with `newest`, the source's newest page and when it came. If they
     /// disagree, or both may be wrong, it asks for opinions. On a full link a page is late for that
     /// reason, and each opinion would cost a handshake.

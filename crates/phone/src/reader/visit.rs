@@ -70,6 +70,7 @@ pub(super) struct Reading {
     /// phone on a slow link would ask for each just too late, for ever.
     pub(super) edge_pages: u64,
     has_been_level: bool,
+    pub(super) has_told_date: bool,
     pub(super) order: Order,
     pub(super) timetable: Timetable,
     /// The first page that shows the shard to be alive. `None` until the clock has been checked.
@@ -131,6 +132,7 @@ impl Reading {
             directory_failures: 0,
             edge_pages: 0,
             has_been_level: false,
+            has_told_date: false,
             order: Order::default(),
             timetable: Timetable::default(),
             alive_from: None,

@@ -26,6 +26,13 @@ fn every_way() -> [Reads; 4] {
     [Reads::Stream, Reads::Poll, Reads::Doze { every }, light]
 }
 
+/// The time of day so long after the world began.
+fn local(ms: i64) -> String {
+    let time = Timestamp::from_millisecond(BEGINS_MS as i64 + ms).unwrap();
+    let zoned = time.to_zoned(TimeZone::system());
+    zoned.strftime("%H:%M").to_string()
+}
+
 /// The phone is set up at page 100, and an alert is saved at once. It first runs two minutes later.
 fn first_run(created: impl Fn(u64) -> Moment, ahead_ms: i64, reads: Reads) -> usize {
     let mut world = World::new(1, |_| {});
@@ -400,12 +407,6 @@ fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_wrong_cloc
         });
     }
     world.publish(40);
-    let local = |ms: i64| {
-        let time = Timestamp::from_millisecond(BEGINS_MS as i64 + ms).unwrap();
-        time.to_zoned(TimeZone::system())
-            .strftime("%H:%M")
-            .to_string()
-    };
     for reads in every_way() {
         for ahead_ms in [0, 3 * HOUR_MS, -3 * HOUR_MS] {
             let mut trial = Trial::new(&world, 0);
@@ -441,5 +442,41 @@ fn uptime_that_has_gained_does_not_outweigh_a_clock_that_was_set_right_behind_a_
         trial.run(&world, BEGINS_MS + 60_000..world.now_ms(), 0);
         let status = trial.state.status(at(world.now_ms()));
         assert_eq!((status.cut_off, status.clock_ahead_ms), (false, None));
+    }
+}
+
+#[test]
+fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_stale_page() {
+    let mut world = World::new(1, |_| {});
+    world.publish(20);
+    for (id, lasts_ms) in [(1, HOUR_MS), (2, 3 * HOUR_MS)] {
+        world.send_content(Content {
+            expires_ms: Some(BEGINS_MS + lasts_ms as u64),
+            ..Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six")
+        });
+    }
+    world.publish(5);
+    let from_ms = BEGINS_MS + 2 * HOUR_MS as u64;
+    for reads in every_way() {
+        // Her quiet hours ended during the stall, or began during it.
+        for (ahead_ms, quiet_ms, is_silent) in [
+            (0, 0, false),
+            (0, 2 * HOUR_MS, true),
+            (3 * HOUR_MS, 0, false),
+        ] {
+            let mut trial = Trial::new(&world, 0);
+            (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
+            let [from, to] = [-HOUR_MS, HOUR_MS].map(|ms| local(quiet_ms + ms));
+            trial.state.preferences.quiet_hours = Some(format!("{from}-{to}").parse().unwrap());
+            trial.run(&world, from_ms..from_ms + 60_000, 0);
+            let said = trial.events.iter().filter_map(|(_, event)| match event {
+                Event::Shown(entry) => Some((entry.alert.id.0, (entry.expired, false))),
+                Event::Silent(entry) => Some((entry.alert.id.0, (entry.expired, true))),
+                _ => None,
+            });
+            let right = [(1, (true, is_silent)), (2, (false, is_silent))];
+            let case = format!("{reads:?}, {ahead_ms}, {quiet_ms}");
+            assert_eq!(BTreeMap::from_iter(said), right.into(), "{case}");
+        }
     }
 }

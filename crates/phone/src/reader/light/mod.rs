@@ -158,6 +158,7 @@ impl Reading {
     async fn find_start(&mut self, light: Light, progress: &mut Progress) -> Result<Head, Trouble> {
         self.allow_dial(&progress.dialling);
         let head = self.head().await?;
+        self.tell_the_date(self.connections.lead());
         if self.must_check_clock() && head.next > head.first {
             let newest = self.newest_page(head).await?;
             let (lead, is_link_full) = (self.connections.lead(), self.congestion.is_suspected());

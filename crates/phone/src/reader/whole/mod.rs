@@ -174,6 +174,7 @@ impl Whole<'_> {
             && let Poll::Ready(fed) = feed.read(reading, self.held.is_contradicted)
         {
             self.held.count_frame();
+            reading.tell_the_date(feed.connection().lead);
             let top = self.held.top(reading);
             let outcome = match fed {
                 Ok(Fed::Page(page)) => self.take_page(reading, &mut feed, page).await,
