@@ -146,22 +146,26 @@ impl Store {
     fn save(&mut self, state: &State) -> Result<(), Error> {
         let new = Rows::of(state, self.rows.generation().map_or(0, |it| it + 1));
         let was_in_doubt = std::mem::replace(&mut self.in_doubt, true);
-        for (copy, other) in self.copies.iter().zip(self.copies.iter().rev()) {
+        for copy in &self.copies {
             let read = was_in_doubt.then(|| copy.read()).transpose()?;
             let old = read.as_ref().map_or(&self.rows, |it| &it.rows);
             let erases = old.0.get(&MEMBER) != new.0.get(&MEMBER)
                 || old.0.keys().any(|key| !new.0.contains_key(key));
-            let has_twin = || (other.read()).is_ok_and(|it| !it.corrupt && it.rows.is_whole());
-            match copy.write(old, &new, erases) {
-                // Older releases kept no room for erasing.
-                Err(error) if erases && is_full(&error) && has_twin() => {
-                    copy.write_in_place(old, &new)?
-                }
-                outcome => outcome?,
-            }
+            self.write(copy, old, &new, erases)?;
         }
         (self.rows, self.in_doubt) = (new, false);
         Ok(())
+    }
+
+    fn write(&self, copy: &Database, old: &Rows, new: &Rows, erases: bool) -> Result<(), Error> {
+        let is_whole =
+            |it: &Database| (it.read()).is_ok_and(|it| !it.corrupt && it.rows.is_whole());
+        let has_twin = || self.copies.iter().any(|it| it.0 != copy.0 && is_whole(it));
+        match copy.write(old, new, erases) {
+            // Older releases kept no room for erasing.
+            Err(error) if erases && is_full(&error) && has_twin() => copy.write_in_place(old, new),
+            outcome => outcome,
+        }
     }
 
     /// A copy that the disk cannot read counts as damaged. If that is so of both, the disk may come back.
@@ -215,7 +219,7 @@ impl Store {
         copies.sort_by_key(|((_, held), damaged)| (!damaged, held.rows.0.len()));
         let mend = |((copy, held), damaged): ((&Database, &Contents), bool)| match damaged {
             true => copy.rewrite(&self.rows),
-            false if held.rows != self.rows => copy.write(&held.rows, &self.rows, true),
+            false if held.rows != self.rows => self.write(copy, &held.rows, &self.rows, true),
             false => Ok(()),
         };
         let mended = copies.into_iter().try_for_each(mend);
