@@ -102,14 +102,6 @@ impl Alert {
         (self.corrects.into_iter().chain([self.id])).map(move |id| (id, identity))
     }
 
-    /// She may have enrolled again between the two.
-    fn has_same_reader(&self, other: &Self) -> bool {
-        self.organizer == other.organizer
-            && (self.enrolment == other.enrolment
-                || [self.enrolment, other.enrolment].contains(&NO_ENROLMENT)
-                || (self.person.is_some() && self.person == other.person))
-    }
-
     /// For two alerts of one thread. What either says of the other outweighs the organizer's clock.
     fn is_before(&self, other: &Self) -> bool {
         let place = |it: &Self| (it.corrects.is_some(), it.sent_ms, it.id);
@@ -199,16 +191,22 @@ impl Inbox {
         later
     }
 
-    /// Whether one is for an enrolment that has ended, and the other for a later one that never had the
-    /// thread's first alert. She may have no name, or have had it put right.
-    fn is_inherited(&self, member: &Member, mut pair: [&Alert; 2]) -> bool {
+    /// She may have enrolled again between the two. Each sign of that can mislead: names are missing,
+    /// put right or shared, and the phone may not have heard that an enrolment has ended. So it takes two.
+    fn have_same_reader(&self, member: &Member, mut pair: [&Alert; 2]) -> bool {
         pair.sort_by_key(|it| it.enrolment);
         let [old, new] = pair;
         let first = (new.organizer, new.enrolment, old.corrects.unwrap_or(old.id));
+        let lacks_first =
+            || !self.alerts.contains_key(&first) && self.deleted.iter().all(|(it, _)| *it != first);
+        let has_same_name = old.person.is_some() && old.person == new.person;
         old.organizer == new.organizer
-            && member.has_ended(old.enrolment)
-            && !self.alerts.contains_key(&first)
-            && self.deleted.iter().all(|(it, _)| *it != first)
+            && ([new.enrolment, NO_ENROLMENT].contains(&old.enrolment)
+                || match (has_same_name, member.has_ended(old.enrolment)) {
+                    (true, true) => true,
+                    (false, false) => false,
+                    _ => lacks_first(),
+                })
     }
 
     /// A correction may name the thread's first alert or any later one.
@@ -222,7 +220,7 @@ impl Inbox {
             let from = (id, (alert.organizer, NO_ENROLMENT, AlertId(0)));
             for (_, identity) in self.mentions.range(from..).take_while(|it| it.0 == id) {
                 if let Some((other, _)) = self.alerts.get(identity)
-                    && (other.has_same_reader(alert) || self.is_inherited(member, [alert, other]))
+                    && self.have_same_reader(member, [alert, other])
                 {
                     ids.extend(other.mentions().map(|(id, _)| id));
                     thread.insert(identity, other);

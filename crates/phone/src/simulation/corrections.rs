@@ -156,6 +156,34 @@ fn whatever_her_name_a_correction_finds_an_ended_enrolments_original_unless_she_
     }
 }
 
+#[test]
+fn a_correction_for_one_of_two_people_of_one_name_leaves_the_others_copy_alone() {
+    for corrected in [1, 2] {
+        let phone = &mut phone();
+        deliver(phone, nth(0, None));
+        let earlier = phone.0.pair.clone();
+        phone.0.pair = phone.0.enrol_again();
+        let again = phone.0.member.enrolments[1].clone();
+        phone.1.member.enrolments.push(again);
+        for enrolment in &mut phone.1.member.enrolments {
+            enrolment.person = Some("Ada".into());
+            phone.1.inbox.name(enrolment.number, &enrolment.person);
+        }
+        deliver(phone, nth(0, None));
+        if corrected == 1 {
+            phone.0.pair = earlier;
+        }
+        deliver(phone, nth(1, Some(0)));
+        let entries = phone.1.entries(at(BEGINS_MS));
+        let marked = entries.iter().filter(|it| it.corrected_by.is_some());
+        assert_eq!(
+            Vec::from_iter(marked.map(|it| it.alert.enrolment)),
+            [corrected]
+        );
+        assert_eq!((entries.len(), phone.1.delete(&[id(1)]).unwrap()), (3, 2));
+    }
+}
+
 /// Whether each version was announced, in the order of the events.
 fn told(events: impl IntoIterator<Item = Event>) -> Vec<(AlertId, bool)> {
     let told = |event| match event {
