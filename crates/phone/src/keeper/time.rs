@@ -19,14 +19,18 @@ impl State {
         (self.clock_ahead_ms(now)).map(|ahead_ms| Event::WrongClock { ahead_ms })
     }
 
-    /// Goes back to a clock that was right, and that a new page still fits, once uptime has gained on it.
-    /// Behind a cache a run is not told the time again.
+    /// Goes back to the clock, less its known error, if a new page still fits that and uptime has gained on it.
+    /// The reader tells the time again too late for that, and behind a cache never.
     pub(super) fn undo_drift(&mut self, page_ms: u64, now: Moment) {
-        let fits = (page_ms..page_ms + CLOCK_TOLERANCE_MS).contains(&now.wall_ms);
+        let clock_ms = match self.record.time.filter(|_| !self.was_clock_right()) {
+            Some((then_ms, then)) => (now.wall_ms + then_ms).saturating_sub(then.wall_ms),
+            None => now.wall_ms,
+        };
+        let fits = (page_ms..page_ms + CLOCK_TOLERANCE_MS).contains(&clock_ms);
         let may_be_drift = TRUSTED_SLOW_MS..CLOCK_TOLERANCE_MS + self.drift_ms(now);
-        let gain_ms = (self.known_time_ms(now).unwrap_or(0)).saturating_sub(now.wall_ms);
-        if self.run.level && fits && self.was_clock_right() && may_be_drift.contains(&gain_ms) {
-            (self.record.time, self.unsaved) = (Some((now.wall_ms, now)), true);
+        let gain_ms = (self.known_time_ms(now).unwrap_or(0)).saturating_sub(clock_ms);
+        if self.run.level && fits && may_be_drift.contains(&gain_ms) {
+            (self.record.time, self.unsaved) = (Some((clock_ms, now)), true);
         }
     }
 

@@ -480,3 +480,25 @@ fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_stale_page
         }
     }
 }
+
+#[test]
+fn uptime_that_gains_during_a_run_does_not_cut_off_a_phone_whose_clock_is_wrong() {
+    let mut world = World::new(1, |_| {});
+    world.publish(200);
+    for ahead_ms in [60_000, -HOUR_MS] {
+        let (mut state, began) = (Trial::new(&world, 0).state, skewed(BEGINS_MS, ahead_ms));
+        state.begin_run(Reads::Stream, began);
+        let federation_ms = BEGINS_MS;
+        for report in [Report::Time { federation_ms }, Report::Level] {
+            state.apply(report, began, &mut Vec::new()).unwrap();
+        }
+        for (page, number) in world.pages.iter().zip(0..) {
+            let mut now = skewed(page.saved_ms, ahead_ms);
+            now.uptime_ms += 150 * number;
+            let report = Report::Pages(vec![verified(&world, &page.bytes)]);
+            state.apply(report, now, &mut Vec::new()).unwrap();
+            assert!(state.current_for_ms(now) > 2000, "page {number}");
+            assert!(state.clock_ahead_ms(now).unwrap().abs_diff(ahead_ms) < 3000);
+        }
+    }
+}
