@@ -125,3 +125,26 @@ fn a_phone_whose_disk_was_full_before_it_was_upgraded_can_delete_and_leave() {
         assert!(!bytes.windows(5).any(|it| it == b"First"));
     }
 }
+
+#[test]
+fn an_erasure_that_a_crash_cut_short_is_finished_on_a_full_disk() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    with_one_alert(&world);
+    kill(agent);
+    let folder = world.path("ada");
+    let mirror = fs::read(folder.join("mirror.db")).unwrap();
+    world.run("member delete --all --dir ada", &[]);
+    // As if it had died between the copies, and an older release had kept no room for the journal.
+    fs::write(folder.join("mirror.db"), mirror).unwrap();
+    fs::write(folder.join("mirror.db-journal"), [0; 4096]).unwrap();
+    let shim = Shim::new(&world.path("shim"), 1, 0).unwrap();
+    shim.set(Control::DiskFull, 1).unwrap();
+    let mut member = world.command("member inbox --dir ada", &[]);
+    shim.preload(&mut member);
+    assert!(!printed(member.output().unwrap()).contains("First"));
+    for file in fs::read_dir(&folder).unwrap() {
+        let bytes = fs::read(file.unwrap().path()).unwrap();
+        assert!(!bytes.windows(5).any(|it| it == b"First"));
+    }
+}
