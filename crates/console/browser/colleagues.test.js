@@ -214,7 +214,7 @@ step("so it goes to all her audience, though the colleague corrected one group",
   for (const phone of ["ada", "chen"]) await reaches(phone, "Lift at three.");
 });
 
-step("hers takes the place of a colleague's that took the original's, or went to everyone", async () => {
+step("hers takes the place of a colleague's that took the original's", async () => {
   const scheduled = send("--to", "ada", "--at", "2h", "Roof one.");
   await go("Sent");
   await press("Roof one", "Edit");
@@ -228,15 +228,30 @@ step("hers takes the place of a colleague's that took the original's, or went to
   const { state, corrected_by } = JSON.parse(org("sent", theirs, "--json"));
   assert.equal(state, "replaced");
   org("cancel", corrected_by);
+});
 
-  const alert = send("--to", "ada", "--wait", "Attic one.");
-  await press("Attic one", "Correct");
-  await message().fill("Attic three.");
-  await see("Goes to 1 person");
-  send("--corrects", alert, "--all", "--wait", "Attic two.");
-  await button("Send").click();
-  await answer("Yes, use mine");
-  for (const phone of ["ada", "chen"]) await reaches(phone, "Attic three.");
+step("what she wrote for one person goes to no others, whomever a colleague corrects", async () => {
+  for (const [room, whom] of [
+    ["Attic", "first"],
+    ["Cellar", "everyone"],
+  ]) {
+    const first = send("--to", "ada", "--to", "chen", "--wait", `${room} one.`);
+    const hers = send("--corrects", first, "--to", "ada", "--wait", `${room} two.`);
+    await press(`${room} two`, "Correct:");
+    await message().fill(`${room} for Ada.`);
+    await see("Goes to 1 person");
+    send(
+      ...(whom === "first" ? ["--corrects", first] : ["--corrects", hers, "--all"]),
+      "--wait",
+      `${room} three.`,
+    );
+    await button("Send").click();
+    await page.getByRole("alertdialog").getByText("Anyone else who has theirs keeps it").waitFor();
+    await answer("Yes, use mine");
+    await reaches("ada", `${room} for Ada.`);
+    await settle();
+    assert.doesNotMatch(inbox("chen"), /for Ada\./);
+  }
 });
 
 step("two tabs stay logged in, and a copy of a tab sends its own alert", async () => {

@@ -23,7 +23,7 @@ import { choicesOf, mix, offerMix, showMix } from "./mix.js";
 import { labelled, offerTexts, showTexts, texts } from "./texts.js";
 import { duration, moments, time, typed, zone } from "./time.js";
 import { allCounted } from "./values.js";
-import { hasSameAudience, lastWord, newest, news, toCorrect } from "./versions.js";
+import { hasSameAudience, lastWord, newest, news, toCorrect, whomFor } from "./versions.js";
 
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
@@ -136,14 +136,12 @@ function preview({ purpose, original }, wanted) {
  * @param {Written} written @returns {Promise<{original?: Alert, last?: Alert, unseen?: string}>} */
 async function catchUp({ purpose, original, seen = original }) {
   const now = original && (await findAlert(original.alert));
-  if (!now || !seen) return { original };
+  if (!original || !now || !seen) return { original };
   const last = await newest(now);
   if (last.alert === seen.alert) return { original: now, last };
   const about = purpose === "correct" ? await toCorrect(now) : now;
-  const isApart = purpose === "correct" && about.alert !== last.alert;
-  const apart =
-    "\nYours goes to those who got the alert that you chose. Anyone else who has theirs keeps it.";
-  return { original: about, last, unseen: (await news(seen, last)) + (isApart ? apart : "") };
+  const lines = [await news(seen, last), purpose === "correct" && whomFor(original, about, last)];
+  return { original: about, last, unseen: lines.filter(Boolean).join("\n") };
 }
 
 /** Puts the audience that she saw into the form, since "as before" would now mean another.

@@ -27,13 +27,22 @@ export async function lastWord(alert) {
   return next ? lastWord(next) : alert;
 }
 
-/** What a correction of `alert` is to name: the last correction of it that is known to be for all of its recipients.
+/** What a correction of `alert` is to name. It moves on only to one that took its place, or went to just its recipients.
  * @param {Alert} alert @returns {Promise<Alert>} */
 export async function toCorrect(alert) {
   const next = alert.corrected_by && (await findAlert(alert.corrected_by));
   if (!next || ["cancelled", "expired"].includes(next.state)) return alert;
-  const isForAll = alert.state === "replaced" || next.to === "everyone" || "recipients_of" in next.to;
-  return isForAll ? toCorrect(next) : alert;
+  const follows = Object(next.to).recipients_of === alert.alert;
+  return alert.state === "replaced" || follows ? toCorrect(next) : alert;
+}
+
+/** Whom her correction is for, if that is not plain from `last`, the newest version.
+ * @param {Alert} chosen @param {Alert} about what it is to name @param {Alert} last */
+export function whomFor(chosen, about, last) {
+  if (about.recipients > chosen.recipients)
+    return `Yours would go to ${people(about.recipients)}, and the alert that you chose was for ${people(chosen.recipients)}.`;
+  if (about.alert === last.alert) return "";
+  return "Yours goes to those who got the alert that you chose. Anyone else who has theirs keeps it.";
 }
 
 /** The newest version in its series, whomever that is for. @param {Alert} alert */

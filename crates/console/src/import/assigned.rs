@@ -70,15 +70,12 @@ impl Assigned<'_> {
         let options = choices.options;
         let is_among =
             |it: &Column, named: &[String]| named.iter().any(|name| same(&it.heading, name));
-        let is_answer = |it: &&Column| {
-            let named = match it.role {
-                Role::Name => &options.name,
-                Role::Groups => &options.groups,
-                _ => return false,
-            };
-            is_among(it, named) && contest(it, is_known, choices.roles).is_some()
+        let is_answer = |named: &[String]| {
+            let mut hers = self.columns.iter().filter(|it| is_among(it, named));
+            hers.any(|it| contest(it, is_known, choices.roles).is_some())
         };
-        let answered = Vec::from_iter(self.columns.iter().filter(is_answer).map(|it| it.role));
+        let sets = [(Role::Name, &options.name), (Role::Groups, &options.groups)];
+        let answered = Vec::from_iter(sets.iter().filter(|it| is_answer(it.1)).map(|it| it.0));
         let named = [
             &options.field,
             &options.skip,

@@ -146,6 +146,45 @@ fn a_phone_says_that_it_is_cut_off_while_a_relay_that_lags_makes_a_page_late() {
     }
 }
 
+/// Every follower is dead, and so many replicas are frozen, from 20 s on. Counts the phones, of 400, that read a page late.
+fn late_with_only_replicas(frozen: usize) -> usize {
+    let mut world = World::with_relays(48, 1, |_| {});
+    world.publish(40);
+    let replicas = world.directories.latest().shards[0].clone();
+    let fault_of = |relay: RelayId| {
+        let fault = match replicas.iter().position(|it| *it == relay) {
+            None => Fault::Dead,
+            Some(nth) if nth < frozen => Fault::Frozen,
+            Some(_) => return None,
+        };
+        let during = BEGINS_MS + 20_000..u64::MAX;
+        Some(FaultPeriod {
+            relay,
+            during,
+            fault,
+        })
+    };
+    let is_late = |seed: &u64| {
+        let mut trial = Trial::with_trusted_clock(&world, *seed);
+        (trial.periods).extend((0..48).map(RelayId).filter_map(fault_of));
+        trial.run(&world, BEGINS_MS..world.now_ms() + 60_000, 0);
+        (5..40).any(|page| trial.read_ms[&page] > world.pages[page as usize].saved_ms + PROMISED_MS)
+    };
+    (0..400).filter(is_late).count()
+}
+
+#[test]
+fn replicas_alone_serve_phones_in_time() {
+    assert_eq!(late_with_only_replicas(0), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug: frozen-replicas")]
+fn so_they_do_while_two_are_frozen() {
+    let late = late_with_only_replicas(2);
+    assert!(late == 0, "open bug: frozen-replicas, {late} phones");
+}
+
 #[test]
 fn a_phone_on_a_link_below_the_pace_gets_an_early_alert_in_the_end() {
     let mut world = World::new(1, |settings| settings.pace = 25);

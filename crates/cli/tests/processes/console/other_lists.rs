@@ -113,6 +113,14 @@ fn an_answer_about_one_column_of_groups_or_names_does_not_decide_its_fellow() {
 }
 
 #[test]
+fn nor_does_one_about_a_column_that_was_guessed_to_be_a_field() {
+    let her = Organizer::start();
+    her.import("ID,Block\n1,A\n", "--groups Block").unwrap();
+    let complaint = her.import("ID,Group,Block\n1,north,A\n", "--groups Block");
+    assert!(complaint.unwrap_err().contains("“Group” may"));
+}
+
+#[test]
 fn a_sign_up_sheet_that_came_first_does_not_key_the_main_list() {
     let her = Organizer::start();
     her.import("Email,Name\ncy@x.org,Cy Dunn\n", "").unwrap();
