@@ -321,3 +321,34 @@ fn a_voucher_from_after_its_devices_revocation_counts_in_no_order_of_reading() {
         );
     }
 }
+
+#[test]
+fn the_search_after_an_upgrade_is_made_once_and_misses_nothing_if_its_pages_are_pruned() {
+    let mut world = World::new(1, |settings| {
+        (settings.round_ms, settings.retention_rounds) = (60_000, Some(1000));
+    });
+    world.publish(5100);
+    let new = world.send(100);
+    world.publish(4);
+    for first_held in [0, 4090] {
+        let mut trial = Trial::new(&world, 0);
+        let (state, now) = (&mut trial.state, at(world.pages[4999].saved_ms));
+        (state.apply(pages(&world, 4990..5000), now, &mut Vec::new())).unwrap();
+        state.note_upgrade();
+        trial.first_held = first_held;
+        let from_ms = world.pages[5101].saved_ms;
+        trial.run(&world, from_ms..from_ms + 50_000, 0);
+        assert_eq!(trial.shown_ids(), [new]);
+        let first_read = *trial.read_ms.keys().min().unwrap();
+        assert!((first_held.max(2048)..first_held.max(2048) + 20).contains(&first_read));
+        let told = trial.events.iter().filter_map(|(_, event)| match event {
+            Event::Page(page) => Some(page.header().number.0),
+            _ => None,
+        });
+        assert!(told.eq(5000..5102));
+        assert!(trial.state.has_caught_up() && trial.state.record.pruned_pages == 0);
+        trial.read_ms.clear();
+        trial.run(&world, from_ms + 50_000..world.now_ms(), 0);
+        assert!(trial.read_ms.keys().min() > Some(&5000));
+    }
+}
