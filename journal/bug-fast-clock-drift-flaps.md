@@ -6,4 +6,6 @@
 
 **Fix.** A wrong clock does as well, less its known error, under the same conditions. It costs a write for each 2 s of drift.
 
+A first try asked that this clock be no earlier than the page. It still flapped in one run of three, which began on a busy machine. The error had been learnt from a page that took 50 ms, so by all signs quicker ones seemed to come from the future. The clock may now be 2 s behind the page.
+
 **Test.** `uptime_that_gains_during_a_run_does_not_cut_off_a_phone_whose_clock_is_wrong`.

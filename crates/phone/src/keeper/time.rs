@@ -26,7 +26,10 @@ impl State {
             Some((then_ms, then)) => (now.wall_ms + then_ms).saturating_sub(then.wall_ms),
             None => now.wall_ms,
         };
-        let fits = (page_ms..page_ms + CLOCK_TOLERANCE_MS).contains(&clock_ms);
+        // That error takes in the delay of the page that showed it, and this one may have been quicker.
+        let fits = (page_ms.saturating_sub(TRUSTED_SLOW_MS)..page_ms + CLOCK_TOLERANCE_MS)
+            .contains(&clock_ms);
+        let clock_ms = clock_ms.max(page_ms);
         let may_be_drift = TRUSTED_SLOW_MS..CLOCK_TOLERANCE_MS + self.drift_ms(now);
         let gain_ms = (self.known_time_ms(now).unwrap_or(0)).saturating_sub(clock_ms);
         if self.run.level && fits && may_be_drift.contains(&gain_ms) {

@@ -485,10 +485,11 @@ fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_stale_page
 fn uptime_that_gains_during_a_run_does_not_cut_off_a_phone_whose_clock_is_wrong() {
     let mut world = World::new(1, |_| {});
     world.publish(200);
-    for ahead_ms in [60_000, -HOUR_MS] {
+    // The page that showed the time may have come later than all that follow.
+    for (ahead_ms, late_ms) in [(60_000, 0), (-HOUR_MS, 0), (60_000, 1500)] {
         let (mut state, began) = (Trial::new(&world, 0).state, skewed(BEGINS_MS, ahead_ms));
         state.begin_run(Reads::Stream, began);
-        let federation_ms = BEGINS_MS;
+        let federation_ms = BEGINS_MS - late_ms;
         for report in [Report::Time { federation_ms }, Report::Level] {
             state.apply(report, began, &mut Vec::new()).unwrap();
         }
