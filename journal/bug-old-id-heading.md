@@ -9,6 +9,11 @@
 **Fix.** When a file adds anyone, each other heading of ids that is not there only to tell people apart becomes a field, and those who were on the roster get a copy.
 Always keeping a copy was set aside: a roster that is keyed by `Email` would then be asked about each list with a newcomer.
 
+The next tester gave Cy his member number, and his copy under `Flat` followed his id. A copy now does that only while ids have come from one heading, or from one address to another (`nor_does_it_follow_her_to_an_id_of_the_other_kind`).
+
+**Still open: `hand-added-gets-flat`.** Someone who is added by hand while ids come from `Flat` counts as having come by it. If she typed his member number, that is taken for his flat, where 0.4.0 left it blank.
+Nothing stored says how a person came. Giving no copy to those who are in the members' list was weighed, and would take true flats away where both lists use the same ids. What is left to try is to store a copy from the first list on, as 0.4.0 did.
+
 **Limit.** `Member no` and `Tenant ID` still both stand for the id once she has named each with `--id`. Whether they number people alike is her word.
 
 **Test.** `a_heading_that_gave_ids_stands_for_nobodys_who_came_by_another`. The tester's script failed before the fix.

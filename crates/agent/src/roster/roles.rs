@@ -213,8 +213,12 @@ impl Roles {
             match heading.meaning {
                 _ if matches!(&*key, "id" | "name" | "groups") => {}
                 Meaning::Id | Meaning::Name if heading.is_field => {
-                    if was_copy && !is_new && !is_copy {
-                        let is_id = heading.meaning == Meaning::Id;
+                    let is_id = heading.meaning == Meaning::Id;
+                    // Where ids have come from several headings, her new one may be of another kind.
+                    let is_alike = !is_id
+                        || self.of_ids().count() == 1
+                        || (value.contains('@') && after.id.contains('@'));
+                    if was_copy && !is_new && !is_copy && is_alike {
                         let now = if is_id { &after.id } else { &after.name };
                         fields.insert(name.clone(), now.clone());
                     }

@@ -61,7 +61,7 @@ impl Worker {
                 continue;
             }
             let alert = unless_damaged(self.outbox.read(&self.store, number))?;
-            let Some(mut alert) = alert.filter(|it| it.started_ms.is_none()) else {
+            let Some(alert) = alert.filter(|it| it.started_ms.is_none()) else {
                 continue;
             };
             if alert.send_ms > takeover_ms {
@@ -71,17 +71,23 @@ impl Worker {
                 })?;
                 continue;
             }
-            alert.state = State::Scheduled;
-            let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
-            let alert = self.outbox.change(&self.store, number, |alert| {
-                alert.address(audience | &alert.recipients);
-                alert.unsure = alert.unsaved.clone();
-                alert.clone()
-            })?;
-            self.outbox.doubts.handle_forgotten(number, &alert);
+            self.doubt_audience(number, alert)?;
         }
         self.outbox.flush(&self.store)?;
         self.store.put(0, &reviewed)
+    }
+
+    /// Notes that whoever is in its audience now may have it from the old device.
+    pub(super) fn doubt_audience(&mut self, number: u32, mut alert: Stored) -> Result<(), Error> {
+        alert.state = State::Scheduled;
+        let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
+        let alert = self.outbox.change(&self.store, number, |alert| {
+            alert.address(audience | &alert.recipients);
+            alert.unsure = alert.unsaved.clone();
+            alert.clone()
+        })?;
+        self.outbox.doubts.handle_forgotten(number, &alert);
+        Ok(())
     }
 
     /// What was overdue at the review, she chose to send knowing that.

@@ -90,6 +90,15 @@ impl Worker {
             let reason = "that alert may go out as it was, from the device that the backup came from; cancel it, and then correct it";
             return Err(Error::Conflict(reason.into()));
         }
+        let is_inherited = |it: &Stored| {
+            !it.state.is_open() && it.started_ms.is_none() && !it.reached().is_empty()
+        };
+        if original.as_ref().is_some_and(|it| is_inherited(&it.1))
+            && self.listing.joined_ms(self.clock.wall_ms()).is_none()
+        {
+            let reason = "who may have that alert is known only once this device has taken over; correct it then, or on the old device";
+            return Err(Error::Conflict(reason.into()));
+        }
         let accepted = accepted(&alert, false);
         // An edit must not drop someone who was named and is between phones.
         if alert.state == State::Scheduled && matches!(alert.to, Audience::People(_)) {

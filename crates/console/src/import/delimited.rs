@@ -91,9 +91,11 @@ fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> 
             }
             _ => table.push(number, record.iter())?,
         }
-        // Ditto marks in the last column. Once a cell is trimmed, nothing shows the line break.
+        // A ditto mark is alone in its cell, so what it opens begins with the end of one. Trimming would hide that.
         let holds_a_row = |cell: &&str| {
-            cell.starts_with(['\n', '\r'])
+            cell.trim_start_matches(' ')
+                .starts_with(['\n', '\r', separator])
+                && cell.contains(['\n', '\r'])
                 && cell.matches(separator).count() >= (record.len() - 1).max(1)
         };
         if let Some(cell) = record.iter().find(holds_a_row) {

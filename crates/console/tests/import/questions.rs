@@ -180,9 +180,16 @@ fn a_cell_that_may_be_an_address_or_a_swallowed_row_stops_the_import() {
 }
 
 #[test]
-fn ditto_marks_in_the_last_column_swallow_no_row() {
+fn ditto_marks_swallow_no_row() {
     for last in ["\"", "door 32\""] {
         let list = format!("ID,Name,Street\n1,Ana,Elm Road\n2,Bo,\"\n3,Cy,{last}\n4,Di,Oak Road\n");
+        assert_stops(list, SKIP, "joins several rows");
+    }
+    for list in [
+        "Street,ID,Name\nElm,1,Ana\n\",2,Bo\n\",3,Cy\nOak,4,Di\n",
+        "ID,Name,Street\n1,Ana,Elm\n2,Bo,\" \n3,Cy,\" \n4,Di,Oak\n",
+        "ID\tName\tStreet\tNote\n1\tAna\tElm\t\n2\tBo\t\"\t\n3\tCy\t\"\t\n4\tDi\tOak\t\n",
+    ] {
         assert_stops(list, SKIP, "joins several rows");
     }
     let padded = "ID,Name,Street\n1,Ana,\"\nElm Road, Leeds\"\n";

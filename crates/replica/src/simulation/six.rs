@@ -152,6 +152,17 @@ fn an_earlier_stall_does_not_keep_a_replaced_relay_linked() -> Outcome {
     world.settle()
 }
 
+#[test]
+#[should_panic(expected = "open bug: pause-relinks-replaced")]
+fn nor_does_one_followers_pause_link_it_again() {
+    let mut world = replace_after_a_stall(&[]).unwrap();
+    world.machines[4].busy_until_ms = world.now_ms + 6_000;
+    world.run_for(12_000).unwrap();
+    let is_needed = |index| world.status(index).unwrap().needed.contains(&RelayId(2));
+    assert!(![0, 1, 3, 5].into_iter().any(is_needed));
+    assert!(!is_needed(4), "open bug: pause-relinks-replaced");
+}
+
 /// Three of its syncs are longer than the 3 s that a replica may be out of touch, and two are not.
 #[test]
 fn a_slow_disk_that_four_need_syncs_twice_between_its_answers() -> Outcome {

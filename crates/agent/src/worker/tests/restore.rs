@@ -400,19 +400,9 @@ fn successor(due_in_ms: u64) -> (Bench, Identity, crate::AlertId) {
 #[test]
 fn a_handover_that_was_withdrawn_counts_for_nothing() {
     let (mut bench, device, id) = successor(3_600_000);
-    let first = bench.local.directory.clone();
-    let in_a_day = first.settings.round_at(now_ms() + backups::DAY_MS);
-    let mut plan = first.successor(in_a_day);
-    plan.organizers[0].card = device.card();
-    bench.publish_directory(plan);
-    let plan = bench.worker().listing.directories.latest().clone();
-    let withdrawal = plan.successor_with(first.taking_effect(first.settings.round_at(now_ms())));
-    bench.publish_directory(withdrawal);
-    bench.local.directory = bench.worker().listing.directories.latest().clone();
-    std::thread::sleep(Duration::from_millis(5));
-    bench.bring_forward(id);
-    bench.worker().clock.handle_receipt(now_ms());
-    bench.work();
+    plan_takeover(&mut bench, &device, backups::DAY_MS);
+    withdraw_plans(&mut bench);
+    fall_due(&mut bench, id);
     list(&mut bench, Some(&device));
     bench.round(|_| true);
     bench.drain();
@@ -435,6 +425,88 @@ fn what_a_successor_cancels_and_is_due_after_the_takeover_has_reached_nobody() {
     list(&mut bench, Some(&device));
     assert_eq!(bench.alert(id).may_have, 0);
     assert!(bench.send(correction(id, "Tuesday")).is_err());
+}
+
+/// Lists the device from so much later, by the version after the newest.
+fn plan_takeover(bench: &mut Bench, device: &Identity, in_ms: u64) {
+    let latest = bench.worker().listing.directories.latest().clone();
+    let mut plan = latest.successor(latest.settings.round_at(now_ms() + in_ms));
+    plan.organizers[0].card = device.card();
+    bench.publish_directory(plan);
+}
+
+/// Voids every plan. `list` then follows it.
+fn withdraw_plans(bench: &mut Bench) {
+    let (first, plan) = (
+        bench.local.directory.clone(),
+        bench.worker().listing.directories.latest().clone(),
+    );
+    bench.publish_directory(
+        plan.successor_with(first.taking_effect(first.settings.round_at(now_ms()))),
+    );
+    bench.local.directory = bench.worker().listing.directories.latest().clone();
+}
+
+fn fall_due(bench: &mut Bench, id: crate::AlertId) {
+    std::thread::sleep(Duration::from_millis(5));
+    bench.bring_forward(id);
+    bench.worker().clock.handle_receipt(now_ms());
+    bench.work();
+}
+
+#[test]
+fn an_inherited_alert_is_corrected_only_once_the_takeover_has_settled_who_may_have_it() {
+    let (mut bench, device, id) = successor(36_000_000);
+    plan_takeover(&mut bench, &device, 3_600_000);
+    bench.worker().cancel(id).unwrap();
+    let refusal = bench.send(correction(id, "Tuesday"));
+    assert!(matches!(refusal, Err(Error::Conflict(_))));
+}
+
+#[test]
+fn an_alert_that_waits_for_her_has_its_doubts_though_a_stale_plan_had_cleared_them() {
+    let (mut bench, device, id) = successor(3_600_000);
+    // She hears of the withdrawal only after the plan's time.
+    plan_takeover(&mut bench, &device, 0);
+    bench.restart();
+    withdraw_plans(&mut bench);
+    fall_due(&mut bench, id);
+    list(&mut bench, Some(&device));
+    bench.worker().cancel(id).unwrap();
+    assert_eq!(bench.alert(id).may_have, 1);
+}
+
+#[test]
+#[should_panic(expected = "open bug: renewed-keeps-old-plan")]
+fn a_renewed_alert_goes_at_a_takeover_that_was_brought_forward() {
+    let (mut bench, device, id) = successor(3_600_000);
+    plan_takeover(&mut bench, &device, backups::DAY_MS);
+    fall_due(&mut bench, id);
+    bench.worker().renew(id).unwrap();
+    withdraw_plans(&mut bench);
+    list(&mut bench, Some(&device));
+    let alert = bench.alert(id);
+    assert!(
+        alert.send_ms <= now_ms() || alert.slowed,
+        "open bug: renewed-keeps-old-plan"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: put-off-after-correction")]
+fn an_inherited_alerts_correction_waits_too_if_the_takeover_is_put_off_past_it() {
+    let (mut bench, device, id) = successor(36_000_000);
+    plan_takeover(&mut bench, &device, 3_600_000);
+    let in_place = bench.sent(correction(id, "Tuesday"));
+    withdraw_plans(&mut bench);
+    fall_due(&mut bench, in_place);
+    list(&mut bench, Some(&device));
+    bench.round(|_| true);
+    bench.drain();
+    assert!(
+        bench.texts("0").is_empty(),
+        "open bug: put-off-after-correction"
+    );
 }
 
 #[test]

@@ -93,6 +93,33 @@ fn a_heading_that_gave_ids_stands_for_nobodys_who_came_by_another() {
 }
 
 #[test]
+fn nor_does_it_follow_her_to_an_id_of_the_other_kind() {
+    let her = Organizer::start();
+    her.import("Flat,Name\n12,Cy Dunn\n", "--id Flat").unwrap();
+    her.import("ID,Name\n2,Bo Li\n", "--id ID").unwrap();
+    let cy: serde_json::Value = her.client.get("people/12", &()).unwrap();
+    let mut change = cy["person"].clone();
+    (change["id"], change["uid"]) = ("3".into(), cy["uid"].clone());
+    her.client
+        .post::<serde_json::Value>("people", &[change])
+        .unwrap();
+    assert_eq!(her.person("3").person.fields["flat"], "12");
+}
+
+#[test]
+#[should_panic(expected = "open bug: hand-added-gets-flat")]
+fn someone_who_was_added_by_hand_under_his_member_number_is_given_no_flat() {
+    let her = Organizer::start();
+    her.import("Flat,Name\n12,Cy Dunn\n", "--id Flat").unwrap();
+    her.run("add 2 --name Bo");
+    her.import("ID,Name\n1,Ana\n2,Bo\n", "--id ID").unwrap();
+    assert!(
+        her.person("2").person.fields.is_empty(),
+        "open bug: hand-added-gets-flat"
+    );
+}
+
+#[test]
 fn an_answer_about_one_column_of_groups_or_names_does_not_decide_its_fellow() {
     let her = Organizer::start();
     her.import("ID,Tags,Last\n1,batch-7,RUIZ\n", "--skip Tags --skip Last")
