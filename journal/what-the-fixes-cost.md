@@ -17,4 +17,22 @@ Release 0.4.0 (2224579) and 1b0ccb0 ran in turn, three times each, on an otherwi
 
 Nearly all of the cost is [the rota](rota-by-default.md). All else adds 3.9% to the p99. That fits the pace falling from 22 to 21 with a sixth replica, which was not measured alone.
 
-**Not measured:** imports, backups, the agent's store with every row twice, and a whole city.
+## After the fixes to packing, estimates, feeds and receipts
+
+The same method against 2ad51469, with `benches/import.py` beside the slices on two more cores. Again all 18 replays were right, with nothing late.
+
+| Row | Figure, s | 0.4.0 | With the fixes |
+| --- | --- | --- | --- |
+| `lists` | p99 | 45.3, 45.3, 45.1 | 97.0, 97.5, 98.0 |
+| | The slowest | 54.3, 53.8, 53.1 | 155.3, 152.0, 156.8 |
+| | Lone p99 | 2.1, 2.0, 2.0 | 63.0, 50.2, 75.0 |
+| `one-cold` | p99 | 76.3, 76.3, 76.3 | 105.8, 105.8, 105.8 |
+| | Lone p99 | 2.1, 2.1, 2.1 | 51.7, 52.4, 50.7 |
+| `lists -- --selection committee` | p99 | 45.4, 45.3, 45.4 | 47.6, 47.6, 47.9 |
+| | The slowest | 54.3, 54.3, 54.3 | 58.3, 54.6, 58.8 |
+| 600,000 rows as CSV | Import | 27.5, 30.4, 25.8 | 33.5, 41.0, 38.8 |
+| The same as xlsx | Import | 27.8, 32.5, 26.4 | 38.3, 45.7, 39.8 |
+
+The rota's figures did not move, and the committee's rose by half a second. An import takes about two fifths longer than in 0.4.0. We take that to be the rows that are kept twice and the added checks, and did not measure them apart.
+
+**Not measured:** backups, previews of a large roster, a phone's search after the upgrade, and a whole city.
