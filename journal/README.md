@@ -305,6 +305,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K24: phones that return in a crowd missed the 10 s](bug-returning-phones-late.md)
 - [Colleagues who waited for the review locked its owner out](bug-review-locks-owner-out.md)
 - [One small list changed what every other list meant](bug-roles-cross-lists.md)
+- [Damage to the first copy's root gave "no directory yet", and no rebuild](bug-root-damage-no-directory.md)
 - [New: on a rota one replica could silence an organizer, and her status passed](bug-rota-dropped-columns.md)
 - [N86: on a rota a preview said 8 s for what took 90](bug-rota-estimates.md)
 - [New: after a change of leader, a healthy rota was called stalled](bug-rota-false-stall.md)
@@ -342,6 +343,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K22: one lying leader stops its shards until a repair (mended in part)](bug-stopped-by-a-liar.md)
 - [New: a torn write made a phone announce several alerts again](bug-torn-note-repeats-alerts.md)
 - [A misplaced block emptied an agent's store, and it said "nothing lost"](bug-tree-cut-short.md)
+- [Two starts at once on a damaged store lost confirmed writes](bug-two-starts-lose-writes.md)
 - [N89: with committees and five relays, two wrong clocks stopped every shard](bug-two-wrong-clocks.md)
 - [K15: a log from before committees took pages that none signed](bug-unattested-until-the-first.md)
 - [After an unblocking, a phone whose uptime had gained skipped new alerts](bug-unblock-uptime-ahead.md)
@@ -349,6 +351,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [No alert was saved while a lone replica's successor copied the archive](bug-unlisted-leader-publishes-filler.md)
 - [N34: a correction, cancel or edit replaced a colleague's version unseen](bug-unseen-version.md)
 - [The upgrade erased a real column, and scheduled alerts went to the wrong people](bug-upgrade-erases-column.md)
+- [The upgrade refuses a damaged store that 0.4.0 rebuilds (open)](bug-upgrade-of-a-damaged-store.md)
 - [The upgrade could leave an automatic backup that was never renewed](bug-upgrade-orphans-backup.md)
 - [After the upgrade, only a phone that held half an alert read the day again](bug-upgrade-reads-again.md)
 - [N12: receipts never pulled the agent's time back](bug-uptime-ahead.md)

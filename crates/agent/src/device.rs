@@ -67,6 +67,8 @@ pub(crate) fn directories(store: &Store) -> Result<Directories, Error> {
         return Err(DAMAGED);
     }
     if files.is_empty() {
+        // A damaged tree can hide them all.
+        store.check_structure()?;
         return Err(Error::NoDirectory);
     }
     let versions = files.into_iter().map(|file| SignedDirectory::parse(file.0));

@@ -369,6 +369,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug: stalled-after-waking")]
+    fn nor_is_it_when_she_wakes_to_the_receipts_that_she_slept_through() {
+        let mut traffic = Traffic {
+            turn_pages: 99,
+            longest_gap_ms: 202_000,
+            ..healthy()
+        };
+        let now_ms = NOW_MS + 3_600_000;
+        (0..400).for_each(|nth| traffic.note_receipt(Shard(nth % 4), now_ms));
+        let troubles = traffic.troubles(now_ms);
+        assert!(troubles.is_empty(), "open bug: stalled-after-waking");
+    }
+
+    #[test]
     fn refused_offers_are_a_problem_while_they_last() {
         let mut traffic = healthy();
         for relay in [0, 1].map(RelayId) {

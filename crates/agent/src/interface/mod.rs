@@ -13,6 +13,7 @@ mod setup;
 mod upkeep;
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -51,6 +52,9 @@ pub struct Agent {
 impl Agent {
     /// A store that is too damaged to use as it is gets rebuilt first, and the status says so.
     pub async fn start(dir: &Path, lock: &Lock, options: Options) -> Result<Self, Error> {
+        // A rebuild replaces the file that SQLite locks, so starts take turns until one has it open.
+        let folder = dir.to_owned();
+        let _turn = aside(move || Ok(File::open(folder).inspect(|it| _ = it.lock()))).await?;
         let mut started = Self::start_once(dir, lock, options.clone()).await;
         // One read that failed is no damage.
         if matches!(started, Err(Error::Unreadable)) {

@@ -263,10 +263,21 @@ mod tests {
 
     /// A store whose first table has lost all but one leaf, which was written over its root.
     fn with_a_misplaced_block(then: &str) -> (tempfile::TempDir, Lock) {
+        with_rows(Table::Outages, then, |bytes, root, leaf| {
+            bytes.copy_within(leaf..leaf + 4096, root)
+        })
+    }
+
+    /// `damage` is given the file, and where its first table's root and last leaf begin.
+    fn with_rows(
+        table: Table,
+        then: &str,
+        damage: impl FnOnce(&mut [u8], usize, usize),
+    ) -> (tempfile::TempDir, Lock) {
         let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
         let fill = |store: &Store| {
             (0..40).try_for_each(|number| {
-                let place = Table::Outages.place(number);
+                let place = table.place(number);
                 let sealed = store.vault.seal(&place.to_be_bytes(), vec![0; 500]);
                 Ok(file::write_row(&store.db, place, &sealed)?)
             })
@@ -282,7 +293,7 @@ mod tests {
             (page as usize - 1) * 4096
         });
         let leaf = u32::from_be_bytes(bytes[start(root)..].as_chunks().0[2]);
-        bytes.copy_within(start(leaf)..start(leaf + 1), start(root));
+        damage(&mut bytes, start(root), start(leaf));
         std::fs::write(path, bytes).unwrap();
         (dir, lock)
     }
@@ -306,6 +317,24 @@ mod tests {
             Ok(())
         };
         Store::salvage(dir.path(), &lock, is_told).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug: upgrade-of-a-damaged-store")]
+    fn an_older_store_with_a_damaged_leaf_is_rebuilt_from_the_others() {
+        let rebuild = |flip: u8| {
+            let (dir, lock) = with_rows(
+                Table::Alerts,
+                &format!("{ONE_COPY} DROP TABLE spare_tags; PRAGMA user_version = 8; VACUUM"),
+                |bytes, _, leaf| bytes[leaf + 1] ^= flip,
+            );
+            Store::salvage(dir.path(), &lock, |_, _| Ok(()))
+        };
+        rebuild(0).unwrap();
+        assert!(
+            rebuild(0x10).is_ok(),
+            "open bug: upgrade-of-a-damaged-store"
+        );
     }
 
     #[test]

@@ -220,3 +220,27 @@ fn a_file_that_ends_inside_a_long_alert_is_rebuilt_from_the_other_copy() {
     bench.restart();
     assert_eq!(bench.status().queued, 1);
 }
+
+#[test]
+fn a_damaged_root_of_the_first_copy_is_damage_and_no_lack_of_a_directory() {
+    let mut bench = Bench::new(120);
+    bench.worker().flush();
+    bench.worker = None;
+    let path = bench.dir.path().join("agent.db");
+    let sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'rows'";
+    let root: u32 = rusqlite::Connection::open(&path)
+        .unwrap()
+        .query_row(sql, [], |it| it.get(0))
+        .unwrap();
+    let (mut bytes, start) = (std::fs::read(&path).unwrap(), |page| {
+        (page as usize - 1) * 4096
+    });
+    let leaf = u32::from_be_bytes(bytes[start(root)..].as_chunks().0[2]);
+    bytes.copy_within(start(leaf)..start(leaf + 1), start(root));
+    std::fs::write(path, bytes).unwrap();
+    let refusal = bench.try_restart();
+    assert!(
+        matches!(refusal, Err(Error::Unreadable | Error::Damaged(_))),
+        "{refusal:?}"
+    );
+}

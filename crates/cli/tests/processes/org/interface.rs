@@ -155,3 +155,26 @@ async fn a_login_is_recorded_limited_and_ended_by_its_removal() {
     agent.stop().await;
     kill(phone);
 }
+
+#[tokio::test]
+async fn of_two_starts_at_once_on_a_damaged_store_one_runs_and_keeps_its_writes() {
+    let world = World::new();
+    let (dir, lock) = (world.path("first"), Lock::passphrase(PASSPHRASE));
+    let start = || Agent::start(&dir, &lock, Default::default());
+    for n in 0..3 {
+        let mut bytes = std::fs::read(dir.join("agent.db")).unwrap();
+        bytes[3] ^= 1;
+        std::fs::write(dir.join("agent.db"), bytes).unwrap();
+        let ((Ok(agent), Err(Error::AlreadyRunning)) | (Err(Error::AlreadyRunning), Ok(agent))) =
+            tokio::join!(start(), start())
+        else {
+            panic!("both or neither started");
+        };
+        agent
+            .upsert(vec![Person::with_id(n.to_string())])
+            .await
+            .unwrap();
+        assert_eq!(agent.people(Default::default()).await.unwrap().total, n + 1);
+        agent.stop().await;
+    }
+}
