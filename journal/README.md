@@ -270,6 +270,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N1, N2: after a crash a phone lost an alert of several columns](bug-pieces-out-of-order.md)
 - [K19: a plan takes effect whoever has died since (open)](bug-plan-after-deaths.md)
 - [N94: a relay that restarted while a move was planned listened on the future ports](bug-planned-move.md)
+- [Many pollers behind few addresses fall behind when a third of the phones return (open)](bug-pollers-behind-few-addresses.md)
 - [New: after a power cut a phone announced its last alerts again](bug-power-cut-repeats-alerts.md)
 - [K3, again: a copy that lacked only the proxy dialled relays directly](bug-proxy-not-witnessed.md)
 - [A record that was published twice in simulation (the test was wrong)](bug-published-twice.md)

@@ -70,6 +70,7 @@ impl Case {
             restarted_tenths: 0,
             networks: None,
             is_mixed: self == Self::Mixed,
+            is_half_polling: false,
             has_light_readers: false,
             span_pages: SPAN_PAGES,
             greed: None,

@@ -88,6 +88,7 @@ impl<'a> Crowd<'a> {
         let absence = absence.filter(|_| rng.random_ratio(scenario.away_sixths, 6));
         let group = match (&absence, rng.random_range(0..10)) {
             (_, 0) if scenario.is_mixed => Group::Polling,
+            (_, 5..) if scenario.is_half_polling => Group::Polling,
             (_, 2) if scenario.has_light_readers => Group::Light,
             (Some(_), _) => Group::Returning,
             (_, 1) if scenario.is_mixed => Group::Dozing,

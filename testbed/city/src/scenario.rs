@@ -51,6 +51,8 @@ pub struct Scenario {
     pub networks: Option<u32>,
     /// A tenth of the phones poll, and a tenth doze.
     pub is_mixed: bool,
+    /// Half of the phones poll.
+    pub is_half_polling: bool,
     /// A tenth of the phones read lightly.
     pub has_light_readers: bool,
     /// An alert may begin so many pages before the one that saves it.

@@ -123,3 +123,21 @@ fn an_alert_that_began_twenty_pages_earlier_is_never_late_when_a_third_return() 
     let late = late(&outcome, Group::Returning);
     assert_eq!(late, 0, "open bug: scattered-alerts");
 }
+
+#[test]
+#[should_panic(expected = "open bug: pollers-behind-few-addresses")]
+fn many_pollers_behind_four_addresses_are_never_late_when_a_third_return() {
+    let outcome = |is_half_polling| {
+        play(Scenario {
+            networks: Some(4),
+            pace: Some(18),
+            is_half_polling,
+            is_mixed: false,
+            has_light_readers: false,
+            ..third_returns(1)
+        })
+    };
+    assert_eq!(outcome(false).all().late, 0);
+    let late = late(&outcome(true), Group::Polling);
+    assert_eq!(late, 0, "open bug: pollers-behind-few-addresses");
+}
