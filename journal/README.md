@@ -147,6 +147,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N72: alerts that had ended held up later ones](bug-dead-places.md)
 - [Untraced until now: a committed round that was missing after a repair](bug-deceived-follower.md)
 - [K27: dozing phones were late, and a client that redials was never greedy](bug-dozing-phones-late.md)
+- [Among six with two down, replacing a successor that is still copying stops the shard (open)](bug-dropped-learner.md)
 - [A successor's edit made her agent forget that the old device sends the alert](bug-edit-before-takeover.md)
 - [N73: while people were edited, no long alert was saved](bug-edits-starve-alerts.md)
 - [K22: a liar could make its peers sync without end](bug-empty-entries.md)
@@ -195,6 +196,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [T4: a leader that heard late of a directory lost rounds, with two replicas down](bug-late-directory.md)
 - [A late edit became a correction for a colleague's wider audience](bug-late-edit-takes-audience.md)
 - [Among six with two down, replacing a live relay could stop the shard](bug-late-newcomer.md)
+- [Late successors never link if no replica that stays is up (open)](bug-late-successors.md)
 - [T3: lead-ins made new pages lag, and the limits were raised to fit](bug-lead-ins-lag.md)
 - [N82: on a rota, an agent that could not reach the leader saved nothing](bug-leader-cut-from-agent.md)
 - [N78, N89: a leader that did its shard no good kept the lead](bug-leader-that-cannot-hand-over.md)
@@ -331,6 +333,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K20: with a committee, alerts are tried seldom after a long outage (open)](bug-slow-after-outage.md)
 - [K25: a backlog took far longer than its bytes need](bug-slow-backlog.md)
 - [N13: waits that were given under a slow clock counted for nothing](bug-slow-clock-waits.md)
+- [With very slow disks, replicas that have every page are not current (open)](bug-slow-disks-not-current.md)
 - [Relays' slow disks made a right clock wrong](bug-slow-disks-wrong-clock.md)
 - [A replica that had just caught up called its old head current](bug-stale-head.md)
 - [After a reboot, a phone with a right clock judged alerts by a stale page](bug-stale-page-silences.md)

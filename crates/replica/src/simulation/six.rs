@@ -163,6 +163,48 @@ fn nor_does_one_followers_pause_link_it_again() {
     assert!(!is_needed(4), "open bug: pause-relinks-replaced");
 }
 
+/// With two down, a live relay is replaced, and so is its successor before it votes.
+fn goes_on_after_two_replacements(drops_replaced: bool, gap_ms: u64) -> bool {
+    let mut world = running_among(6, 1);
+    world.network.drops_replaced = drops_replaced;
+    [4, 5].into_iter().for_each(|index| world.kill(index));
+    world.replace(2, 0);
+    (0..7).for_each(|index| world.spread_directories(index));
+    world.start(6);
+    world.run_for(gap_ms).unwrap();
+    world.replace(2, 0);
+    (0..8).for_each(|index| world.spread_directories(index));
+    world.run_for(6_000).unwrap();
+    world.start(7);
+    world.publish(8, 90_000).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "open bug: dropped-learner")]
+fn with_two_down_a_successor_that_is_still_copying_can_be_replaced() {
+    let gaps_ms = || [2_000, 4_000, 6_000].into_iter();
+    assert!(gaps_ms().all(|ms| goes_on_after_two_replacements(false, ms)));
+    let stalls = Vec::from_iter(gaps_ms().filter(|ms| !goes_on_after_two_replacements(true, *ms)));
+    assert!(stalls.is_empty(), "open bug: dropped-learner, {stalls:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug: late-successors")]
+fn late_successors_link_although_no_replica_that_stays_is_up() {
+    let goes_on = |drops_replaced| {
+        let mut world = running_among(3, 1);
+        world.network.drops_replaced = drops_replaced;
+        world.kill(2);
+        (0..2).for_each(|place| world.replace(place, 0));
+        (0..5).for_each(|index| world.spread_directories(index));
+        world.run_for(12_000).unwrap();
+        (3..5).for_each(|index| world.start(index));
+        world.publish(8, 90_000).is_ok()
+    };
+    assert!(goes_on(false));
+    assert!(goes_on(true), "open bug: late-successors");
+}
+
 /// Three of its syncs are longer than the 3 s that a replica may be out of touch, and two are not.
 #[test]
 fn a_slow_disk_that_four_need_syncs_twice_between_its_answers() -> Outcome {

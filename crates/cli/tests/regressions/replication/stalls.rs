@@ -126,6 +126,22 @@ fn a_replica_that_resumes_from_a_pause_is_not_current_until_it_has_caught_up() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: slow-disks-not-current")]
+fn a_replica_that_has_every_page_stays_current_when_all_syncs_are_slow() {
+    let trio = Trio::new();
+    let [leader, slow, _] = trio.relays();
+    let mut client = trio.client(slow);
+    (trio.shims.iter()).for_each(|it| it.set(Control::SyncDelayMs, 1_700).unwrap());
+    let refusal = || {
+        let head: Value = serde_json::from_slice(&client.get("/v1/buckets/0/head").ok()?).ok()?;
+        let is_level = head["next"].as_u64()? >= trio.status(leader).1["next_page"].as_u64()?;
+        (is_level && head["current"] == false).then_some(())
+    };
+    let refusal = within(LIMIT, refusal);
+    assert!(refusal.is_none(), "open bug: slow-disks-not-current");
+}
+
+#[test]
 fn a_process_that_is_killed_just_after_its_log_was_replaced_counts_again_at_once() {
     let mut trio = Trio::new();
     let [leader, victim, dead] = trio.relays();
