@@ -192,6 +192,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Five small faults of importing and printing](bug-import-small-misreadings.md)
 - [A crash in a restore left a journal full of people, which nothing erased](bug-journal-left-behind.md)
 - [A relay deleted a copy that was still needed](bug-last-copy-deleted.md)
+- [Gaps in the fixes to imports, corrections and handovers (open)](bug-last-import-and-handover-finds.md)
 - [K28: pages were late after all relays restarted](bug-late-after-all-restart.md)
 - [T4: a leader that heard late of a directory lost rounds, with two replicas down](bug-late-directory.md)
 - [A late edit became a correction for a colleague's wider audience](bug-late-edit-takes-audience.md)
@@ -320,6 +321,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [One flipped bit in an old store lost a person at the upgrade](bug-row-marked-as-text.md)
 - [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](bug-scattered-alerts.md)
 - [N75: scheduled alerts passed the outbox's bound](bug-scheduled-past-bound.md)
+- [An upgraded phone with short runs never ends its search (open)](bug-search-never-ends.md)
 - [A sheet's own `ID` beside `Member no` was taken for the roster's ids](bug-second-id-column.md)
 - [N53: one of two sheets was taken without a word](bug-second-sheet.md)
 - [N21, N14: an alert saw half of a list of people, or waited for ever on one](bug-send-in-mid-import.md)

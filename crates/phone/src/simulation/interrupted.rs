@@ -352,3 +352,24 @@ fn the_search_after_an_upgrade_is_made_once_and_misses_nothing_if_its_pages_are_
         assert!(trial.read_ms.keys().min() > Some(&5000));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: search-never-ends")]
+fn the_search_after_an_upgrade_goes_on_from_where_a_short_run_left_it() {
+    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
+    world.publish(5000);
+    let next_start = |searched_to| {
+        let mut trial = Trial::new(&world, 0);
+        let (state, now) = (&mut trial.state, at(world.now_ms()));
+        (state.apply(pages(&world, 4990..5000), now, &mut Vec::new())).unwrap();
+        state.note_upgrade();
+        state.begin_run(Reads::Stream, now);
+        (state.apply(pages(&world, 2048..searched_to), now, &mut Vec::new())).unwrap();
+        state.end_run();
+        trial.run(&world, world.now_ms()..world.now_ms() + 50_000, 0);
+        *trial.read_ms.keys().min().unwrap()
+    };
+    assert!(next_start(4700) > 4000);
+    let start = next_start(4200);
+    assert!(start > 3500, "open bug: search-never-ends, {start}");
+}

@@ -477,6 +477,22 @@ fn an_alert_that_waits_for_her_has_its_doubts_though_a_stale_plan_had_cleared_th
 }
 
 #[test]
+#[should_panic(expected = "open bug: put-off-then-cancelled")]
+fn so_has_one_that_she_cancels_before_the_next_plan() {
+    let (mut bench, device, id) = successor(3_600_000);
+    plan_takeover(&mut bench, &device, 0);
+    bench.restart();
+    withdraw_plans(&mut bench);
+    bench.bring_forward(id);
+    bench.worker().cancel(id).unwrap();
+    list(&mut bench, Some(&device));
+    assert!(
+        bench.alert(id).may_have == 1,
+        "open bug: put-off-then-cancelled"
+    );
+}
+
+#[test]
 #[should_panic(expected = "open bug: renewed-keeps-old-plan")]
 fn a_renewed_alert_goes_at_a_takeover_that_was_brought_forward() {
     let (mut bench, device, id) = successor(3_600_000);

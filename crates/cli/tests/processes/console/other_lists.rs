@@ -179,3 +179,33 @@ fn the_first_list_is_checked_against_those_who_were_added_by_hand() {
     her.assert_stops("ID,Name\n1,Ana\n", "row 2 may be about “Ana”");
     her.import("ID,Name\n1,Bo\n2,Ana\n", "").unwrap();
 }
+
+#[test]
+#[should_panic(expected = "open bug: empty-fellow-demoted")]
+fn a_column_of_groups_that_is_empty_this_month_is_asked_about_too() {
+    let her = Organizer::start();
+    her.import("ID,Block\n1,A\n", "--groups Block").unwrap();
+    let outcome = her.import("ID,Group,Block\n1,,A\n", "--groups Block");
+    assert!(outcome.is_err(), "open bug: empty-fellow-demoted");
+}
+
+#[test]
+#[should_panic(expected = "open bug: same-command-stops")]
+fn the_same_options_import_next_months_list() {
+    let her = Organizer::start();
+    let list = |month| format!("ID,Group,Block,{month}\n1,north,A,600\n");
+    her.import(&list("Jan"), "--groups Block").unwrap();
+    let outcome = her.import(&list("Feb"), "--groups Block");
+    assert!(outcome.is_ok(), "open bug: same-command-stops");
+}
+
+#[test]
+#[should_panic(expected = "open bug: dittos-in-three-columns")]
+fn ditto_marks_in_three_columns_stop_the_import() {
+    let her = Organizer::start();
+    let list = "ID,Name,Street,Town,Zip\n1,Ana,Elm,Leeds,N1\n2,Bo,\",\",\"\n3,Cy,\",\",\"\n4,Di,Oak,York,N2\n";
+    assert!(
+        her.import(list, "").is_err(),
+        "open bug: dittos-in-three-columns"
+    );
+}
