@@ -11,3 +11,5 @@
 **Not changed.** Two people of one name on one phone still count as one reader, so a correction for one marks both copies. The phone has nothing else to tell them from one person who enrolled twice.
 
 **Test.** `whatever_her_name_a_correction_finds_an_ended_enrolments_original_unless_she_has_her_own`.
+
+**Still open, with no test.** If one of two namesakes enrols again, `have_same_reader` joins her new enrolment to the other's live one.

@@ -10,3 +10,5 @@ The search also comes before her real backlog, so an alert that was saved over 1
 **Fix.** None has been tried. It could start a look-back before the stored page, store that at a stop, and read her own backlog first. Failing that, the search should go.
 
 **Test.** `the_search_after_an_upgrade_goes_on_from_where_a_short_run_left_it` is expected to fail. No test shows the order.
+
+The same tester saw a light reader say `WAITING` for a long alert that came after the upgrade, since `had_record` is never cleared. That is open too, with no test.
