@@ -28,15 +28,20 @@ const FORMAT_1: &str = "
 const FORMAT_9: &str =
     "CREATE TABLE spare_tags (tag BLOB PRIMARY KEY, alert INTEGER NOT NULL) WITHOUT ROWID";
 
-pub fn check_format(db: &Connection) -> Result<(), Error> {
+/// Fails unless this release knows it.
+pub fn format(db: &Connection) -> Result<u32, Error> {
     match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        1..=LATEST => Ok(()),
+        known @ 1..=LATEST => Ok(known),
         0 => Err(Error::Unreadable),
         later => Err(Error::UnknownFormat(later)),
     }
 }
 
 pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
+    apply_through(db, vault, LATEST)
+}
+
+pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Result<(), Error> {
     let hook = |step: fn(&Transaction, &Vault) -> HookResult| {
         let vault = vault.clone();
         move |db: &Transaction| step(db, &vault)
@@ -53,7 +58,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
         M::up(FORMAT_9),
         M::up_with_hook("", hook(to_format_10)),
     ];
-    let outcome = Migrations::new(steps).to_latest(db);
+    let outcome = Migrations::new(steps).to_version(db, format as usize);
     outcome.map_err(|error| match error {
         rusqlite_migration::Error::RusqliteError { err, .. } => err.into(),
         error => Error::Storage(error.to_string()),

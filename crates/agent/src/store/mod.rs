@@ -169,7 +169,11 @@ impl Store {
 
     fn migrated(mut db: Connection, path: &Path, vault: Arc<Vault>) -> Result<Self, Error> {
         migrations::apply(&mut db, &vault)?;
-        Ok(Self {
+        Ok(Self::as_it_is(db, path, vault))
+    }
+
+    fn as_it_is(db: Connection, path: &Path, vault: Arc<Vault>) -> Self {
+        Self {
             db,
             access: Default::default(),
             path: path.into(),
@@ -180,7 +184,7 @@ impl Store {
             mended: Cell::new(0),
             to_mend: RefCell::default(),
             stamps: None,
-        })
+        }
     }
 
     /// What a [`Lock`] is tried against.

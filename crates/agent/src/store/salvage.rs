@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
@@ -34,7 +35,27 @@ impl Store {
         let vault = wrapped_keys(&db).map(unwrap).find(Result::is_ok);
         let vault = vault.unwrap_or(Err(Error::Unreadable))?;
         let wrapped = vault.wrap(lock);
-        Self::migrated(db, &path, vault.into())?.replace_file(&wrapped, adjust)
+        let vault = Arc::new(vault);
+        if spares::exist(&db)? {
+            return Self::migrated(db, &path, vault)?.replace_file(&wrapped, adjust);
+        }
+        // A migration would stop at the damage or pass over rows, so it is given a sound file.
+        let old = Self::as_it_is(db, &path, vault.clone());
+        let copy = staging::stage(&path.with_file_name("."))?;
+        let sound = Self::migrated(old.copy_in_its_format(copy.path())?, &path, vault)?;
+        sound.set_commits(old.commits()?)?;
+        sound.replace_file(&wrapped, adjust)
+    }
+
+    /// For an older release's store, which has one copy of everything.
+    fn copy_in_its_format(&self, path: &Path) -> Result<Connection, Error> {
+        let mut db = file::connect(path)?;
+        migrations::apply_through(&mut db, &self.vault, migrations::format(&self.db)?)?;
+        let to = db.transaction()?;
+        self.copy_rows_of(sound_table(&self.db), &to)?;
+        copy_tags(&self.db, &to, TAG_TABLES[0])?;
+        to.commit()?;
+        Ok(db)
     }
 
     /// For a running agent that keeps failing to read part of its file. It refuses to lose a row.
@@ -78,14 +99,8 @@ impl Store {
         new.set_commits(self.commits()?)?;
         let sound = sound_table(&self.db);
         new.transaction(|| {
-            match sound {
-                Some(table) => self.copy_whole(&new, table)?,
-                None => (ROW_TABLES.iter()).try_for_each(|it| self.copy_reachable(&new, it))?,
-            }
-            for table in TAG_TABLES {
-                (["ASC", "DESC"].iter())
-                    .try_for_each(|it| copy_tags(&self.db, &new.db, table, it))?;
-            }
+            self.copy_rows_of(sound, &new.db)?;
+            (TAG_TABLES.iter()).try_for_each(|it| copy_tags(&self.db, &new.db, it))?;
             new.reconcile_index()
         })?;
         new.lineage = new.find(rekey::LINEAGE)?.unwrap_or_default();
@@ -97,8 +112,15 @@ impl Store {
         Ok(File::open(dir)?.sync_all()?)
     }
 
+    fn copy_rows_of(&self, sound: Option<&str>, to: &Connection) -> Result<(), Error> {
+        match sound {
+            Some(table) => self.copy_whole(to, table),
+            None => (ROW_TABLES.iter()).try_for_each(|it| self.copy_reachable(to, it)),
+        }
+    }
+
     /// A row that opens in neither copy is kept, so that it is reported.
-    fn copy_whole(&self, to: &Self, table: &str) -> Result<(), Error> {
+    fn copy_whole(&self, to: &Connection, table: &str) -> Result<(), Error> {
         let mut statement = (self.db).prepare(&format!("SELECT place, sealed FROM {table}"))?;
         let mut rows = statement.query([])?;
         while let Some(row) = rows.next()? {
@@ -108,13 +130,13 @@ impl Store {
                 let copies = ROW_TABLES.map(|it| spares::copy(&self.db, it, place).ok().flatten());
                 sealed = spares::choose(&self.vault, place, &copies).map_or(sealed, |it| it.sealed);
             }
-            file::write_row(&to.db, place, &sealed)?;
+            file::write_row(to, place, &sealed)?;
         }
         Ok(())
     }
 
     /// A scan ends at the damage, so come at it from both sides, and then row by row.
-    fn copy_reachable(&self, to: &Self, table: &str) -> Result<(), Error> {
+    fn copy_reachable(&self, to: &Connection, table: &str) -> Result<(), Error> {
         for order in ["ASC", "DESC"] {
             let last = self.copy_rows(to, &format!("{table} ORDER BY place {order}"))?;
             for place in last
@@ -128,7 +150,7 @@ impl Store {
     }
 
     /// Copies the rows that open, as far as they can be read. Returns the last one's place.
-    fn copy_rows(&self, to: &Self, which: &str) -> Result<Option<i64>, Error> {
+    fn copy_rows(&self, to: &Connection, which: &str) -> Result<Option<i64>, Error> {
         let Ok(mut statement) = (self.db).prepare(&format!("SELECT place, sealed FROM {which}"))
         else {
             return Ok(None);
@@ -141,7 +163,7 @@ impl Store {
                 .open_or_mend(&place.to_be_bytes(), sealed)
                 .is_some()
             {
-                file::write_row(&to.db, place, sealed)?;
+                file::write_row(to, place, sealed)?;
                 last = Some(place);
             }
         }
@@ -162,7 +184,7 @@ fn sound_table(db: &Connection) -> Option<&'static str> {
 /// The file as it is, or a copy with a new first page. A wrong header can make all others seem broken.
 fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>), Error> {
     let as_it_is = match file::connect(path).and_then(|db| check_first_page(&db).map(|()| db)) {
-        Ok(db) if sound_table(&db).is_some() => return fit_to_migrate(db, path),
+        Ok(db) if sound_table(&db).is_some() => return Ok((db, None)),
         Err(error @ Error::AlreadyRunning) => return Err(error),
         doubtful => doubtful,
     };
@@ -175,22 +197,6 @@ fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>), Err
     }
 }
 
-/// Migrations write, which a damaged list of free pages forbids, so an older store is copied if it can be.
-fn fit_to_migrate(
-    db: Connection,
-    path: &Path,
-) -> Result<(Connection, Option<NamedTempFile>), Error> {
-    if !spares::exist(&db)? {
-        let copy = staging::stage(&path.with_file_name("."))?;
-        if let Some(name) = copy.path().to_str()
-            && db.execute("VACUUM INTO ?", [name]).is_ok()
-        {
-            return Ok((file::connect(copy.path())?, Some(copy)));
-        }
-    }
-    Ok((db, None))
-}
-
 /// The page of the header and the schema, of which the file has no second copy.
 pub(super) fn check_first_page(db: &Connection) -> Result<(), Error> {
     let format = db.pragma_query_value(None, "user_version", |row| row.get(0));
@@ -198,7 +204,7 @@ pub(super) fn check_first_page(db: &Connection) -> Result<(), Error> {
     if spares::format(db).is_some_and(|it| it > format) {
         return Err(Error::Unreadable);
     }
-    migrations::check_format(db)?;
+    migrations::format(db)?;
     let schema = |db: &Connection| {
         let sql =
             "SELECT group_concat(type || name || tbl_name || sql ORDER BY name) FROM sqlite_schema";
@@ -241,11 +247,13 @@ fn wrapped_keys(db: &Connection) -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
-fn copy_tags(from: &Connection, to: &Connection, table: &str, order: &str) -> Result<(), Error> {
-    let mut statement = from.prepare(&format!("SELECT * FROM {table} ORDER BY tag {order}"))?;
-    let tags = statement.query_map([], |row| <(Vec<u8>, i64)>::try_from(row))?;
-    for tag in tags.map_while(Result::ok) {
-        to.execute("INSERT OR IGNORE INTO alert_tags VALUES (?, ?)", tag)?;
+fn copy_tags(from: &Connection, to: &Connection, table: &str) -> Result<(), Error> {
+    for order in ["ASC", "DESC"] {
+        let mut statement = from.prepare(&format!("SELECT * FROM {table} ORDER BY tag {order}"))?;
+        let tags = statement.query_map([], |row| <(Vec<u8>, i64)>::try_from(row))?;
+        for tag in tags.map_while(Result::ok) {
+            to.execute("INSERT OR IGNORE INTO alert_tags VALUES (?, ?)", tag)?;
+        }
     }
     Ok(())
 }
@@ -319,22 +327,36 @@ mod tests {
         Store::salvage(dir.path(), &lock, is_told).unwrap();
     }
 
+    /// The lengths of the alerts that are rebuilt from a store of format 8, in which each had 500 bytes.
+    fn upgraded_after(damage: impl FnOnce(&mut [u8], usize, usize)) -> Vec<usize> {
+        let sql = format!("{ONE_COPY} DROP TABLE spare_tags; PRAGMA user_version = 8; VACUUM");
+        let (dir, lock) = with_rows(Table::Alerts, &sql, damage);
+        Store::salvage(dir.path(), &lock, |_, _| Ok(())).unwrap();
+        let store = Store::open(dir.path(), &lock).unwrap();
+        let rows = (0..40).filter_map(|number| {
+            spares::best(&store.db, &store.vault, Table::Alerts.place(number)).unwrap()
+        });
+        rows.map(|it| it.plain.len()).collect()
+    }
+
+    /// The rows are on six leaves, and the last has five.
+    fn assert_loses_only(lost: usize, damage: impl FnOnce(&mut [u8], usize, usize)) {
+        let whole = upgraded_after(|_, _, _| ());
+        assert!(whole.len() == 40 && whole[0] > 500);
+        assert_eq!(upgraded_after(damage), whole[lost..]);
+    }
+
     #[test]
-    #[should_panic(expected = "open bug: upgrade-of-a-damaged-store")]
     fn an_older_store_with_a_damaged_leaf_is_rebuilt_from_the_others() {
-        let rebuild = |flip: u8| {
-            let (dir, lock) = with_rows(
-                Table::Alerts,
-                &format!("{ONE_COPY} DROP TABLE spare_tags; PRAGMA user_version = 8; VACUUM"),
-                |bytes, _, leaf| bytes[leaf + 1] ^= flip,
-            );
-            Store::salvage(dir.path(), &lock, |_, _| Ok(()))
-        };
-        rebuild(0).unwrap();
-        assert!(
-            rebuild(0x10).is_ok(),
-            "open bug: upgrade-of-a-damaged-store"
-        );
+        assert_loses_only(0, |bytes, _, leaf| bytes[leaf + 1] ^= 0x10);
+        assert_loses_only(5, |bytes, _, leaf| bytes[leaf..][..4096].fill(0));
+    }
+
+    #[test]
+    fn an_older_store_with_one_leaf_written_over_another_loses_only_that_one() {
+        assert_loses_only(7, |bytes, _, leaf| {
+            bytes.copy_within(leaf..leaf + 4096, leaf - 4 * 4096)
+        });
     }
 
     #[test]
