@@ -84,7 +84,8 @@ impl Snapshot {
             return Err(damage_unresolved());
         }
         drop(db);
-        let mut file = self.copy.into_file();
+        // SQLite went by its name, so this fails if that is now another file's.
+        let mut file = self.copy.reopen()?;
         file.seek(io::SeekFrom::End(0))?;
         file.write_all(&made_ms.to_be_bytes())?;
         file.rewind()?;

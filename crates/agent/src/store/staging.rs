@@ -17,6 +17,17 @@ pub fn stage(folder: &Path) -> io::Result<NamedTempFile> {
     names.prefix("").suffix(PARTIAL).tempfile_in(folder)
 }
 
+/// Another's sweep can take the file before it is locked.
+fn stage_locked(folder: &Path) -> io::Result<NamedTempFile> {
+    loop {
+        let file = stage(folder)?;
+        let _not_on_every_file_system = file.as_file().lock();
+        if file.path().try_exists()? {
+            return Ok(file);
+        }
+    }
+}
+
 /// SQLite's journal of a partial store holds its rows too, and goes after it.
 pub fn sweep(folder: &Path) {
     files::sweep(folder);
@@ -53,9 +64,11 @@ fn is_store(file: &File) -> bool {
 /// Writes a backup or an export to `path`, for its owner alone and whole or not at all, and syncs its folder.
 pub fn save(bytes: &mut impl Read, path: &Path, overwrite: bool) -> io::Result<()> {
     let folder = std::path::absolute(path)?.with_file_name("");
-    sweep(&folder);
-    let mut file = stage(&folder)?;
-    let _not_on_every_file_system = file.as_file().try_lock();
+    // An agent's copies of its store are not locked, so only whoever has that store may sweep there.
+    if super::file::find(&folder).is_err() {
+        sweep(&folder);
+    }
+    let mut file = stage_locked(&folder)?;
     io::copy(bytes, &mut file)?;
     file.as_file().sync_all()?;
     match overwrite {
@@ -75,7 +88,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = |name: &str| dir.path().join(name);
         Store::create(dir.path(), &Lock::key([1; 32]), |_| Ok(())).unwrap();
-        std::fs::copy(path("agent.db"), path(".tmpAbCdEf")).unwrap();
+        std::fs::rename(path("agent.db"), path(".tmpAbCdEf")).unwrap();
         std::fs::write(path(".tmpTheirs"), "another program's").unwrap();
         let (_, crashed) = stage(dir.path()).unwrap().keep().unwrap();
         let under_way = stage(dir.path()).unwrap();
@@ -83,6 +96,45 @@ mod tests {
         save(&mut &b"new"[..], &path("new.backup"), true).unwrap();
         assert!(!crashed.exists() && !path(".tmpAbCdEf").exists());
         assert!(under_way.path().exists() && path(".tmpTheirs").exists());
+    }
+
+    #[test]
+    fn a_file_that_is_saved_in_the_agents_folder_spoils_no_backup() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let snapshot = Store::open(dir.path(), &lock).unwrap().snapshot().unwrap();
+        save(&mut &b"id,name"[..], &dir.path().join("roster.csv"), true).unwrap();
+        snapshot.into_backup(0).unwrap();
+    }
+
+    #[test]
+    fn a_copy_that_was_swept_and_then_written_under_its_name_is_no_backup() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let snapshot = Store::open(dir.path(), &lock).unwrap().snapshot().unwrap();
+        let mut paths = dir.path().read_dir().unwrap().map(|it| it.unwrap().path());
+        let copy = (paths.find(|it| it.to_string_lossy().ends_with(PARTIAL))).unwrap();
+        sweep(dir.path());
+        std::fs::copy(dir.path().join("agent.db"), copy).unwrap();
+        assert!(snapshot.into_backup(0).is_err());
+    }
+
+    #[test]
+    fn files_that_are_saved_in_one_folder_at_once_all_get_there() {
+        let dir = tempfile::tempdir().unwrap();
+        let is_done = std::sync::atomic::AtomicBool::new(false);
+        let failed = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_done.load(std::sync::atomic::Ordering::Relaxed) {
+                    sweep(dir.path());
+                }
+            });
+            let saves = (0..200).map(|_| save(&mut &b"new"[..], &dir.path().join("a"), true));
+            let failed = saves.filter(Result::is_err).count();
+            is_done.store(true, std::sync::atomic::Ordering::Relaxed);
+            failed
+        });
+        assert_eq!(failed, 0);
     }
 
     #[test]
