@@ -14,7 +14,6 @@ A write with no sync, which outlasts a crash of the process, was set aside on pa
 **Cost.** With a committee, after a crash she always waits 10 to 12 s, where a long-stopped agent offered at once. A clock that is under a minute fast at that start adds its error. A model measured an urgent alert at 13.3 s
 for 3.5, and with a clock 50 s fast at 58.7 s for 1.0. A rota, where a second offer tells nothing, at first had the same wait and now has only the lease's. One more sync at a start.
 
-That wait is open, as `wait-after-crash`. The file cannot say when she crashed, since its last write may have stalled. Trusting the first invite after the start was weighed on paper and set aside:
-a leader could name slower helpers for a round that she has answered, and two offers for one round show which columns are real.
+That wait is [open](bug-wait-after-crash.md).
 
 **Tests.** `a_disk_that_stalls_costs_no_offer` and the one for a committee beside it, in `regressions/rota/turns.rs`. They now count offers against pages, since the count that the first read is gone. `a_crash_rules_out_*` in `links/lease.rs`.

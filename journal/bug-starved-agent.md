@@ -11,11 +11,6 @@ and threw away all that it had signed. A worker that is starved so long for each
 
 **Cost.** Two atomic words for each tick of the links, whatever is real.
 
-**Still open.** No change was tried for either.
-
-| Bug | Cause | Weighed on paper |
-| --- | --- | --- |
-| `starved-agent-misses-tries` | With a committee a plan covers two rounds, so a worker that runs less often misses tries, which thin out meanwhile. On a rota one plan does for any round | Longer plans cost a starved worker more each time that it runs |
-| `backup-holds-alerts` | Copying the store is one step of the worker, as is compacting it. SQLite alone took 0.24 s of processor for 400,000 rows of 300 bytes, before any sync | rusqlite's sliced backup borrows the connection, so it cannot outlive a step. Slices of our own could make a wrong backup. Giving way to alerts would show, in the folder, when she sends |
+**Still open:** [missed tries](bug-starved-agent-misses-tries.md), and [the wait behind a backup](bug-backup-holds-alerts.md).
 
 **Test.** `a_starved_worker_keeps_what_it_has_signed_*` in `worker/tests/room.rs`. Each open bug has one that is expected to fail.
