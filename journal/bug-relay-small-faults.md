@@ -9,6 +9,4 @@
 | A follower whose clock was set back stayed current with every replica silent | Its timers are wall times | It forgets them when the clock steps back | `a_clock_that_is_set_back_keeps_no_silent_replica_in_touch` |
 | `--admin-listen` among the unit's flags kept the relay from starting | The unit gives it too | The last one counts | `the_units_admin_address_can_be_overridden` |
 
-**Still open.** While a relay has no descriptors, pages that are not in its memory get 503: `old_pages_are_served_while_no_file_can_be_opened`, expected to fail. It would have to keep every segment open.
-A year of one shard is 15,000 segments, so no limit on descriptors would hold them. Phones cannot bring it about, since they are turned away while 2,500 are left. A relay that has none takes no new connection either, and
-the 503 sends a reader to another replica.
+**Still open.** [Old pages need a descriptor](bug-old-pages-without-files.md).

@@ -58,6 +58,8 @@ pub(crate) struct Demand {
 struct Asked {
     streams: u32,
     pulls: Rate,
+    /// The part of those that were lead-ins.
+    lead_ins: Rate,
     /// Answers that waited as backlog.
     backlog: Rate,
     debts: Debts,
@@ -114,8 +116,10 @@ impl Demand {
         *streams = streams.saturating_add_signed(change);
     }
 
-    pub fn add_pull(&mut self, network: Network, wire_bytes: usize) {
-        self.networks.entry(network).or_default().pulls.new_bytes += wire_bytes;
+    pub fn add_pull(&mut self, network: Network, wire_bytes: usize, is_lead_in: bool) {
+        let asked = self.networks.entry(network).or_default();
+        asked.pulls.new_bytes += wire_bytes;
+        asked.lead_ins.new_bytes += if is_lead_in { wire_bytes } else { 0 };
     }
 
     /// Notes an answer that has gone as backlog. Returns whether the network takes more of those, and of
@@ -126,10 +130,14 @@ impl Demand {
         asked.bytes_per_s + asked.backlog.bytes_per_s as u64 > self.most_bytes_per_s
     }
 
-    /// Whether the network's pulls of the newest pages alone take far more than it counts for.
-    pub fn pulls_much(&self, network: Network) -> bool {
+    /// Whether the network pulls far more than it counts for, and mostly lead-ins.
+    /// A carrier's phones may poll for as much, but those that stayed ask for the newest page.
+    pub fn pulls_mostly_lead_ins(&self, network: Network) -> bool {
         let most = self.most_bytes_per_s.saturating_mul(GREEDY_TIMES);
-        (self.networks.get(&network)).is_some_and(|it| it.pulls.bytes_per_s > most as f64)
+        (self.networks.get(&network)).is_some_and(|it| {
+            let pulls = it.pulls.bytes_per_s;
+            pulls > most as f64 && it.lead_ins.bytes_per_s > pulls / 2.0
+        })
     }
 
     /// For a new feed, with the wire bytes of its first pages and lead-in, and of all its backlog.
@@ -244,6 +252,7 @@ impl Demand {
             let streams = f64::from(network.streams) * stream_bytes_per_s;
             let bytes_per_s = (streams + network.pulls.update(elapsed_s)) as u64;
             network.bytes_per_s = bytes_per_s;
+            network.lead_ins.update(elapsed_s);
             let wait_us = std::mem::take(&mut network.waits).of_a_phone_us(network.streams);
             asked.push((Reverse(bytes_per_s), wait_us));
             let others = network.backlog.update(elapsed_s) + network.redials.update(elapsed_s);

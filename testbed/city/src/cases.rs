@@ -69,6 +69,7 @@ impl Case {
             dials_within_ms: None,
             restarted_tenths: 0,
             networks: None,
+            sharing_tenths: 10,
             is_mixed: self == Self::Mixed,
             is_half_polling: false,
             has_light_readers: false,

@@ -76,7 +76,9 @@ impl<'a> Crowd<'a> {
             keys[usize::from(bucket.0)] = Some(key);
         }
         for (network, key) in networks.zip(keys.iter().flatten().cycle()) {
-            let network = scenario.networks.map_or(network, |count| network % count);
+            let shared =
+                (scenario.networks).filter(|_| network / 100 % 10 < scenario.sharing_tenths);
+            let network = shared.map_or(network, |count| network % count);
             crowd.add(network, Member::new(key.clone()), pool.clone());
         }
         crowd

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub restarted_tenths: usize,
     /// The phones share so many source networks, as behind carriers. Otherwise each has its own.
     pub networks: Option<u32>,
+    /// Only so many phones in ten do.
+    pub sharing_tenths: u32,
     /// A tenth of the phones poll, and a tenth doze.
     pub is_mixed: bool,
     /// Half of the phones poll.

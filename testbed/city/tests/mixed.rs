@@ -124,20 +124,37 @@ fn an_alert_that_began_twenty_pages_earlier_is_never_late_when_a_third_return() 
     assert_eq!(late, 0, "open bug: scattered-alerts");
 }
 
+fn half_poll(networks: u32, sharing_tenths: u32, seed: u64) -> Scenario {
+    Scenario {
+        networks: Some(networks),
+        sharing_tenths,
+        pace: Some(18),
+        is_half_polling: true,
+        is_mixed: false,
+        has_light_readers: false,
+        ..third_returns(seed)
+    }
+}
+
 #[test]
-#[should_panic(expected = "open bug: pollers-behind-few-addresses")]
 fn many_pollers_behind_four_addresses_are_never_late_when_a_third_return() {
-    let outcome = |is_half_polling| {
-        play(Scenario {
-            networks: Some(4),
-            pace: Some(18),
-            is_half_polling,
-            is_mixed: false,
-            has_light_readers: false,
-            ..third_returns(1)
-        })
-    };
-    assert_eq!(outcome(false).all().late, 0);
-    let late = late(&outcome(true), Group::Polling);
-    assert_eq!(late, 0, "open bug: pollers-behind-few-addresses");
+    let streaming = play(Scenario {
+        is_half_polling: false,
+        ..half_poll(4, 10, 1)
+    });
+    assert_eq!(streaming.all().late, 0);
+    for seed in 1..=3 {
+        assert_whole_readers_in_time(&play(half_poll(4, 10, seed)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: streams-beside-pollers")]
+fn nobody_is_late_when_half_the_phones_share_two_addresses_and_a_third_return() {
+    let outcomes = [1, 2, 3].map(|seed| play(half_poll(2, 5, seed)));
+    for outcome in &outcomes {
+        assert_eq!(late(outcome, Group::Polling), 0);
+    }
+    let late: u64 = outcomes.iter().map(|it| it.all().late).sum();
+    assert_eq!(late, 0, "open bug: streams-beside-pollers");
 }

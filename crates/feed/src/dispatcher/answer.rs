@@ -17,7 +17,7 @@ pub(super) enum Haste {
     Heavy,
     /// A head, or a light reader's tick. The next request waits for it, and it delays nobody by much.
     Small,
-    /// It goes on its network's credit, as a feed's does.
+    /// It goes on its network's credit, as a feed's does, but behind those of feeds that are due.
     LeadIn,
     /// Backlog that is level with that of feeds which have just begun.
     JustBack,
@@ -27,7 +27,8 @@ impl Haste {
     pub fn ahead_s(self) -> f64 {
         match self {
             Self::None | Self::Heavy => 0.0,
-            Self::Small | Self::LeadIn => HURRIED_AHEAD_S,
+            Self::LeadIn => HURRIED_AHEAD_S / 2.0,
+            Self::Small => HURRIED_AHEAD_S,
             Self::JustBack => JUST_BACK_AHEAD_S,
         }
     }
@@ -56,9 +57,9 @@ impl<W: Waiter> Dispatcher<W> {
         let pull @ (network, wire_bytes) = (allowance.network, egress::with_packets(bytes));
         let (uplink, stream_bytes_per_s) = (&self.uplink, self.stream_bytes_per_s);
         let is_just_back = allowance.is_just_back(now_us);
-        // A carrier's phones may poll for as much, but for the newest page.
-        let is_heavy = wanted == Class::LeadIn && self.demand.pulls_much(network);
-        if wanted == Class::LeadIn
+        let is_lead_in = wanted == Class::LeadIn;
+        let is_heavy = is_lead_in && self.demand.pulls_mostly_lead_ins(network);
+        if is_lead_in
             && is_just_back
             && !is_heavy
             && !self.queue.greedy.contains(&network)
@@ -68,7 +69,7 @@ impl<W: Waiter> Dispatcher<W> {
         }
         match allowance.class((wanted, bytes), stream_bytes_per_s, now_us) {
             Class::Newest => {
-                self.demand.add_pull(network, wire_bytes);
+                self.demand.add_pull(network, wire_bytes, is_lead_in);
                 let haste = match bytes {
                     _ if is_heavy => Haste::Heavy,
                     ..=SMALL_BYTES => Haste::Small,
