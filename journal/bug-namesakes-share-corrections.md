@@ -9,3 +9,16 @@
 **Cost.** None. Namesakes still count as one where two signs hold, since the phone is told no id for a person.
 
 **Test.** `a_correction_for_one_of_two_people_of_one_name_leaves_the_others_copy_alone`.
+
+## When one of them enrols again
+
+**Found** by a model testing that fix. Her new enrolment had the other's name and lacked the first alert, which made two signs. The other's correction also had two for her ended enrolment.
+
+**Fix.** Two signs count only if no third enrolment fits better. A copy under an ended enrolment of her name outweighs one with fewer signs. An ended enrolment is not taken for the past of one that
+goes on and has its own copy, if a later one has that name.
+
+**Tests.** `two_people_of_one_name_stay_apart_when_either_enrols_again`, and `a_thread_runs_through_three_enrolments_of_which_the_second_had_no_name` against going too far.
+
+**Still open** (`namesakes-both-enrol-again`). If both enrol again, or the phone has yet to hear that her old enrolment has ended, the two old copies show the same signs, and her correction marks both.
+No rule on the phone can do better: the two ways to pair old and new enrolments leave it the same state. Marking neither would let her own outdated copy pass for right.
+A cure needs the notice to name the enrolment that it replaces. `two_people_of_one_name_stay_apart_when_both_enrol_again` is expected to fail.

@@ -192,20 +192,32 @@ impl Inbox {
     }
 
     /// She may have enrolled again between the two. Each sign of that can mislead: names are missing,
-    /// put right or shared, and the phone may not have heard that an enrolment has ended. So it takes two.
+    /// put right or shared, and the phone may not have heard that an enrolment has ended. So it takes
+    /// two, and no third enrolment that fits better.
     fn have_same_reader(&self, member: &Member, mut pair: [&Alert; 2]) -> bool {
         pair.sort_by_key(|it| it.enrolment);
         let [old, new] = pair;
-        let first = (new.organizer, new.enrolment, old.corrects.unwrap_or(old.id));
+        let first_of = |enrolment| (new.organizer, enrolment, old.corrects.unwrap_or(old.id));
+        let first = first_of(new.enrolment);
         let lacks_first =
             || !self.alerts.contains_key(&first) && self.deleted.iter().all(|(it, _)| *it != first);
-        let has_same_name = old.person.is_some() && old.person == new.person;
+        let has_her_name = |person: &Option<String>| person.is_some() && *person == new.person;
+        let signs = |it: &Alert| (has_her_name(&it.person), member.has_ended(it.enrolment));
+        let has_surer_past = || {
+            let mut copies = (1..new.enrolment).filter_map(|it| self.get(&first_of(it)));
+            self.get(&first_of(old.enrolment)).is_some()
+                && copies.any(|it| signs(it) == (true, true))
+        };
+        let has_later_namesake = || {
+            let mut later = (member.with(new.organizer)).filter(|it| it.number > new.enrolment);
+            !member.has_ended(new.enrolment) && later.any(|it| has_her_name(&it.person))
+        };
         old.organizer == new.organizer
             && ([new.enrolment, NO_ENROLMENT].contains(&old.enrolment)
-                || match (has_same_name, member.has_ended(old.enrolment)) {
-                    (true, true) => true,
+                || match signs(old) {
+                    (true, true) => lacks_first() || !has_later_namesake(),
                     (false, false) => false,
-                    _ => lacks_first(),
+                    _ => lacks_first() && !has_surer_past(),
                 })
     }
 

@@ -184,6 +184,68 @@ fn a_correction_for_one_of_two_people_of_one_name_leaves_the_others_copy_alone()
     }
 }
 
+/// Enrolments 1 and 2 get an alert, and each that has `ended` is followed by a new one, all under one
+/// name. Returns those whose copies a correction for `reader` marks, and how many alerts go with it.
+fn corrected_among_namesakes(ended: &[usize], reader: usize) -> (Vec<u32>, usize) {
+    let phone = &mut phone();
+    let mut pairs = vec![phone.0.pair.clone()];
+    for nth in 1..2 + ended.len() {
+        pairs.push(phone.0.enrol_again());
+        let again = phone.0.member.enrolments[nth].clone();
+        phone.1.member.enrolments.push(again);
+    }
+    (phone.1.member.enrolments.iter_mut()).for_each(|it| it.person = Some("Ada".into()));
+    for pair in &pairs[..2] {
+        phone.0.pair = pair.clone();
+        deliver(phone, nth(0, None));
+    }
+    for number in ended {
+        phone.1.member.enrolments[number - 1].state = EnrolmentState::Replaced;
+    }
+    phone.0.pair = pairs[reader - 1].clone();
+    deliver(phone, nth(1, Some(0)));
+    let entries = phone.1.entries(at(BEGINS_MS));
+    assert_eq!(entries.len(), 3);
+    let marked = entries.iter().filter(|it| it.corrected_by.is_some());
+    let marked = marked.map(|it| it.alert.enrolment).collect();
+    (marked, phone.1.delete(&[id(1)]).unwrap())
+}
+
+#[test]
+fn two_people_of_one_name_stay_apart_when_either_enrols_again() {
+    for (ended, reader, hers) in [(1, 3, 1), (1, 2, 2), (2, 3, 2), (2, 1, 1)] {
+        let corrected = corrected_among_namesakes(&[ended], reader);
+        assert_eq!(corrected, (vec![hers], 2), "{ended} {reader}");
+    }
+}
+
+/// Nothing that the phone is told says which of the old enrolments a new one follows.
+#[test]
+#[should_panic(expected = "open bug: namesakes-both-enrol-again")]
+fn two_people_of_one_name_stay_apart_when_both_enrol_again() {
+    let (marked, _) = corrected_among_namesakes(&[1, 2], 3);
+    assert!(marked.contains(&1));
+    assert!(marked == [1], "open bug: namesakes-both-enrol-again");
+}
+
+#[test]
+fn a_thread_runs_through_three_enrolments_of_which_the_second_had_no_name() {
+    let phone = &mut phone();
+    for (index, name) in [Some("Ada"), None, Some("Ada")].into_iter().enumerate() {
+        if index > 0 {
+            phone.1.member.enrolments[index - 1].state = EnrolmentState::Replaced;
+            phone.0.pair = phone.0.enrol_again();
+            let again = phone.0.member.enrolments[index].clone();
+            phone.1.member.enrolments.push(again);
+        }
+        phone.1.member.enrolments[index].person = name.map(String::from);
+        deliver(phone, nth(index as u64, (index > 0).then_some(0)));
+    }
+    let entries = phone.1.entries(at(BEGINS_MS));
+    let marks = entries.iter().map(|it| it.corrected_by);
+    assert!(marks.eq([None, Some(id(2)), Some(id(2))]));
+}
+
 /// Whether each version was announced, in the order of the events.
 fn told(events: impl IntoIterator<Item = Event>) -> Vec<(AlertId, bool)> {
     let told = |event| match event {
