@@ -8,6 +8,8 @@
 
 Marking every phone as overflowed was set aside: each light reader would say `WAITING`, and keep its old keys, until she read whole pages. A light reader says so only while a record from before the upgrade waits. If she leaves that for over two days, a later whole read goes back where other phones no longer do, as after any `WAITING`.
 
+[Short runs never ended that search](bug-search-never-ends.md), so it now goes on beside the cursor.
+
 **Cost.** Once for each phone that reads whole pages, one to two days of them, as far as relays still hold those. New alerts are shown meanwhile. The store has one more row.
 
 **Test.** `the_upgrade_finds_a_text_that_was_passed_and_shows_no_relay_whether_there_was_one`. It replaces a test whose name stated the leak, and keeps its assertions.

@@ -3,16 +3,17 @@
 use std::fmt;
 
 use ed25519_dalek::VerifyingKey;
-use lantern_protocol::RecordFormat;
+use lantern_protocol::{Hash, RecordFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::cohort::{HeldKey, HeldKeys};
 use crate::open::{self, Holder};
 use crate::opened::Opened;
-use crate::pair::{Day, RATCHET_MS};
+use crate::pair::Day;
 use crate::pending::{LOOKBACK_PAGES, MAX_PENDING, Pending};
 use crate::tags::Tags;
 use crate::unvouched::Bundle;
+use crate::verified::Key;
 use crate::want::Want;
 use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle};
 
@@ -99,12 +100,14 @@ impl Contact {
                 .count()
     }
 
-    /// The start of the earliest day with a record of her own that waits for its text.
-    pub fn waits_since_ms(&self) -> Option<u64> {
+    /// Tells apart the records of her own that wait for their text.
+    pub fn waiting_records(&self) -> impl Iterator<Item = Hash> {
         let own = self.stored.pending.iter().filter(|it| !it.of_cohort);
-        let long = self.stored.long.0.iter().map(|it| it.day);
-        let day = own.map(|it| it.day).chain(long).min()?;
-        Some(u64::from(day.0) * RATCHET_MS)
+        let long = self.stored.long.0.iter().map(|it| &it.pseudonym);
+        let keys = own.map(|it| match &it.pseudonym {
+            Key::Sent(key) | Key::Encoded { blind: key, .. } => key,
+        });
+        keys.chain(long).map(|key| Hash::of(&[key]))
     }
 
     /// It changes with every notification, where the contact's own stored form seldom does.
@@ -126,13 +129,18 @@ impl Contact {
     /// the time of the page at the cursor: see [`Pair::forget_before`].
     pub fn forget_before(&mut self, time_ms: u64) {
         let today = Day::at(time_ms);
-        self.stored.pair.forget_before(time_ms);
-        self.stored.cohorts.forget_before(time_ms);
-        self.keys.take_if(|keys| keys.day < today);
+        self.forget_keys_before(time_ms);
         self.forget_records_before(today);
         if self.ahead.is_some() {
             self.ahead(|contact| contact.forget_records_before(today));
         }
+    }
+
+    /// The same, but records go on waiting. Their texts need no day's key.
+    pub fn forget_keys_before(&mut self, time_ms: u64) {
+        self.stored.pair.forget_before(time_ms);
+        self.stored.cohorts.forget_before(time_ms);
+        self.keys.take_if(|keys| keys.day < Day::at(time_ms));
     }
 
     fn forget_records_before(&mut self, today: Day) {

@@ -93,7 +93,7 @@ fn bytes_of(report: &Report) -> usize {
         Report::Pages(pages) | Report::Preview(pages) => {
             pages.iter().map(|page| page.encoded().len()).sum()
         }
-        Report::Contradiction(page) => page.encoded().len(),
+        Report::Contradiction(page) | Report::Searched(page) => page.encoded().len(),
         Report::Digests { digests, .. } => digests.iter().map(digest_bytes).sum(),
         Report::Columns { columns, .. } => columns.iter().map(|(_, it)| it.len()).sum(),
         _ => 0,

@@ -15,8 +15,8 @@ pub(crate) struct Start {
     pub directories: Directories,
     pub bucket: Bucket,
     pub cursor: Option<Cursor>,
-    /// Where the reader starts instead, after an upgrade.
-    pub search_start: Option<Cursor>,
+    /// The pages that whole reads fetch again after an upgrade, as far as the cursor has passed them.
+    pub unsearched: Option<Range<u64>>,
     /// Whether the keeper has the pages before the cursor, in which a record's text may lie.
     pub has_lookback: bool,
     /// Whether it takes over from a reader whose reports were dropped.
@@ -60,6 +60,9 @@ pub(crate) enum Report {
     Pages(Vec<VerifiedPage>),
     /// The newest pages, while there is still a backlog before them.
     Preview(Vec<VerifiedPage>),
+    /// The next of [`Start::unsearched`] that is not pruned.
+    Searched(VerifiedPage),
+    SearchEnded,
     /// Pages from the cursor on that are past the federation's retention.
     Pruned(Range<u64>),
     /// A certified page that does not extend the cursor.

@@ -58,8 +58,9 @@ enum Mode {
 impl Run {
     pub fn follow(self, dir: &Path, json: bool) -> anyhow::Result<ExitCode> {
         let (reads, cache) = (self.reads(), self.cache);
+        let is_whole = !matches!(reads, Reads::Light(_));
         anyhow::ensure!(
-            !(self.once && matches!(reads, Reads::Light(_))),
+            is_whole || !self.once,
             "--once cannot be used with light reads: the time that it took would tell how much came"
         );
         let mut phone = Phone::open(dir)?;
@@ -72,6 +73,15 @@ impl Run {
         let (mut outcome, mut printer) = (Ok(ExitCode::SUCCESS), show::Events::new(json));
         let mut warned = json;
         phone.run(&Options { reads, cache }, &control, |event| {
+            // The search after an upgrade may have ended since the first verdict.
+            if !json
+                && warned
+                && printer.said_waiting
+                && is_whole
+                && matches!(event, Event::Current)
+            {
+                printer.said_waiting = Phone::open(dir).map_or(true, |it| it.status().overflowed);
+            }
             let mut printed = printer.print(&mut io::stdout(), &event);
             let is_verdict = matches!(event, Event::Current | Event::CutOff);
             if is_verdict && self.once {

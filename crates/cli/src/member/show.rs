@@ -14,7 +14,8 @@ use crate::terminal::{plain, time};
 const CUT_OFF: &str = "CUT OFF: there may be alerts that this phone has not got";
 
 const OVERFLOW: &str = "WAITING: more came at once than the phone could take. \
-    `lantern member run --once` gets the rest, and shows a relay roughly when that was.";
+    `lantern member run --once` gets the rest, and shows a relay roughly when that was. \
+    After an upgrade it can take `lantern member run` some minutes.";
 
 /// An alert that went this long after its organizer's clock says it was sent shows both times.
 const LATE_MS: u64 = 60_000;
@@ -24,7 +25,7 @@ pub struct Events {
     json: bool,
     /// Why the last source was left.
     cause: Option<String>,
-    said_waiting: bool,
+    pub said_waiting: bool,
     said_revoked: bool,
     said_missed: bool,
 }
@@ -295,8 +296,8 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if status.damaged {
         writeln!(
             out,
-            "DAMAGED: part of this phone's storage was lost. Today's alerts are read again, but \
-             earlier ones may be missing. Ask your organizers what they sent."
+            "DAMAGED: part of this phone's storage was lost. It reads again as far back as its \
+             keys allow, but earlier alerts may be missing. Ask your organizers what they sent."
         )?;
     } else if status.repairs > 0 {
         writeln!(

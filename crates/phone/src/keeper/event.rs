@@ -65,7 +65,8 @@ pub enum Event {
     /// These pages were past the federation's retention before the phone could read them.
     Pruned(Range<u64>),
     /// More came at once than light reads could fetch, or than the phone could hold while it was held up.
-    /// A run with whole reads gets the rest, and any other repeats this at its start.
+    /// A run with whole reads gets the rest, and any other repeats this at its start. It also
+    /// comes before `Current` if an earlier release left half an alert, and the search for the rest goes on.
     Overflow,
     Directory(SignedDirectory),
 }

@@ -259,16 +259,19 @@ impl Member {
         (self.enrolments.iter_mut()).for_each(|it| it.contact.forget_ahead());
     }
 
-    /// The start of the earliest day with a record that waits for its text.
-    pub(super) fn waits_since_ms(&self) -> Option<u64> {
-        let contacts = self.enrolments.iter().map(|it| &it.contact);
-        contacts.filter_map(Contact::waits_since_ms).min()
+    pub(super) fn waiting_records(&self) -> impl Iterator<Item = Hash> {
+        (self.enrolments.iter()).flat_map(|it| it.contact.waiting_records())
     }
 
     /// The start of the earliest day whose pages can still be opened.
     pub(crate) fn first_day_ms(&self) -> Option<u64> {
         let pairs = self.enrolments.iter().map(|it| it.contact.pair());
         pairs.map(Pair::first_day_ms).min()
+    }
+
+    /// As [`Member::forget_before`], but keeps what an alert needs whose text comes late.
+    pub(super) fn forget_keys_before(&mut self, time_ms: u64) {
+        (self.enrolments.iter_mut()).for_each(|it| it.contact.forget_keys_before(time_ms));
     }
 
     /// Erases the secrets that open pages from before the day of `time_ms`.

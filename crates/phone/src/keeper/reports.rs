@@ -79,7 +79,7 @@ impl State {
             directories: self.directories.clone(),
             bucket: self.bucket(),
             cursor: self.progress.cursor,
-            search_start: self.search_start(),
+            unsearched: self.pages_to_search(),
             has_lookback: self.run.is_whole && self.has_lookback(),
             goes_back: self.run.gap.is_some(),
             known_ms: self.earliest_time_ms(now).unwrap_or(0),
@@ -100,6 +100,7 @@ impl State {
     /// Replicas see a run end, so the next may start there.
     pub fn end_run(&mut self) {
         self.record.may_be_ahead = self.run.told_until.is_some();
+        self.checkpoint_search();
         self.run = Run::default();
         self.checkpoint();
     }
@@ -153,6 +154,11 @@ impl State {
                     self.keep(found, now, events);
                 }
             }
+            Report::Searched(page) => {
+                let found = self.search(page, CHECKPOINT_PAGES);
+                self.keep(found, now, events);
+            }
+            Report::SearchEnded => self.end_search(),
             Report::Pruned(pages) => self.skip(pages, events),
             Report::Digests {
                 track,
@@ -178,11 +184,16 @@ impl State {
             }
             Report::Dropped if self.run.is_whole => {
                 self.run.gap = Some(Gap::Found);
+                self.set_search_back();
                 // In case the run ends first.
                 self.read_again_from(self.next_page().unwrap_or_default(), &mut Vec::new());
             }
             Report::Dropped => self.read_again_from(self.next_page().unwrap_or_default(), events),
-            Report::Level => self.run.level = true,
+            Report::Level => {
+                self.run.level = true;
+                events
+                    .extend((self.run.is_whole && self.awaits_search()).then_some(Event::Overflow));
+            }
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
             Report::Directory(directory) => {
                 let is_new = self.directories.add(directory.clone())?;
@@ -244,7 +255,6 @@ impl State {
         self.window.push(page.clone());
         self.run.heard = now;
         let number = page.header().number;
-        self.note_searched(number, CHECKPOINT_PAGES);
         if self.progress.cursor.is_some_and(|it| number < it.next) {
             let found = self.member.search(&self.window, Pass::Back);
             return self.keep(found, now, events);
@@ -321,10 +331,14 @@ impl State {
 
     /// Erasing cannot be undone, so neither the relays' clock nor the phone's decides it alone.
     fn forget_before(&mut self, page_ms: u64, now: Moment) {
-        if !self.needs_whole_reads() {
-            self.forget_unsearched();
-            let first_day_ms = self.member.first_day_ms();
-            self.member.forget_before(page_ms.min(now.wall_ms));
+        if self.record.overflow.is_none() {
+            let (first_day_ms, time_ms) = (self.member.first_day_ms(), page_ms.min(now.wall_ms));
+            if self.awaits_search() {
+                self.member.forget_keys_before(time_ms);
+            } else {
+                self.forget_unsearched();
+                self.member.forget_before(time_ms);
+            }
             self.unsaved |= self.member.first_day_ms() != first_day_ms;
         }
     }

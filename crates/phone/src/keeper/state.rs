@@ -49,6 +49,8 @@ pub(crate) struct State {
 pub(super) struct Run {
     /// The newest pages, while the cursor is far behind them. They come again in order.
     pub preview: Preview,
+    /// The last pages of the search after an upgrade.
+    pub searched: Window,
     /// Indexed by track.
     pub digests: [Digests; 2],
     pub wanted: Wanted,

@@ -155,7 +155,8 @@ impl State {
     /// What earlier runs warned of, and still holds.
     pub fn standing_warnings(&self) -> impl Iterator<Item = Event> {
         let forks = self.forks.iter().cloned().map(Event::Fork);
-        forks.chain(self.needs_whole_reads().then_some(Event::Overflow))
+        let waits = !self.run.is_whole && self.needs_whole_reads();
+        forks.chain(waits.then_some(Event::Overflow))
     }
 
     /// Tells of each organizer who has left the directory since the last call, or has come back. A

@@ -1,30 +1,33 @@
 //! The pages in which releases up to 0.4.0 may have passed by the text of a record that waits.
 //!
 //! Every upgraded phone searches them when it reads whole pages. If only one with such a record did,
-//! a relay would learn that she had had an alert.
+//! a relay would learn that she had had an alert. The cursor goes on meanwhile, so it may pass a piece
+//! whose link the search has yet to find. The search therefore follows it for as long as a record waits.
 
-use lantern_notification::RATCHET_MS;
-use lantern_protocol::{PageNumber, Round};
+use std::ops::Range;
+
+use lantern_notification::{LOOKBACK_PAGES, RATCHET_MS};
+use lantern_protocol::{Hash, PageNumber, Round};
 use serde::{Deserialize, Serialize};
 
+use super::member::{Found, Pass};
 use super::state::State;
-use crate::chain::Cursor;
+use super::window::Window;
+use crate::chain::{Cursor, VerifiedPage};
 
 /// A record waits until the end of the day after its own.
 const WAIT_MS: u64 = 2 * RATCHET_MS;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Unsearched {
-    /// They end at the cursor.
-    from: PageNumber,
-    /// The cursor at the upgrade.
-    upgraded_at: PageNumber,
-    /// Whether a record waited then. Only the member may learn of it.
-    had_record: bool,
+    /// Their start moves only where replicas can foresee it, as the stored cursor does.
+    pages: Range<u64>,
+    /// Those that waited at the upgrade. Only the member may learn whether there are any.
+    records: Vec<Hash>,
 }
 
 impl State {
-    /// Where it starts follows from the cursor, which replicas know. A round makes at most one page.
+    /// The pages follow from the cursor, which replicas know. A round makes at most one page.
     pub fn note_upgrade(&mut self) {
         let Some(cursor) = self.progress.cursor else {
             return;
@@ -34,46 +37,67 @@ impl State {
             Round(0) => WAIT_MS,
             round => RATCHET_MS + settings.round_start_ms(round).saturating_sub(1) % RATCHET_MS,
         };
-        let rounds = back_ms.div_ceil(settings.round_ms.into());
+        let rounds = |ms: u64| ms.div_ceil(settings.round_ms.into()) + 1;
         self.record.told_before = self.record.overflow.unwrap_or(cursor.next);
         self.record.unsearched = self.progress.as_of_ms.map(|_| Unsearched {
-            from: PageNumber(cursor.next.0.saturating_sub(rounds + 1)),
-            upgraded_at: cursor.next,
-            had_record: self.member.waits_since_ms().is_some(),
+            pages: cursor.next.0.saturating_sub(rounds(back_ms))..cursor.next.0 + rounds(WAIT_MS),
+            records: self.member.waiting_records().collect(),
         });
     }
 
-    /// Where the reader starts, if that is before the cursor.
-    pub(super) fn search_start(&self) -> Option<Cursor> {
-        let unsearched = self.record.unsearched.filter(|_| self.run.is_whole)?;
-        let start = Cursor::well_before(unsearched.from);
-        (start.next < self.progress.cursor?.next).then_some(start)
+    /// With their look-back.
+    pub(super) fn pages_to_search(&self) -> Option<Range<u64>> {
+        let pages = &self.record.unsearched.as_ref()?.pages;
+        Some(pages.start.saturating_sub(LOOKBACK_PAGES)..pages.end)
     }
 
-    /// For each page that is read whole and in order. It is stored only where replicas can foresee it.
-    pub(super) fn note_searched(&mut self, page: PageNumber, checkpoint_pages: u64) {
-        let Some(unsearched) = &mut self.record.unsearched else {
-            return;
-        };
-        if page.next() >= unsearched.upgraded_at {
-            (self.record.unsearched, self.unsaved) = (None, true);
-        } else if page > unsearched.from && page.0.is_multiple_of(checkpoint_pages) {
-            (unsearched.from, self.unsaved) = (page, true);
+    pub(super) fn search(&mut self, page: VerifiedPage, checkpoint_pages: u64) -> Vec<Found> {
+        let next = page.header().number.next();
+        self.run.searched.push(page);
+        if next.0.is_multiple_of(checkpoint_pages) {
+            self.checkpoint_search();
         }
+        self.member.search(&self.run.searched, Pass::Back)
+    }
+
+    pub(super) fn checkpoint_search(&mut self) {
+        let (unsearched, newest) = (self.record.unsearched.as_mut(), self.run.searched.newest());
+        if let Some((Unsearched { pages, .. }, newest)) = unsearched.zip(newest) {
+            pages.start = pages.start.max(newest.header().number.next().0);
+            self.unsaved = true;
+        }
+    }
+
+    /// For when reports were dropped. Going on from there would show where the keeper stood.
+    pub(super) fn set_search_back(&mut self) {
+        self.run.searched = Window::default();
+        if let Some(Unsearched { pages, .. }) = &mut self.record.unsearched {
+            let start = Cursor::well_before(PageNumber(pages.start)).next.0;
+            pages.start = pages.start.min(start + LOOKBACK_PAGES);
+        }
+    }
+
+    pub(super) fn end_search(&mut self) {
+        self.run.searched = Window::default();
+        self.unsaved |= self.record.unsearched.take().is_some();
     }
 
     /// Once light reads have outlasted any record of that time, there is nothing to search for.
     pub(super) fn forget_unsearched(&mut self) {
-        let rounds = WAIT_MS / u64::from(self.directories.latest().settings.round_ms);
         let next = self.progress.cursor.map_or(0, |it| it.next.0);
-        let is_over = |it: &mut Unsearched| next > it.upgraded_at.0 + rounds;
-        self.unsaved |= self.record.unsearched.take_if(is_over).is_some();
+        if !self.run.is_whole && self.pages_to_search().is_some_and(|it| next >= it.end) {
+            self.end_search();
+        }
+    }
+
+    /// Whether a record from before the upgrade waits, and the search may yet find its text.
+    pub(super) fn awaits_search(&self) -> bool {
+        (self.record.unsearched.as_ref())
+            .is_some_and(|old| (self.member.waiting_records()).any(|it| old.records.contains(&it)))
     }
 
     /// Whether an alert may lie in pages that only a run with whole reads goes back for.
     pub(super) fn needs_whole_reads(&self) -> bool {
-        let had_record = self.record.unsearched.is_some_and(|it| it.had_record);
-        self.record.overflow.is_some()
-            || (had_record && !self.run.is_whole && self.member.waits_since_ms().is_some())
+        self.record.overflow.is_some() || self.awaits_search()
     }
 }

@@ -92,11 +92,16 @@ impl Reading {
 
     /// A source's word is not enough to skip pages: its oldest page must be certified, and so old
     /// that a signed retention has let everything before it go.
-    pub(super) fn skip_to(&mut self, oldest: &Header) -> Result<(), Trouble> {
+    pub(super) fn check_pruned_before(&self, oldest: &Header) -> Result<(), Trouble> {
         let newest = self.newest.ok_or(Trouble::Withheld)?.round;
-        if !self.may_be_pruned_before(oldest.round, newest) {
-            return Err(Trouble::Withheld);
+        match self.may_be_pruned_before(oldest.round, newest) {
+            true => Ok(()),
+            false => Err(Trouble::Withheld),
         }
+    }
+
+    pub(super) fn skip_to(&mut self, oldest: &Header) -> Result<(), Trouble> {
+        self.check_pruned_before(oldest)?;
         let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..oldest.number.0;
         if self.next() < missed.end {
             self.cursor = Some(Cursor::starting_at(oldest.number));

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
 use lantern_notification::LOOKBACK_PAGES;
@@ -64,6 +64,8 @@ pub(super) struct Reading {
     pub(super) anchor: Option<Cursor>,
     /// Earlier pages are read only to hide where the keeper stood.
     pub(super) needed_from: u64,
+    /// What is left of the search after an upgrade.
+    pub(super) unsearched: Option<Range<u64>>,
     /// The newest page seen in this run.
     pub(super) newest: Option<Header>,
     /// Replicas prune a page in every round. So many of their oldest are taken to be gone, or a
@@ -102,7 +104,6 @@ impl Reading {
             Some(_) if !start.has_lookback => with_lookback(cursor),
             _ => cursor,
         });
-        let cursor = start.search_start.or(cursor);
         let needed_from = cursor.map_or(0, |it| it.next.0);
         let cursor = cursor.map(|it| match start.goes_back {
             true => Cursor::well_before(it.next),
@@ -127,6 +128,7 @@ impl Reading {
             cursor,
             anchor: start.cursor,
             needed_from,
+            unsearched: start.unsearched,
             newest: None,
             forked_at: Cell::default(),
             directory_failures: 0,

@@ -1,7 +1,7 @@
 //! What a run that was cut short, or held up, leaves to the next.
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::LOOKBACK_PAGES;
+use lantern_notification::{LOOKBACK_PAGES, RATCHET_MS};
 use lantern_protocol::PageNumber;
 
 use super::pieces::History;
@@ -16,7 +16,7 @@ use crate::store::Store;
 use crate::telling::telling;
 use crate::{Control, Event, Reads};
 
-fn pages(world: &World, numbers: std::ops::Range<usize>) -> Report {
+pub(super) fn pages(world: &World, numbers: std::ops::Range<usize>) -> Report {
     let pages = world.pages[numbers].iter();
     Report::Pages(pages.map(|it| verified(world, &it.bytes)).collect())
 }
@@ -340,7 +340,11 @@ fn the_search_after_an_upgrade_is_made_once_and_misses_nothing_if_its_pages_are_
         trial.run(&world, from_ms..from_ms + 50_000, 0);
         assert_eq!(trial.shown_ids(), [new]);
         let first_read = *trial.read_ms.keys().min().unwrap();
-        assert!((first_held.max(2048)..first_held.max(2048) + 20).contains(&first_read));
+        // A look-back before the start of the day before the cursor's.
+        let day_ms = (world.pages[4999].saved_ms / RATCHET_MS - 1) * RATCHET_MS;
+        let day = world.pages.partition_point(|it| it.saved_ms < day_ms) as u64;
+        let first = first_held.max(day - LOOKBACK_PAGES - 3);
+        assert!((first..(first + 4).max(first_held + 20)).contains(&first_read));
         let told = trial.events.iter().filter_map(|(_, event)| match event {
             Event::Page(page) => Some(page.header().number.0),
             _ => None,
@@ -354,7 +358,6 @@ fn the_search_after_an_upgrade_is_made_once_and_misses_nothing_if_its_pages_are_
 }
 
 #[test]
-#[should_panic(expected = "open bug: search-never-ends")]
 fn the_search_after_an_upgrade_goes_on_from_where_a_short_run_left_it() {
     let mut world = World::new(1, |settings| settings.round_ms = 60_000);
     world.publish(5000);
@@ -364,12 +367,16 @@ fn the_search_after_an_upgrade_goes_on_from_where_a_short_run_left_it() {
         (state.apply(pages(&world, 4990..5000), now, &mut Vec::new())).unwrap();
         state.note_upgrade();
         state.begin_run(Reads::Stream, now);
-        (state.apply(pages(&world, 2048..searched_to), now, &mut Vec::new())).unwrap();
+        for page in &world.pages[2048..searched_to] {
+            let report = Report::Searched(verified(&world, &page.bytes));
+            state.apply(report, now, &mut Vec::new()).unwrap();
+        }
         state.end_run();
         trial.run(&world, world.now_ms()..world.now_ms() + 50_000, 0);
         *trial.read_ms.keys().min().unwrap()
     };
-    assert!(next_start(4700) > 4000);
-    let start = next_start(4200);
-    assert!(start > 3500, "open bug: search-never-ends, {start}");
+    assert_eq!(
+        [4700, 4200].map(next_start),
+        [4700, 4200].map(|it| it as u64 - LOOKBACK_PAGES)
+    );
 }

@@ -22,6 +22,7 @@ mod scenarios;
 mod schedules;
 mod statuses;
 mod storage;
+mod upgrade;
 mod world;
 
 use std::cell::RefCell;
@@ -164,6 +165,9 @@ impl Trial {
                     for page in pages {
                         (self.read_ms.entry(page.header().number.0)).or_insert(true_ms);
                     }
+                }
+                if let Report::Searched(page) = &report {
+                    (self.read_ms.entry(page.header().number.0)).or_insert(true_ms);
                 }
                 self.state.apply(report, now, &mut events).unwrap();
             }

@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use lantern_protocol::Header;
+
+use super::pull::Backlog;
 use crate::chain::VerifiedPage;
 use crate::error::Trouble;
 use crate::reader::visit::Reading;
@@ -18,11 +21,30 @@ const BATCH_EVERY_MS: u64 = 100;
 pub(super) const BATCH_PAGES: u64 = 56;
 
 #[derive(Default)]
+pub(super) struct Batch {
+    ends_ms: u64,
+    pages: u64,
+}
+
+impl Batch {
+    /// Whether the present batch has room for one more frame.
+    pub fn has_room(&mut self, reading: &Reading) -> bool {
+        if reading.now_ms() >= self.ends_ms {
+            (self.ends_ms, self.pages) = (reading.now_ms() + BATCH_EVERY_MS, 0);
+        }
+        self.pages < BATCH_PAGES || reading.clock.has_come(self.ends_ms)
+    }
+
+    pub fn count_frame(&mut self) {
+        self.pages += 1;
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct Held {
     /// Past the cursor. The keeper has previewed them, and gets them again in order.
     pages: BTreeMap<u64, (Source, VerifiedPage)>,
-    batch_ends_ms: u64,
-    batch_pages: u64,
+    pub(super) batch: Batch,
     /// A certified page did not extend the cursor. Until one does, pages are read only in order.
     pub(super) is_contradicted: bool,
 }
@@ -49,50 +71,14 @@ impl Held {
         self.pages.is_empty()
     }
 
-    /// Whether the present batch has room for one more frame.
-    pub(super) fn has_room(&mut self, reading: &Reading) -> bool {
-        if reading.now_ms() >= self.batch_ends_ms {
-            (self.batch_ends_ms, self.batch_pages) = (reading.now_ms() + BATCH_EVERY_MS, 0);
-        }
-        self.batch_pages < BATCH_PAGES || reading.clock.has_come(self.batch_ends_ms)
-    }
-
-    pub(super) fn count_frame(&mut self) {
-        self.batch_pages += 1;
-    }
-
-    pub(super) fn add(
-        &mut self,
-        reading: &mut Reading,
-        source: Source,
-        page: VerifiedPage,
-    ) -> Result<(), Trouble> {
-        let number = page.header().number.0;
-        if reading.cursor.is_some() && number == reading.next() {
-            self.pages.remove(&number);
-            return self.pass(reading, page);
-        } else if number < reading.next() || self.is_contradicted {
-            return Ok(());
-        }
-        let is_new = self.pages.insert(number, (source, page.clone())).is_none();
-        // Pages before the keeper's cursor only fill its look-back. Their alerts may have been deleted.
-        if is_new && reading.anchor.is_none_or(|it| it.next.0 <= number) {
-            reading.report(Report::Preview(vec![page]));
-        }
-        if self.pages.len() > MAX_HELD_PAGES {
-            self.pages.pop_first();
-        }
-        Ok(())
-    }
-
     /// Moves the cursor across the pages that now follow it. A failure names the source to blame.
     pub(super) fn release(&mut self, reading: &mut Reading) -> Result<(), (Source, Trouble)> {
         while let Some(cursor) = reading.cursor
             && (self.pages.first_key_value()).is_some_and(|(number, _)| *number <= cursor.next.0)
-            && self.has_room(reading)
+            && self.batch.has_room(reading)
             && let Some((_, (source, page))) = self.pages.pop_first()
         {
-            self.count_frame();
+            self.batch.count_frame();
             (self.add(reading, source, page)).map_err(|trouble| (source, trouble))?;
         }
         Ok(())
@@ -124,5 +110,48 @@ impl Held {
         }
         self.pages.clear();
         extended
+    }
+}
+
+impl Backlog for Held {
+    fn batch(&mut self) -> &mut Batch {
+        &mut self.batch
+    }
+
+    fn edge(&self, reading: &Reading, first: u64) -> Option<Range<u64>> {
+        let gap = self
+            .gaps(reading)
+            .into_iter()
+            .find(|it| it.contains(&first));
+        (first > reading.next() && first < self.top(reading))
+            .then(|| first..gap.map_or(first + 1, |gap| gap.end))
+    }
+
+    fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble> {
+        reading.skip_to(oldest)
+    }
+
+    fn add(
+        &mut self,
+        reading: &mut Reading,
+        source: Source,
+        page: VerifiedPage,
+    ) -> Result<(), Trouble> {
+        let number = page.header().number.0;
+        if reading.cursor.is_some() && number == reading.next() {
+            self.pages.remove(&number);
+            return self.pass(reading, page);
+        } else if number < reading.next() || self.is_contradicted {
+            return Ok(());
+        }
+        let is_new = self.pages.insert(number, (source, page.clone())).is_none();
+        // Pages before the keeper's cursor only fill its look-back. Their alerts may have been deleted.
+        if is_new && reading.anchor.is_none_or(|it| it.next.0 <= number) {
+            reading.report(Report::Preview(vec![page]));
+        }
+        if self.pages.len() > MAX_HELD_PAGES {
+            self.pages.pop_first();
+        }
+        Ok(())
     }
 }

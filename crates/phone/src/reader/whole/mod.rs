@@ -6,6 +6,7 @@
 //! | --- | --- | --- |
 //! | [`feeds`] | Any relay, for new pages and the recent backlog | Always |
 //! | [`pull`] | A replica, for the rest of the backlog | No feed owes it |
+//! | [`search`] | A replica, for pages that an earlier release has read | The phone has every other page |
 //! | [`watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue, and they have not [`vouched`] that there is none |
 
 mod backoff;
@@ -13,6 +14,7 @@ mod feed;
 mod feeds;
 mod held;
 mod pull;
+mod search;
 mod timeouts;
 mod vouched;
 mod watch;
@@ -33,7 +35,8 @@ use backoff::Backoff;
 use feed::{Feed, NEW_FEED_MS};
 use feeds::Feeds;
 pub(super) use held::Held;
-use pull::Pull;
+use pull::{Backlog, Pull};
+use search::Search;
 use vouched::Vouched;
 use watch::Watch;
 
@@ -60,6 +63,7 @@ struct Whole<'a> {
     feeds: Feeds,
     held: &'a mut Held,
     pull: Pull,
+    search: Option<Box<Search>>,
     watch: Watch,
     vouched: Vouched,
     /// No page counts as late before this.
@@ -80,6 +84,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         feeds: Feeds::new(reading),
         held,
         pull: Pull::default(),
+        search: reading.unsearched.is_some().then(|| Search::new().into()),
         watch: Watch::new(),
         vouched: Vouched::default(),
         grace_ms: reading.now_ms() + WAKING_MS,
@@ -102,7 +107,9 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
             _ = reading.place();
             whole.release(reading);
         }
-        if whole.is_level(reading)
+        let is_searching = whole.search.is_some() && Box::pin(whole.search(reading)).await;
+        if !is_searching
+            && whole.is_level(reading)
             && reading.report_if_level()
             && let Reads::Doze { every } = reading.reads
         {
@@ -129,6 +136,17 @@ impl Whole<'_> {
             && self.feeds.answered().any(is_reached)
     }
 
+    /// Returns whether the run should wait for the search.
+    async fn search(&mut self, reading: &mut Reading) -> bool {
+        let (is_level, has_gaps) = (self.is_level(reading), !self.held.is_empty());
+        let Some(search) = &mut self.search else {
+            return false;
+        };
+        let is_searching = search.go_on(reading, is_level, has_gaps).await;
+        self.search.take_if(|_| reading.unsearched.is_none());
+        is_searching
+    }
+
     async fn take_pages(&mut self, reading: &mut Reading) {
         // The latest first, so that a feed which floods the phone cannot starve its rivals.
         let sources = Vec::from_iter(
@@ -151,7 +169,9 @@ impl Whole<'_> {
             }
         }
         self.release(reading);
-        self.pull.read(reading, self.held).await;
+        if let Err((source, trouble)) = self.pull.read(reading, self.held).await {
+            reading.blame(source, trouble);
+        }
         self.release(reading);
     }
 
@@ -170,10 +190,10 @@ impl Whole<'_> {
 
     /// Returns the feed unless it has failed.
     async fn read_feed(&mut self, reading: &mut Reading, mut feed: Feed) -> Option<Feed> {
-        while self.held.has_room(reading)
+        while self.held.batch.has_room(reading)
             && let Poll::Ready(fed) = feed.read(reading, self.held.is_contradicted)
         {
-            self.held.count_frame();
+            self.held.batch.count_frame();
             reading.tell_the_date(feed.connection().lead);
             let top = self.held.top(reading);
             let outcome = match fed {
@@ -398,7 +418,7 @@ impl Whole<'_> {
             }
         } else if self.feeds.open.iter().any(|feed| feed.is_successor) {
             // It may be about to bring them.
-        } else if self.feeds.answered().next().is_some() && self.held.has_room(reading) {
+        } else if self.feeds.answered().next().is_some() && self.held.batch.has_room(reading) {
             self.pull.ask(reading, &gaps, top);
         }
     }

@@ -6,10 +6,12 @@
 use std::ops::Range;
 use std::task::Poll;
 
+use lantern_protocol::Header;
 use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
 
-use super::held::{BATCH_PAGES, Held};
+use super::held::{BATCH_PAGES, Batch};
 use crate::buffered::BufferedConnection;
+use crate::chain::VerifiedPage;
 use crate::error::Trouble;
 use crate::reader::connections::timed_out;
 use crate::reader::visit::Reading;
@@ -25,6 +27,21 @@ const FULL_TIMEOUTS: u32 = 2;
 const SLOWER: u64 = 4;
 /// Those that an alert in the next new page may begin in.
 const FIRST_RUN_PAGES: u64 = SPAN_PAGES;
+
+/// What the pages are pulled for.
+pub(super) trait Backlog {
+    fn batch(&mut self) -> &mut Batch;
+    /// What it lacks from `first` on, if a source that holds nothing earlier was right to refuse it.
+    fn edge(&self, reading: &Reading, first: u64) -> Option<Range<u64>>;
+    /// Gives up the pages before `oldest`, if they may have been pruned.
+    fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble>;
+    fn add(
+        &mut self,
+        reading: &mut Reading,
+        source: Source,
+        page: VerifiedPage,
+    ) -> Result<(), Trouble>;
+}
 
 #[derive(Default)]
 pub(super) struct Pull {
@@ -89,27 +106,27 @@ impl Pull {
         self.open = None;
     }
 
-    /// Takes what has come.
-    pub async fn read(&mut self, reading: &mut Reading, held: &mut Held) {
+    /// Takes what has come. A failure names its source.
+    pub async fn read(
+        &mut self,
+        reading: &mut Reading,
+        backlog: &mut impl Backlog,
+    ) -> Result<(), (Source, Trouble)> {
         let Some(mut open) = self.open.take() else {
-            return;
+            return Ok(());
         };
         let outcome = match open.asked {
             Asked::Head => match open.connection.body(Head::MAX_BYTES, reading.now_ms()) {
                 Poll::Pending => self.check_time(&open, reading),
-                Poll::Ready(body) => match body.and_then(|body| edge(reading, held, &body)) {
+                Poll::Ready(body) => match body.and_then(|body| edge(reading, backlog, &body)) {
                     Ok(all) => {
-                        return self.request(
-                            reading,
-                            (open.source, Some(open.connection)),
-                            all,
-                            true,
-                        );
+                        self.request(reading, (open.source, Some(open.connection)), all, true);
+                        return Ok(());
                     }
                     Err(trouble) => Err(trouble),
                 },
             },
-            _ => self.take(&mut open, reading, held).await,
+            _ => self.take(&mut open, reading, backlog).await,
         };
         if let (Err(Trouble::Status(410)), Asked::Pages { is_edge, .. }) = (&outcome, &open.asked) {
             if *is_edge {
@@ -121,16 +138,17 @@ impl Pull {
                     asked: Asked::Head,
                     ..open
                 });
-                return;
+                return Ok(());
             }
         }
         match outcome {
             Ok(()) => self.open = Some(open),
             Err(trouble) => {
                 reading.connections.put_back(open.source, open.connection);
-                reading.blame(open.source, trouble);
+                return Err((open.source, trouble));
             }
         }
+        Ok(())
     }
 
     /// Asks for some of `gaps`, which are oldest first.
@@ -148,8 +166,7 @@ impl Pull {
                     .max(recent)
                     .max(newest.end.saturating_sub(run_pages))..newest.end
             }
-            false if reading.cached => oldest.start..oldest.start + 1,
-            false => oldest.start..oldest.end.min(oldest.start + BATCH_PAGES),
+            false => run_from(reading, oldest.clone()),
         };
         self.ask_for(reading, all, top);
     }
@@ -159,6 +176,13 @@ impl Pull {
         self.timeouts = self.timeouts.max(FULL_TIMEOUTS);
         let pages = if reading.cached { 1 } else { FIRST_RUN_PAGES };
         self.ask_for(reading, gap.start..gap.end.min(gap.start + pages), top);
+    }
+
+    /// Asks `source` for the first of `pages`.
+    pub fn ask_of(&mut self, reading: &mut Reading, source: Source, pages: Range<u64>) {
+        let kept = self.open.take().filter(|it| it.source == source);
+        let all = run_from(reading, pages);
+        self.request(reading, (source, kept.map(|it| it.connection)), all, false);
     }
 
     fn ask_for(&mut self, reading: &mut Reading, all: Range<u64>, top: u64) {
@@ -199,14 +223,14 @@ impl Pull {
         &mut self,
         open: &mut Open,
         reading: &mut Reading,
-        held: &mut Held,
+        backlog: &mut impl Backlog,
     ) -> Result<(), Trouble> {
         loop {
             let now_ms = reading.now_ms();
             let Asked::Pages { all, next, is_edge } = &mut open.asked else {
                 return Ok(());
             };
-            if !held.has_room(reading) {
+            if !backlog.batch().has_room(reading) {
                 return Ok(());
             }
             let page = match open.connection.page(now_ms)? {
@@ -227,12 +251,12 @@ impl Pull {
             reading.source = open.source;
             let page = reading.verify(page).await?;
             if *is_edge && *next == all.start {
-                reading.skip_to(page.header())?;
+                backlog.skip_to(reading, page.header())?;
             }
             *next += 1;
             self.note_page(now_ms);
-            held.count_frame();
-            held.add(reading, open.source, page)?;
+            backlog.batch().count_frame();
+            backlog.add(reading, open.source, page)?;
         }
     }
 
@@ -254,17 +278,14 @@ impl Pull {
 }
 
 /// The pages to ask of a source that has answered 410 and then sent this head.
-fn edge(reading: &Reading, held: &Held, head: &[u8]) -> Result<Range<u64>, Trouble> {
+fn edge(reading: &Reading, backlog: &impl Backlog, head: &[u8]) -> Result<Range<u64>, Trouble> {
     let first = reading.past_the_edge(Head::parse(head)?);
-    if first <= reading.next() || first >= held.top(reading) {
-        return Err(Trouble::Withheld);
-    }
-    let gap = held
-        .gaps(reading)
-        .into_iter()
-        .find(|gap| gap.contains(&first));
-    let end = gap
-        .filter(|_| !reading.cached)
-        .map_or(first + 1, |gap| gap.end);
-    Ok(first..end.min(first + BATCH_PAGES))
+    let pages = backlog.edge(reading, first).ok_or(Trouble::Withheld)?;
+    Ok(run_from(reading, pages))
+}
+
+/// The first of `pages`, as many as one request takes.
+fn run_from(reading: &Reading, pages: Range<u64>) -> Range<u64> {
+    let count = if reading.cached { 1 } else { BATCH_PAGES };
+    pages.start..pages.end.min(pages.start.saturating_add(count))
 }

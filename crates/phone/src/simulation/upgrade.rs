@@ -1,0 +1,207 @@
+//! The search for texts that releases up to 0.4.0 passed by.
+
+use std::time::Duration;
+
+use lantern_notification::RATCHET_MS;
+use lantern_protocol::{PageNumber, Repair, Round};
+
+use super::interrupted::pages;
+use super::light::light_trial;
+use super::world::{SHARD, World};
+use super::{Trial, at};
+use crate::{AlertId, Event, Reads};
+
+/// A day has 1,440 pages.
+const ROUND_MS: u32 = 60_000;
+const UPGRADED: usize = 2800;
+
+/// An alert whose record and first piece lie just before the upgrade, and the rest after it.
+fn world_with_split_alert() -> (World, AlertId) {
+    let mut world = World::new(1, |settings| settings.round_ms = ROUND_MS);
+    world.publish(UPGRADED - 3);
+    let id = world.send(600);
+    let mut rest = columns(&mut world);
+    let [record, piece] = [(); 2].map(|()| rest.pop().unwrap());
+    assert!(!rest.is_empty());
+    publish(&mut world, &piece);
+    world.publish(1);
+    publish(&mut world, &record);
+    world.publish(200);
+    publish(&mut world, &rest.concat());
+    (world, id)
+}
+
+/// The record's is last.
+fn columns(world: &mut World) -> Vec<Vec<u8>> {
+    let time_ms = world.now_ms();
+    let pack = || world.packer.pack(time_ms, &mut world.rng);
+    Vec::from_iter(std::iter::from_fn(pack).map(|it| it.column))
+}
+
+fn publish(world: &mut World, columns: &[u8]) {
+    world.publish_altered(|body| body[..columns.len()].copy_from_slice(columns));
+}
+
+/// It has read so many of the pages before the upgrade. With one, it has passed the piece.
+fn upgraded(world: &World, read: usize) -> Trial {
+    let mut trial = Trial::with_trusted_clock(world, 0);
+    let (state, now) = (&mut trial.state, at(world.pages[UPGRADED - 1].saved_ms));
+    let report = pages(world, UPGRADED - read..UPGRADED);
+    state.apply(report, now, &mut Vec::new()).unwrap();
+    state.note_upgrade();
+    state.end_run();
+    trial
+}
+
+/// Returns whether the search goes on.
+fn run(trial: &mut Trial, world: &World, page: usize, ms: u64) -> bool {
+    let from_ms = world.pages[page].saved_ms + 1000;
+    trial.run(world, from_ms..from_ms + ms, 0);
+    trial.state.end_run();
+    trial.state.record.unsearched.is_some()
+}
+
+#[test]
+fn short_runs_read_their_backlog_first_and_end_the_search_and_look_alike_whatever_it_finds() {
+    let (mut world, split) = world_with_split_alert();
+    let missed = world.send(100);
+    world.publish(300);
+    let first = world.pages.len() - 1;
+    world.publish(12 * 400);
+    let [waiting, idle] = [1, 3].map(|read| {
+        let (mut trial, mut page) = (upgraded(&world, read), first);
+        while run(&mut trial, &world, page, 4000) {
+            let status = trial.state.status(at(world.pages[page].saved_ms + 5000));
+            assert!(trial.shown_ids().contains(&missed));
+            assert_eq!(status.next_page, Some(PageNumber(page as u64 + 1)));
+            assert_eq!(status.overflowed, !trial.shown_ids().contains(&split));
+            assert!(!status.cut_off);
+            let first_day_ms = trial.state.member.first_day_ms().unwrap();
+            assert!(first_day_ms + RATCHET_MS > world.pages[page].saved_ms - 100_000);
+            page += 400;
+        }
+        assert!(page > first + 400, "the runs are not short");
+        assert_eq!(trial.state.inbox.iter().len(), 2);
+        trial.requests
+    });
+    assert_eq!(waiting, idle);
+}
+
+#[test]
+fn a_record_outlasts_its_days_until_the_search_has_ended() {
+    let (mut world, split) = world_with_split_alert();
+    world.publish(3 * 1440);
+    let (mut trial, last) = (upgraded(&world, 1), world.pages.len() - 1);
+    run(&mut trial, &world, last, 50_000);
+    assert_eq!(trial.shown_ids(), [split]);
+    assert!(trial.state.status(at(world.now_ms())).is_healthy());
+}
+
+#[test]
+fn a_run_or_a_wake_up_gives_the_search_five_seconds_and_says_if_an_alert_still_waits() {
+    let (mut world, split) = world_with_split_alert();
+    world.publish(10);
+    let every = Duration::from_secs(60);
+    for reads in [Reads::Stream, Reads::Poll, Reads::Doze { every }] {
+        let mut trial = upgraded(&world, 1);
+        (trial.reads, trial.link.bytes_per_s) = (reads, Some(1_000_000));
+        let page = world.pages.len() - 10;
+        assert!(!run(&mut trial, &world, page, 500_000), "{reads:?}");
+        let [(current_ms, Event::Current)] = trial.verdicts[..] else {
+            panic!("{reads:?}: {:?}", trial.verdicts);
+        };
+        assert!((6000..10_000).contains(&(current_ms - world.pages[page].saved_ms)));
+        let is_warning = |(ms, it): &(_, _)| *ms <= current_ms && matches!(it, Event::Overflow);
+        assert!(trial.events.iter().any(is_warning));
+        assert_eq!(trial.shown_ids(), [split]);
+    }
+}
+
+#[test]
+fn a_source_that_lacks_the_old_pages_holds_nothing_up_and_does_not_end_the_search() {
+    let (mut world, split) = world_with_split_alert();
+    let new = world.send(100);
+    world.publish(20);
+    let page = world.pages.len() - 20;
+    let directory = &world.local.directory;
+    let replicas = directory.replicas(SHARD);
+    for cache in [None, Some(replicas[0])] {
+        let mut trial = upgraded(&world, 1);
+        (trial.reads, trial.link.cache) = (Reads::Poll, cache);
+        trial.first_held = UPGRADED as u64 - 1;
+        assert!(run(&mut trial, &world, page, 600_000));
+        assert_eq!(trial.shown_ids(), [new]);
+        assert!(matches!(trial.verdicts[..], [(_, Event::Current)]));
+        assert!(!(trial.events.iter()).any(|(_, it)| matches!(it, Event::Switched { .. })));
+        let asked = trial
+            .requests
+            .iter()
+            .filter(|it| it.path.ends_with("/head"));
+        assert!(asked.count() < 40);
+
+        (trial.first_held, trial.link.cache) = (0, None);
+        assert!(!run(&mut trial, &world, page + 12, 50_000));
+        assert_eq!(trial.shown_ids(), [new, split]);
+    }
+}
+
+#[test]
+fn a_repair_to_before_the_upgrade_lets_the_search_end_at_the_cursor() {
+    let (void, _) = world_with_split_alert();
+    let mut repaired = World::new(1, |settings| settings.round_ms = ROUND_MS);
+    repaired.publish(UPGRADED - 500);
+    let repair = Repair {
+        shard: SHARD,
+        page: PageNumber(repaired.pages.len() as u64),
+        last_round: Some(Round(repaired.round.0 - 1)),
+        heads: vec![repaired.pages.last().unwrap().head],
+    };
+    repaired.round = void.round;
+    repaired.amend(|directory| directory.repairs.push(repair));
+    let new = repaired.send(100);
+    repaired.publish(10);
+    let mut trial = upgraded(&void, 1);
+    assert!(run(&mut trial, &void, UPGRADED + 5, 2000));
+    assert!(!run(&mut trial, &repaired, UPGRADED - 498, 200_000));
+    assert_eq!(trial.shown_ids(), [new]);
+    assert!(matches!(trial.verdicts.last(), Some((_, Event::Current))));
+}
+
+#[test]
+fn dropped_reports_lose_nothing_of_the_search_and_show_no_relay_where_that_began() {
+    let (mut world, split) = world_with_split_alert();
+    world.publish(5);
+    let page = UPGRADED + 201;
+    let [early, late] = [3000, 4500].map(|after_ms| {
+        let (mut trial, from_ms) = (upgraded(&world, 1), world.pages[page].saved_ms);
+        trial.held_up_ms.push(from_ms + after_ms..from_ms + 30_000);
+        assert!(!run(&mut trial, &world, page, 100_000));
+        assert_eq!(trial.shown_ids(), [split]);
+        trial.requests
+    });
+    assert!(early == late);
+}
+
+#[test]
+fn a_light_reader_says_that_an_alert_waits_only_for_a_record_from_before_the_upgrade() {
+    let mut world = World::new(1, |_| {});
+    let [earlier, later] = [(); 2].map(|()| {
+        world.send(300);
+        columns(&mut world)
+    });
+    for columns in [&earlier[1], &earlier[0], &later[1]] {
+        publish(&mut world, columns);
+        world.publish(19);
+    }
+    let (mut trial, now) = (light_trial(&world, 0), at(world.pages[0].saved_ms));
+    (trial.state.apply(pages(&world, 0..1), now, &mut Vec::new())).unwrap();
+    trial.state.note_upgrade();
+    trial.state.end_run();
+    let stands = [1, 21, 41].map(|page| {
+        run(&mut trial, &world, page, 20_000);
+        let pending = trial.state.member.enrolments[0].contact.pending();
+        let now = at(world.pages[page].saved_ms + 21_000);
+        (pending, trial.state.status(now).overflowed)
+    });
+    assert_eq!(stands, [(1, true), (0, false), (1, false)]);
+}
