@@ -1,15 +1,10 @@
 # Gaps in the fixes to imports, corrections and handovers (open)
 
-**Found by** a model testing those fixes. No fix has been tried. All but the last two are worse than in 0.4.0.
+**Found by** a model testing those fixes. No fix has been tried. All but the last are worse than in 0.4.0.
 
 | Bug | Cause | What might mend it | Test |
 | --- | --- | --- | --- |
 | A change for one person becomes a correction of a colleague's replacement for everyone, and only the form's count says so | The draft is moved on before its audience is compared | Make it a new alert if the replacement is for more | None |
 | `put-off-then-cancelled` | Doubts that a stale plan cleared come back only when the alert falls due on a listed device | Doubt all inherited alerts again when a version voids the takeover | Expected to fail |
 | An id that is changed to a member number before the members' list becomes his flat | As [`hand-added-gets-flat`](bug-old-id-heading.md) | Store a copy from the first list on | That bug's |
-| `empty-fellow-demoted` | Empty columns are passed over before the question about fellows | Ask first | Expected to fail |
-| `same-command-stops` | A column is contested by her own identical choice | No question if she has made the fellow a field before | Expected to fail |
-| `dittos-in-three-columns` | The separators are counted in one cell, and the marks part them among several | Count over the row | Expected to fail |
 | A correction that is retried at the instant of the takeover goes before the doubts are settled | The refusal goes by the clock | Refuse while the alert is still noted as inherited | None |
-
-The check for ditto marks also refuses a cell of several lines that begins with a comma, which 0.4.0 read.

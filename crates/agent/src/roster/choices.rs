@@ -45,6 +45,12 @@ impl ListChoices {
         all.filter(move |it| it.key == key).map(|it| it.role)
     }
 
+    /// Her choices for the latest list that had all these headings.
+    pub fn latest_with(&self, keys: &BTreeSet<String>) -> Option<&[Choice]> {
+        let list = self.0.iter().rfind(|it| it.0.is_superset(keys));
+        list.map(|it| &*it.1)
+    }
+
     /// The oldest list makes room, unless only it holds one of her choices and another will do.
     pub fn set(&mut self, keys: BTreeSet<String>, choices: Vec<Choice>) {
         self.0.retain(|it| it.0 != keys);

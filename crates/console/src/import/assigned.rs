@@ -25,8 +25,11 @@ pub struct Assigned<'a> {
 }
 
 /// What a list is known by.
-pub fn keys(columns: &[Column]) -> BTreeSet<String> {
-    columns.iter().map(|it| group_key(&it.heading)).collect()
+pub fn keys<'a>(columns: impl IntoIterator<Item = &'a Column>) -> BTreeSet<String> {
+    columns
+        .into_iter()
+        .map(|it| group_key(&it.heading))
+        .collect()
 }
 
 /// The question, if she gave this heading another role in any list than is guessed for it here. A
@@ -50,7 +53,7 @@ impl Assigned<'_> {
     /// A list that was imported before is read as it was then.
     pub fn remember(&mut self, roles: &Roles) {
         let mut has_names = false;
-        for choice in roles.lists.of(&keys(self.columns)).unwrap_or_default() {
+        for choice in roles.lists.of(&keys(&*self.columns)).unwrap_or_default() {
             let is_it = |it: &Column| group_key(&it.heading) == choice.key;
             let Some(index) = self.columns.iter().position(is_it) else {
                 continue;
@@ -65,7 +68,8 @@ impl Assigned<'_> {
     }
 
     /// Naming one column for names or groups takes that role from the others. If she named it only
-    /// because it was contested, she may not have meant that, so these are questions too.
+    /// because it was contested, she may not have meant that, so these are questions too,
+    /// unless she settled them in just that way when they last stood side by side.
     pub fn fellows_of_answers(&self, is_known: bool, choices: Choices) -> Vec<usize> {
         let options = choices.options;
         let is_among =
@@ -74,8 +78,22 @@ impl Assigned<'_> {
             let mut hers = self.columns.iter().filter(|it| is_among(it, named));
             hers.any(|it| contest(it, is_known, choices.roles).is_some())
         };
+        let was_settled = |fellow: &Column, named: &[String]| {
+            let hers = self.columns.iter().filter(|it| is_among(it, named));
+            let (hers, key) = (keys(hers), group_key(&fellow.heading));
+            let all = &hers | &[key.clone()].into();
+            choices.roles.lists.latest_with(&all).is_some_and(|then| {
+                let role = |key: &String| then.iter().find(|it| it.key == *key).map(|it| it.role);
+                hers.iter().all(|it| role(it) == Some(fellow.role))
+                    && role(&key).is_none_or(|it| it == Role::Field)
+            })
+        };
         let sets = [(Role::Name, &options.name), (Role::Groups, &options.groups)];
-        let answered = Vec::from_iter(sets.iter().filter(|it| is_answer(it.1)).map(|it| it.0));
+        let loses_role = |it: &Column| {
+            (sets.iter()).any(|(role, named)| {
+                it.role == *role && is_answer(named) && !was_settled(it, named)
+            })
+        };
         let named = [
             &options.field,
             &options.skip,
@@ -84,8 +102,7 @@ impl Assigned<'_> {
             &options.name,
             options.id.as_slice(),
         ];
-        let is_fellow =
-            |it: &Column| answered.contains(&it.role) && !named.iter().any(|all| is_among(it, all));
+        let is_fellow = |it: &Column| loses_role(it) && !named.iter().any(|all| is_among(it, all));
         Vec::from_iter((0..self.columns.len()).filter(|it| is_fellow(&self.columns[*it])))
     }
 

@@ -66,7 +66,7 @@ fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> 
         .from_reader(text.as_bytes().chain(LAST_LINE.as_bytes()).take(0));
     let (mut table, mut record) = (Table::default(), csv::StringRecord::new());
     table.separator = Some(separator);
-    let mut number = 0;
+    let (mut number, mut widest) = (0, 0);
     while table.rows().len() < most_rows {
         let start = reader.position().byte() as usize;
         // The parser holds a row whole, however many lines its quotes take in.
@@ -91,16 +91,11 @@ fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> 
             }
             _ => table.push(number, record.iter())?,
         }
-        // A ditto mark is alone in its cell, so what it opens begins with the end of one. Trimming would hide that.
-        let holds_a_row = |cell: &&str| {
-            cell.trim_start_matches(' ')
-                .starts_with(['\n', '\r', separator])
-                && cell.contains(['\n', '\r'])
-                && cell.matches(separator).count() >= (record.len() - 1).max(1)
-        };
-        if let Some(cell) = record.iter().find(holds_a_row) {
+        // Trimming would hide a ditto mark.
+        if let Some(cell) = quotes::between_dittos(&record, separator, widest) {
             return Err(quotes::joins_rows(number, cell.trim()));
         }
+        widest = widest.max(record.len());
         let is_spaced = |cell: &str| cell.starts_with(' ') && !cell.trim().is_empty();
         if record.iter().skip(1).any(is_spaced) {
             table.spaced.try_reserve(1)?;

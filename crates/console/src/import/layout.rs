@@ -83,7 +83,7 @@ impl Layout {
         let is_known = choices
             .roles
             .lists
-            .of(&assigned::keys(assigned.columns))
+            .of(&assigned::keys(&*assigned.columns))
             .is_some();
         let fellows = assigned.fellows_of_answers(is_known, choices);
         assigned.choose(choices)?;
@@ -102,10 +102,10 @@ impl Layout {
                 .filter(|_| sources[index] == Source::Guessed && export.is_none());
             let question = match headings::sense(given(index)) {
                 _ if let Some(question) = contest => question,
-                _ if column.example.is_empty() => continue,
                 _ if export.is_none() && fellows.contains(&index) => {
                     "may have the role that you gave to another column"
                 }
+                _ if column.example.is_empty() => continue,
                 _ if sources[index] == Source::Remembered
                     && usual_consent(given(index), column.role).is_some_and(|consent| {
                         (cells.clone())

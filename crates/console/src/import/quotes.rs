@@ -1,5 +1,7 @@
 //! In a CSV file one stray quotation mark can join several cells, or several rows, into one.
 
+use csv::StringRecord;
+
 use super::layout::Layout;
 use super::rows::{Survey, shape};
 use super::table::Row;
@@ -11,6 +13,37 @@ pub fn joins_rows(row: u32, cell: &str) -> Error {
          cell, save the list as xlsx or ods",
         quote(cell)
     ))
+}
+
+/// The cell in which ditto marks have joined two rows. `widest` is how many cells any row above has.
+///
+/// A ditto mark is alone in its cell, so what it opens begins with the end of one. Taken as plain
+/// text, the marks would leave two lines as wide as rows, and the first no wider.
+pub fn between_dittos(record: &StringRecord, separator: char, widest: usize) -> Option<&str> {
+    const BREAKS: [char; 2] = ['\n', '\r'];
+    let is_opened = |cell: &str| {
+        (cell.trim_start_matches(' ')).starts_with(|it| it == separator || BREAKS.contains(&it))
+    };
+    let spans_lines = |cell: &&str| is_opened(cell) && cell.contains(BREAKS);
+    let cell = record.iter().find(spans_lines)?;
+    // How many cells each line would have.
+    let (mut widths, mut width) = (Vec::new(), 0);
+    for cell in record {
+        width += 1;
+        for character in cell.chars().filter(|_| is_opened(cell)) {
+            match character {
+                '\n' | '\r' => widths.push(std::mem::replace(&mut width, 1)),
+                it => width += usize::from(it == separator),
+            }
+        }
+    }
+    widths.push(width);
+    let usual = if widest > 1 { widest } else { record.len() };
+    let (least, most) = (record.len().min(usual).max(2), record.len().max(usual));
+    let rows = widths.iter().filter(|it| **it >= least).count();
+    // A row may be cut short after its mark, and then only a second mark that is alone shows it.
+    let is_short = widths[0] < least && cell.ends_with(separator);
+    (widths[0] <= most && rows + usize::from(is_short) > 1).then_some(cell)
 }
 
 impl<'a> Survey<'a> {

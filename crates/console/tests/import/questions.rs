@@ -2,7 +2,7 @@
 
 use rust_xlsxwriter::Workbook;
 
-use crate::support::{KEEP, SKIP, assert_stops, people, report};
+use crate::support::{KEEP, SKIP, assert_stops, people, read, report};
 
 const TOP: &str = "Member no,First name,Last name,Group,Flat,Rent\n\
     007,Ana,Ruiz,North,3B,612\n012,Bo,Li,South,1A,700\n045,Cy,Dale,,2C,540\n";
@@ -188,12 +188,52 @@ fn ditto_marks_swallow_no_row() {
     for list in [
         "Street,ID,Name\nElm,1,Ana\n\",2,Bo\n\",3,Cy\nOak,4,Di\n",
         "ID,Name,Street\n1,Ana,Elm\n2,Bo,\" \n3,Cy,\" \n4,Di,Oak\n",
+        "ID,Name,Street,Town\n1,Ana,Elm,Leeds\n2,Bo,\"\n3,Cy,\",York\n4,Di,Oak,York\n",
         "ID\tName\tStreet\tNote\n1\tAna\tElm\t\n2\tBo\t\"\t\n3\tCy\t\"\t\n4\tDi\tOak\t\n",
     ] {
         assert_stops(list, SKIP, "joins several rows");
     }
     let padded = "ID,Name,Street\n1,Ana,\"\nElm Road, Leeds\"\n";
     assert_eq!(people(padded, "").len(), 1);
+}
+
+#[test]
+fn two_rows_with_ditto_marks_in_any_columns_are_never_one() {
+    let row = |id: u32, marks: u32, at: usize| {
+        let cell = |it: u32| if marks >> it & 1 == 1 { "\"" } else { "x" };
+        let mut cells = Vec::from_iter((0..5).map(cell));
+        let id = id.to_string();
+        cells.insert(at, &id);
+        cells.join(",")
+    };
+    for at in [0, 2, 5] {
+        let mut headings = vec!["A", "B", "C", "D", "E"];
+        headings.insert(at, "ID");
+        for (one, other) in (0..32).flat_map(|one| (0..32).map(move |other| (one, other))) {
+            let rows = [(1, 0), (2, one), (3, other), (4, 0)].map(|it| row(it.0, it.1, at));
+            let list = format!("{}\n{}\n", headings.join(","), rows.join("\n"));
+            if let Ok((_, report)) = read(&list, SKIP) {
+                assert_eq!(report.people + report.skipped, 4, "{list}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_address_that_lacks_its_first_part_is_no_ditto_mark() {
+    for address in [
+        ", Elm Road,\nLeeds",
+        ",\nElm Road,\nLeeds,\nN1",
+        ", Elm Road, Hyde Park,\nLeeds, Yorkshire, N1",
+        "\nElm Road,\nLeeds,\nYorkshire,\nN1",
+    ] {
+        for list in [
+            format!("ID,Name,Address\n1,Ana,\"{address}\"\n2,Bo,Oak Road\n"),
+            format!("ID,Address,Name,Flat\n1,\"{address}\",Ana,3B\n2,Oak Road,Bo,1A\n"),
+        ] {
+            assert_eq!(people(&list, "").len(), 2, "{list}");
+        }
+    }
 }
 
 #[test]

@@ -181,31 +181,52 @@ fn the_first_list_is_checked_against_those_who_were_added_by_hand() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: empty-fellow-demoted")]
-fn a_column_of_groups_that_is_empty_this_month_is_asked_about_too() {
+fn a_column_that_is_empty_this_month_is_asked_about_too() {
     let her = Organizer::start();
-    her.import("ID,Block\n1,A\n", "--groups Block").unwrap();
-    let outcome = her.import("ID,Group,Block\n1,,A\n", "--groups Block");
-    assert!(outcome.is_err(), "open bug: empty-fellow-demoted");
+    her.import("ID,Block,Tenant\n1,A,Ana\n", "--groups Block --name Tenant")
+        .unwrap();
+    let list = "ID,Group,Block,Name,Tenant\n1,,A,,Ana\n";
+    let complaint = her.import(list, "--groups Block --name Tenant");
+    let complaint = complaint.unwrap_err();
+    assert!(
+        complaint.contains("“Group” may") && complaint.contains("“Name” may"),
+        "{complaint}"
+    );
+    let all = "--groups Block --groups Group --name Tenant --skip Name";
+    her.import(list, all).unwrap();
+    her.import("ID,Group,Block,Name,Tenant\n1,north,A,,Ana\n", "")
+        .unwrap();
+    assert_eq!(her.person("1").person.groups.len(), 2);
 }
 
 #[test]
-#[should_panic(expected = "open bug: same-command-stops")]
 fn the_same_options_import_next_months_list() {
+    let her = Organizer::start();
+    for month in ["Jan", "Feb", "Mar"] {
+        let list = format!("ID,Group,Block,Name,Tenant,{month}\n1,north,A,Elm Ltd,Ana,600\n");
+        her.import(&list, "--groups Block --name Tenant").unwrap();
+        let ana = her.person("1").person;
+        assert_eq!((&*ana.name, ana.groups), ("Ana", ["A".into()].into()));
+        assert_eq!(ana.fields["Group"], "north");
+    }
+}
+
+#[test]
+fn fewer_options_than_last_month_are_a_question() {
     let her = Organizer::start();
     let list = |month| format!("ID,Group,Block,{month}\n1,north,A,600\n");
     her.import(&list("Jan"), "--groups Block").unwrap();
-    let outcome = her.import(&list("Feb"), "--groups Block");
-    assert!(outcome.is_ok(), "open bug: same-command-stops");
+    for (month, more) in [("Feb", "--groups Group"), ("Mar", "--skip Group")] {
+        her.import(&list(month), &format!("--groups Block {more}"))
+            .unwrap();
+        let complaint = her.import(&list("Apr"), "--groups Block").unwrap_err();
+        assert!(complaint.contains("“Group” may"), "{complaint}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug: dittos-in-three-columns")]
 fn ditto_marks_in_three_columns_stop_the_import() {
     let her = Organizer::start();
     let list = "ID,Name,Street,Town,Zip\n1,Ana,Elm,Leeds,N1\n2,Bo,\",\",\"\n3,Cy,\",\",\"\n4,Di,Oak,York,N2\n";
-    assert!(
-        her.import(list, "").is_err(),
-        "open bug: dittos-in-three-columns"
-    );
+    her.assert_stops(list, "joins several rows");
 }

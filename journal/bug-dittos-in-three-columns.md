@@ -1,0 +1,15 @@
+# Ditto marks in three columns lost a row
+
+**Found** by a model testing the import's fixes, before they were released.
+
+**How it showed.** Two rows with `"` under `Street`, `Town` and `Zip` were read as one person, with no question. The same check refused a valid address of several lines that began with a comma.
+
+**Cause.** It wanted a whole row's separators in one cell. Three marks part them among three cells, and an address with enough commas has them in one.
+
+**Fix.** The reader works out how wide each line would be if the marks were plain text, and stops if two would be rows and the first is no wider.
+Only adding up the commas of the whole row was set aside, since it refuses more addresses.
+
+**Cost.** A cell that begins with a separator or a line break is still refused if both readings give whole rows, as `1,Ana,",⏎Elm Road, Leeds, N1",x` does under four headings. It needs xlsx or ods.
+
+**Tests.** `two_rows_with_ditto_marks_in_any_columns_are_never_one` tries all 3,072 placings in five columns, and `an_address_that_lacks_its_first_part_is_no_ditto_mark` the addresses. Both failed before.
+`ditto_marks_in_three_columns_stop_the_import` runs the real programs.
