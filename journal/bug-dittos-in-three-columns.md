@@ -9,7 +9,11 @@
 **Fix.** The reader works out how wide each line would be if the marks were plain text, and stops if two would be rows and the first is no wider.
 Only adding up the commas of the whole row was set aside, since it refuses more addresses.
 
+That left 46 of 19,683 placings among cells such as `"Li, Bo"` losing a row, 26 of them with no question: the mark that opens that cell closed the ditto's, and its comma was counted.
+In one row, `2,","Li, Bo"` gave the name `Bo"`. No program writes text after a closing mark, so a cell that begins like a ditto's must now stand whole between its marks in the file.
+
 **Cost.** A cell that begins with a separator or a line break is still refused if both readings give whole rows, as `1,Ana,",⏎Elm Road, Leeds, N1",x` does under four headings. It needs xlsx or ods.
 
 **Tests.** `two_rows_with_ditto_marks_in_any_columns_are_never_one` tries all 3,072 placings in five columns, and `an_address_that_lacks_its_first_part_is_no_ditto_mark` the addresses. Both failed before.
+`nor_are_they_beside_cells_that_have_a_comma` and `a_ditto_mark_takes_no_part_of_the_next_cell` have the quoted cells.
 `ditto_marks_in_three_columns_stop_the_import` runs the real programs.

@@ -92,9 +92,8 @@ fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> 
             _ => table.push(number, record.iter())?,
         }
         // Trimming would hide a ditto mark.
-        if let Some(cell) = quotes::between_dittos(&record, separator, widest) {
-            return Err(quotes::joins_rows(number, cell.trim()));
-        }
+        let written = &text[start..text.len().min(reader.position().byte() as usize)];
+        quotes::check_dittos((number, &record), written, separator, widest)?;
         widest = widest.max(record.len());
         let is_spaced = |cell: &str| cell.starts_with(' ') && !cell.trim().is_empty();
         if record.iter().skip(1).any(is_spaced) {

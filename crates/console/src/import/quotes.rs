@@ -7,7 +7,9 @@ use super::rows::{Survey, shape};
 use super::table::Row;
 use super::{Error, cell, quote};
 
-pub fn joins_rows(row: u32, cell: &str) -> Error {
+const BREAKS: [char; 2] = ['\n', '\r'];
+
+fn joins_rows(row: u32, cell: &str) -> Error {
     Error::Unreadable(format!(
         "row {row}: a stray quotation mark joins several rows at {}; remove it, or if that is one \
          cell, save the list as xlsx or ods",
@@ -15,15 +17,44 @@ pub fn joins_rows(row: u32, cell: &str) -> Error {
     ))
 }
 
-/// The cell in which ditto marks have joined two rows. `widest` is how many cells any row above has.
-///
-/// A ditto mark is alone in its cell, so what it opens begins with the end of one. Taken as plain
-/// text, the marks would leave two lines as wide as rows, and the first no wider.
-pub fn between_dittos(record: &StringRecord, separator: char, widest: usize) -> Option<&str> {
-    const BREAKS: [char; 2] = ['\n', '\r'];
-    let is_opened = |cell: &str| {
-        (cell.trim_start_matches(' ')).starts_with(|it| it == separator || BREAKS.contains(&it))
+/// Fails if a ditto mark has opened a cell of this row, which is `written` so in the file. `widest`
+/// is how many cells any row above has.
+pub fn check_dittos(
+    (number, record): (u32, &StringRecord),
+    written: &str,
+    separator: char,
+    widest: usize,
+) -> Result<(), Error> {
+    if let Some(cell) = between_dittos(record, separator, widest) {
+        return Err(joins_rows(number, cell.trim()));
+    }
+    // The mark that opens a later cell closes this one instead, and the parser reads on.
+    let is_whole = |cell: &str| written.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
+    let runs_on = |cell: &&str| {
+        may_follow_ditto(cell, separator)
+            && !is_whole(cell)
+            && !is_whole(cell.trim_end_matches(' '))
     };
+    match record.iter().find(runs_on) {
+        None => Ok(()),
+        Some(cell) if cell.contains(BREAKS) => Err(joins_rows(number, cell.trim())),
+        Some(cell) => Err(Error::Unreadable(format!(
+            "row {number}: a stray quotation mark joins several cells at {}; remove it, or if it is \
+             a ditto mark, write the value out",
+            quote(cell.trim())
+        ))),
+    }
+}
+
+/// A ditto mark is alone in its cell, so what it opens begins with the end of one.
+fn may_follow_ditto(cell: &str, separator: char) -> bool {
+    (cell.trim_start_matches(' ')).starts_with(|it| it == separator || BREAKS.contains(&it))
+}
+
+/// The cell in which ditto marks have joined two rows. Taken as plain text, the marks would leave
+/// two lines as wide as rows, and the first no wider.
+fn between_dittos(record: &StringRecord, separator: char, widest: usize) -> Option<&str> {
+    let is_opened = |cell: &str| may_follow_ditto(cell, separator);
     let spans_lines = |cell: &&str| is_opened(cell) && cell.contains(BREAKS);
     let cell = record.iter().find(spans_lines)?;
     // How many cells each line would have.

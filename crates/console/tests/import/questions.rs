@@ -197,25 +197,49 @@ fn ditto_marks_swallow_no_row() {
     assert_eq!(people(padded, "").len(), 1);
 }
 
-#[test]
-fn two_rows_with_ditto_marks_in_any_columns_are_never_one() {
-    let row = |id: u32, marks: u32, at: usize| {
-        let cell = |it: u32| if marks >> it & 1 == 1 { "\"" } else { "x" };
-        let mut cells = Vec::from_iter((0..5).map(cell));
+/// Tries each of `kinds` in each of `count` cells of two rows, with the id first, amid them and last.
+fn assert_two_rows_are_never_one(kinds: &[&str], count: usize) {
+    let ways = kinds.len().pow(count as u32);
+    let row = |id: usize, way: usize, at: usize| {
+        let cell = |it: usize| kinds[way / kinds.len().pow(it as u32) % kinds.len()];
+        let mut cells = Vec::from_iter((0..count).map(cell));
         let id = id.to_string();
         cells.insert(at, &id);
         cells.join(",")
     };
-    for at in [0, 2, 5] {
-        let mut headings = vec!["A", "B", "C", "D", "E"];
+    for at in [0, 2, count] {
+        let mut headings = ["A", "B", "C", "D", "E"][..count].to_vec();
         headings.insert(at, "ID");
-        for (one, other) in (0..32).flat_map(|one| (0..32).map(move |other| (one, other))) {
+        for (one, other) in (0..ways).flat_map(|one| (0..ways).map(move |other| (one, other))) {
             let rows = [(1, 0), (2, one), (3, other), (4, 0)].map(|it| row(it.0, it.1, at));
             let list = format!("{}\n{}\n", headings.join(","), rows.join("\n"));
             if let Ok((_, report)) = read(&list, SKIP) {
                 assert_eq!(report.people + report.skipped, 4, "{list}");
             }
         }
+    }
+}
+
+#[test]
+fn two_rows_with_ditto_marks_in_any_columns_are_never_one() {
+    assert_two_rows_are_never_one(&["x", "\""], 5);
+}
+
+#[test]
+fn nor_are_they_beside_cells_that_have_a_comma() {
+    assert_two_rows_are_never_one(&["x", "\"", "\"Li, Bo\""], 4);
+}
+
+#[test]
+fn a_ditto_mark_takes_no_part_of_the_next_cell() {
+    let list = |row| format!("ID,Street,Name\n1,Elm,Ana\n{row}\n");
+    assert_stops(list("2,\",\"Li, Bo\""), SKIP, "joins several cells");
+    for row in [
+        "2,\", \"\"Elm\"\"\",Bo",
+        "2,\", Elm\" ,Bo",
+        "2,\", Elm \",Bo",
+    ] {
+        assert_eq!(people(list(row), "").len(), 2, "{row}");
     }
 }
 
