@@ -10,7 +10,7 @@
 Only adding up the commas of the whole row was set aside, since it refuses more addresses.
 
 That left 46 of 19,683 placings among cells such as `"Li, Bo"` losing a row, 26 of them with no question: the mark that opens that cell closed the ditto's, and its comma was counted.
-In one row, `2,","Li, Bo"` gave the name `Bo"`. No program writes text after a closing mark, so a cell that begins like a ditto's must now stand whole between its marks in the file.
+In one row, `2,","Li, Bo"` was split inside the quoted cell, which only a name or an id gave away. No program writes text after a closing mark, so a cell that begins like a ditto's must now stand whole between its marks in the file.
 
 **Cost.** A cell that begins with a separator or a line break is still refused if both readings give whole rows, as `1,Ana,",⏎Elm Road, Leeds, N1",x` does under four headings. It needs xlsx or ods.
 

@@ -11,8 +11,7 @@ Always keeping a copy was set aside: a roster that is keyed by `Email` would the
 
 The next tester gave Cy his member number, and his copy under `Flat` followed his id. A copy now does that only while ids have come from one heading, or from one address to another (`nor_does_it_follow_her_to_an_id_of_the_other_kind`).
 
-**Still open: `hand-added-gets-flat`.** Someone who is added by hand while ids come from `Flat` counts as having come by it. If she typed his member number, that is taken for his flat, where 0.4.0 left it blank.
-Nothing stored says how a person came. Giving no copy to those who are in the members' list was weighed, and would take true flats away where both lists use the same ids. What is left to try is to store a copy from the first list on, as 0.4.0 did.
+Those who were added or renumbered by hand still got a false flat, so the copy is now [made from the first list on](bug-hand-added-gets-flat.md).
 
 **Limit.** `Member no` and `Tenant ID` still both stand for the id once she has named each with `--id`. Whether they number people alike is her word.
 

@@ -1,8 +1,10 @@
-//! Which headings are those of names, in lists made by hand and in other programs' exports.
+//! Which headings are those of ids and names, in lists made by hand and in other programs' exports.
 
 // Each list is as `simplify` leaves a heading.
 /// May stand before the word for an id or a name, as in "Tenant name".
 const SUBJECTS: &str = "member members membership person tenant resident supporter constituent";
+const IDS_OF_SUBJECTS: &str = "id no nr num number # ref reference";
+const IDS_OF_PROGRAMS: &str = "uuid contactid recordid userid nationbuilderid vanid";
 const NAMES: [(NameHeading, &str); 4] = [
     (
         NameHeading::First,
@@ -41,7 +43,17 @@ pub fn name_heading(heading: &str) -> Option<NameHeading> {
     NAMES.iter().find(|it| has(it.1)).map(|it| it.0)
 }
 
-pub fn after_subject(heading: &str, words: &str) -> bool {
+pub fn is_plain_id(heading: &str) -> bool {
+    let heading = simplify(heading);
+    heading == "id" || after_subject(&heading, IDS_OF_SUBJECTS)
+}
+
+/// Its column is there only to tell people apart, as "Email" and "Flat" are not.
+pub fn is_for_ids(heading: &str) -> bool {
+    is_plain_id(heading) || is_among(&simplify(heading), IDS_OF_PROGRAMS)
+}
+
+fn after_subject(heading: &str, words: &str) -> bool {
     let mut rests = SUBJECTS
         .split(' ')
         .filter_map(|it| heading.strip_prefix(it));

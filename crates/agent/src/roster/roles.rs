@@ -3,14 +3,15 @@
 //! A person's id, name and groups are each stored once. A heading such as "Member number" or "Block"
 //! is only another way to ask for them, and never hides or erases a value that someone has of her
 //! own. The parts of a name are fields, since no rule takes a name apart, and [`Roles::settle`] keeps
-//! them in step with it.
+//! them in step with it. A column such as "Flat" is a field even if it gives ids, since an id that
+//! comes another way need not be a flat.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::choices::ListChoices;
-use super::headings::{NameHeading, name_heading};
+use super::headings::{NameHeading, is_for_ids, name_heading};
 use super::names::{group_key, is_within, look_different};
 use super::person::{Listed, Person};
 use crate::error::Error;
@@ -43,6 +44,13 @@ pub enum Meaning {
     NamePart,
     /// With the keys of the groups that it has given.
     Groups(BTreeSet<String>),
+}
+
+impl Heading {
+    /// Whether it gives a person only what she has under it as a field.
+    fn needs_copy(&self) -> bool {
+        self.is_field || (self.meaning == Meaning::Id && !is_for_ids(&self.key))
+    }
 }
 
 impl Row for Roles {
@@ -88,7 +96,7 @@ impl Roles {
             gave(heading, &group) || (matches!(key, "group" | "groups") && is_free())
         };
         match heading.meaning {
-            Meaning::Id | Meaning::Name if heading.is_field => None,
+            Meaning::Id | Meaning::Name if heading.needs_copy() => None,
             Meaning::Id => Some(vec![&person.id]),
             Meaning::Name => Some(vec![&person.name]),
             Meaning::Groups(_) => {
@@ -212,15 +220,10 @@ impl Roles {
             let is_own = !old.is_empty() && !was_copy;
             match heading.meaning {
                 _ if matches!(&*key, "id" | "name" | "groups") => {}
-                Meaning::Id | Meaning::Name if heading.is_field => {
-                    let is_id = heading.meaning == Meaning::Id;
-                    // Where ids have come from several headings, her new one may be of another kind.
-                    let is_alike = !is_id
-                        || self.of_ids().count() == 1
-                        || (value.contains('@') && after.id.contains('@'));
-                    if was_copy && !is_new && !is_copy && is_alike {
-                        let now = if is_id { &after.id } else { &after.name };
-                        fields.insert(name.clone(), now.clone());
+                Meaning::Id | Meaning::Name if heading.needs_copy() => {
+                    if was_copy && !is_new && !is_copy {
+                        let now = self.copy_after_edit(heading, (name, value), after)?;
+                        fields.insert(name.clone(), now.into());
                     }
                 }
                 _ if heading.is_field || (is_own && !is_new) => {}
@@ -234,6 +237,29 @@ impl Roles {
         }
         after.fields = fields;
         Ok(())
+    }
+
+    /// What becomes of a copy of the id or the name that she no longer has.
+    fn copy_after_edit<'a>(
+        &self,
+        heading: &Heading,
+        (name, copy): (&str, &'a str),
+        after: &'a Person,
+    ) -> Result<&'a str, Error> {
+        match (copy.contains('@'), after.id.contains('@')) {
+            _ if heading.meaning == Meaning::Name => Ok(&after.name),
+            (true, true) => Ok(&after.id),
+            // Where ids have come from several headings, her new one may be of another kind.
+            _ if self.of_ids().count() > 1 => Ok(copy),
+            _ if is_for_ids(&heading.key) => Ok(&after.id),
+            (true, false) | (false, true) => Ok(copy),
+            (false, false) => Err(Error::Invalid(format!(
+                "the id {copy:?} came from {name:?}, and {:?} may be another kind of id; change \
+                 {name:?} along with the id, or if it stays, leave it blank and enter it again \
+                 afterwards",
+                after.id
+            ))),
+        }
     }
 
     fn name_from_parts(&self, before: &Person, after: &Person) -> String {

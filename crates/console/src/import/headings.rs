@@ -1,13 +1,12 @@
 //! What a heading says about its column, in lists made by hand and in other programs' exports.
 
-use lantern_agent::Meaning;
-use lantern_agent::headings::{NameHeading, after_subject, is_among, name_heading, simplify};
+use lantern_agent::headings::{NameHeading, is_among, name_heading, simplify};
+pub use lantern_agent::headings::{is_for_ids, is_plain_id};
+use lantern_agent::{Meaning, group_key};
 
 use super::options::Choices;
 
 // Each list is as `simplify` leaves a heading.
-const IDS_OF_SUBJECTS: &str = "id no nr num number # ref reference";
-const IDS_OF_PROGRAMS: &str = "uuid contactid recordid userid nationbuilderid vanid";
 const EMAILS: &str = "email emailaddress";
 const GROUPS: &str = "group groups tag tags taglist usertags can2usertags labels \
     grupo grupos groupe groupes gruppe gruppen";
@@ -55,21 +54,21 @@ pub fn id_rank(heading: &str, choices: Choices) -> Option<u8> {
     }
 }
 
-pub fn is_plain_id(heading: &str) -> bool {
-    usual_id_rank(heading) == Some(1)
+/// Merging has its own meaning for it.
+pub fn is_reserved(heading: &str) -> bool {
+    matches!(&*group_key(heading), "id" | "name" | "groups")
 }
 
-/// Its column is there only to tell people apart, as "Email" is not.
-pub fn is_for_ids(heading: &str) -> bool {
-    matches!(usual_id_rank(heading), Some(1 | 2))
+/// Its column is kept as a field even if it gives the ids.
+pub fn is_detail(heading: &str) -> bool {
+    !is_for_ids(heading) && !is_reserved(heading)
 }
 
 pub fn usual_id_rank(heading: &str) -> Option<u8> {
-    let heading = simplify(heading);
     match () {
-        () if heading == "id" || after_subject(&heading, IDS_OF_SUBJECTS) => Some(1),
-        () if is_among(&heading, IDS_OF_PROGRAMS) => Some(2),
-        () => is_among(&heading, EMAILS).then_some(4),
+        () if is_plain_id(heading) => Some(1),
+        () if is_for_ids(heading) => Some(2),
+        () => is_among(&simplify(heading), EMAILS).then_some(4),
     }
 }
 

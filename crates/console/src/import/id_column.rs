@@ -22,6 +22,8 @@ struct Check<'a> {
     key: String,
     /// Those of the other headings that ids have come from.
     other_keys: Vec<String>,
+    /// Those of them that gave only some people's.
+    partial_keys: Vec<String>,
     /// Everyone's id came from under this heading, unless her details say otherwise.
     is_rosters: bool,
     /// No list has given ids yet, and the heading is a plain one for them.
@@ -52,6 +54,9 @@ pub async fn check(
     let is_first = own.is_empty() && others.is_empty() && headings::is_for_ids(heading);
     let mut it = Check {
         other_keys: others.iter().map(|it| it.key.clone()).collect(),
+        partial_keys: (others.iter().filter(|it| it.is_field))
+            .map(|it| it.key.clone())
+            .collect(),
         newcomers: HashMap::new(),
         hasher: RandomState::new(),
         list,
@@ -136,7 +141,9 @@ impl Check<'_> {
         let came_by = |key: &String| own_value(person, key).is_some_and(is_copy);
         match own_value(person, &self.key) {
             Some(value) => is_copy(value),
-            None => self.is_rosters && !self.other_keys.iter().any(came_by),
+            // Had a column such as "Flat" given her id, she would have a copy.
+            None if headings::is_detail(&self.key) && !person.id.contains('@') => false,
+            None => self.is_rosters && !self.partial_keys.iter().any(came_by),
         }
     }
 

@@ -30,8 +30,6 @@ pub struct List {
     pub(super) columns: HashMap<String, usize>,
     /// The columns of the id, the name or groups that are kept as fields too.
     pub(super) copied: Vec<usize>,
-    /// The keys of other lists' headings that stop standing for everyone's id.
-    pub(super) former_ids: Vec<String>,
     index: Index,
 }
 
@@ -73,14 +71,14 @@ impl List {
         known: &[Group],
         report: &mut Report,
     ) -> Result<Self, Error> {
+        let is_detail = headings::is_detail(&layout.columns[layout.id].heading);
         let mut list = Self {
+            copied: Vec::from_iter(is_detail.then_some(layout.id)),
             columns: columns(&layout),
             roles: roles.clone(),
             table,
             layout,
             options: options.clone(),
-            copied: Vec::new(),
-            former_ids: Vec::new(),
             index: Index::default(),
         };
         list.index = list.index(known, report)?;
@@ -290,7 +288,12 @@ impl List {
                 && !headings::same(&columns[*column].heading, "name");
             let is_field = columns[*column].role == Role::Field || self.copied.contains(column);
             let is_kept = (is_part || is_field) && !value(*column).is_empty();
-            is_kept.then(|| (layout.field_names[*column].clone(), value(*column).into()))
+            let text = if *column == layout.id {
+                &id
+            } else {
+                value(*column)
+            };
+            is_kept.then(|| (layout.field_names[*column].clone(), text.into()))
         };
         let add_to = self.options.add_to.as_deref().map(str::trim);
         let add_to = add_to

@@ -20,8 +20,7 @@ impl List {
         for (index, column) in self.layout.columns.iter().enumerate() {
             let has_role = matches!(column.role, Role::Id | Role::Name | Role::Groups);
             let heading = self.roles.find(&column.heading).filter(|it| {
-                let is_reserved = matches!(&*it.key, "id" | "name" | "groups");
-                has_role && it.meaning != Meaning::NamePart && !is_reserved
+                has_role && it.meaning != Meaning::NamePart && !headings::is_reserved(&it.key)
             });
             let Some(heading) = heading.cloned() else {
                 continue;
@@ -63,8 +62,8 @@ impl List {
         Ok(())
     }
 
-    /// "Flat" may have given everyone's id so far, and says nothing of this file's newcomers. It becomes
-    /// a field, of which those who are on the roster get a copy.
+    /// "Flat" may have given everyone's id so far, and says nothing of this file's newcomers. It is
+    /// then no longer the heading of the roster's ids.
     pub(super) async fn end_other_ids(
         &mut self,
         agent: &Agent,
@@ -86,7 +85,6 @@ impl List {
         }
         if found < in_file {
             (keys.iter()).for_each(|key| self.roles.set(key, Some(Meaning::Id), true));
-            self.former_ids = keys;
         }
         Ok(())
     }

@@ -93,7 +93,7 @@ impl Comparison<'_> {
     async fn keep_shown(&mut self, earlier: &Roles) -> Result<(), Error> {
         let (list, columns) = (self.list, &self.list.layout.columns);
         let ended = (0..columns.len()).filter(|it| list.ends(earlier, *it));
-        let ended = Vec::from_iter(ended.map(|it| &columns[it].heading).chain(&list.former_ids));
+        let ended = Vec::from_iter(ended.map(|it| &columns[it].heading));
         let mut next = Some(0);
         while let Some(from) = next.filter(|_| !ended.is_empty()) {
             let others;

@@ -4,7 +4,6 @@ use lantern_agent::{Listed, Meaning, Person, Stage, group_key, is_within};
 
 use super::assigned::Source;
 use super::list::field_key;
-use super::others::own_value;
 use super::{Entry, Error, List, Role, consent, headings};
 
 impl List {
@@ -46,13 +45,6 @@ impl List {
             was_blank || !value.is_empty()
         });
         after.fields.extend(added);
-        for key in self
-            .former_ids
-            .iter()
-            .filter(|it| own_value(before, it).is_none())
-        {
-            after.fields.insert(key.clone(), after.id.clone());
-        }
         if !self.options.keep_groups && layout.with_role(Role::Groups).all(is_read) {
             let replaces = |group: &str| {
                 layout
@@ -127,7 +119,8 @@ impl List {
             || entry.person.fields.values().any(is_her_name);
         after.fields.iter().find_map(|(heading, new)| {
             let old = before.fields.get(heading).filter(|it| !it.is_empty());
-            let was_known = is_within(new, &before.name)
+            let was_known = *new == after.id
+                || is_within(new, &before.name)
                 || old.map_or(before.fields.values().any(|it| it == new), |it| it == new);
             let is_telling = !is_compared || (old.is_some() && headings::speaks_of_a_name(heading));
             let is_telling = is_telling && !headings::is_impersonal(heading);

@@ -232,7 +232,7 @@ fn nor_are_they_beside_cells_that_have_a_comma() {
 
 #[test]
 fn a_ditto_mark_takes_no_part_of_the_next_cell() {
-    let list = |row| format!("ID,Street,Name\n1,Elm,Ana\n{row}\n");
+    let list = |row| format!("ID,Street,Landlord\n1,Elm,Ana\n{row}\n");
     assert_stops(list("2,\",\"Li, Bo\""), SKIP, "joins several cells");
     for row in [
         "2,\", \"\"Elm\"\"\",Bo",

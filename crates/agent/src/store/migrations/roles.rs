@@ -1,5 +1,6 @@
 //! An import used to keep the columns of the id, the name and the groups as fields too. Those
-//! copies go, and their headings are noted as other names for what they copied.
+//! copies go, and their headings are noted as other names for what they copied. A column such as
+//! "Email", which says more than who is who, stays a field.
 //!
 //! Nothing says which fields were copies. So one that differs for anybody stays as it is, unless it
 //! names one group under a heading that was always taken for groups.
@@ -11,7 +12,7 @@ use rusqlite_migration::HookResult;
 use serde::Serialize;
 
 use super::rows::{PEOPLE, rewrite};
-use crate::roster::headings::{NameHeading, is_among, name_heading, simplify};
+use crate::roster::headings::{NameHeading, is_among, is_for_ids, name_heading, simplify};
 use crate::roster::names::{group_key, is_within};
 use crate::store::file;
 use crate::store::vault::Vault;
@@ -78,7 +79,11 @@ pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
         hers.retain(|field, _| {
             let key = group_key(field);
             let found = meanings.iter().find(|it| it.0 == key);
-            found.is_none_or(|it| matches!(it.1, Meaning::NamePart))
+            found.is_none_or(|it| match it.1 {
+                Meaning::Id => !is_for_ids(&key),
+                Meaning::NamePart => true,
+                Meaning::Name | Meaning::Groups(_) => false,
+            })
         });
         let head = postcard::to_stdvec(&(PRESENT, id, name, hers, groups)).ok()?;
         Some([&head, rest].concat())

@@ -14,7 +14,7 @@ impl Organizer {
         assert!(complaint.contains("same person"), "{complaint}");
     }
 
-    fn fails(&self, line: &str) -> bool {
+    pub(super) fn fails(&self, line: &str) -> bool {
         !org(&self.root, line).output().unwrap().status.success()
     }
 
@@ -32,7 +32,8 @@ fn roles_that_she_chose_are_remembered() {
     her.assert_asks(&list("Noah New", "Elm", "no"), "");
     her.import(&list("Ruth Old", "Oak", "yes"), "").unwrap();
     let ruth = her.person("1A");
-    assert!(ruth.opted_out && ruth.person.fields.is_empty());
+    assert!(ruth.opted_out);
+    assert_eq!(json!(ruth.person.fields), json!({"Flat": "1A"}));
     assert_eq!(ruth.person.groups, ["Oak".into()].into());
 }
 
@@ -335,4 +336,13 @@ fn of_the_fields_that_0_4_0_stored_only_true_copies_go() {
     assert!(said.contains("1 new, 0 updated, 1 unchanged"), "{said}");
     assert_eq!([fields("2"), fields("9")], [whole, differing]);
     assert!(her.person("07700900123").opted_out);
+}
+
+#[test]
+fn addresses_that_gave_ids_under_0_4_0_stay_a_field() {
+    let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/by-address.backup");
+    let her = Organizer::restore(&backup);
+    assert_eq!(her.person("cy@x.org").person.fields["Email"], "cy@x.org");
+    let said = her.import("Email,Name\ncy@x.org,Cy Dunn\ndi@x.org,Di Wu\n", "");
+    assert!(said.unwrap().contains("1 new, 0 updated, 1 unchanged"));
 }

@@ -1,5 +1,7 @@
 //! What she chose for one list decides nothing about another.
 
+use serde_json::{Value, json};
+
 use crate::support::organizer::Organizer;
 
 impl Organizer {
@@ -84,7 +86,7 @@ fn a_heading_that_gave_ids_stands_for_nobodys_who_came_by_another() {
     her.import("Tenant,Arrears\n12,5\n", "--id Tenant").unwrap();
     her.import("ID,Name\n2,Bo Li\n14,Di Wu\n", "--id ID")
         .unwrap();
-    let flat = |id| her.person(id).person.fields.remove("flat");
+    let flat = |id| her.person(id).person.fields.remove("Flat");
     assert_eq!(
         ["2", "12", "14"].map(flat),
         [None, Some("12".into()), Some("14".into())]
@@ -97,26 +99,49 @@ fn nor_does_it_follow_her_to_an_id_of_the_other_kind() {
     let her = Organizer::start();
     her.import("Flat,Name\n12,Cy Dunn\n", "--id Flat").unwrap();
     her.import("ID,Name\n2,Bo Li\n", "--id ID").unwrap();
-    let cy: serde_json::Value = her.client.get("people/12", &()).unwrap();
+    let cy: Value = her.client.get("people/12", &()).unwrap();
     let mut change = cy["person"].clone();
     (change["id"], change["uid"]) = ("3".into(), cy["uid"].clone());
-    her.client
-        .post::<serde_json::Value>("people", &[change])
-        .unwrap();
-    assert_eq!(her.person("3").person.fields["flat"], "12");
+    her.client.post::<Value>("people", &[change]).unwrap();
+    assert_eq!(her.person("3").person.fields["Flat"], "12");
 }
 
 #[test]
-#[should_panic(expected = "open bug: hand-added-gets-flat")]
 fn someone_who_was_added_by_hand_under_his_member_number_is_given_no_flat() {
     let her = Organizer::start();
     her.import("Flat,Name\n12,Cy Dunn\n", "--id Flat").unwrap();
     her.run("add 2 --name Bo");
+    her.enrol("2");
+    her.enrol("12");
+    let flats = || her.client.get::<Value>("fields/Flat", &()).unwrap();
+    let one = |value| json!({"value": value, "people": 1});
+    assert_eq!(flats(), json!([one(""), one("12")]));
+    her.assert_stops("Flat,Arrears\n2,900\n", "with --id");
+    her.import("Flat,Arrears\n12,5\n14,0\n", "").unwrap();
     her.import("ID,Name\n1,Ana\n2,Bo\n", "--id ID").unwrap();
-    assert!(
-        her.person("2").person.fields.is_empty(),
-        "open bug: hand-added-gets-flat"
-    );
+    assert!(her.person("2").person.fields.is_empty());
+    assert_eq!(flats(), json!([one(""), one("12")]));
+}
+
+#[test]
+fn a_new_id_is_not_taken_for_a_flat_or_an_address() {
+    let her = Organizer::start();
+    her.import("Flat,Name\n7,Cy\n12,Di\n", "--id Flat --id-digits 2")
+        .unwrap();
+    assert_eq!(her.person("07").person.fields["Flat"], "07");
+    assert!(her.fails("add 07 --new-id 3"));
+    her.run("add 07 --new-id 3 --field Flat=");
+    her.run("add 3 --field Flat=07");
+    her.run("add 12 --new-id 14 --field Flat=14");
+    her.import("ID,Name\n1,Ana\n3,Cy\n", "--id ID").unwrap();
+    let flat = |id| her.person(id).person.fields.remove("Flat").unwrap();
+    assert_eq!(["3", "14"].map(flat), ["07", "14"]);
+
+    let her = Organizer::start();
+    her.import("Email,Name\ncy@x.org,Cy\n", "").unwrap();
+    her.run("add cy@x.org --new-id cy@y.org");
+    her.run("add cy@y.org --new-id 3");
+    assert_eq!(her.person("3").person.fields["Email"], "cy@y.org");
 }
 
 #[test]
