@@ -97,6 +97,8 @@ pub struct InboxEntry {
     pub corrected_by: Option<u64>,
     /// It is a correction, and the inbox has nothing that it corrects. Say so before its text.
     pub lacks_original: bool,
+    /// It lacks that, but earlier pages are still to be read. Do not say that it never came.
+    pub original_may_follow: bool,
     /// The phone has other enrolments with the organizer, so say whom this is for.
     pub shared: bool,
 }
@@ -136,6 +138,7 @@ pub enum Event {
         expired: bool,
         corrected_by: Option<u64>,
         lacks_original: bool,
+        original_may_follow: bool,
         shared: bool,
         /// It is muted, or these are quiet hours: make no sound.
         silent: bool,
@@ -184,6 +187,7 @@ impl Event {
                 expired: entry.expired,
                 corrected_by: entry.corrected_by.map(|id| id.0),
                 lacks_original: entry.lacks_original,
+                original_may_follow: entry.original_may_follow,
                 shared: entry.shared,
                 silent,
             },
@@ -264,6 +268,7 @@ impl From<phone::InboxEntry> for InboxEntry {
             expired: entry.expired,
             corrected_by: entry.corrected_by.map(|id| id.0),
             lacks_original: entry.lacks_original,
+            original_may_follow: entry.original_may_follow,
             shared: entry.shared,
         }
     }

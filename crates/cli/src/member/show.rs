@@ -403,9 +403,11 @@ fn forked(out: &mut impl Write, page: u64) -> io::Result<()> {
 /// Every line of the text is quoted, so that it cannot pass for a heading of its own.
 fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
     let alert = &entry.alert;
+    let is_missing = entry.lacks_original && !entry.original_may_follow;
     let marks = [
         (entry.corrected_by.is_some(), "[CORRECTED LATER] "),
-        (entry.lacks_original, "[ORIGINAL MISSING] "),
+        (is_missing, "[ORIGINAL MISSING] "),
+        (entry.original_may_follow, "[ORIGINAL MAY FOLLOW] "),
         (entry.expired, "[EXPIRED] "),
         (alert.urgent, "[URGENT] "),
     ];
@@ -436,7 +438,12 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
         "\n{marks}{kind} {what} from {name} (verified){whom}, sent {sent}{times}, id {}",
         alert.id
     )?;
-    if entry.lacks_original {
+    if entry.original_may_follow {
+        writeln!(
+            out,
+            "This corrects an alert that is not in the inbox. It may be among those still to be read."
+        )?;
+    } else if is_missing {
         writeln!(
             out,
             "This corrects an alert that this phone does not have. It is about no other alert here."

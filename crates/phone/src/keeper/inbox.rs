@@ -56,6 +56,8 @@ pub struct InboxEntry {
     /// This is a correction, and the inbox has nothing that it corrects. Say so before its text, or
     /// "ignore my last message" will be taken for another alert.
     pub lacks_original: bool,
+    /// It lacks that, but earlier pages are still to be read. Do not say that it never came.
+    pub original_may_follow: bool,
     /// The phone has other enrolments with the organizer, so say whom this is for.
     pub shared: bool,
 }
@@ -162,14 +164,17 @@ impl Inbox {
         (self.deleted).retain(|(_, got_ms)| cursor_ms < got_ms + REMEMBER_DELETED_MS);
     }
 
-    pub fn entry(&self, member: &Member, alert: &Alert, now_ms: u64) -> InboxEntry {
+    /// `is_ahead` is whether any page before the alert's is still to be read.
+    pub fn entry(&self, member: &Member, alert: &Alert, is_ahead: bool, now_ms: u64) -> InboxEntry {
         let original_sent_ms = self.corrected(member, alert).map(|it| it.sent_ms).max();
+        let lacks_original = alert.corrects.is_some() && original_sent_ms.is_none();
         InboxEntry {
             alert: alert.clone(),
             expired: alert.expires_ms.is_some_and(|ms| ms <= now_ms),
             corrected_by: self.corrections(member, alert).last().map(|it| it.id),
             original_sent_ms,
-            lacks_original: alert.corrects.is_some() && original_sent_ms.is_none(),
+            lacks_original,
+            original_may_follow: lacks_original && is_ahead,
             shared: member.with(alert.organizer).count() > 1,
         }
     }

@@ -315,7 +315,11 @@ impl State {
     }
 
     pub fn entry(&self, alert: &Alert, now: Moment) -> InboxEntry {
-        (self.inbox).entry(&self.member, alert, self.announcing_time_ms(now))
+        // A light reader's cursor stays behind the pages that it is done with.
+        let is_reached =
+            self.next_page() >= Some(alert.page) || self.as_of_ms() >= alert.published_ms;
+        let is_ahead = !is_reached || self.needs_whole_reads();
+        (self.inbox).entry(&self.member, alert, is_ahead, self.announcing_time_ms(now))
     }
 
     /// Newest first.

@@ -189,7 +189,7 @@ impl State {
         }
     }
 
-    fn as_of_ms(&self) -> Option<u64> {
+    pub(super) fn as_of_ms(&self) -> Option<u64> {
         let running_ms = self.run_status.map(|it| it.as_of_ms);
         running_ms.or(self.progress.as_of_ms)
     }

@@ -5,12 +5,13 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
+use super::light::light_trial;
 use super::scenarios::verified;
 use super::world::{BEGINS_MS, World};
 use super::{Trial, at};
 use crate::keeper::{EnrolmentState, State};
 use crate::report::Report;
-use crate::{AlertId, Event, Kind};
+use crate::{AlertId, Event, InboxEntry, Kind};
 
 /// Later alerts have smaller ids, so that no order by id can pass.
 fn id(nth: u64) -> AlertId {
@@ -106,7 +107,9 @@ fn deleting_a_correction_leaves_nothing_that_it_corrects_even_if_that_comes_late
     assert_eq!(phone.1.delete(&[id(2)]).unwrap(), 2);
     assert!(deliver(phone, nth(0, None)).is_none());
     let event = deliver(phone, nth(3, Some(0)));
-    assert!(matches!(event, Some(Event::Shown(entry)) if entry.lacks_original));
+    assert!(
+        matches!(event, Some(Event::Shown(entry)) if entry.lacks_original && !entry.original_may_follow)
+    );
 }
 
 #[test]
@@ -295,4 +298,38 @@ fn a_muted_correction_is_announced_after_all_if_an_urgent_original_is_published_
     let report = Report::Pages(vec![verified(world, &page.bytes)]);
     state.apply(report, at(page.saved_ms), &mut events).unwrap();
     assert_eq!(told(events), [(id(0), true), (id(1), true)]);
+}
+
+#[test]
+fn a_correction_says_that_its_original_may_follow_only_while_earlier_pages_are_unread() {
+    for (is_sent, is_light) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut world = World::new(1, |_| {});
+        world.publish(10);
+        if is_sent {
+            world.send_content(nth(0, None));
+        }
+        world.publish(700);
+        world.send_content(nth(1, Some(0)));
+        world.publish(1);
+        let back_ms = world.now_ms();
+        world.publish(50);
+        world.send_content(nth(3, Some(2)));
+        world.publish(10);
+        let mut trial = match is_light {
+            true => light_trial(&world, 0),
+            false => Trial::new(&world, 0),
+        };
+        trial.run(&world, BEGINS_MS..BEGINS_MS + 10_000, 0);
+        trial.state.end_run();
+        trial.run(&world, back_ms..world.now_ms(), 0);
+        let marks = |it: &InboxEntry| (it.lacks_original, it.original_may_follow);
+        let told = trial.events.iter().find_map(|(_, event)| match event {
+            Event::Shown(entry) if entry.alert.id == id(1) => Some(marks(entry)),
+            _ => None,
+        });
+        assert_eq!(told, Some((true, true)), "{is_sent} {is_light}");
+        let entries = trial.state.entries(at(world.now_ms()));
+        let corrections = Vec::from_iter(entries[..2].iter().map(marks));
+        assert_eq!(corrections, [(true, false), (!is_sent, false)]);
+    }
 }
