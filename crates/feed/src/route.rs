@@ -95,10 +95,16 @@ impl Held {
     pub fn new(
         archived: Result<Range<u64>, Unavailable>,
         recent: Option<Range<u64>>,
-        is_current: bool,
+        mut is_current: bool,
     ) -> Result<Self, Refusal> {
         let (numbers, is_replica) = match (archived, recent) {
             (Err(Unavailable::NotHeld), Some(recent)) => (recent, false),
+            // A relay that is to become a replica still follows the shard, and may be current by that alone.
+            (Ok(archived), Some(recent)) if is_current && recent.end > archived.end => {
+                is_current = recent.start <= archived.end;
+                let end = if is_current { recent.end } else { archived.end };
+                (archived.start..end, true)
+            }
             (archived, _) => (archived?, true),
         };
         match is_replica || !numbers.is_empty() || is_current {

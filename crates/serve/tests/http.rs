@@ -211,6 +211,24 @@ fn a_follower_serves_its_recent_pages_and_never_calls_one_pruned() {
 }
 
 #[test]
+fn a_follower_whose_own_copy_lags_is_current_only_with_the_pages_that_it_follows() {
+    let fixture = with_pages(4);
+    let follow = |numbers: std::ops::Range<u64>| {
+        for number in numbers {
+            (fixture.server).publish(Bucket(3), PageNumber(number), page(number, BYTES));
+        }
+        let head = get(&fixture, "/v1/buckets/3/head").1;
+        serde_json::from_slice::<serde_json::Value>(&head).unwrap()
+    };
+    let head = |next, current| serde_json::json!({"first": 0, "next": next, "current": current});
+    assert_eq!(follow(4..24), head(24, true));
+    let all = Vec::from_iter((0..24).flat_map(|number| page(number, BYTES)));
+    assert!(get(&fixture, "/v1/buckets/3/pages?from=0").1 == all);
+    assert_eq!(follow(24..400), head(4, false));
+    assert_eq!(&get(&fixture, "/v1/buckets/3/pages/4").0[9..12], "503");
+}
+
+#[test]
 fn a_stream_that_is_behind_catches_up_on_an_idle_link_without_a_new_page() {
     let limits = Limits {
         uplink_bits_per_s: Some(200_000),

@@ -1,0 +1,10 @@
+# A follower that was becoming a replica called a stale head current
+
+**Found by** a model recording a load under faults. `fed rebalance` gave a shard to a relay that followed it, and that relay was then cut from the leader, or its disk was filled. For 40 s it said `current` with 4 pages of 24, and gave 404 for pages that it had in memory.
+With no fault its head once went from 63 to 30 and back. No phone lost an alert by it. Release 0.4.0 has it too.
+
+**Cause.** Until the version is in force, such a relay is both follower and learner. `current` came from either, and the range of pages from the learner alone.
+
+**Fix.** `Held::new` joins the followed pages to the copy on disk. If a gap lies between them, the relay is not current. Joining them for a relay that is not current too was tried first, and gains nothing.
+
+**Test.** `a_follower_whose_own_copy_lags_is_current_only_with_the_pages_that_it_follows`. On real processes the head was stale in 0 of 10 samples afterwards.
