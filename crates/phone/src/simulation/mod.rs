@@ -17,6 +17,7 @@ mod pieces;
 mod pool;
 mod proxies;
 mod relays;
+mod repaired_clocks;
 mod replicas;
 mod scenarios;
 mod schedules;
