@@ -241,6 +241,10 @@ fn cut_off(client: &Client, wanted: CutOffs, json: bool) -> Result<()> {
 }
 
 fn add(client: &Client, args: Add, json: bool) -> Result<()> {
+    if args.new_id.is_some() {
+        // A slip in the old id must not add someone under the new one.
+        person(client, &args.id)?;
+    }
     let counts = edit(client, &args.id, args.naming, |person| {
         if let Some(id) = args.new_id {
             person.id = id;

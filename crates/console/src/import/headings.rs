@@ -23,8 +23,11 @@ const OTHER_CONSENTS: &str = "photo video film paid amount price";
 const IN_STEMS: &str = "subscri optin optedin consent";
 /// Parts of headings that speak of a name, which may be a person's.
 const NAME_STEMS: &str = "name naam nombre family household";
-const OTHERS_NAMES: &str = "street road building block group branch campaign city town landlord agent \
-    agency employer emergency nextofkin doctor lawyer solicitor steward organizer organiser";
+const OTHERS_NAMES: &str = "landlord agent agency employer emergency nextofkin doctor lawyer solicitor \
+    steward organizer organiser";
+/// A heading is about a place only if it has one of these, and nothing but the words beside them.
+const PLACES: &str = "street road building block group branch campaign city town";
+const BESIDE_PLACES: &str = "name address number home postal line of or and no";
 const IMPERSONAL: &str = "email mail phone language status hearing date";
 /// Words in the headings of columns that say where someone was.
 const WHEREABOUTS: &str = "ip ipaddress latitude longitude lat lon lng coordinates geolocation gps";
@@ -118,7 +121,16 @@ pub fn speaks_of_leaving(text: &str) -> bool {
 pub fn is_impersonal(heading: &str) -> bool {
     let mut words = heading.split(|it: char| !it.is_alphabetic());
     let is_detail = words.any(|it| is_among(&it.to_lowercase(), IMPERSONAL));
-    (is_detail && !speaks_of_a_name(heading)) || has_stem(heading, OTHERS_NAMES)
+    (is_detail && !speaks_of_a_name(heading))
+        || has_stem(heading, OTHERS_NAMES)
+        || is_place(heading)
+}
+
+/// "Street name" is, and "Alder Street tenant" is not.
+fn is_place(heading: &str) -> bool {
+    let words = PLACES.split(' ').chain(BESIDE_PLACES.split(' '));
+    let rest = words.fold(simplify(heading), |rest, it| rest.replace(it, " "));
+    has_stem(heading, PLACES) && !rest.contains(char::is_alphabetic)
 }
 
 pub fn is_groups(heading: &str) -> bool {

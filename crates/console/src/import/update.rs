@@ -134,7 +134,9 @@ impl List {
 
 fn may_be_a_name(value: &str) -> bool {
     let words = value.split(|it: char| !it.is_alphanumeric());
-    let is_word = |it: &&str| it.chars().count() > 1 && it.chars().all(char::is_alphabetic);
+    // One letter is an initial or a block's, but in a script without capitals it may be a name.
+    let is_long = |it: &str| it.chars().count() > 1 || it.to_lowercase() == it.to_uppercase();
+    let is_word = |it: &&str| !it.is_empty() && is_long(it) && it.chars().all(char::is_alphabetic);
     let least = if value.contains(char::is_numeric) {
         2
     } else {

@@ -149,6 +149,10 @@ fn a_phone_is_never_inherited_unasked_whatever_the_headings() {
         ["Household name", "Garcias", "Household name", "Okafors"],
         ["Occupant", "Ruth Old", "Occupant", "Noah New"],
         ["Name", "Ruth Old", "Lessee", "Noah New"],
+        ["Elm Street tenant", "Jo Li", "Elm Street tenant", "Di Wu"],
+        ["Name (Block A)", "Jo Li", "Name (Block A)", "Di Wu"],
+        ["Townhouse owner", "Jo Li", "Townhouse owner", "Di Wu"],
+        ["住户", "王", "住户", "张"],
         [
             "Name,Middle name",
             "Jo Li,Ann",
@@ -182,6 +186,9 @@ fn details_that_are_not_her_name_change_unasked() {
         ("Language", "English", "Spanish"),
         ("Status", "Active", "Lapsed"),
         ("Hearing", "Postponed", "Next week"),
+        ("Street address 1", "Elm Road", "Oak Lane"),
+        ("Town/City", "Leeds", "York"),
+        ("Name,BuildingName", "Ana,Elm House", "Ana,Oak House"),
         ("Name,Landlord name", "Ana,Al Roy", "Ana,Jo Kay"),
         ("Name,Emergency contact name", "Ana,Bo Li", "Ana,Di Wu"),
     ] {
@@ -257,6 +264,13 @@ fn respelt_ids_are_paired_by_their_names() {
     her.import("ID,Name\n112,Ed Marsh\n", "--renamed same")
         .unwrap();
     assert_eq!(her.person("112").stage, Stage::NotInvited);
+}
+
+#[test]
+fn a_new_id_for_nobody_adds_nobody() {
+    let her = Organizer::start();
+    assert!(her.fails("add M-77 --new-id M-78"));
+    assert_eq!(her.count(), 0);
 }
 
 #[test]
