@@ -284,7 +284,7 @@ impl Checker<'_> {
         alert.place = old.place.clone();
         alert.urgent |= old.urgent && old.corrects.is_some();
         if draft.to != Draft::default().to && draft.to != self.worded(old) {
-            alert.place.follows = false;
+            (alert.place.line, alert.place.follows) = (None, false);
             return self.audience(&draft.to);
         }
         alert.to = old.to.clone();

@@ -119,14 +119,17 @@ impl Checker<'_> {
     }
 
     /// Each edit gives a new id, so whoever names an earlier one may not have seen what she would act on.
-    /// Once the alert has gone, the edit's own author may still correct it by that.
+    /// Once the alert has gone, the edit's own author may still correct it by that, unless she says that she
+    /// has not seen the edit.
     pub(super) fn find_original(
         &self,
         id: AlertId,
         by: &Submission,
     ) -> Result<(u32, Stored), Error> {
         let (number, alert) = self.outbox.find(self.store, id)?;
-        let is_hers = alert.state != State::Scheduled && alert.sent_by == by.sent_by;
+        let is_hers = alert.state != State::Scheduled
+            && alert.sent_by == by.sent_by
+            && by.draft.seen.is_none_or(|it| it == alert.id);
         match alert.id == id || is_hers {
             true => Ok((number, alert)),
             false => Err(unseen("changed", alert.id, &alert.sent_by)),

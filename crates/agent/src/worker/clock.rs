@@ -28,6 +28,12 @@ static BOOT: LazyLock<Hash> =
         Err(_) => Hash(fresh::rng().random()),
     });
 
+#[cfg(test)]
+thread_local! {
+    /// Time that a test has slept through. Every reading on its thread has it.
+    pub static SKIPPED_MS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
 pub struct Clock {
     /// Its steady time is the machine's uptime.
     now: Now,
@@ -75,7 +81,7 @@ pub struct Stopwatch(Instant);
 impl Clock {
     pub fn new() -> Self {
         let uptime = clock_gettime(ClockId::Boottime);
-        Self {
+        let clock = Self {
             now: Now {
                 unix_ms: crate::now_ms(),
                 steady_ms: uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000,
@@ -83,7 +89,16 @@ impl Clock {
             instant: Instant::now(),
             newest: None,
             booted_ms: None,
-        }
+        };
+        #[cfg(test)]
+        let clock = clock.skipped();
+        clock
+    }
+
+    #[cfg(test)]
+    fn skipped(mut self) -> Self {
+        self.suspend(SKIPPED_MS.get());
+        self
     }
 
     pub fn read(&mut self) {

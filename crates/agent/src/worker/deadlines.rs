@@ -45,14 +45,7 @@ impl Worker {
             let alert = self.outbox.read(&self.store, number)?;
             if alert.expires_ms.is_some_and(|it| it <= now.reached_ms()) {
                 self.end(number, State::Expired)?;
-            } else if self.was_old_devices(number, &alert)? {
-                // A plan that turned out to be withdrawn may have cleared its doubts.
-                if alert.reached().is_empty() {
-                    self.doubt_audience(number, alert.clone())?;
-                }
-                self.outbox.starts.remove(&(alert.send_ms, number));
-                self.outbox.undecided.insert((alert.send_ms, number));
-            } else if alert.state == State::Scheduled {
+            } else if alert.state == State::Scheduled && !self.hold_inherited(number, &alert) {
                 self.start(number, &alert, now)?;
             }
         }

@@ -83,21 +83,8 @@ impl Worker {
         let checked = self.check(submission)?;
         let (mut alert, original) = (checked.alert, checked.original);
         self.check_may_send(alert.send_ms)?;
-        if original
-            .as_ref()
-            .is_some_and(|it| self.goes_from_a_copy(&it.1))
-        {
-            let reason = "that alert may go out as it was, from the device that the backup came from; cancel it, and then correct it";
-            return Err(Error::Conflict(reason.into()));
-        }
-        let is_inherited = |it: &Stored| {
-            !it.state.is_open() && it.started_ms.is_none() && !it.reached().is_empty()
-        };
-        if original.as_ref().is_some_and(|it| is_inherited(&it.1))
-            && self.listing.joined_ms(self.clock.wall_ms()).is_none()
-        {
-            let reason = "who may have that alert is known only once this device has taken over; correct it then, or on the old device";
-            return Err(Error::Conflict(reason.into()));
+        if let Some((number, it)) = &original {
+            self.check_is_hers(*number, it)?;
         }
         let accepted = accepted(&alert, false);
         // An edit must not drop someone who was named and is between phones.
@@ -144,13 +131,24 @@ impl Worker {
         Ok(accepted)
     }
 
-    /// Whether a restored alert is due before this device is its only sender. An edit, or a
-    /// correction in its place, would go to today's audience and forget who may have the old text.
-    fn goes_from_a_copy(&self, alert: &Stored) -> bool {
+    /// Fails if the device that the backup came from may send the alert, or another of its series. An edit,
+    /// or a correction in its place, would go to today's audience and forget who may have the old text.
+    fn check_is_hers(&self, number: u32, alert: &Stored) -> Result<(), Error> {
+        let is_unsettled =
+            |it: &Version| (it.row.iter()).any(|row| self.reviewed.is_unsettled(it.number, row));
+        let series = self.outbox.series(&self.store, number, alert)?;
         let takeover_ms = self.listing.joined_ms(u64::MAX).unwrap_or(u64::MAX);
-        alert.state == State::Scheduled
+        let reason = if series.versions.iter().any(is_unsettled) {
+            "until this device has taken over, the old one may send that alert, or a correction of it, as it was; change it then, or cancel it on both and write a new one"
+        } else if alert.state == State::Scheduled
             && !alert.reached().is_empty()
             && alert.send_ms <= takeover_ms.max(self.clock.now_ms())
+        {
+            "that alert may go out as it was, from the device that the backup came from; cancel it, and then correct it"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Conflict(reason.into()))
     }
 
     /// Scheduled alerts have a bound of their own, so that they crowd out nothing that goes now. Those

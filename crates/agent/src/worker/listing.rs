@@ -18,6 +18,8 @@ pub struct Listing {
     is_new: bool,
     /// A version could not be written.
     is_unsaved: bool,
+    /// The latest time at which a receipt has shown this device to be listed.
+    proved_ms: Option<u64>,
 }
 
 impl Listing {
@@ -28,6 +30,7 @@ impl Listing {
             directories,
             is_new: false,
             is_unsaved: false,
+            proved_ms: None,
         }
     }
 
@@ -69,11 +72,33 @@ impl Listing {
             .filter(|it| self.directories.at(it.activation).version == it.version)
     }
 
+    /// The version by which this device joined the directory, or is to.
+    pub fn joining(&self) -> Option<&SignedDirectory> {
+        (self.not_void()).find(|it| it.organizer_with_key(&self.key).is_some())
+    }
+
     /// When this device joined the directory, if it has by now.
     pub fn joined_ms(&self, now_ms: u64) -> Option<u64> {
-        let mut versions = self.not_void();
-        let first = versions.find(|it| it.organizer_with_key(&self.key).is_some())?;
+        let first = self.joining()?;
         Some(first.settings.round_start_ms(first.activation)).filter(|ms| *ms <= now_ms)
+    }
+
+    /// For a receipt of the round that began at that time, which names this version.
+    pub fn handle_receipt(&mut self, version: u32, round_ms: u64) {
+        let named = self.directories.version(version);
+        if named.is_some_and(|it| it.organizer_with_key(&self.key).is_some()) {
+            self.proved_ms = self.proved_ms.max(Some(round_ms));
+        }
+    }
+
+    /// The latest that this device can have joined, once a receipt has shown that it has. A plan's time may
+    /// pass after it was withdrawn, or before it is published, unless it is the one that came `in_time`.
+    pub fn proved_joined_ms(&self, in_time: Option<u32>) -> Option<u64> {
+        let planned_ms = self.joined_ms(self.proved_ms?)?;
+        match in_time == Some(self.joining()?.version) {
+            true => Some(planned_ms),
+            false => self.proved_ms,
+        }
     }
 
     /// Whether this device has been replaced or revoked.

@@ -50,6 +50,7 @@ use backups::Backups;
 use clock::{Clock, Stopwatch};
 use dispatch::Dispatch;
 use erasing::{Compaction, Erasing};
+use handover::Reviewed;
 use health::Health;
 use keys::Keys;
 use listing::Listing;
@@ -77,6 +78,7 @@ pub struct Worker {
     health: Health,
     listing: Listing,
     profile: Profile,
+    reviewed: Reviewed,
     roster: Roster,
     ratchet: Ratchet,
     import_waiter: Option<ImportWaiter>,
@@ -101,6 +103,7 @@ impl Worker {
         Ok(Self {
             health: Health::new(clock.instant()),
             profile: device::profile(&store, &listing.directories, &listing.key)?,
+            reviewed: Reviewed::default(),
             roster: Roster::load(&store, &listing.directories.latest().settings)?,
             ratchet: Ratchet::default(),
             import_waiter: None,
@@ -122,6 +125,7 @@ impl Worker {
         if self.store.reconcile()? {
             self.load_roster()?;
         }
+        self.reviewed = Reviewed::load(&self.store)?;
         self.outbox = Outbox::load(&self.store, self.clock.wall_ms())?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
@@ -153,6 +157,7 @@ impl Worker {
             Notice::Receipt(receipt) => {
                 let certified_ms = self.settings().round_start_ms(receipt.round);
                 self.clock.handle_receipt(certified_ms);
+                self.listing.handle_receipt(receipt.directory, certified_ms);
                 self.outbox.doubts.handle_receipt();
                 self.ratchet
                     .handle_receipt(certified_ms, self.clock.wall_ms());
@@ -210,6 +215,8 @@ impl Worker {
             () if self.listing.is_unsaved() => |it| it.listing.save(&it.store),
             () if self.has_unread_repairs() => Self::follow_repairs,
             () if self.roster.summary.importing => Self::apply_import,
+            () if self.has_new_plan() => Self::note_plan,
+            () if self.can_settle_inherited() => Self::settle_inherited,
             () if self.owes_notices() => Self::queue_notices,
             () if self.keys.has_keys_before(self.ratchet.keep_from_ms) => Self::forget_keys,
             () if makes_keys && self.keys.cohorts.has_due(clock.wall_ms()) => Self::release_keys,

@@ -237,7 +237,6 @@ impl Worker {
                 self.resume(number, alert)?;
             }
         }
-        self.widen_inherited()?;
         self.health.troubled = false;
         if std::mem::take(&mut self.outbox.behind.at_start) {
             self.outbox.flush_ahead(&self.store)?;
@@ -250,7 +249,9 @@ impl Worker {
     fn doubt_if_restored(&mut self, number: u32, alert: Stored) -> Result<Stored, Error> {
         let now_ms = self.clock.wall_ms();
         let is_to_come = alert.state == State::Scheduled && alert.send_ms > now_ms;
-        let is_hers_alone = is_to_come && self.listing.joined_ms(now_ms).is_some();
+        let is_hers_alone = is_to_come
+            && self.listing.joined_ms(now_ms).is_some()
+            && !self.reviewed.is_unsettled(number, &alert);
         if is_hers_alone && !alert.unsure.is_empty() {
             self.outbox.doubts.forget(number);
             return self.outbox.change(&self.store, number, |alert| {

@@ -58,7 +58,7 @@ impl Worker {
     pub fn renew(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, alert) = self.outbox.find(&self.store, id)?;
         if self.outbox.undecided.contains(&(alert.send_ms, number)) {
-            self.adopt(number)?;
+            self.adopt(number, &alert)?;
             return self.alert(id);
         }
         if alert.state != State::Queued {
@@ -147,6 +147,7 @@ impl Worker {
                 .is_ok_and(|it| it.id == status.alert)
         };
         status.slowed |= self.outbox.undecided.range(due).any(is_it);
+        status.send_ms = self.renewed_ms(status.alert).unwrap_or(status.send_ms);
     }
 
     fn for_each_queued(

@@ -360,6 +360,35 @@ fn nobody_cancels_or_corrects_a_version_that_she_has_not_seen() {
 }
 
 #[test]
+fn an_edit_that_she_says_she_has_not_seen_refuses_her_correction_though_her_login_made_it() {
+    let mut bench = Bench::new(2);
+    let seen = bench.sent(later(to("0", "yours"), 3_600_000));
+    let edit = Submission::edit(seen, later(to_all("everyone's"), 0));
+    bench.worker().accept(vec![edit]).remove(0).unwrap();
+    bench.drain();
+    let refusal = bench.send(Draft {
+        seen: Some(seen),
+        ..correction(seen, "private")
+    });
+    assert!(matches!(refusal, Err(Error::Conflict(_))));
+}
+
+#[test]
+fn an_edit_that_gives_a_correction_its_own_audience_does_not_widen_the_originals() {
+    let mut bench = Bench::new(2);
+    let first = bench.sent(to("0", "yours"));
+    bench.drain();
+    let second = bench.sent(later(correction(first, "yours again"), 3_600_000));
+    let edit = Submission::edit(second, later(to_all("everyone's"), 0));
+    bench.worker().accept(vec![edit]).remove(0).unwrap();
+    bench.drain();
+    bench.sent(correction(first, "private"));
+    bench.drain();
+    assert_eq!(bench.texts("0").last(), Some(&"private"));
+    assert_eq!(bench.texts("1"), ["everyone's"]);
+}
+
+#[test]
 fn after_a_repair_an_alert_goes_again_to_those_for_whom_it_was_not_corrected() {
     let mut bench = Bench::new(2);
     let original = bench.sent(to_all("hall"));
@@ -398,6 +427,7 @@ fn a_correction_misses_nobody_who_was_sent_the_original_while_the_disk_was_full(
         let mut bench = Bench::new(400);
         bench.round(|_| true);
         let wrong = bench.sent(later(to_all("wrong"), SOON_MS * u64::from(is_scheduled)));
+        bench.skip_to(wrong);
         let full = BadDisk::new(bench.dir.path(), 0..u32::MAX, Errno::NOSPC);
         while bench.phones_with("wrong") == 0 {
             bench.round(|_| true);

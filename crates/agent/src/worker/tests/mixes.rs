@@ -154,8 +154,8 @@ fn a_text_is_chosen_when_the_alert_starts_and_stays_chosen_across_a_crash() {
     };
     bench.change(299..300, speak("Spanish"));
     assert_eq!(bench.alert(alert).readers, [101, 199]);
+    bench.skip_to(alert);
     while bench.alert(alert).state == State::Scheduled {
-        std::thread::sleep(Duration::from_millis(50));
         bench.round(|_| false);
     }
     bench.change(299..300, speak("English"));

@@ -6,6 +6,7 @@ mod corrections;
 mod damage;
 mod express;
 mod faults;
+mod handover;
 mod keys;
 mod life;
 mod mixes;

@@ -239,7 +239,8 @@ fn list(bench: &mut Bench, device: Option<&Identity>) {
         .saturating_sub(now_ms());
     std::thread::sleep(Duration::from_millis(wait_ms + 1));
     (bench.local.directory, bench.round) = (next, activation);
-    bench.work();
+    let receipts = bench.publish(vec![Vec::new(); 4]);
+    bench.receive(receipts);
 }
 
 /// A new device keeps three scheduled alerts: one that was overdue at its review, one that then falls
@@ -326,16 +327,19 @@ fn a_successor_can_edit_only_what_the_old_device_will_not_send() {
         ..Decisions::default()
     };
     bench.worker().confirm(decisions).unwrap();
-    let takeover = (bench.local.directory.settings).round_at(now_ms() + 3_600_000);
-    let mut next = bench.local.directory.successor(takeover);
-    next.organizers[0].card = device.card();
-    bench.publish_directory(next);
-    let mut edit = |id| {
+    plan_takeover(&mut bench, &device, 3_600_000);
+    let edit = |bench: &mut Bench, id| {
         let edit = Submission::edit(id, later(to_all("church"), 7_200_000));
         bench.worker().accept(vec![edit]).remove(0)
     };
-    assert!(matches!(edit(before), Err(Error::Conflict(_))));
-    edit(after).unwrap();
+    for id in [before, after] {
+        assert!(matches!(edit(&mut bench, id), Err(Error::Conflict(_))));
+    }
+    withdraw_plans(&mut bench);
+    fall_due(&mut bench, before);
+    list(&mut bench, Some(&device));
+    assert!(matches!(edit(&mut bench, before), Err(Error::Conflict(_))));
+    edit(&mut bench, after).unwrap();
     bench.worker().cancel(before).unwrap();
     assert_eq!(bench.alert(before).may_have, 1);
 }
@@ -477,7 +481,6 @@ fn an_alert_that_waits_for_her_has_its_doubts_though_a_stale_plan_had_cleared_th
 }
 
 #[test]
-#[should_panic(expected = "open bug: put-off-then-cancelled")]
 fn so_has_one_that_she_cancels_before_the_next_plan() {
     let (mut bench, device, id) = successor(3_600_000);
     plan_takeover(&mut bench, &device, 0);
@@ -486,14 +489,10 @@ fn so_has_one_that_she_cancels_before_the_next_plan() {
     bench.bring_forward(id);
     bench.worker().cancel(id).unwrap();
     list(&mut bench, Some(&device));
-    assert!(
-        bench.alert(id).may_have == 1,
-        "open bug: put-off-then-cancelled"
-    );
+    assert_eq!(bench.alert(id).may_have, 1);
 }
 
 #[test]
-#[should_panic(expected = "open bug: renewed-keeps-old-plan")]
 fn a_renewed_alert_goes_at_a_takeover_that_was_brought_forward() {
     let (mut bench, device, id) = successor(3_600_000);
     plan_takeover(&mut bench, &device, backups::DAY_MS);
@@ -501,28 +500,34 @@ fn a_renewed_alert_goes_at_a_takeover_that_was_brought_forward() {
     bench.worker().renew(id).unwrap();
     withdraw_plans(&mut bench);
     list(&mut bench, Some(&device));
-    let alert = bench.alert(id);
-    assert!(
-        alert.send_ms <= now_ms() || alert.slowed,
-        "open bug: renewed-keeps-old-plan"
-    );
+    bench.round(|_| true);
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["Monday"]);
 }
 
 #[test]
-#[should_panic(expected = "open bug: put-off-after-correction")]
-fn an_inherited_alerts_correction_waits_too_if_the_takeover_is_put_off_past_it() {
+fn nothing_takes_an_inherited_alerts_place_while_the_takeover_can_be_put_off_past_it() {
     let (mut bench, device, id) = successor(36_000_000);
     plan_takeover(&mut bench, &device, 3_600_000);
-    let in_place = bench.sent(correction(id, "Tuesday"));
+    let refusal = bench.send(correction(id, "Tuesday"));
+    assert!(matches!(refusal, Err(Error::Conflict(_))));
     withdraw_plans(&mut bench);
-    fall_due(&mut bench, in_place);
+    fall_due(&mut bench, id);
     list(&mut bench, Some(&device));
     bench.round(|_| true);
     bench.drain();
-    assert!(
-        bench.texts("0").is_empty(),
-        "open bug: put-off-after-correction"
-    );
+    assert!(bench.texts("0").is_empty() && bench.alert(id).slowed);
+}
+
+#[test]
+fn a_correction_at_the_instant_of_the_takeover_waits_until_the_doubts_are_settled() {
+    let (mut bench, device, id) = successor(36_000_000);
+    bench.worker().cancel(id).unwrap();
+    plan_takeover(&mut bench, &device, 60_000);
+    // A step takes drafts before it looks at the directory.
+    crate::worker::clock::SKIPPED_MS.set(61_000);
+    let refusal = bench.send(correction(id, "Tuesday"));
+    assert!(matches!(refusal, Err(Error::Conflict(_))));
 }
 
 #[test]
@@ -564,6 +569,25 @@ fn whoever_is_entered_in_an_overdue_alerts_group_before_the_review_may_have_it()
     };
     bench.worker().confirm(decisions).unwrap();
     assert_eq!(bench.alert(id).may_have, 2);
+}
+
+#[test]
+fn a_successors_own_backup_from_before_the_takeover_keeps_what_she_may_have_sent_since() {
+    let (mut bench, device, id) = successor(3_600_000);
+    let backup = bench.backup().unwrap();
+    list(&mut bench, Some(&device));
+    let listing = bench.local.directory.clone();
+    restore(&mut bench, &backup, None);
+    bench.worker().hear(Notice::Directory(listing));
+    std::thread::sleep(Duration::from_millis(5));
+    bench.bring_forward(id);
+    let decisions = Decisions {
+        cancel: vec![id],
+        ..Decisions::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    bench.round(|_| true);
+    assert_eq!(bench.alert(id).may_have, 1);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Steps that several tests take.
 
 use super::*;
+use crate::worker::clock::SKIPPED_MS;
 use crate::{AlertId, AlertStatus, Person, Renamed, Upsert};
 
-/// Long enough that a test's next few calls come first, on a loaded machine too.
-pub const SOON_MS: u64 = 1_000;
+/// Long enough that a test's next few calls come first, on a loaded machine too. No test sleeps that long.
+pub const SOON_MS: u64 = 120_000;
 
 impl Bench {
     pub fn put(&mut self, id: &str, name: &str, groups: &[&str]) {
@@ -38,10 +39,17 @@ impl Bench {
         self.accept(&reply)
     }
 
-    /// Waits for a scheduled alert's time, and then sends all that is queued.
+    /// Moves the clock and the rounds on to a scheduled alert's time.
+    pub fn skip_to(&mut self, id: AlertId) {
+        let wait_ms = (self.alert(id).send_ms).saturating_sub(self.worker().clock.wall_ms());
+        SKIPPED_MS.set(SKIPPED_MS.get() + wait_ms + 1);
+        let now_ms = self.worker().clock.wall_ms();
+        self.round = (self.round).max(self.local.directory.settings.round_at(now_ms));
+    }
+
+    /// Skips to a scheduled alert's time, and then sends all that is queued.
     pub fn drain_after(&mut self, id: AlertId) {
-        let wait_ms = self.alert(id).send_ms.saturating_sub(now_ms());
-        std::thread::sleep(Duration::from_millis(wait_ms + 1));
+        self.skip_to(id);
         self.round(|_| true);
         self.drain();
     }

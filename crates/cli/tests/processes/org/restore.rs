@@ -200,3 +200,32 @@ fn a_successor_takes_over_at_the_set_time_even_after_the_wrong_command() {
     world.shows("ana", &["Before", "After"]);
     [first, next, phone].into_iter().for_each(kill);
 }
+
+#[test]
+fn a_successor_corrects_an_inherited_alert_only_once_she_has_taken_over() {
+    let world = World::new();
+    let (first, _) = world.start("first", &[]);
+    let phone = world.enrol("first", "ana");
+    let alert = world.run("org --dir first send --all --at 2h Monday", &[]);
+    let alert = alert.split(' ').nth(1).unwrap().to_owned();
+    world.run("org --dir first backup first.backup", &[]);
+    world.run("org --dir next restore first.backup --new-device", &[]);
+    let (next, client) = world.start("next", &[]);
+    world.run("org --dir next review --confirm --alerts send", &[]);
+    world.run("fed replace-organizer 0 next/request.json --in 3600", &[]);
+    world.run("fed publish", &[]);
+    // The alert is due after the takeover, unless that is put off.
+    let correct = || world.attempt("org --dir next send Tuesday --corrects", &[&alert]);
+    wait("the plan", || {
+        let outcome = correct();
+        assert!(!outcome.status.success());
+        (String::from_utf8_lossy(&outcome.stderr).contains("has taken over")).then_some(())
+    });
+
+    world.run("fed withdraw 2 --in 2", &[]);
+    world.run("fed replace-organizer 0 next/request.json --in 4", &[]);
+    world.run("fed publish", &[]);
+    healthy(&client);
+    wait("the takeover", || correct().status.success().then_some(()));
+    [first, next, phone].into_iter().for_each(kill);
+}

@@ -377,7 +377,7 @@ impl Life {
     }
 }
 
-fn seeds(usual: &str) -> std::ops::Range<u64> {
+pub fn seeds(usual: &str) -> std::ops::Range<u64> {
     let seeds = std::env::var("LANTERN_SEEDS").unwrap_or(usual.into());
     let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is A..B");
     first.parse().unwrap()..end.parse().unwrap()
