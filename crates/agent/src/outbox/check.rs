@@ -141,6 +141,12 @@ impl Checker<'_> {
             return Err(Error::Invalid(reason));
         }
         alert.readers = self.readers(alert.texts.as_ref(), &alert.recipients)?;
+        if alert.send_ms > self.now_ms {
+            alert.bearers = match original.as_ref().filter(|_| self.roster.summary.importing) {
+                Some((_, earlier)) => earlier.bearers.clone(),
+                None => self.bearers(&alert)?,
+            };
+        }
         let mut merges = submission.merges;
         if alert.merge {
             merges.try_on(

@@ -10,6 +10,7 @@ pub mod booked;
 pub mod check;
 mod correction;
 mod doubts;
+mod dwindled;
 pub mod express;
 mod foresight;
 mod heirs;

@@ -203,6 +203,7 @@ impl Checker<'_> {
         if let Some(Texts { field, variants }) = &alert.texts {
             missing.extend(self.unheld(field, variants.iter().flat_map(|it| &it.values))?);
         }
+        missing.extend(self.dwindled(alert)?);
         Ok(missing)
     }
 

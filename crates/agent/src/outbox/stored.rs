@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::{AlertStatus, State};
 use super::audience::Audience;
+use super::dwindled::Bearers;
 use super::heirs::{FormerFields, FormerGroups};
 use super::series::Place;
 use super::texts::{self, Readers, Texts};
@@ -68,6 +69,8 @@ pub struct Stored {
     pub former: RoaringBitmap,
     /// Only while it is scheduled.
     pub former_fields: FormerFields,
+    /// As they were when it was accepted, and only while it is scheduled.
+    pub bearers: Bearers,
 }
 
 impl Row for Stored {
@@ -112,6 +115,7 @@ impl Stored {
             threads: Threads::default(),
             former: RoaringBitmap::new(),
             former_fields: FormerFields::default(),
+            bearers: Bearers::default(),
         }
     }
 
@@ -123,7 +127,7 @@ impl Stored {
 
     pub fn start(&mut self, now_ms: u64) {
         (self.state, self.started_ms) = (State::Queued, Some(now_ms.max(self.after_ms + 1)));
-        (self.former_groups, self.former_fields) = Default::default();
+        (self.former_groups, self.former_fields, self.bearers) = Default::default();
         if self.recipients.len() <= FEW_PEOPLE {
             self.unsure = self.recipients.clone();
         }

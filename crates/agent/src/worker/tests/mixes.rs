@@ -295,3 +295,22 @@ fn an_edit_keeps_someone_who_was_named_and_is_between_phones() {
     bench.drain_after(alert);
     assert_eq!(bench.texts("new"), ["due"]);
 }
+
+#[test]
+fn renaming_a_group_or_a_value_for_all_but_a_few_gives_a_warning() {
+    let mut bench = bench(false);
+    let draft = translated(to_group("North", "Come"), &[("Spanish", "Venga")]);
+    let alert = bench.sent(later(draft, SOON_MS));
+    let rename = |it: &mut Person| {
+        it.groups = ["North Side".into()].into();
+        it.fields = [("Language".into(), "Castellano".into())].into();
+    };
+    bench.change(1..40, rename);
+    assert_eq!(bench.warning(Concern::NoRecipients), None);
+    bench.change(40..PEOPLE, rename);
+    bench.restart();
+    let warning = bench.warning(Concern::NoRecipients).unwrap();
+    assert!(warning.contains("North") && warning.contains("Spanish"));
+    bench.drain_after(alert);
+    assert_eq!(bench.alert(alert).missing.len(), 2);
+}

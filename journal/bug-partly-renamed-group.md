@@ -1,0 +1,15 @@
+# No warning came when a scheduled alert's group was renamed for all but one
+
+**Found by** a model testing the console and imports.
+
+**How it showed.** An import renamed a group and a language for 20 people, and left one who had been added by hand. A scheduled alert went to him alone, and another gave the 20 the wrong text. Release 0.4.0 does the same.
+
+**Cause.** The promised warning came only when nobody had the name.
+
+**Fix.** A scheduled alert notes who has each group and value that it is for. The name is `missing`, which gives the warning, once more of them have lost it than now have it. The alert still goes by the name, as it does when a group is renamed for all.
+
+**Not taken.** Looking for the group's heir, as for groups that are left out: that is a guess, and more candidates would change whom those keep out. Comparing with the forecast of recipients: each import renews that, so the warning would end at the next.
+
+**Cost.** A bitmap for each such name in a scheduled alert's row. A group that really loses most of its people gives the warning too. One that is renamed for half or fewer gives none, and nor does an alert that an earlier release accepted.
+
+**Test.** `renaming_a_group_or_a_value_for_all_but_a_few_gives_a_warning`.
