@@ -317,6 +317,15 @@ impl Certifier {
         Some(waiting.directory.version)
     }
 
+    /// Those who may confirm or sign a waiting round. Some may never have had a vote.
+    pub fn awaited_replicas(&self) -> impl Iterator<Item = RelayId> {
+        self.waiting.values().flat_map(|it| {
+            let shard = it.committed.receipt.shard;
+            let confirmers = it.agreement.before.replicas(shard).iter();
+            confirmers.chain(it.directory.replicas(shard)).copied()
+        })
+    }
+
     pub fn needs_directory_before(&self, version: u32) -> bool {
         self.waiting
             .values()

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lantern_protocol::{PublicKey, RelayId, Selection};
+use lantern_protocol::{Directory, PublicKey, RelayId, Selection};
 
 use super::state::Node;
 use crate::membership::majority;
@@ -17,7 +17,8 @@ use crate::store::Store;
 const TELL_EVERY_MS: u64 = 1_000;
 /// Longer than an agent takes to link to all relays.
 const LACK_MS: u64 = 5_000;
-/// A replica that has waited this long for a leader after its start, or for a certificate, needs every voter.
+/// A replica that has waited this long for a leader since it was last away, or for a certificate, needs
+/// every voter.
 const STALL_MS: u64 = 3_000;
 /// A stall may be the dropped relay's own doing, so the others first get this long without it, and
 /// longer if they have a vote to spare.
@@ -34,6 +35,8 @@ pub(super) struct Reach {
     due_ms: u64,
     /// When it last had pages coming, or no voter that the directory has dropped.
     calm_ms: u64,
+    /// When it last stood still, or heard too few to go on even with the dropped voters.
+    away_ms: u64,
     pub needed: BTreeSet<RelayId>,
 }
 
@@ -53,6 +56,9 @@ impl<S: Store> Node<S> {
 
     pub(super) fn tick_reach(&mut self) {
         if self.now.steady_ms >= self.reach.due_ms {
+            if self.now.steady_ms + TELL_EVERY_MS - self.reach.due_ms >= STALL_MS {
+                self.reach.away_ms = self.now.steady_ms;
+            }
             self.reach.due_ms = self.now.steady_ms + TELL_EVERY_MS;
             self.compare_agents();
             self.review_needed();
@@ -103,8 +109,12 @@ impl<S: Store> Node<S> {
         let (group, now_ms) = (&newest.membership, self.now.steady_ms);
         let in_force = self.setup.directories.at_time(self.now.wall_ms);
         let stays = |id: &RelayId| in_force.replicas(self.setup.shard).contains(id);
-        let mut dropped =
-            BTreeSet::from_iter(group.everyone().filter(|it| group.votes(*it) && !stays(it)));
+        let mut dropped = match group.voters.is_empty() {
+            true => self.predecessors(in_force),
+            false => BTreeSet::from_iter(group.everyone().filter(|it| group.votes(*it))),
+        };
+        dropped.extend(self.certifier.awaited_replicas());
+        dropped.retain(|it| !stays(it));
         let is_able = |id: &&RelayId| match self.gate.report_of(**id) {
             _ if **id == self.setup.me => own.trust != Trust::Lost,
             report => report.is_some_and(|it| it.trust != Trust::Lost && it.echo.is_some()),
@@ -117,13 +127,42 @@ impl<S: Store> Node<S> {
             true => SPARED_MS,
             false => RECOVERY_MS,
         };
+        let may_join = |id: &&RelayId| {
+            !stays(id) || **id == self.setup.me || self.gate.report_of(**id).is_some()
+        };
+        let is_too_few = |set: &[RelayId]| {
+            !set.is_empty() && set.iter().filter(may_join).count() < majority(set.len())
+        };
+        if is_too_few(&group.voters) || is_too_few(&group.outgoing) {
+            self.reach.away_ms = now_ms;
+        }
         let mut overdue = self.certifier.overdue(now_ms.saturating_sub(STALL_MS));
         if dropped.is_empty() || self.is_following() && overdue.next().is_none() {
             self.reach.calm_ms = now_ms;
         }
-        if now_ms - self.reach.calm_ms <= wait_ms || now_ms - self.gate.since_ms < STALL_MS {
+        // Its own absence is no stall of the shard.
+        let back_ms = self.reach.away_ms.max(self.gate.since_ms);
+        if now_ms - self.reach.calm_ms.max(back_ms) <= wait_ms || now_ms - back_ms < STALL_MS {
             dropped.retain(|it| self.reach.needed.contains(it));
         }
         self.reach.needed = dropped;
+    }
+
+    /// Who may have the log, for an empty disk that nobody has told of any voters: the replicas since the
+    /// last version without this one, unless their keys have been closed out.
+    fn predecessors(&self, in_force: &Directory) -> BTreeSet<RelayId> {
+        let shard = self.setup.shard;
+        let open = in_force.oldest_named.unwrap_or(1)..in_force.version;
+        let mut found = BTreeSet::new();
+        for version in open
+            .rev()
+            .filter_map(|it| self.setup.directories.version(it))
+        {
+            found.extend(version.replicas(shard));
+            if !version.replicas(shard).contains(&self.setup.me) {
+                break;
+            }
+        }
+        found
     }
 }

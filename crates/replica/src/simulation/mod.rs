@@ -5,6 +5,7 @@
 
 mod administered;
 mod checker;
+mod dropped;
 mod faults;
 mod liar;
 mod liveness;

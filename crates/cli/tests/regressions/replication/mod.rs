@@ -1,4 +1,5 @@
 //! Shards under faults.
 
+mod dropped;
 mod old_image;
 mod stalls;

@@ -1,0 +1,176 @@
+//! Relays that the directory has dropped lose their links, unless a shard cannot go on without them.
+
+use std::ops::Range;
+
+use lantern_protocol::RelayId;
+
+use super::checker::Violation;
+use super::scenarios::{Outcome, running_among};
+use super::world::{ROUND_MS, World};
+use super::{assert_each_passes, seeds};
+
+/// A quarter of the usual, since each of these runs is long.
+fn few_seeds() -> Range<u64> {
+    let Range { start, end } = seeds();
+    start..start + (end - start).div_ceil(4)
+}
+
+/// The first replica was once cut off, and leads again. Then replica 2 is replaced.
+fn replace_after_a_stall(down: &[usize]) -> Result<World, Violation> {
+    let mut world = running_among(6, 1);
+    world.network.isolate(&[0], 6);
+    world.run_for(5_000)?;
+    world.network.heal();
+    world.run_until(60_000, "its first", |it| it.leader() == Some(0))?;
+    world.network.drops_replaced = true;
+    down.iter().for_each(|&index| world.kill(index));
+    world.replace(2, 0);
+    (0..7).for_each(|index| world.spread_directories(index));
+    world.run_for(6_000).map(|()| world)
+}
+
+/// Only the leader needs the replaced relay's vote, but all four signers need its confirmation.
+#[test]
+fn with_two_down_every_signer_takes_a_replaced_relay_back() -> Outcome {
+    let mut world = replace_after_a_stall(&[4, 5])?;
+    world.start(6);
+    world.publish(8, 15_000)?;
+    world.publish(20, 30 * ROUND_MS)?;
+    world.settle()
+}
+
+#[test]
+fn an_earlier_stall_does_not_keep_a_replaced_relay_linked() -> Outcome {
+    let mut world = replace_after_a_stall(&[])?;
+    let is_needed = |index| world.status(index).unwrap().needed.contains(&RelayId(2));
+    assert!(![0, 1, 3, 4, 5].into_iter().any(is_needed));
+    world.settle()
+}
+
+/// Replica 2 is replaced, with no successor yet. Then `fault` strikes replica 1 for `away_ms`.
+fn is_linked_again(
+    (replicas, down): (u8, &[usize]),
+    (seed, away_ms): (u64, u64),
+    fault: fn(&mut World, u64),
+) -> Result<bool, Violation> {
+    let mut world = running_among(replicas, seed);
+    world.network.drops_replaced = true;
+    down.iter().for_each(|&index| world.kill(index));
+    world.replace(2, 0);
+    (0..=replicas).for_each(|index| world.spread_directories(index.into()));
+    world.run_for(6_000 + seed * 137 % 1_000)?;
+    fault(&mut world, away_ms);
+    world.run_for(away_ms)?;
+    world.network.cut.clear();
+    world.run_for(10_000)?;
+    Ok(!world.status(1).unwrap().needed.is_empty())
+}
+
+fn pause(world: &mut World, for_ms: u64) {
+    world.machines[1].busy_until_ms = world.now_ms + for_ms;
+}
+
+fn cut_off(world: &mut World, _: u64) {
+    world.network.isolate(&[1], world.machines.len());
+}
+
+#[test]
+fn nor_does_one_followers_pause_link_it_again() -> Outcome {
+    let mut world = replace_after_a_stall(&[])?;
+    world.machines[4].busy_until_ms = world.now_ms + 6_000;
+    world.run_for(12_000)?;
+    let is_needed = |index| world.status(index).unwrap().needed.contains(&RelayId(2));
+    assert!(![0, 1, 3, 4, 5].into_iter().any(is_needed));
+    Ok(())
+}
+
+/// Among three, the shard would really stall.
+#[test]
+fn a_replica_that_was_paused_or_cut_off_for_any_time_does_not_link_it_again() -> Outcome {
+    for (seed, away_ms) in (1..).zip([2_000, 2_900, 3_100, 4_000, 6_000, 40_000]) {
+        for shard in [(6, &[][..]), (6, &[5]), (5, &[]), (5, &[4])] {
+            let case = format!("{shard:?} for {away_ms} ms");
+            assert!(!is_linked_again(shard, (seed, away_ms), pause)?, "{case}");
+            assert!(!is_linked_again(shard, (seed, away_ms), cut_off)?, "{case}");
+        }
+    }
+    Ok(())
+}
+
+/// With two down, a live relay is replaced, and so is its successor before it votes.
+fn replace_twice(replicas: u8, seed: u64, gap_ms: u64) -> Outcome {
+    let (mut world, next) = (running_among(replicas, seed), usize::from(replicas));
+    world.network.drops_replaced = true;
+    (next - 2..next).for_each(|index| world.kill(index));
+    world.replace(2, 0);
+    (0..=next).for_each(|index| world.spread_directories(index));
+    world.start(next);
+    world.run_for(gap_ms)?;
+    world.replace(2, 0);
+    (0..=next + 1).for_each(|index| world.spread_directories(index));
+    world.run_for(6_000)?;
+    world.start(next + 1);
+    world.publish(8, 90_000)?;
+    let is_unlinked = |world: &World| (0..2).all(|it| world.status(it).unwrap().needed.is_empty());
+    world.run_until(30_000, "both to lose their links", is_unlinked)?;
+    world.settle()
+}
+
+#[test]
+fn with_two_down_a_successor_that_is_still_copying_can_be_replaced() -> Outcome {
+    assert_each_passes(few_seeds(), |seed| {
+        replace_twice([5, 6][seed as usize % 2], seed, seed * 331 % 10_000)
+    });
+    ([2_000, 4_000, 6_000].into_iter()).try_for_each(|gap_ms| replace_twice(6, 1, gap_ms))
+}
+
+/// Of three replicas one is down, and the other two are replaced by relays that start late.
+fn start_successors_late(seed: u64, late_ms: u64) -> Result<World, Violation> {
+    let mut world = running_among(3, seed);
+    world.network.drops_replaced = true;
+    world.kill(2);
+    (0..2).for_each(|place| world.replace(place, 0));
+    (0..5).for_each(|index| world.spread_directories(index));
+    world.run_for(late_ms)?;
+    (3..5).for_each(|index| world.start(index));
+    Ok(world)
+}
+
+#[test]
+fn late_successors_link_although_no_replica_that_stays_is_up() -> Outcome {
+    assert_each_passes(few_seeds(), |seed| {
+        let mut world = start_successors_late(seed, seed * 331 % 20_000)?;
+        world.publish(8, 90_000)?;
+        world.settle()
+    });
+    start_successors_late(1, 12_000)?
+        .publish(8, 90_000)
+        .map(drop)
+}
+
+#[test]
+fn an_empty_disk_links_to_no_relay_of_a_closed_version() -> Outcome {
+    let mut world = start_successors_late(1, 12_000)?;
+    world.amend(|next| next.oldest_named = Some(3));
+    world.run_for(60_000)?;
+    assert!((3..5).all(|it| world.status(it).unwrap().needed.is_empty()));
+    Ok(())
+}
+
+/// Each long flush starts the wait afresh, which must not put it off for ever.
+#[test]
+fn replicas_with_slow_disks_take_a_replaced_relay_back() {
+    assert_each_passes(few_seeds(), |seed| {
+        let replicas = [3, 5, 6][seed as usize % 3];
+        let (mut world, next) = (running_among(replicas, seed), usize::from(replicas));
+        let sync_ms = 800 + seed * 331 % 2_400;
+        (world.machines.iter()).for_each(|it| it.disk.0.borrow_mut().sync_ms = sync_ms);
+        world.network.drops_replaced = true;
+        (next / 2 + 1..next).for_each(|index| world.kill(index));
+        world.replace(1, 0);
+        (0..=next).for_each(|index| world.spread_directories(index));
+        world.run_for(6_000)?;
+        world.start(next);
+        world.publish(8, 200 * sync_ms).map(drop)
+    });
+}
