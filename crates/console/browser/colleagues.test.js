@@ -254,6 +254,100 @@ step("what she wrote for one person goes to no others, whomever a colleague corr
   }
 });
 
+step("a change for one person does not become a correction of a replacement for everyone", async () => {
+  const alert = send("--to", "ada", "--at", "2h", "Debt one.");
+  await go("Sent");
+  await press("Debt one", "Edit");
+  await see("Goes to 1 person");
+  const theirs = send("--corrects", alert, "--all", "Debts in general.");
+  await message().fill("Ada's debt.");
+  await see("Your draft is now");
+  assert.match(await page.locator("#send-notice").innerText(), /a new alert.*It is now for everyone/s);
+  await see("Choose who it is for");
+  await message().fill("");
+  org("cancel", theirs);
+});
+
+step("nor does a correction for one person, and she can start again from theirs", async () => {
+  for (const [room, isEdited] of /** @type {const} */ ([
+    ["Shed", false],
+    ["Porch", true],
+  ])) {
+    const alert = send("--to", "ada", "--at", "2h", `${room} one.`);
+    await go("Sent");
+    await press(`${room} one`, "Edit");
+    await see("Goes to 1 person");
+    const second = send("--corrects", alert, `${room} two.`);
+    await message().fill(`${room} for Ada.`);
+    await see("Your draft is now a correction");
+    if (isEdited) org("edit", second, "--all", `${room} three.`);
+    else send("--corrects", second, "--all", `${room} three.`);
+    await button("Send").click();
+    const dialog = page.getByRole("alertdialog");
+    await dialog.getByText("It is now for everyone").waitFor();
+    assert.deepEqual(await dialog.getByRole("button").allInnerTexts(), [
+      "Go back",
+      "Start again from theirs",
+    ]);
+    await answer("Start again from theirs");
+    await see("Goes to 3 people");
+    assert.equal(await message().inputValue(), `${room} three.`);
+    await button("Discard").click();
+    assert.equal(copies(`${room} for Ada`), 0);
+    org("cancel", JSON.parse(org("sent", second, "--json")).latest);
+  }
+});
+
+step("her correction stays with her alert, if the one after it was replaced for everyone", async () => {
+  const alert = send("--to", "ada", "--wait", "Loft one.");
+  await go("Sent");
+  await press("Loft one", "Correct");
+  await message().fill("Loft for Ada.");
+  await see("Goes to 1 person");
+  const second = send("--corrects", alert, "--at", "2h", "Loft two.");
+  const third = send("--corrects", second, "--all", "Loft three.");
+  await button("Send").click();
+  await page.getByRole("alertdialog").getByText("Loft three").waitFor();
+  assert.match(await page.getByRole("alertdialog").innerText(), /Anyone else who has theirs keeps it/);
+  await answer("Yes, use mine");
+  await reaches("ada", "Loft for Ada.");
+  await settle();
+  assert.doesNotMatch(inbox("chen"), /Loft/);
+  org("cancel", third);
+});
+
+step("someone whom she chose and then gave up does not become her audience", async () => {
+  const alert = send("--to", "ada", "--at", "2h", "Fence one.");
+  await go("Sent");
+  await press("Fence one", "Edit");
+  await page.getByRole("radio", { name: "A person" }).check();
+  await page.locator("#find-person").fill("chen");
+  await see("Goes to 1 person");
+  await page.locator("#to-same input").check();
+  await message().fill("Fence for Ada.");
+  await see("Goes to 1 person");
+  org("cancel", alert);
+  await message().fill("Fence for Ada alone.");
+  await see("Your draft is now a new alert");
+  await see(/Choose who it is for|Goes to/);
+  assert.equal(await page.locator("#send-person").inputValue(), "");
+  await message().fill("");
+  await now();
+});
+
+step("saving a person keeps her in groups whose names have quotes", async () => {
+  const groups = ['"The Elms" block', 'Block "A", east', '"Annexe"'];
+  org("add", "elm", "--name", "Elm", ...groups.flatMap((it) => ["--group", it]));
+  await go("People");
+  await page.getByRole("button", { name: /^Edit.*Elm/ }).click();
+  await page.getByRole("textbox", { name: "Language" }).fill("Welsh");
+  await button("Save").click();
+  await see(/Saved .?Elm/);
+  const { person } = JSON.parse(org("people", "--search", "elm", "--json"));
+  assert.deepEqual(person.groups.sort(), groups.sort());
+  org("remove", "elm");
+});
+
 step("two tabs stay logged in, and a copy of a tab sends its own alert", async () => {
   await go("Send");
   await write("Everyone", "");

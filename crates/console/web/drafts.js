@@ -12,6 +12,7 @@ import { findAlert, get } from "./api.js";
  * @property {"new" | "correct" | "edit"} purpose
  * @property {Alert} [original]
  * @property {Alert} [seen] the original's last correction when she began, if it had any
+ * @property {string} [mix] the original's mix as the form had it when she began
  * @property {Record<string, string>} values of the form's controls, by name
  * @property {string} [person] how the chosen person is listed
  * @property {Draft} [tried] what was posted, until the answer comes
@@ -93,12 +94,12 @@ export function active() {
 }
 
 /** Turns to the draft about `original`, which begins with `values` unless it was begun before.
- * @param {"correct" | "edit"} purpose @param {{original: Alert, seen?: Alert}} about
+ * @param {"correct" | "edit"} purpose @param {{original: Alert, seen?: Alert, mix?: string}} about
  * @param {Record<string, string>} values */
-export function turnTo(purpose, { original, seen }, values) {
-  state.active = `${purpose} ${original.alert}`;
+export function turnTo(purpose, about, values) {
+  state.active = `${purpose} ${about.original.alert}`;
   const begun = state.all[state.active];
-  if (!begun || !isWritten(begun)) state.all[state.active] = { purpose, original, seen, values };
+  if (!begun || !isWritten(begun)) state.all[state.active] = { purpose, ...about, values };
   save();
 }
 

@@ -46,7 +46,7 @@ async function fill(listed, person) {
       ? "Edit a person"
       : "Add a person";
   [id.value, name.value, newField.value] = [person?.id ?? "", person?.name ?? "", ""];
-  groups.value = person?.groups.map((it) => (/[,،]/.test(it) ? `"${it}"` : it)).join(", ") ?? "";
+  groups.value = person?.groups.map(quoted).join(", ") ?? "";
   $("button", "person-remove").hidden = $("div", "person-actions").hidden = !listed || isNewcomer;
   [cutOff.hidden, withdraw.hidden] = [listed?.standing !== "enrolled", !listed?.has_invitation];
   opt.textContent = listed?.opted_out ? "Opt back in" : "Mark as opted out";
@@ -58,11 +58,14 @@ async function fill(listed, person) {
   );
 }
 
+/** A name in quotes may hold a comma, and doubles its own quotes. @param {string} group */
+const quoted = (group) => (/[,،"]/.test(group) ? `"${group.replaceAll('"', '""')}"` : group);
+
 /** @returns {Person} */
 function typed() {
   const filled = [...fields.querySelectorAll("textarea")].filter((it) => it.value.trim());
-  // A name in quotes may hold a comma.
-  const listed = [...groups.value.matchAll(/\s*"([^"]+)"|[^,،]+/g)].map((it) => (it[1] ?? it[0]).trim());
+  const found = [...groups.value.matchAll(/\s*"((?:[^"]|"")+)"\s*(?=[,،]|$)|[^,،]+/g)];
+  const listed = found.map((it) => (it[1]?.replaceAll('""', '"') ?? it[0]).trim());
   return {
     id: id.value === shown?.person.id ? id.value : id.value.trim(),
     name: name.value.trim(),

@@ -133,25 +133,31 @@ function preview({ purpose, original }, wanted) {
 }
 
 /** The alert that a draft is now about, and in words any change or correction of it that she has not seen.
- * @param {Written} written @returns {Promise<{original?: Alert, last?: Alert, unseen?: string}>} */
+ * A correction is `barred` if that alert has given way to one for another audience.
+ * @param {Written} written
+ * @returns {Promise<{original?: Alert, last?: Alert, unseen?: string, barred?: boolean}>} */
 async function catchUp({ purpose, original, seen = original }) {
   const now = original && (await findAlert(original.alert));
   if (!original || !now || !seen) return { original };
   const last = await newest(now);
   if (last.alert === seen.alert) return { original: now, last };
-  const about = purpose === "correct" ? await toCorrect(now) : now;
-  const lines = [await news(seen, last), purpose === "correct" && whomFor(original, about, last)];
-  return { original: about, last, unseen: lines.filter(Boolean).join("\n") };
+  if (purpose !== "correct") return { original: now, last, unseen: await news(seen, last) };
+  const isHers = now.alert === original.alert || hasSameAudience(original, now);
+  const about = isHers ? await toCorrect(now) : undefined;
+  const lines = [await news(seen, last), whomFor(original, about, last)];
+  return { original: about ?? now, last, unseen: lines.filter(Boolean).join("\n"), barred: !about };
 }
 
 /** Puts the audience that she saw into the form, since "as before" would now mean another.
  * Named people are not put back, because an id may have changed hands. @param {Written} written */
-function pinAudience({ original, values }) {
+function pinAudience({ original, values, mix }) {
   const to = original?.to;
   if (values.to !== "same" || !to) return;
+  // The form still has whatever she tried before she went back to "as before".
   if (to === "everyone") values.to = to;
   else if ("group" in to) Object.assign(values, { to: "group", group: to.group });
-  else values.to = "mix" in to ? "mix" : "person";
+  else if ("mix" in to) Object.assign(values, { to: "mix", mix: mix ?? "[]" });
+  else Object.assign(values, { to: "person", find: "", person: "" });
 }
 
 /** If she is changing an alert that is no longer scheduled, keeps her words as a draft of another kind.
@@ -163,9 +169,9 @@ async function hasMissedItsTime(written, now, unseen) {
     (it) => ["scheduled", "queued"].includes(it.state) || it.saved > 0 || it.unsure,
   );
   const isHers = written.values.to === "same" && hasSameAudience(written.original ?? now, now);
-  const corrects = isLive && isHers;
+  const corrects = isLive && isHers ? await toCorrect(now) : undefined;
   pinAudience(written);
-  drafts.repurpose(written, corrects ? await toCorrect(now) : undefined);
+  drafts.repurpose(written, corrects);
   restore();
   showSend();
   const what =
@@ -197,7 +203,8 @@ function timing({ send_ms, estimated_ms, delayed, recipients }) {
 const showPreview = coalesced(form, async () => {
   try {
     const begun = drafts.active();
-    const { original, last, unseen } = await catchUp(begun);
+    const { original, last, unseen, barred } = await catchUp(begun);
+    if (barred) throw new Unfinished(unseen);
     const isAtRest = begun === drafts.active() && !begun.tried && !form.ariaBusy;
     if (isAtRest && (await hasMissedItsTime(begun, original, unseen))) return;
     const written = { ...begun, original, seen: last };
@@ -394,13 +401,14 @@ export async function rewrite(purpose, alert) {
   /** @param {string} name @param {number} ms */
   const at = (name, ms) => ({ [name]: typed(ms), [`${name}_which`]: String(ms - (ms % 60_000)) });
   const mixed = mixOf(alert.to);
+  const choices = purpose === "edit" && mixed ? await choicesOf(mixed) : undefined;
   drafts.turnTo(
     purpose,
-    { original: alert, seen: await newest(alert) },
+    { original: alert, seen: await newest(alert), mix: choices },
     {
       text: alert.text,
       ...(alert.texts && { texts: JSON.stringify(alert.texts) }),
-      ...(purpose === "edit" && mixed && { mix: await choicesOf(mixed) }),
+      ...(choices && { mix: choices }),
       kind: alert.kind,
       ...(alert.urgent && { urgent: "on" }),
       ...(Number(alert.expires_ms) > Date.now() && at("expires_at", Number(alert.expires_ms))),
@@ -432,11 +440,13 @@ async function isTaken(written) {
 /** @param {Written} written */
 async function send(written) {
   if (await isTaken(written)) return;
-  const { original, last, unseen } = await catchUp(written);
+  const { original, last, unseen, barred } = await catchUp(written);
   if (await hasMissedItsTime(written, original, unseen)) return;
   if (unseen && original && written.original) {
     const [mine, theirs] = ["Yes, use mine", "Start again from theirs"];
-    const answer = await asked("Put yours in its place?", unseen, [theirs, mine]);
+    const answer = await (barred
+      ? asked("Yours has not been sent", unseen, [theirs])
+      : asked("Put yours in its place?", unseen, [theirs, mine]));
     if (answer === theirs && written.purpose !== "new") {
       drafts.discard(written);
       await rewrite(written.purpose, written.purpose === "correct" ? await lastWord(original) : original);

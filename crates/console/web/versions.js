@@ -27,18 +27,20 @@ export async function lastWord(alert) {
   return next ? lastWord(next) : alert;
 }
 
-/** What a correction of `alert` is to name. It moves on only to one that took its place, or went to just its recipients.
- * @param {Alert} alert @returns {Promise<Alert>} */
+/** What a correction of `alert` is to name. It moves on only to a version for the same people, so there
+ * is none if one for others took its place. @param {Alert} alert @returns {Promise<Alert | undefined>} */
 export async function toCorrect(alert) {
   const next = alert.corrected_by && (await findAlert(alert.corrected_by));
   if (!next || ["cancelled", "expired"].includes(next.state)) return alert;
   const follows = Object(next.to).recipients_of === alert.alert;
-  return alert.state === "replaced" || follows ? toCorrect(next) : alert;
+  if (alert.state !== "replaced") return (follows && (await toCorrect(next))) || alert;
+  return follows || hasSameAudience(alert, next) ? toCorrect(next) : undefined;
 }
 
 /** Whom her correction is for, if that is not plain from `last`, the newest version.
- * @param {Alert} chosen @param {Alert} about what it is to name @param {Alert} last */
+ * @param {Alert} chosen @param {Alert | undefined} about what it is to name @param {Alert} last */
 export function whomFor(chosen, about, last) {
+  if (!about) return "Yours cannot take its place, because you wrote it for other people.";
   if (about.recipients > chosen.recipients)
     return `Yours would go to ${people(about.recipients)}, and the alert that you chose was for ${people(chosen.recipients)}.`;
   if (about.alert === last.alert) return "";
