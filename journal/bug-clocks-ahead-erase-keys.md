@@ -14,7 +14,8 @@ If it was the organizer's clock, and two midnights early, that is so for all her
 | Erasing only once the time since boot agrees | A restart hides that time |
 | Keeping a key for some hours more | It covers only errors that small, and a stolen phone opens more |
 | Trying later days' keys too | It mends only the organizer's form, for so many days, and multiplies a light reader's matches by chance |
+| The agent holds an alert whose pair begins after today | A pair that was enrolled by a fast clock looks the same, and works. The store does not say which were moved on |
 
 A repair could name the latest time of the pages that it voids, and both sides use no key from before that day. That changes the directory's format.
 
-**Test.** `a_phone_whose_clock_passed_midnight_early_with_the_relays_gets_alerts_after_the_repair` is expected to fail. It shows the phone's form.
+**Test.** `a_phone_whose_clock_passed_midnight_early_with_the_relays_gets_alerts_after_the_repair` is expected to fail. It shows the phone's form, and the agent's `nor_do_those_that_were_days_ahead` the organizer's.

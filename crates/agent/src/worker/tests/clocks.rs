@@ -2,6 +2,7 @@
 
 use super::steps::*;
 use super::*;
+use crate::worker::clock::SKIPPED_MS;
 use crate::{AlertId, Preferences, State};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -158,4 +159,34 @@ fn what_is_sent_before_the_first_receipt_counts_against_the_cap() {
     bench.worker().step(Vec::new());
     let spending = bench.status().budget.unwrap();
     assert_eq!((spending.spent, spending.lifetime), (0.008, 0.008));
+}
+
+/// Whether an alert is shown or else is not called saved, after her clock and the relays' were so far ahead.
+fn is_honest_after(ahead_ms: u64) -> bool {
+    let mut bench = Bench::new(1);
+    let true_round = bench.round;
+    SKIPPED_MS.set(ahead_ms);
+    bench.round = (bench.local.directory.settings).round_at(now_ms() + ahead_ms);
+    bench.round(|_| true);
+    // The clocks are put right, and a repair voids those pages.
+    SKIPPED_MS.set(0);
+    (bench.round, bench.pages) = (true_round, vec![Vec::new(); 4]);
+    bench.restart();
+    let alert = bench.sent(to_all("after"));
+    (0..20).for_each(|_| bench.round(|_| true));
+    bench.texts("0").contains(&"after") || bench.alert(alert).state != State::Saved
+}
+
+#[test]
+fn clocks_that_were_hours_ahead_together_lose_no_later_alert() {
+    assert!(is_honest_after(3 * HOUR_MS));
+}
+
+#[test]
+#[should_panic(expected = "open bug: clocks-ahead-erase-keys")]
+fn nor_do_those_that_were_days_ahead() {
+    assert!(
+        is_honest_after(72 * HOUR_MS),
+        "open bug: clocks-ahead-erase-keys"
+    );
 }
