@@ -10,6 +10,6 @@
 
 **Not taken.** Looking for the group's heir, as for groups that are left out: that is a guess, and more candidates would change whom those keep out. Comparing with the forecast of recipients: each import renews that, so the warning would end at the next.
 
-**Cost.** A bitmap for each such name in a scheduled alert's row. A group that really loses most of its people gives the warning too. One that is renamed for half or fewer gives none, and nor does an alert that an earlier release accepted.
+**Cost.** A bitmap for each such name in a scheduled alert's row. The store has format 11 for it: without that step, earlier releases' alerts read as damaged, which the `stored` tests showed. A group that really loses most of its people gives the warning too. One that is renamed for half or fewer gives none, and nor does an alert that an earlier release accepted.
 
 **Test.** `renaming_a_group_or_a_value_for_all_but_a_few_gives_a_warning`.

@@ -18,7 +18,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-pub(super) const LATEST: u32 = 10;
+pub(super) const LATEST: u32 = 11;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -57,6 +57,7 @@ pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Re
         M::up_with_hook("", hook(series::gather)),
         M::up(FORMAT_9),
         M::up_with_hook("", hook(to_format_10)),
+        M::up_with_hook("", hook(to_format_11)),
     ];
     let outcome = Migrations::new(steps).to_version(db, format as usize);
     outcome.map_err(|error| match error {
@@ -135,4 +136,9 @@ fn to_format_5(db: &Transaction, vault: &Vault) -> HookResult {
 /// Alerts gain their former fields at the end, which are two empty lists.
 fn to_format_10(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, ALERTS, |_, it| Some([it, &[0; 2]].concat()))
+}
+
+/// Alerts gain the bearers of their groups and values at the end, which are an empty list.
+fn to_format_11(db: &Transaction, vault: &Vault) -> HookResult {
+    rewrite(db, vault, ALERTS, |_, it| Some([it, &[0]].concat()))
 }
