@@ -1,6 +1,6 @@
 //! The next versions of the directory, before they are signed.
 
-use lantern_protocol::{Directories, Directory, Identity, Keys};
+use lantern_protocol::{Directories, Directory, Identity, Keys, Selection};
 
 use crate::change::Change;
 use crate::doubt::{Doubt, Remark};
@@ -55,6 +55,11 @@ impl Amendment {
         if !matches!(change, Change::Withdraw(_) | Change::Recover(_)) {
             let from = versions[0].activation;
             (outline.doubts).extend(harm::returning_key(&after, from, |it| before.shut_out(it)));
+        }
+        let first = &versions[0];
+        let selections = [before.at(first.activation), first].map(|it| it.selection());
+        if selections == [Selection::Committee, Selection::Rota] {
+            outline.remarks.push(Remark::FewLanes);
         }
         (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
         Ok(Self {

@@ -24,9 +24,11 @@ pub fn run(folder: &Folder, offline: bool, args: Args) -> Result<()> {
     let mut session = signing::begin(folder, false)?;
     let mendings = repair::examine(&session.survey, &Http, &args.scope)?;
     if mendings.is_empty() {
-        println!(
-            "No replicas differ, so nothing was signed. For a shard that only makes no pages, give its number."
-        );
+        let more = match args.scope.shard {
+            Some(_) => "That shard has not stopped.",
+            None => "For a shard that only makes no pages, give its number.",
+        };
+        println!("No replicas differ, so nothing was signed. {more}");
         return Ok(());
     }
     mendings.iter().for_each(print_finding);

@@ -198,9 +198,6 @@ impl Tuning {
         if !self.uplink.is_empty() {
             refit(directory)?;
         }
-        if (directory.selection(), self.selection) == (Selection::Committee, Some(Chosen::Rota)) {
-            outline.remarks.push(Remark::FewLanes);
-        }
         keeping_proportions(directory, |settings, relays| {
             if self.peak.is_some() || self.fit != Fit::default() {
                 self.size(settings, relays);

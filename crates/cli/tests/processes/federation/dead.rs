@@ -14,7 +14,10 @@ fn five_with_two_dead(options: &str) -> World {
 fn two_of_five_relays_that_are_gone_are_retired_and_alerts_go_out_again() {
     let mut world = five_with_two_dead("--buckets 2 --selection committee");
     world.refused("fed repair 0 --yes", "lacks a committee");
-    world.change("retire-relay 3 4");
+    let printed = world.ok("fed retire-relay 3 4 --in 2");
+    assert!(printed.contains("too few lanes for a rota"), "{printed}");
+    world.ok("fed publish");
+    world.wait_for_page_after(1);
     world.deliver("ana", "retired");
     world.rebalance();
     assert_eq!(world.newest().relays.len(), 3);

@@ -99,7 +99,11 @@ fn fork_and_repair(
 ) {
     let with = |honest: &[RelayId]| [liars, honest, outsiders].concat();
     let (all, version) = (with(&[a, b, c, d]), world.newest().version);
-    assert!(world.ok("fed repair 0").contains("nothing was signed"));
+    assert!(
+        world
+            .ok("fed repair 0")
+            .contains("nothing was signed. That shard has not stopped")
+    );
     kill(world, &all);
     start(world, &all);
     world.wait_until_clean();
