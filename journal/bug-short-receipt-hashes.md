@@ -14,7 +14,15 @@ so the width must follow from the version that the entry names. Release 0.4.0 re
 
 **Cost.** By the model, a city's agent with a committee downloads 0.53 Mbit/s where it was 0.32, about as much as on a rota. It was not measured again.
 
-**Still open** with a committee and five replicas or fewer, since nothing in such a version shows that all its replicas are upgraded. It would take a setting of its own, and so a new format of the directory, which was not built.
+**Still open** with a committee and five replicas or fewer.
+
+**Tried, and not kept: long hashes for all.** Five real relays of 0.4.0 with a committee were upgraded one by one, 12 s apart. With short hashes every stage made about 25 pages.
+With long ones the first upgraded relay and its peers named each other as dissenters, as they would a liar. With two and with three upgraded, the shard stood at page 49. It went on at the fourth.
+So every such upgrade would stop alerts and raise a false alarm.
+
+**Why it takes a new format.** The width is in the bytes that replicas confirm and sign, so all must derive it from the entry and the version that it names. For any pair that 0.4.0 accepts, its choice is fixed.
+The only one for which it chooses long hashes is an attestation with no list of absent organizers. Its seats always sign that list, and agents need it for `left_out`.
+So long hashes need a version that 0.4.0 refuses, which means a new setting, and a step of the upgrade that locks out older phones. That was not built.
 The agent cannot check more by itself, since to fetch the page would show which buckets she had written to.
 
 **Tests.** `a_receipt_includes_its_columns_and_no_others` and `a_receipts_hashes_are_too_long_to_search_among_six`. Its twin with five is expected to fail.
