@@ -14,6 +14,7 @@ pub struct Draft {
     /// Sending twice with one idempotency key sends once.
     pub key: Option<String>,
     /// Looked up when the alert is sent.
+    #[serde(skip_serializing_if = "Audience::is_unset")]
     pub to: Audience,
     /// If none, that of the alert that it corrects or edits, or else safety.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -51,6 +51,11 @@ pub struct Filter {
 }
 
 impl Audience {
+    /// What a draft has if it names no audience.
+    pub fn is_unset(&self) -> bool {
+        matches!(self, Self::People(ids) if ids.is_empty())
+    }
+
     pub fn mix(&self) -> Option<&Mix> {
         match self {
             Self::Mix(mix) => Some(mix),

@@ -289,7 +289,7 @@ impl Checker<'_> {
         (alert.corrects, alert.after_ms) = (old.corrects, old.after_ms);
         alert.place = old.place.clone();
         alert.urgent |= old.urgent && old.corrects.is_some();
-        if draft.to != Draft::default().to && draft.to != self.worded(old) {
+        if !draft.to.is_unset() && draft.to != self.worded(old) {
             (alert.place.line, alert.place.follows) = (None, false);
             return self.audience(&draft.to);
         }

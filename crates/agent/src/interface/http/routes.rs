@@ -188,10 +188,28 @@ async fn cancel(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {
     agent.cancel(id).await.map(Json)
 }
 
+/// A draft with no `to` keeps the alert's audience. One whose list has come out empty must not.
+#[derive(serde::Deserialize)]
+#[serde(try_from = "serde_json::Value")]
+struct Edited(Draft);
+
+impl TryFrom<serde_json::Value> for Edited {
+    type Error = String;
+
+    fn try_from(body: serde_json::Value) -> Result<Self, String> {
+        let has_to = body.get("to").is_some();
+        let draft: Draft = serde_json::from_value(body).map_err(|it| it.to_string())?;
+        match has_to && draft.to.is_unset() {
+            true => Err("`to` names nobody; leave it out to keep the alert's audience".into()),
+            false => Ok(Self(draft)),
+        }
+    }
+}
+
 async fn edit(
     agent: Agent,
     Path(id): Path<AlertId>,
-    Json(draft): Json<Draft>,
+    Json(Edited(draft)): Json<Edited>,
 ) -> impl IntoResponse {
     agent.edit(id, draft).await.map(Json)
 }
@@ -199,7 +217,7 @@ async fn edit(
 async fn preview_edit(
     agent: Agent,
     Path(id): Path<AlertId>,
-    Json(draft): Json<Draft>,
+    Json(Edited(draft)): Json<Edited>,
 ) -> impl IntoResponse {
     agent.preview_edit(id, draft).await.map(Json)
 }

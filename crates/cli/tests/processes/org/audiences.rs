@@ -8,7 +8,7 @@ use crate::support::{assert_fails, kill};
 #[test]
 fn two_groups_less_a_person_get_one_text_each_through_an_edit_and_a_correction() {
     let world = World::new();
-    let (agent, _) = world.start("first", &[]);
+    let (agent, client) = world.start("first", &[]);
     let phones = ["ana", "bo", "cy"].map(|it| world.enrol("first", it));
     world.run(
         "org add --dir first ana --group east --group west --field",
@@ -43,6 +43,9 @@ fn two_groups_less_a_person_get_one_text_each_through_an_edit_and_a_correction()
         world.attempt("org edit --dir first --except bo", &[&later]),
         "whole audience",
     );
+    let emptied = serde_json::json!({"to": {"people": []}, "text": "for a few"});
+    let refusal = client.put::<Accepted>(&format!("alerts/{later}"), &emptied);
+    assert!(refusal.unwrap_err().to_string().contains("names nobody"));
     let edited = world.run(
         "org edit --dir first --json --at 1s",
         &[&later, "hello again"],
