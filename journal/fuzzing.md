@@ -102,3 +102,7 @@ Two more stops came from new assertions that were too strict: after a reported l
 Only the new targets had ten minutes. The older ones started with no seeds, so `replica_shard`, `committee` and `replica_files` ran too few inputs to say much.
 The store targets judge what is listed, and not what is then sent or read. They do not forge seals or a phone's checksums, undo a write, or touch a lease, a witness or a phone's small files.
 The agent's API and the other decoders in the list above still have no target.
+
+Later the two targets for the agent were made stricter. An alert is compared by its other texts, expiry, original and audience too. Entries must come once each and in order, and a second start must
+list what the first did, or refuse as it did. `agent_store` then passed 4,000 random inputs of one to four edits, in a build with no coverage to guide it. A first try failed on its own account:
+an alert's audience rightly changes when someone in it is lost, so audiences are compared only when nothing is.

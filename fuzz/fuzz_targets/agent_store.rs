@@ -26,11 +26,17 @@ libfuzzer_sys::fuzz_target!(init: { LazyLock::force(&STORES); }, |input: (u8, Ve
     let (store, lock, original) = &STORES[usize::from(input.0) % STORES.len()];
     let edited = store.edited(&input.1);
     let folder = edited.write();
-    // What a start has mended or dropped must be right at the next one too.
-    for _ in 0..2 {
-        match Listing::of(folder.path(), lock) {
-            Ok(listing) => listing.assert_equals_or_tells_of_loss(original),
-            Err(error) => assert!(edited != *store, "{error:?}"),
+    match Listing::of(folder.path(), lock) {
+        Ok(first) => {
+            first.assert_equals_or_tells_of_loss(original);
+            // What a start has mended or dropped must be right at the next one too.
+            let next = Listing::of(folder.path(), lock).unwrap();
+            next.assert_equals(&first);
+            next.assert_equals_or_tells_of_loss(original);
+        }
+        Err(error) => {
+            assert!(edited != *store, "{error:?}");
+            assert!(Listing::of(folder.path(), lock).is_err(), "{error:?}");
         }
     }
 });

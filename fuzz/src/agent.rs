@@ -20,6 +20,8 @@ static PROXY: LazyLock<TcpListener> = LazyLock::new(|| TcpListener::bind("127.0.
 /// People and alerts, without what changes with time or with other people's entries.
 pub struct Listing {
     entries: Vec<String>,
+    /// These do change when someone is lost.
+    audiences: Vec<String>,
     tells_of_loss: bool,
 }
 
@@ -60,12 +62,17 @@ impl Listing {
         let alerts = agent.alerts(query).await?;
         let people = (people.people.into_iter())
             .map(|it| format!("{:?}", (it.uid, it.person, it.stage, it.opted_out)));
-        let alerts = (alerts.alerts.into_iter())
-            .map(|it| format!("{:?}", (it.alert, it.text, it.kind, it.urgent, it.send_ms)));
+        let audiences = Vec::from_iter(alerts.alerts.iter().map(|it| format!("{:?}", it.to)));
+        let alerts = alerts.alerts.into_iter().map(|it| {
+            let words = (it.text, it.texts, it.kind, it.urgent, it.merge);
+            let times = (it.send_ms, it.expires_ms);
+            format!("{:?}", (it.alert, words, times, it.corrects))
+        });
         let warnings = agent.status().await?.warnings;
         let mut damage = warnings.iter().filter(|it| it.kind == Concern::Damage);
         Ok(Self {
             entries: people.chain(alerts).collect(),
+            audiences,
             tells_of_loss: damage.any(|it| LOSSES.iter().any(|words| it.text.contains(words))),
         })
     }
@@ -79,11 +86,14 @@ impl Listing {
 
     pub fn assert_equals(&self, original: &Self) {
         assert_eq!(self.entries, original.entries);
+        assert_eq!(self.audiences, original.audiences);
     }
 
     pub fn assert_equals_or_tells_of_loss(&self, original: &Self) {
+        let mut rest = original.entries.iter();
         for entry in &self.entries {
-            assert!(original.entries.contains(entry), "never stored: {entry}");
+            let is_next = rest.any(|it| it == entry);
+            assert!(is_next, "never stored, repeated or out of order: {entry}");
         }
         if !self.tells_of_loss {
             self.assert_equals(original);
