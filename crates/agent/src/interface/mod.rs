@@ -13,7 +13,6 @@ mod setup;
 mod upkeep;
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -26,7 +25,7 @@ use crate::links::{self, Links};
 use crate::profile::{BackupMark, Credential, Login};
 use crate::store::Store;
 use crate::worker::{self, Job, Queues, Worker};
-use crate::{Error, Lock, Options, Status, device, threads};
+use crate::{Error, Lock, Options, Refusal, Status, device, threads};
 pub use export::EXPORT_HEADINGS;
 pub use import::Import;
 pub use setup::Restored;
@@ -52,9 +51,8 @@ pub struct Agent {
 impl Agent {
     /// A store that is too damaged to use as it is gets rebuilt first, and the status says so.
     pub async fn start(dir: &Path, lock: &Lock, options: Options) -> Result<Self, Error> {
-        // A rebuild replaces the file that SQLite locks, so starts take turns until one has it open.
         let folder = dir.to_owned();
-        let _turn = aside(move || Ok(File::open(folder).inspect(|it| _ = it.lock()))).await?;
+        let _turn = aside(move || Ok(setup::take_turn(&folder))).await?;
         let mut started = Self::start_once(dir, lock, options.clone()).await;
         // One read that failed is no damage.
         if matches!(started, Err(Error::Unreadable)) {
@@ -63,9 +61,13 @@ impl Agent {
         match started {
             Err(damage @ (Error::Damaged(_) | Error::Unreadable | Error::UnknownFormat(_))) => {
                 let (folder, key) = (dir.to_owned(), lock.clone());
-                aside(move || salvage::salvage(&folder, &key))
-                    .await
-                    .or(Err(damage))?;
+                match aside(move || salvage::salvage(&folder, &key)).await {
+                    // These say nothing of whether it can be mended.
+                    Err(error @ (Error::WrongPassphrase | Error::Refused(Refusal::DiskFull))) => {
+                        return Err(error);
+                    }
+                    rebuilt => rebuilt.or(Err(damage))?,
+                }
                 let agent = Self::start_once(dir, lock, options).await?;
                 let _stopped = agent.call(Worker::note_rebuilt).await;
                 Ok(agent)

@@ -114,6 +114,7 @@ impl Agent {
 
     /// Fails unless `dir` has an agent that is not running.
     pub fn check_stopped(dir: &Path) -> Result<(), Error> {
+        let _turn = take_turn(dir);
         Store::check_free(dir)
     }
 
@@ -126,6 +127,12 @@ impl Agent {
     pub fn change_lock(dir: &Path, old: &Lock, new: &Lock) -> Result<(), Error> {
         Store::open(dir, old)?.rekey(new).map(drop)
     }
+}
+
+/// A rebuild replaces the file that SQLite locks, and a look at that lock takes it. So starts and
+/// looks take turns until one has the store open.
+pub(super) fn take_turn(dir: &Path) -> Option<File> {
+    File::open(dir).inspect(|it| _ = it.lock()).ok()
 }
 
 /// The caller's transaction makes it one step. Returns when the state is from.
@@ -179,4 +186,38 @@ pub struct Restored {
     pub organizer: Option<OrganizerId>,
     pub name: Option<String>,
     pub people: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn new_store() -> (tempfile::TempDir, Lock) {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        (dir, lock)
+    }
+
+    #[test]
+    fn a_look_at_the_store_waits_for_anothers_turn() {
+        let (dir, lock) = new_store();
+        let held = (Store::open(dir.path(), &lock), take_turn(dir.path()));
+        std::thread::scope(|scope| {
+            let look = scope.spawn(|| Agent::check_stopped(dir.path()));
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            drop(held);
+            look.join().unwrap().unwrap();
+        });
+    }
+
+    #[tokio::test]
+    async fn a_wrong_passphrase_is_named_although_the_store_needs_a_rebuild() {
+        let (dir, _) = new_store();
+        let path = dir.path().join("agent.db");
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[3] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+        let started = Agent::start(dir.path(), &Lock::key([2; 32]), Options::default()).await;
+        assert!(matches!(started, Err(Error::WrongPassphrase)));
+    }
 }

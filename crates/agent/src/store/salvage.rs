@@ -27,24 +27,35 @@ impl Store {
     pub fn salvage(
         dir: &Path,
         lock: &Lock,
-        adjust: impl FnOnce(&Self, bool) -> Result<(), Error>,
+        adjust: impl Fn(&Self, bool) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let path = file::find(dir)?;
         let (db, _copy) = most_readable(&path)?;
         let unwrap = |wrapped: Vec<u8>| Vault::unwrap(&wrapped, lock);
-        let vault = wrapped_keys(&db).map(unwrap).find(Result::is_ok);
+        let is_whole = |it: &Result<_, _>| matches!(it, Ok(_) | Err(Error::WrongPassphrase));
+        let vault = (wrapped_keys(&db).map(unwrap).filter(is_whole)).min_by_key(Result::is_err);
         let vault = vault.unwrap_or(Err(Error::Unreadable))?;
         let wrapped = vault.wrap(lock);
         let vault = Arc::new(vault);
         if spares::exist(&db)? {
-            return Self::migrated(db, &path, vault)?.replace_file(&wrapped, adjust);
+            let old = Self::migrated(db, &path, vault)?;
+            let is_broken = |table: &&str| file::check_integrity(&old.db, table).is_err();
+            return match old.replace_file(sound_table(&old.db), &wrapped, &adjust) {
+                // The sound copy may be one that was cut short, and the broken one have what it lacks.
+                Err(Error::Damaged(_) | Error::Unreadable | Error::NoDirectory)
+                    if ROW_TABLES.into_iter().filter(is_broken).count() == 1 =>
+                {
+                    old.replace_file(None, &wrapped, adjust)
+                }
+                outcome => outcome,
+            };
         }
         // A migration would stop at the damage or pass over rows, so it is given a sound file.
         let old = Self::as_it_is(db, &path, vault.clone());
         let copy = staging::stage(&path.with_file_name("."))?;
         let sound = Self::migrated(old.copy_in_its_format(copy.path())?, &path, vault)?;
         sound.set_commits(old.commits()?)?;
-        sound.replace_file(&wrapped, adjust)
+        sound.replace_file(Some(ROW_TABLES[0]), &wrapped, adjust)
     }
 
     /// For an older release's store, which has one copy of everything.
@@ -68,11 +79,10 @@ impl Store {
         if self.check_structure().is_ok() {
             return Ok(());
         }
-        if sound_table(&self.db).is_none() {
-            return Err(Error::Unreadable);
-        }
+        let sound = sound_table(&self.db).ok_or(Error::Unreadable)?;
         let wrapped = wrapped_keys(&self.db).find(|it| Vault::is_whole(it));
-        let replaced = self.replace_file(&wrapped.ok_or(Error::Unreadable)?, |new, is_whole| {
+        let wrapped = wrapped.ok_or(Error::Unreadable)?;
+        let replaced = self.replace_file(Some(sound), &wrapped, |new, is_whole| {
             is_whole.then_some(()).ok_or(Error::Unreadable)?;
             adjust(new)
         });
@@ -89,6 +99,7 @@ impl Store {
 
     fn replace_file(
         &self,
+        sound: Option<&str>,
         wrapped: &[u8],
         adjust: impl FnOnce(&Self, bool) -> Result<(), Error>,
     ) -> Result<(), Error> {
@@ -97,7 +108,6 @@ impl Store {
         let mut new = Self::new_file(copy.path(), self.vault.clone(), wrapped)?;
         self.clear_fault();
         new.set_commits(self.commits()?)?;
-        let sound = sound_table(&self.db);
         new.transaction(|| {
             self.copy_rows_of(sound, &new.db)?;
             (TAG_TABLES.iter()).try_for_each(|it| copy_tags(&self.db, &new.db, it))?;
@@ -314,6 +324,21 @@ mod tests {
             Ok(())
         };
         Store::salvage(dir.path(), &lock, has_all).unwrap();
+    }
+
+    #[test]
+    fn so_it_does_if_the_other_has_lost_a_leaf() {
+        let (dir, lock) = with_rows(Table::Outages, "VACUUM", |bytes, root, leaf| {
+            bytes.copy_within(leaf..leaf + 4096, root);
+            let others = bytes.len() - 3 * 4096;
+            bytes[others..][..4096].fill(0);
+        });
+        let has_most = |new: &Store, is_whole: bool| {
+            new.get::<Outage>(0)?;
+            assert!(!is_whole && new.all::<Outage>()?.len() == 33);
+            Ok(())
+        };
+        Store::salvage(dir.path(), &lock, has_most).unwrap();
     }
 
     #[test]
