@@ -12,5 +12,4 @@
 
 **Test.** `after_an_outage_a_rota_is_not_called_stalled_while_she_waits_for_her_turn`, which failed first.
 
-**Still open: `stalled-after-waking`.** A tester suspended the agent for over two cycles. The receipts that she slept through then come at once, and count as cycles without a turn, so the status says stalled until her next. No fix has been tried.
-Its test stands beside the other, and is expected to fail.
+It still showed [after a sleep](bug-stalled-after-waking.md).

@@ -71,6 +71,9 @@ pub struct Traffic {
     /// On a rota her turn is not overdue before so many pages, however long they take.
     #[serde(skip)]
     turn_pages: u64,
+    /// Receipts that come closer together count as one of those: they are what she slept through.
+    #[serde(skip)]
+    least_page_gap_ms: u64,
     /// When the agent last looked at its links, and last found that it could not have offered.
     #[serde(skip)]
     looked_ms: u64,
@@ -84,6 +87,9 @@ pub struct ShardTraffic {
     pub receipt_ms: Option<u64>,
     #[serde(skip)]
     pages_since_offer: u64,
+    /// When the last of those was counted.
+    #[serde(skip)]
+    counted_ms: u64,
     /// The latest first.
     #[serde(skip)]
     offers: VecDeque<Offer>,
@@ -155,6 +161,7 @@ impl Traffic {
     pub(crate) fn follow(&mut self, directory: &Directory) {
         self.longest_gap_ms = outage_ms(directory);
         self.turn_pages = turn_pages(directory);
+        self.least_page_gap_ms = u64::from(directory.settings.round_ms / 2);
         self.longest_page_gap_ms = gap_ms(&directory.settings, 1);
     }
 
@@ -164,6 +171,11 @@ impl Traffic {
         let has_slept = now_ms.abs_diff(self.looked_ms) > self.longest_page_gap_ms / 2;
         if has_slept || linked == 0 || self.clock_is_off {
             self.absent_ms = now_ms;
+            // Her turn may pass meanwhile, so the count starts again, unless that turn was late already.
+            let is_due = |it: u64| self.looked_ms.abs_diff(it) <= self.longest_gap_ms;
+            (self.shards.iter_mut())
+                .filter(|it| it.offer_ms.is_some_and(is_due))
+                .for_each(|it| it.pages_since_offer = 0);
         }
         self.looked_ms = now_ms;
     }
@@ -193,7 +205,10 @@ impl Traffic {
 
     pub(crate) fn note_receipt(&mut self, shard: Shard, now_ms: u64) {
         let shard = &mut self.shards[usize::from(shard.0)];
-        shard.pages_since_offer += 1;
+        if now_ms.abs_diff(shard.counted_ms) >= self.least_page_gap_ms {
+            shard.pages_since_offer += 1;
+            shard.counted_ms = now_ms;
+        }
         let last_ms = shard.receipt_ms.replace(now_ms);
         let is_belated = last_ms.is_some_and(|it| now_ms > it + self.longest_page_gap_ms / 2);
         remember(&mut shard.belated, is_belated);
@@ -355,6 +370,7 @@ mod tests {
     fn after_an_outage_a_rota_is_not_called_stalled_while_she_waits_for_her_turn() {
         let mut traffic = Traffic {
             turn_pages: 99,
+            least_page_gap_ms: 1000,
             longest_gap_ms: 202_000,
             ..healthy()
         };
@@ -369,17 +385,41 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "open bug: stalled-after-waking")]
     fn nor_is_it_when_she_wakes_to_the_receipts_that_she_slept_through() {
         let mut traffic = Traffic {
             turn_pages: 99,
+            least_page_gap_ms: 1000,
             longest_gap_ms: 202_000,
             ..healthy()
         };
         let now_ms = NOW_MS + 3_600_000;
         (0..400).for_each(|nth| traffic.note_receipt(Shard(nth % 4), now_ms));
-        let troubles = traffic.troubles(now_ms);
-        assert!(troubles.is_empty(), "open bug: stalled-after-waking");
+        assert_eq!(traffic.troubles(now_ms), []);
+        for now_ms in (1..100).map(|page| now_ms + 2000 * page) {
+            (0..4).for_each(|shard| traffic.note_receipt(Shard(shard), now_ms));
+        }
+        let with_no_turn = traffic.troubles(now_ms + 198_000);
+        assert!(matches!(with_no_turn[..], [Trouble::Stalled(_)]));
+    }
+
+    #[test]
+    fn nor_when_she_slept_through_a_turn_unless_it_was_overdue_before() {
+        let is_stalled = |pages_before: u64| {
+            let mut traffic = Traffic {
+                turn_pages: 99,
+                least_page_gap_ms: 1000,
+                longest_gap_ms: 202_000,
+                looked_ms: NOW_MS,
+                ..healthy()
+            };
+            let (before, after) = (1..=pages_before, 1800..1850);
+            for now_ms in before.chain(after).map(|round| NOW_MS + 2000 * round) {
+                traffic.note_links((6, 6), now_ms);
+                (0..4).for_each(|shard| traffic.note_receipt(Shard(shard), now_ms));
+            }
+            !traffic.troubles(traffic.looked_ms).is_empty()
+        };
+        assert_eq!([49, 102].map(is_stalled), [false, true]);
     }
 
     #[test]
