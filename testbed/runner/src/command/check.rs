@@ -36,7 +36,7 @@ pub struct Args {
     /// The round in `privacy`, `collusion` and `altered`. Longer rounds take fewer cores, and give fewer trials.
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(500..=4000))]
     trial_round_ms: u64,
-    /// Scenarios to run at one time. Default: two for each core.
+    /// Scenarios to run at one time. Default: one for every two cores.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: Option<u16>,
     /// The federation's privacy budget.
@@ -100,9 +100,10 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         minutes: args.minutes.into(),
         relays: args.relays,
         trial_round_ms: args.trial_round_ms,
-        jobs: args
-            .jobs
-            .map_or(2 * std::thread::available_parallelism()?.get(), usize::from),
+        jobs: args.jobs.map_or(
+            std::thread::available_parallelism()?.get().div_ceil(2),
+            usize::from,
+        ),
         epsilon: args.epsilon,
         uplink_mbit: args.uplink_mbit,
         light: args.reads == "light",
