@@ -30,5 +30,5 @@ It takes the plan's time for the takeover if this device had that very version b
 **Cost.** She cannot edit a kept alert before the takeover, even one that is due long after. If she was off from before the plan was published until after its time,
 what fell due before her first receipt waits for her word, though the old device may not have sent it.
 
-**Test.** `worker/tests/handover.rs` plays every order of three of twelve events, and 100 random orders of about 25. It skips time, and sleeps through none.
+**Test.** `worker/tests/handover.rs` plays every order of three of twelve events, and 100 random orders of about 25. Every order of four, and 600 more random ones, passed once. It skips time, and sleeps through none.
 On real processes: `a_successor_corrects_an_inherited_alert_only_once_she_has_taken_over`.

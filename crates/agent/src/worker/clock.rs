@@ -143,6 +143,11 @@ impl Clock {
         }
     }
 
+    /// The newest receipt may be of a page that a repair has made void, and give a false time.
+    pub fn handle_repair(&mut self) {
+        self.newest = None;
+    }
+
     /// `None` before the first receipt, after a suspension, and once receipts have stopped.
     pub fn certified(&self) -> Option<Certified> {
         self.fresh().map(|it| Certified {

@@ -26,8 +26,10 @@ impl Worker {
         if !repairs.is_empty() {
             self.outbox.flush(&self.store)?;
             let reopened = repairs.iter().try_for_each(|repair| self.reopen(repair));
+            self.clock.handle_repair();
             self.attempt(Self::requeue);
             reopened?;
+            self.rebook_future()?;
         }
         let latest = self.listing.directories.latest().version;
         (self.profile).change(&self.store, |it| it.repaired_through = latest)

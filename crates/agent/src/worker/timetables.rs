@@ -1,7 +1,8 @@
 //! Giving an alert its timetables, and with them to the sender.
 //!
 //! An alert is booked once, from its send time. Restarts, resends and repairs find what it was given.
-//! Only the organizer can start it afresh, or the administrator by listing her new device.
+//! Only the organizer can start it afresh, or the administrator by listing her new device. A repair also
+//! moves up one that has yet to begin.
 
 use lantern_notification::AlertId;
 use lantern_protocol::Bucket;
@@ -75,6 +76,19 @@ impl Worker {
     pub(super) fn renew_all(&mut self) -> Result<(), Error> {
         self.outbox.booked.start_afresh(self.clock.now_ms());
         self.for_each_queued(Self::rebook)
+    }
+
+    /// After a repair. Receipts that were ahead made this machine's clock seem slow, so what was booked
+    /// meanwhile begins at a time that has yet to come.
+    pub(super) fn rebook_future(&mut self) -> Result<(), Error> {
+        self.for_each_queued(|worker, number, alert| {
+            match worker.resume_timetables(number, alert)? {
+                Some(it) if it.send_ms > worker.booking_ms() => worker.rebook(number, alert),
+                _ => Ok(()),
+            }
+        })?;
+        self.close_up()?;
+        self.outbox.flush(&self.store)
     }
 
     /// Moves the timetables that were booked by a clock that has since been set.

@@ -181,3 +181,22 @@ fn keys_that_the_relays_keep_losing_are_reported() {
     bench.settle_keys();
     assert!(bench.warning(Concern::HeldKeys).is_none());
 }
+
+#[test]
+fn a_repair_frees_what_was_booked_by_the_time_of_void_receipts() {
+    let mut bench = Bench::with_selection(400, Selection::Committee);
+    bench.worker().clock.handle_receipt(now_ms());
+    let earlier = bench.sent(to_all("earlier"));
+    let kept = timetables(&mut bench, earlier);
+    bench.worker().clock.handle_receipt(now_ms() + HOUR_MS);
+    let during = bench.sent(to_all("during"));
+    assert!(timetables(&mut bench, during).send_ms > now_ms() + HOUR_MS / 2);
+    bench.void_all_pages();
+    let after = bench.sent(to_all("after"));
+    bench.restart();
+    for id in [during, after] {
+        assert!(timetables(&mut bench, id).send_ms < now_ms() + HOUR_MS / 2);
+        assert!(wait_ms(&bench.alert(id), now_ms()) < HOUR_MS / 2);
+    }
+    assert_eq!(timetables(&mut bench, earlier), kept);
+}
