@@ -22,6 +22,7 @@ pub enum Standing {
     Waiting,
     Unenrolled,
     Left,
+    Unreadable,
 }
 
 #[uniffi::remote(Enum)]

@@ -127,10 +127,15 @@ impl Pair {
         u64::from(self.ratchet.day.0) * RATCHET_MS
     }
 
+    /// Whether [`Self::forget_before`] would erase anything.
+    pub fn has_keys_before(&self, time_ms: u64) -> bool {
+        self.ratchet.day < Day::at(time_ms)
+    }
+
     /// Irreversibly erases the keys of the days before the one that holds `time_ms`.
     ///
-    /// Pass the time of a certified page or receipt. A wall clock that ran ahead would erase keys
-    /// that are still needed.
+    /// Pass no later a time than a [`LogTime`](crate::LogTime) gives. A clock that ran ahead would
+    /// erase keys that are still needed.
     pub fn forget_before(&mut self, time_ms: u64) {
         self.ratchet.advance(Day::at(time_ms));
     }

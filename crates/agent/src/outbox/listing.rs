@@ -32,10 +32,15 @@ impl Checker<'_> {
             return Ok(None);
         };
         let mut held = Affected::default();
+        let is_stranded = |pair: &_| self.outbox.too_soon.is_some_and(|it| it.strands(pair));
         for person in people.iter().take(Affected::NAMED) {
             let id = self.roster.id(person).unwrap_or_default();
             match unless_damaged(rows::record(self.store, person))? {
                 None => held.add(id, "", "their entry is damaged".into()),
+                Some(record) if record.pair.as_ref().is_some_and(is_stranded) => {
+                    let reason = "today's key for their phone is erased, so invite them again";
+                    held.add(id, &record.person.name, reason.into());
+                }
                 Some(record) => {
                     let text = alert.text(alert.readers.text_of(person));
                     let person = self.roster.roles.expand(record.person);

@@ -72,6 +72,7 @@ impl lantern_sending::Source for Source<'_> {
                 () if merge => batches.extend(self.merged((number, text), run, &content)?),
                 () => {
                     let pairs = self.read(run, rows::pair)?.into_iter();
+                    let pairs = pairs.filter(|(it, pair)| !self.hold_if_stranded(*it, pair));
                     let pairs = pairs.map(|(it, pair)| (it.into(), pair));
                     let alert = match is_shared {
                         true => self.encoded((number, text), || encode(content).map(Some))?,
@@ -130,6 +131,15 @@ impl<'a> Source<'a> {
         Ok(found)
     }
 
+    fn hold_if_stranded(&self, notification: Notification, pair: &Pair) -> bool {
+        let too_soon = self.rows.lock().1.too_soon;
+        let is_stranded = too_soon.is_some_and(|it| it.strands(pair));
+        if is_stranded {
+            self.hold(notification);
+        }
+        is_stranded
+    }
+
     fn hold(&self, notification: Notification) {
         let held = &mut self.rows.lock().1.held;
         held.entry(notification.alert)
@@ -182,6 +192,9 @@ impl<'a> Source<'a> {
         };
         let (mut shared, mut batches) = (shared.map(|alert| batch(alert, Vec::new())), Vec::new());
         for (to, (person, pair)) in self.read(run, enrolled)? {
+            if self.hold_if_stranded(to, &pair) {
+                continue;
+            }
             let person = self.roster.roles.expand(person);
             if let Some(shared) = &mut shared
                 && let Some(fields) = template.coded_values(&person)

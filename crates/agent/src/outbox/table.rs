@@ -67,6 +67,8 @@ pub struct Outbox {
     /// For each queued alert, those whose text cannot be made. They are tried again when the
     /// outbox is next queued.
     pub held: BTreeMap<u32, RoaringBitmap>,
+    /// Those whom it strands are held too.
+    pub too_soon: Option<crate::roster::TooSoon>,
     pub doubts: Doubts,
     pub behind: Behind,
     pub booked: Booked,

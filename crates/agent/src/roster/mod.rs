@@ -27,4 +27,4 @@ pub mod values;
 pub use edit::{Changes, Edit};
 pub use enrolment::{Inviter, rejected};
 pub use index::Roster;
-pub use ratchet::Ratchet;
+pub use ratchet::{Ratchet, TooSoon};

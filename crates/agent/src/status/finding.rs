@@ -44,7 +44,7 @@ impl Concern {
         use Concern::*;
         matches!(
             self,
-            StalledShards | OffersRefused | LeftOut | Starting | SecondCopy | Store
+            StalledShards | OffersRefused | LeftOut | Starting | SecondCopy | Store | Held
         )
     }
 }

@@ -65,6 +65,7 @@ pub(crate) enum Table {
     CutOffs = 50,
     LeaveChecks = 51,
     Told = 52,
+    Ratchet = 53,
 }
 
 impl Table {
@@ -80,6 +81,7 @@ impl Table {
             Self::OpenAlerts | Self::Lately | Self::RosterSummary | Self::Mark => "an index",
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Series | Self::Copied => "a series of corrections",
+            Self::Ratchet => "the time of the keys",
             Self::Import => "an import",
             Self::CutOffs | Self::LeaveChecks | Self::Told => "a phone that was cut off",
             Self::Roles => "the roles of columns",

@@ -109,8 +109,9 @@ impl Keys {
         self.cohorts.forget_before(time_ms);
     }
 
+    /// The time goes back when a clock is put right, and keys that are made after that begin earlier.
     pub fn has_keys_before(&self, time_ms: u64) -> bool {
-        self.forgotten_before_ms < time_ms
+        self.forgotten_before_ms != time_ms
     }
 
     /// It never depends on what alerts there are.

@@ -105,7 +105,7 @@ impl Worker {
             profile: device::profile(&store, &listing.directories, &listing.key)?,
             reviewed: Reviewed::default(),
             roster: Roster::load(&store, &listing.directories.latest().settings)?,
-            ratchet: Ratchet::default(),
+            ratchet: Ratchet::load(&store)?,
             import_waiter: None,
             waiting: Vec::new(),
             keys: Keys::load(&store, clock.instant())?,
@@ -159,8 +159,8 @@ impl Worker {
                 self.clock.handle_receipt(certified_ms);
                 self.listing.handle_receipt(receipt.directory, certified_ms);
                 self.outbox.doubts.handle_receipt();
-                self.ratchet
-                    .handle_receipt(certified_ms, self.clock.wall_ms());
+                let settings = &self.listing.directories.at_time(certified_ms).settings;
+                (self.ratchet).handle_receipt(&receipt, settings, self.clock.wall_ms());
                 (self.dispatch).handle_receipt(&receipt, &self.listing, self.clock.wall_ms());
             }
             Notice::Directory(next) => self.listing.add(next),
@@ -213,6 +213,7 @@ impl Worker {
         Some(match () {
             () if self.health.store_error.is_some() => return None,
             () if self.listing.is_unsaved() => |it| it.listing.save(&it.store),
+            () if self.too_soon() != self.outbox.too_soon => Self::requeue,
             () if self.has_unread_repairs() => Self::follow_repairs,
             () if self.roster.summary.importing => Self::apply_import,
             () if self.has_new_plan() => Self::note_plan,

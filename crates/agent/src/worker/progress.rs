@@ -226,6 +226,7 @@ impl Worker {
         self.dispatch
             .reset(&self.listing, paused, self.clock.wall_ms());
         self.keys.cohorts.handle_reset();
+        self.outbox.too_soon = self.too_soon();
         self.outbox.lapsed_ms = self.clock.now_ms();
         for number in self.outbox.reset() {
             let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))? else {

@@ -72,7 +72,7 @@ impl Worker {
         self.profile = device::profile(store, &listing.directories, &listing.key)?;
         self.roster = Roster::load(store, &listing.directories.latest().settings)?;
         self.keys = Keys::load(store, self.clock.instant())?;
-        self.ratchet = Ratchet::default();
+        self.ratchet = Ratchet::load(store)?;
         (self.health.after_reload.iter()).for_each(|hook| hook(self));
         Ok(())
     }

@@ -7,7 +7,7 @@ use lantern_protocol::egress::AgentTraffic;
 
 use super::Worker;
 use crate::outbox::Stored;
-use crate::roster::rows::Entry;
+use crate::roster::rows::{self, Entry};
 use crate::sending::budget;
 use crate::status::{BackupStatus, Concern, Finding, link_problems, slow_shards, stopped_shards};
 use crate::{Audience, Error, Organizer, Refusal, Sending, Status, Traffic};
@@ -93,6 +93,11 @@ impl Worker {
             );
             Finding::new(Concern::Store, text)
         }));
+        let is_clock_right = (self.clock.certified()).is_some_and(|it| it.bears_clock_out());
+        problems.extend((is_clock_right && self.holds_stranded()).then(|| {
+            let text = "Clocks were ahead, so today's keys for some phones were erased, and alerts to them are held. The list of sent alerts says whose. Invite those people again, or wait: the keys work from";
+            Finding::new(Concern::Held, text).at(self.outbox.too_soon.map(|it| it.last_ms))
+        }));
         let mut of_links = link_problems(traffic, self.clock.wall_ms());
         if let Ok(Some(proxy)) = self.profile.route.proxy()
             && let Some(finding) = of_links.iter_mut().find(|it| it.kind == Concern::NoRelays)
@@ -118,6 +123,14 @@ impl Worker {
             problems.extend(of_links);
         }
         problems
+    }
+
+    fn holds_stranded(&self) -> bool {
+        let is_stranded = |person| {
+            let pair = rows::pair(&self.store, person).ok();
+            (self.outbox.too_soon.zip(pair)).is_some_and(|(it, pair)| it.strands(&pair))
+        };
+        self.outbox.too_soon.is_some() && self.outbox.held.values().flatten().any(is_stranded)
     }
 
     /// The buckets to which nothing is going.
@@ -189,7 +202,7 @@ impl Worker {
             Finding::new(Concern::Handover, text).at(Some(at_ms))
         });
         let held: u64 = self.outbox.held.values().map(|people| people.len()).sum();
-        let held = (held > 0).then(|| {
+        let held = (held > 0 && !self.holds_stranded()).then(|| {
             let text = format!(
                 "Notifications that are held, since a person's text cannot be made: {held}. The list of sent alerts says whose. Each goes once that entry is put right."
             );

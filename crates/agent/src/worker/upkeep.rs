@@ -7,6 +7,7 @@ use super::backups::{Backups, Original};
 use super::erasing::{Erasing, erase_slice};
 use crate::outbox::Stored;
 use crate::profile::{BackupMark, Credential};
+use crate::roster::TooSoon;
 use crate::store::backup::Snapshot;
 use crate::{AlertId, Error, Preferences};
 
@@ -14,6 +15,11 @@ impl Worker {
     pub(super) fn step_ratchet(&mut self) -> Result<(), Error> {
         let stepped = (self.ratchet).step(&mut self.roster, &self.store, &self.listing.device);
         stepped.map(|has_erased| self.upkeep.compaction.is_wanted |= has_erased)
+    }
+
+    /// This machine's clock decides, since the agent offers only for rounds that agree with it.
+    pub(super) fn too_soon(&self) -> Option<TooSoon> {
+        self.ratchet.too_soon(self.clock.wall_ms())
     }
 
     pub(super) fn erase_old_alerts(&mut self) -> Result<(), Error> {

@@ -236,6 +236,7 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
             OrganizerState::Blocked => " (blocked)",
             OrganizerState::Removed => " (removed from the federation)",
             OrganizerState::Left => " (left)",
+            OrganizerState::Unreadable => " (unreadable)",
         };
         let (id, name) = (organizer.id, plain(&organizer.name));
         writeln!(out, "  Organizer {id}: {name}{state}")?;
@@ -316,6 +317,14 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
             it.state != EnrolmentState::Waiting
                 && all.iter().any(|other| is_enrolled(other) && is_hers(other))
         };
+        if organizer.state == OrganizerState::Unreadable {
+            writeln!(
+                out,
+                "UNREADABLE: clocks were ahead, so this phone erased today's key and cannot open \
+                 alerts from {}. Ask for a new invitation, and what was sent meanwhile.",
+                plain(&organizer.name)
+            )?;
+        }
         if matches!(organizer.state, Active | Waiting | Unenrolled) {
             for enrolment in all.iter().filter(|it| !is_reached(it)) {
                 writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;

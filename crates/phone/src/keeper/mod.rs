@@ -4,6 +4,7 @@ mod announcements;
 mod blocks;
 mod digests;
 mod enrolment;
+mod erasure;
 mod event;
 mod inbox;
 mod member;

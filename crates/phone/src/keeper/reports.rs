@@ -266,7 +266,7 @@ impl State {
         let found = self.member.search(&self.window, Pass::InOrder);
         self.keep(found, now, events);
         self.undo_drift(page.time_ms(), now);
-        self.forget_before(page.time_ms(), now);
+        self.forget_before(number, page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = Some(page.encoded());
         self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
@@ -318,7 +318,7 @@ impl State {
                 false => CHECKPOINT_PAGES,
             };
             self.move_cursor(Cursor::before(oldest.link()), every);
-            self.forget_before(oldest.time_ms(), now);
+            self.forget_before(oldest.number(), oldest.time_ms(), now);
         }
     }
 
@@ -327,20 +327,6 @@ impl State {
         events.extend(self.record.overflow.is_none().then_some(Event::Overflow));
         self.record.overflow = Some(self.record.overflow.unwrap_or(page).min(page));
         self.unsaved = true;
-    }
-
-    /// Erasing cannot be undone, so neither the relays' clock nor the phone's decides it alone.
-    fn forget_before(&mut self, page_ms: u64, now: Moment) {
-        if self.record.overflow.is_none() {
-            let (first_day_ms, time_ms) = (self.member.first_day_ms(), page_ms.min(now.wall_ms));
-            if self.awaits_search() {
-                self.member.forget_keys_before(time_ms);
-            } else {
-                self.forget_unsearched();
-                self.member.forget_before(time_ms);
-            }
-            self.unsaved |= self.member.first_day_ms() != first_day_ms;
-        }
     }
 
     fn move_cursor(&mut self, to: Cursor, checkpoint_pages: u64) {

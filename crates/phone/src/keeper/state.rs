@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::announcements::Announcements;
 use super::digests::Digests;
 use super::enrolment::Enrolment;
+use super::erasure::Erasure;
 use super::event::{Event, Fork};
 use super::inbox::{Alert, Inbox, InboxEntry};
 use super::member::{Joined, Member};
@@ -115,6 +116,9 @@ pub(crate) struct Record {
     /// So has this.
     #[serde(skip)]
     pub unsearched: Option<Unsearched>,
+    /// And this.
+    #[serde(skip)]
+    pub erasure: Erasure,
 }
 
 /// The part of the state that changes with every page.

@@ -73,6 +73,8 @@ pub enum OrganizerState {
     Unenrolled,
     /// The member has left her.
     Left,
+    /// Clocks that were ahead made the phone erase today's key. A new invitation mends that.
+    Unreadable,
 }
 
 impl Status {
@@ -225,6 +227,9 @@ impl State {
                 Some(enrolment) if enrolment.is_blocked() => OrganizerState::Blocked,
                 _ if listed.is_none() => OrganizerState::Removed,
                 _ if newest == Some(EnrolmentState::Waiting) => OrganizerState::Waiting,
+                _ if enrolments.clone().any(|it| self.is_unreadable(it, now)) => {
+                    OrganizerState::Unreadable
+                }
                 _ if any(EnrolmentState::Enrolled) => OrganizerState::Active,
                 _ if any(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ => OrganizerState::Unenrolled,

@@ -1,24 +1,41 @@
 //! A repair that voids pages from a time that had not come.
 
+use lantern_notification::RATCHET_MS;
 use lantern_protocol::{PageNumber, Repair, Round};
 
 use super::interrupted::pages;
 use super::world::{ORDINARY, SHARD, World};
 use super::{Trial, at};
+use crate::keeper::{OrganizerState, State, Status};
 use crate::report::Report;
+use crate::store::Store;
 
-/// The relays' clocks and the phone's are ahead by so many minutes for one page. Returns whether an
-/// alert from after the repair is shown.
-fn is_shown_after(ahead_minutes: u64) -> bool {
-    let [mut void, mut repaired] = [(); 2].map(|()| {
-        let mut world = World::new(1, |settings| settings.round_ms = 60_000);
-        world.publish(5);
-        world
-    });
-    void.round.0 += ahead_minutes;
-    void.publish(1);
+/// In pages, which are a minute apart.
+const DAY: u64 = 24 * 60;
+
+fn world() -> World {
+    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
+    world.publish(5);
+    world
+}
+
+fn restarted(mut state: State) -> State {
+    state.end_run();
+    let folder = tempfile::tempdir().unwrap();
+    Store::create(folder.path(), &state).unwrap();
+    Store::open(folder.path()).unwrap().1
+}
+
+/// The relays' clocks and the phone's are three days ahead for so many pages. Returns
+/// the status once the shard is repaired and an alert is sent.
+fn status_after(false_pages: u64) -> Status {
+    let (mut void, mut repaired) = (world(), world());
     let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
-    (state.apply(pages(&void, 0..6), at(void.now_ms()), events)).unwrap();
+    (state.apply(pages(&void, 0..5), at(void.now_ms()), events)).unwrap();
+    void.round.0 += 3 * DAY;
+    void.publish(false_pages as _);
+    let (mut state, report) = (restarted(state), pages(&void, 5..5 + false_pages as usize));
+    state.apply(report, at(void.now_ms()), events).unwrap();
 
     let repair = Repair {
         shard: SHARD,
@@ -34,12 +51,44 @@ fn is_shown_after(ahead_minutes: u64) -> bool {
         state.apply(report, at(repaired.now_ms()), events).unwrap();
     }
     assert_eq!(state.next_page(), Some(PageNumber(7)));
-    state.inbox.iter().len() == 1
+    restarted(state).status(at(repaired.now_ms()))
+}
+
+#[test]
+fn a_phone_whose_clock_passed_midnight_early_with_the_relays_gets_alerts_after_the_repair() {
+    let status = status_after(1);
+    assert_eq!(status.alerts, 1);
+    assert!(status.is_healthy(), "{status:?}");
+}
+
+#[test]
+fn a_phone_that_erased_todays_key_says_so() {
+    let status = status_after(DAY + 1);
+    assert_eq!(status.organizers[0].state, OrganizerState::Unreadable);
+    assert!(!status.is_healthy());
 }
 
 #[test]
 #[should_panic(expected = "open bug: clocks-ahead-erase-keys")]
-fn a_phone_whose_clock_passed_midnight_early_with_the_relays_gets_alerts_after_the_repair() {
-    assert!(is_shown_after(10));
-    assert!(is_shown_after(24 * 60), "open bug: clocks-ahead-erase-keys");
+fn a_phone_gets_alerts_after_clocks_were_ahead_for_over_a_day() {
+    let alerts = status_after(DAY + 1).alerts;
+    assert_eq!(alerts, 1, "open bug: clocks-ahead-erase-keys");
+}
+
+#[test]
+fn keys_are_erased_on_time_but_for_the_length_of_an_outage_in_the_last_day() {
+    let mut world = world();
+    let (mut state, events) = (Trial::new(&world, 0).state, &mut Vec::new());
+    let mut days_kept = |world: &World, first: usize| {
+        let report = pages(world, first..world.pages.len());
+        state.apply(report, at(world.now_ms()), events).unwrap();
+        (world.now_ms() - state.member.first_day_ms().unwrap()) / RATCHET_MS
+    };
+    world.publish(10);
+    assert_eq!(days_kept(&world, 0), 0);
+    world.round.0 += 3 * DAY;
+    world.publish(1);
+    assert_eq!(days_kept(&world, 15), 3);
+    world.publish(DAY as _);
+    assert_eq!(days_kept(&world, 16), 0);
 }

@@ -186,8 +186,9 @@ fn old_secrets_are_erased_once_the_pages_and_the_phones_clock_have_both_moved_on
         .unwrap();
     assert!(opens_first_page(&deceived, &world));
 
-    world.round.0 += 2 * 86_400_000 / u64::from(world.local.directory.settings.round_ms);
-    world.publish(1);
+    while world.now_ms() < BEGINS_MS + 310_000 {
+        world.publish(1);
+    }
     trial.run(&world, world.now_ms()..world.now_ms() + 1000, 0);
     assert!(!opens_first_page(&trial, &world));
 }

@@ -27,6 +27,7 @@ const ANNOUNCEMENTS: Key = (7, 0);
 const OPENED: Key = (8, 0);
 const TOLD: Key = (9, 0);
 const UNSEARCHED: Key = (10, 0);
+const ERASURE: Key = (11, 0);
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Rows(pub BTreeMap<Key, Value>);
@@ -75,6 +76,7 @@ impl Rows {
             (OPENED, encode(&opened)),
             (TOLD, encode(&parts.record.told_before)),
             (UNSEARCHED, encode(&parts.record.unsearched)),
+            (ERASURE, encode(&parts.record.erasure)),
         ]);
         for (version, file) in (1..).zip(&parts.directories) {
             rows.insert((DIRECTORY, version), file.to_vec().into());
@@ -106,6 +108,7 @@ impl Rows {
         state.preferences = preferences;
         state.record.told_before = self.get(TOLD).unwrap_or_default();
         state.record.unsearched = self.get(UNSEARCHED).flatten();
+        state.record.erasure = self.get(ERASURE).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {

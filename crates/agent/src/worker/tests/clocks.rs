@@ -161,32 +161,79 @@ fn what_is_sent_before_the_first_receipt_counts_against_the_cap() {
     assert_eq!((spending.spent, spending.lifetime), (0.008, 0.008));
 }
 
-/// Whether an alert is shown or else is not called saved, after her clock and the relays' were so far ahead.
-fn is_honest_after(ahead_ms: u64) -> bool {
-    let mut bench = Bench::new(1);
-    let true_round = bench.round;
-    SKIPPED_MS.set(ahead_ms);
-    bench.round = (bench.local.directory.settings).round_at(now_ms() + ahead_ms);
+/// Her clock and the relays' are three days ahead for a page. They are put right, and a repair voids it.
+fn run_ahead(bench: &mut Bench, restarts: bool) {
+    let (true_round, true_pages) = (bench.round, bench.pages.clone());
+    SKIPPED_MS.set(72 * HOUR_MS);
+    if restarts {
+        bench.restart();
+    }
+    bench.round = (bench.local.directory.settings).round_at(now_ms() + 72 * HOUR_MS);
     bench.round(|_| true);
-    // The clocks are put right, and a repair voids those pages.
     SKIPPED_MS.set(0);
-    (bench.round, bench.pages) = (true_round, vec![Vec::new(); 4]);
-    bench.restart();
+    (bench.round, bench.pages) = (true_round, true_pages);
+    if restarts {
+        bench.restart();
+    }
+}
+
+fn send_after(bench: &mut Bench) -> AlertId {
     let alert = bench.sent(to_all("after"));
     (0..20).for_each(|_| bench.round(|_| true));
-    bench.texts("0").contains(&"after") || bench.alert(alert).state != State::Saved
+    alert
 }
 
 #[test]
-fn clocks_that_were_hours_ahead_together_lose_no_later_alert() {
-    assert!(is_honest_after(3 * HOUR_MS));
+fn clocks_that_were_days_ahead_together_lose_no_later_alert() {
+    for restarts in [false, true] {
+        let mut bench = Bench::new(1);
+        bench.round(|_| true);
+        run_ahead(&mut bench, restarts);
+        send_after(&mut bench);
+        assert_eq!(bench.texts("0"), ["after"]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug: clocks-ahead-erase-keys")]
-fn nor_do_those_that_were_days_ahead() {
-    assert!(
-        is_honest_after(72 * HOUR_MS),
-        "open bug: clocks-ahead-erase-keys"
+fn an_alert_is_held_for_a_phone_whose_key_was_erased_too_soon_until_she_enrols_again() {
+    let mut bench = Bench::new(1);
+    // With no earlier receipt, nothing shows the jump.
+    run_ahead(&mut bench, true);
+    let alert = bench.sent(to_all("after"));
+    bench.round(|_| true);
+    let problems = bench.status().problems;
+    assert!(problems.iter().any(|it| it.text.contains("were ahead")));
+    (0..20).for_each(|_| bench.round(|_| true));
+    let status = bench.alert(alert);
+    assert_eq!(
+        (status.state, status.held.unwrap().count),
+        (State::Queued, 1)
     );
+
+    bench.enrol("0", "new");
+    (0..20).for_each(|_| bench.round(|_| true));
+    assert_eq!(bench.texts("new"), ["after"]);
+    assert_eq!(bench.alert(alert).state, State::Saved);
+}
+
+#[test]
+fn a_running_agent_holds_it_too_and_keeps_the_keys_of_a_new_pair() {
+    let mut bench = Bench::new(1);
+    run_ahead(&mut bench, false);
+    let alert = send_after(&mut bench);
+    assert_eq!(bench.alert(alert).state, State::Queued);
+    bench.enrol("0", "new");
+    (0..20).for_each(|_| bench.round(|_| true));
+    assert_eq!(bench.texts("new"), ["after"]);
+}
+
+#[test]
+fn a_pair_that_was_enrolled_by_a_fast_clock_is_not_held() {
+    let mut bench = Bench::new(0);
+    bench.round(|_| true);
+    bench.enrolled_ms += 72 * HOUR_MS;
+    let enrolment = bench.pair("0".into());
+    bench.worker().enrol(vec![enrolment]).unwrap();
+    send_after(&mut bench);
+    assert_eq!(bench.texts("0"), ["after"]);
 }
