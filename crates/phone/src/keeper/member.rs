@@ -193,6 +193,7 @@ impl Member {
         pass: Pass,
     ) -> Vec<Found> {
         let (mut found, number) = (Vec::new(), PageNumber(page.number()));
+        let mut renamed = Vec::new();
         for enrolment in &mut self.enrolments {
             let organizer = enrolment.organizer;
             let Some((name, device)) = devices.get(organizer) else {
@@ -207,7 +208,13 @@ impl Member {
             };
             for verified in completed {
                 let content = verified.content();
+                let before = content.notice.map(|_| enrolment.person.clone());
                 if enrolment.heard(content) {
+                    renamed.extend(
+                        before
+                            .flatten()
+                            .map(|it| (organizer, it, enrolment.status())),
+                    );
                     found.push(Found::Notice {
                         organizer,
                         organizer_name: name.into(),
@@ -222,7 +229,22 @@ impl Member {
                 }
             }
         }
+        for (organizer, before, now) in renamed {
+            self.rename_replaced(organizer, &before, &now);
+        }
         found
+    }
+
+    /// Only the name shows that an enrolment took an earlier one's place, and only the later hears of a new name.
+    fn rename_replaced(&mut self, organizer: OrganizerId, before: &str, now: &EnrolmentStatus) {
+        for it in &mut self.enrolments {
+            if (it.organizer, it.state) == (organizer, EnrolmentState::Replaced)
+                && it.number < now.number
+                && it.person.as_deref() == Some(before)
+            {
+                it.person.clone_from(&now.person);
+            }
+        }
     }
 
     /// The columns of a page that may hold something for this member, once for each reason, and

@@ -235,3 +235,27 @@ fn a_block_hides_what_was_saved_while_it_lasted_whenever_that_is_read() {
     trial.run(&world, world.now_ms()..world.now_ms() + 5000, 0);
     assert_eq!(trial.shown_ids(), [after, before]);
 }
+
+#[test]
+fn an_enrolment_that_was_replaced_on_this_phone_follows_her_change_of_name() {
+    let mut world = World::new(1, |_| {});
+    let pairs = [world.pair.clone(), world.enrol_again(), world.enrol_again()];
+    for (pair, content) in [
+        (0, notice(Notice::Enrolled, 1, "Ana Riuz")),
+        (1, notice(Notice::Enrolled, 2, "Ben")),
+        (0, notice(Notice::Replaced, 3, "")),
+        (1, notice(Notice::Replaced, 4, "")),
+        (2, notice(Notice::Enrolled, 5, "Ana Riuz")),
+        (2, notice(Notice::Enrolled, 6, "Ana Ruiz")),
+    ] {
+        world.pair = pairs[pair].clone();
+        world.send_content(content);
+        world.publish(1);
+    }
+    let mut trial = Trial::new(&world, 0);
+    trial.run_through(&world);
+    let status = trial.state.status(at(world.now_ms()));
+    let names = status.organizers[0].enrolments.iter();
+    let names = Vec::from_iter(names.filter_map(|it| it.person.as_deref()));
+    assert_eq!(names, ["Ana Ruiz", "Ben", "Ana Ruiz"]);
+}
