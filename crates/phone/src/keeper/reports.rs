@@ -43,7 +43,7 @@ impl State {
         self.announcements.begin_run();
         self.note_revocations(now, &mut Vec::new());
         self.run.told_revoked = false;
-        self.follow_repairs(self.directories.latest().version);
+        self.follow_repairs(self.directories.latest().version, now);
         if std::mem::replace(&mut self.record.may_be_ahead, true) {
             let stored = self.record.checkpoint.cursor.map_or(0, |it| it.next.0);
             let next_checkpoint = PageNumber((stored + 1).next_multiple_of(CHECKPOINT_PAGES));
@@ -197,7 +197,7 @@ impl State {
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
             Report::Directory(directory) => {
                 let is_new = self.directories.add(directory.clone())?;
-                self.follow_repairs(directory.version);
+                self.follow_repairs(directory.version, now);
                 self.unsaved = true;
                 events.extend(is_new.then_some(Event::Directory(directory)));
             }
@@ -212,7 +212,7 @@ impl State {
     }
 
     /// Goes back to where a repair has the shard go on from. Alerts that are sent again are repeats.
-    fn follow_repairs(&mut self, version: u32) {
+    fn follow_repairs(&mut self, version: u32, now: Moment) {
         let versions = self.progress.repaired + 1..=version;
         self.progress.repaired = self.progress.repaired.max(version);
         let Some(repaired) = Cursor::repaired(&self.directories, self.bucket(), versions) else {
@@ -231,6 +231,7 @@ impl State {
             .settings
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
+        self.forget_void_time(now);
         self.forget_pages_from(repaired.next);
     }
 

@@ -19,6 +19,14 @@ impl State {
         (self.clock_ahead_ms(now)).map(|ahead_ms| Event::WrongClock { ahead_ms })
     }
 
+    /// After a repair, a time that is ahead of the clock may stem from void pages. The reader tells it again.
+    pub(super) fn forget_void_time(&mut self, now: Moment) {
+        self.run.newest_ms = None;
+        if self.time_ms(now) > now.wall_ms {
+            (self.record.time, self.run.has_time) = (None, false);
+        }
+    }
+
     /// Goes back to the clock, less its known error, if a new page still fits that and uptime has gained on it.
     /// The reader tells the time again too late for that, and behind a cache never.
     pub(super) fn undo_drift(&mut self, page_ms: u64, now: Moment) {

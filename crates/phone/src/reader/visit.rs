@@ -339,6 +339,8 @@ impl Reading {
         self.cursor = self.anchor.map(with_lookback);
         self.forked_at.set(None);
         (self.newest, self.alive_from, self.opinions) = (None, None, None);
+        // Void pages may have been from the future, so the time is learnt again.
+        (self.timetable, self.known_ms) = (Timetable::default(), self.known_ms.min(self.began_ms));
         self.needed_from = 0;
         self.connections.hang_up(None);
         true

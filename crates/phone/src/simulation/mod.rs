@@ -63,6 +63,8 @@ struct Trial {
     moves_ms: Option<u64>,
     /// When it is handed every version of the directory.
     updated_ms: Option<u64>,
+    /// When the relays change to this log.
+    repaired: Option<(u64, World)>,
     /// When the keeper's queue is full.
     held_up_ms: Vec<Range<u64>>,
     link: Link,
@@ -111,6 +113,7 @@ impl Trial {
             first_held: 0,
             moves_ms: None,
             updated_ms: None,
+            repaired: None,
             held_up_ms: Vec::new(),
             link: Link::default(),
             events: Vec::new(),
@@ -143,6 +146,10 @@ impl Trial {
             if self.updated_ms.take_if(|at_ms| *at_ms <= true_ms).is_some() {
                 self.state.directories = world.directories.clone();
                 reader.offer(world.directories.clone());
+            }
+            if let Some((_, world)) = self.repaired.take_if(|it| it.0 <= true_ms) {
+                let replicas = &mut wires.borrow_mut().replicas;
+                (replicas.pages, replicas.directories) = (world.pages, world.directories);
             }
             if (self.held_up_ms.extract_if(.., |it| it.end <= true_ms)).count() > 0 {
                 self.state

@@ -1,14 +1,17 @@
 //! A repair that voids pages from a time that had not come.
 
-use lantern_notification::RATCHET_MS;
+use std::time::Duration;
+
+use lantern_notification::{Content, RATCHET_MS};
 use lantern_protocol::{PageNumber, Repair, Round};
 
 use super::interrupted::pages;
-use super::world::{ORDINARY, SHARD, World};
+use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
 use super::{Trial, at};
 use crate::keeper::{OrganizerState, State, Status};
 use crate::report::Report;
 use crate::store::Store;
+use crate::{AlertId, Event, Kind, Light, Reads};
 
 /// In pages, which are a minute apart.
 const DAY: u64 = 24 * 60;
@@ -17,6 +20,18 @@ fn world() -> World {
     let mut world = World::new(1, |settings| settings.round_ms = 60_000);
     world.publish(5);
     world
+}
+
+/// Goes on from page 5, so many rounds later.
+fn repair(world: &mut World, rounds: u64) {
+    let repair = Repair {
+        shard: SHARD,
+        page: PageNumber(5),
+        last_round: Some(Round(world.round.0 - 1)),
+        heads: vec![world.pages[4].head],
+    };
+    world.round.0 += rounds;
+    world.amend(|directory| directory.repairs.push(repair));
 }
 
 fn restarted(mut state: State) -> State {
@@ -37,13 +52,7 @@ fn status_after(false_pages: u64) -> Status {
     let (mut state, report) = (restarted(state), pages(&void, 5..5 + false_pages as usize));
     state.apply(report, at(void.now_ms()), events).unwrap();
 
-    let repair = Repair {
-        shard: SHARD,
-        page: PageNumber(5),
-        last_round: Some(Round(repaired.round.0 - 1)),
-        heads: vec![repaired.pages[4].head],
-    };
-    repaired.amend(|directory| directory.repairs.push(repair));
+    repair(&mut repaired, 0);
     repaired.send(ORDINARY);
     repaired.publish(2);
     let directory = Report::Directory(repaired.directories.latest().clone());
@@ -91,4 +100,45 @@ fn keys_are_erased_on_time_but_for_the_length_of_an_outage_in_the_last_day() {
     assert_eq!(days_kept(&world, 15), 3);
     world.publish(DAY as _);
     assert_eq!(days_kept(&world, 16), 0);
+}
+
+#[test]
+fn a_dozing_phone_drops_the_time_that_void_pages_told_it() {
+    const HOUR_MS: u64 = 3_600_000;
+    let every = Duration::from_secs(15);
+    let light = Light {
+        doze: true,
+        ..Light::default()
+    };
+    for reads in [Reads::Doze { every }, Reads::Light(light)] {
+        let [mut void, mut repaired] = [(); 2].map(|()| {
+            let mut world = World::new(1, |settings| settings.round_ms = 2000);
+            world.publish(5);
+            world
+        });
+        void.round.0 += HOUR_MS / 2000;
+        void.publish(20);
+        (void.pages[5..].iter_mut()).for_each(|it| it.saved_ms -= HOUR_MS);
+        repair(&mut repaired, 20);
+        let sent_ms = repaired.now_ms();
+        repaired.send_content(Content {
+            expires_ms: Some(sent_ms + HOUR_MS / 2),
+            ..Content::new(AlertId(1), Kind::Safety, sent_ms, "Leave now")
+        });
+        repaired.publish(60);
+
+        let (mut trial, end_ms) = (Trial::new(&void, 0), repaired.now_ms());
+        (trial.reads, trial.repaired) = (reads, Some((sent_ms, repaired)));
+        trial.run(&void, BEGINS_MS..end_ms, 0);
+        let expired = trial.events.iter().filter_map(|(_, event)| match event {
+            Event::Shown(entry) => Some(entry.expired),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(expired), [false], "{reads:?}");
+        let status = trial.state.status(at(end_ms));
+        assert!(
+            !status.cut_off && status.clock_ahead_ms.is_none(),
+            "{status:?}"
+        );
+    }
 }
