@@ -27,6 +27,8 @@ struct Stores {
     has_long_records: bool,
     /// The release is 0.4.0 or later, so there is nothing for `fed upgrade` to do.
     has_newest_records: bool,
+    /// The release is 0.5.0 or later, so its agents notice that their folders were unpacked.
+    notices_copies: bool,
     family: Family,
     ports: Vec<ReservedPort>,
     root: TempDir,
@@ -47,10 +49,15 @@ impl Stores {
         Self {
             has_long_records: ["0.1.0", "0.2.0"].contains(&release),
             has_newest_records: release >= "0.4.0",
+            notices_copies: release >= "0.5.0",
             family: Family::new().unwrap(),
             ports: Vec::new(),
             root,
         }
+    }
+
+    fn needs_review(&self, agent: &str) -> bool {
+        agent == "spare" || self.notices_copies
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -229,10 +236,14 @@ fn what_0_3_0_added_is_kept(stores: &Stores, agent: &str) {
     }
     stores.still_prints("preferences", "member --dir current --json set");
     // After a restore, a colleague waits for the review.
-    let status = if agent == "spare" { "409" } else { "200" };
+    let status = if stores.needs_review(agent) {
+        "409"
+    } else {
+        "200"
+    };
     assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), status);
     // A restore makes new audience keys.
-    if agent != "spare" {
+    if !stores.needs_review(agent) {
         let status = stores.status(agent);
         let then = fs::read_to_string(stores.path("printed/cohorts")).unwrap();
         assert_eq!(status["audience_keys"]["cohorts"].to_string(), then.trim());
@@ -274,7 +285,10 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
         assert_eq!(lifetime.to_string(), spent.trim());
     }
     let org = |line: &str| stores.run(&format!("org --dir {agent} {line}"));
-    if agent == "spare" {
+    if stores.needs_review("ben") {
+        stores.run("org --dir ben review --confirm --alerts send --invitations keep");
+    }
+    if stores.needs_review(agent) {
         org("review --confirm --alerts send --invitations keep");
         if !stores.has_long_records {
             assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
@@ -282,7 +296,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     }
     let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
     let saved = || org("--json sent").lines().any(is_saved).then_some(());
-    if stores.has_newest_records && agent != "spare" {
+    if stores.has_newest_records && !stores.needs_review(agent) {
         // With a committee, an alert that fell due long ago is tried once in four minutes.
         let is_queued = |line: &&str| line.contains(SCHEDULED) && !line.contains(r#""scheduled""#);
         let started = || Some(org("--json sent").lines().find(is_queued)?.to_owned());
@@ -396,6 +410,18 @@ fn a_federation_that_crashed_on_0_4_0_carries_on() {
 #[test]
 fn an_organizer_carries_on_from_a_backup_by_0_4_0() {
     let stores = Stores::of("0.4.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_5_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.5.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_5_0() {
+    let stores = Stores::of("0.5.0");
     stores.run("org --dir spare restore ana.backup");
     the_federation_carries_on(stores, "spare");
 }
