@@ -6,6 +6,6 @@
 
 **Fix.** The look takes a turn too.
 
-**Cost.** It waits while another start opens or rebuilds the store.
+**Cost.** It waits while another start opens or rebuilds the store, or another program has locked the folder, and says so.
 
 **Test.** `a_look_at_the_store_waits_for_anothers_turn` in `interface/setup.rs`.

@@ -1,6 +1,6 @@
 //! What is done to an agent's folder while it is not running.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use lantern_protocol::{Directories, Identity, OrganizerId};
@@ -132,7 +132,12 @@ impl Agent {
 /// A rebuild replaces the file that SQLite locks, and a look at that lock takes it. So starts and
 /// looks take turns until one has the store open.
 pub(super) fn take_turn(dir: &Path) -> Option<File> {
-    File::open(dir).inspect(|it| _ = it.lock()).ok()
+    let folder = File::open(dir).ok()?;
+    if let Err(TryLockError::WouldBlock) = folder.try_lock() {
+        tracing::warn!("waiting for another program to unlock the agent's folder");
+        _ = folder.lock();
+    }
+    Some(folder)
 }
 
 /// The caller's transaction makes it one step. Returns when the state is from.
