@@ -124,6 +124,17 @@ fn a_group_is_left_out_under_a_later_name_and_no_other_is_taken_for_it() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: false-heir")]
+fn a_new_group_for_everyone_is_not_taken_for_one_that_was_left_out_and_emptied() {
+    let mut bench = Bench::new(4);
+    regroup(&mut bench, &[&["Stewards"], &[], &[], &[]]);
+    let id = bench.sent(later(except("Stewards", "Strike"), 3_600_000));
+    assert_eq!(bench.alert(id).recipients, 3);
+    regroup(&mut bench, &[&["Paid"], &["Paid"], &["Paid"], &[]]);
+    assert_eq!(bench.alert(id).recipients, 3, "open bug: false-heir");
+}
+
+#[test]
 fn a_group_is_left_out_under_a_later_name_while_some_keep_the_old_one() {
     let (old, new, none): (&[&str], &[&str], &[&str]) = (&["Landlords"], &["Owners"], &[]);
     let both: &[&str] = &["Landlords", "Owners"];
