@@ -73,20 +73,15 @@ impl Run {
         let (mut outcome, mut printer) = (Ok(ExitCode::SUCCESS), show::Events::new(json));
         let mut warned = json;
         phone.run(&Options { reads, cache }, &control, |event| {
-            // The search after an upgrade may have ended since the first verdict.
-            if !json
-                && warned
-                && printer.said_waiting
-                && is_whole
-                && matches!(event, Event::Current)
-            {
-                printer.said_waiting = Phone::open(dir).map_or(true, |it| it.status().overflowed);
-            }
-            let mut printed = printer.print(&mut io::stdout(), &event);
             let is_verdict = matches!(event, Event::Current | Event::CutOff);
+            // First, since what follows takes longer if an alert waits.
             if is_verdict && self.once {
                 control.stop();
             }
+            printer.review_waiting(&event, || {
+                Phone::open(dir).map_or(true, |it| it.status().overflowed)
+            });
+            let mut printed = printer.print(&mut io::stdout(), &event);
             // Only now does a lack of notices mean anything.
             if is_verdict && !std::mem::replace(&mut warned, true) {
                 let status = Phone::open(dir)

@@ -25,7 +25,9 @@ pub struct Events {
     json: bool,
     /// Why the last source was left.
     cause: Option<String>,
-    pub said_waiting: bool,
+    said_waiting: bool,
+    /// What is stored may be out of date.
+    cannot_store: bool,
     said_revoked: bool,
     said_missed: bool,
 }
@@ -96,6 +98,7 @@ impl Events {
             json,
             cause: None,
             said_waiting: false,
+            cannot_store: false,
             said_revoked: false,
             said_missed: false,
         }
@@ -110,6 +113,18 @@ impl Events {
         (status.organizers)
             .retain(|it| !(self.said_revoked && it.state == OrganizerState::Removed));
         warnings(out, &status)
+    }
+
+    /// What waited after an upgrade may have come since. `waits` asks the storage.
+    pub fn review_waiting(&mut self, event: &Event, waits: impl FnOnce() -> bool) {
+        match event {
+            Event::CannotStore { .. } => self.cannot_store = true,
+            Event::Stored => self.cannot_store = false,
+            Event::Current if self.said_waiting && !self.cannot_store && !self.json => {
+                self.said_waiting = waits();
+            }
+            _ => {}
+        }
     }
 
     pub fn print(&mut self, out: &mut impl Write, event: &Event) -> io::Result<()> {
@@ -466,4 +481,22 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
         .text
         .lines()
         .try_for_each(|line| writeln!(out, "  | {}", plain(line)))
+}
+
+#[test]
+fn a_verdict_says_that_alerts_still_wait_only_if_they_may() {
+    let full = || Event::CannotStore { cause: "".into() };
+    for (before, waits, says_so) in [
+        (vec![], false, false),
+        (vec![], true, true),
+        (vec![full()], false, true),
+        (vec![full(), Event::Stored], false, false),
+    ] {
+        let (mut printer, mut out) = (Events::new(false), Vec::new());
+        for event in before.iter().chain([&Event::Overflow, &Event::Current]) {
+            printer.review_waiting(event, || waits);
+            printer.print(&mut out, event).unwrap();
+        }
+        assert_eq!(out.ends_with(b"still WAITING.\n"), says_so);
+    }
 }
