@@ -22,3 +22,7 @@ goes on and has its own copy, if a later one has that name.
 **Still open** (`namesakes-both-enrol-again`). If both enrol again, or the phone has yet to hear that her old enrolment has ended, the two old copies show the same signs, and her correction marks both.
 No rule on the phone can do better: the two ways to pair old and new enrolments leave it the same state. Marking neither would let her own outdated copy pass for right.
 A cure needs the notice to name the enrolment that it replaces. `two_people_of_one_name_stay_apart_when_both_enrol_again` is expected to fail.
+
+A model testing the fix found a third form: the one enrolled first moves to another phone, and a correction for the second marks both copies. The phone then holds an ended enrolment and a later one of that name,
+each with a copy, as it does for one person who enrolled twice and got the alert both times. Keeping them apart would leave that person's outdated copy unmarked, which is worse, so no change was tried.
+`two_people_of_one_name_stay_apart_when_the_first_moves_to_another_phone` is expected to fail.

@@ -187,12 +187,12 @@ fn a_correction_for_one_of_two_people_of_one_name_leaves_the_others_copy_alone()
     }
 }
 
-/// Enrolments 1 and 2 get an alert, and each that has `ended` is followed by a new one, all under one
-/// name. Returns those whose copies a correction for `reader` marks, and how many alerts go with it.
-fn corrected_among_namesakes(ended: &[usize], reader: usize) -> (Vec<u32>, usize) {
+/// Enrolments 1 and 2 get an alert, and those that have `ended` are followed by so many `new` ones, all under
+/// one name. Returns those whose copies a correction for `reader` marks, and how many alerts go with it.
+fn corrected_among_namesakes(ended: &[usize], new: usize, reader: usize) -> (Vec<u32>, usize) {
     let phone = &mut phone();
     let mut pairs = vec![phone.0.pair.clone()];
-    for nth in 1..2 + ended.len() {
+    for nth in 1..2 + new {
         pairs.push(phone.0.enrol_again());
         let again = phone.0.member.enrolments[nth].clone();
         phone.1.member.enrolments.push(again);
@@ -217,7 +217,7 @@ fn corrected_among_namesakes(ended: &[usize], reader: usize) -> (Vec<u32>, usize
 #[test]
 fn two_people_of_one_name_stay_apart_when_either_enrols_again() {
     for (ended, reader, hers) in [(1, 3, 1), (1, 2, 2), (2, 3, 2), (2, 1, 1)] {
-        let corrected = corrected_among_namesakes(&[ended], reader);
+        let corrected = corrected_among_namesakes(&[ended], 1, reader);
         assert_eq!(corrected, (vec![hers], 2), "{ended} {reader}");
     }
 }
@@ -226,9 +226,18 @@ fn two_people_of_one_name_stay_apart_when_either_enrols_again() {
 #[test]
 #[should_panic(expected = "open bug: namesakes-both-enrol-again")]
 fn two_people_of_one_name_stay_apart_when_both_enrol_again() {
-    let (marked, _) = corrected_among_namesakes(&[1, 2], 3);
+    let (marked, _) = corrected_among_namesakes(&[1, 2], 2, 3);
     assert!(marked.contains(&1));
     assert!(marked == [1], "open bug: namesakes-both-enrol-again");
+}
+
+/// The phone is left as by one person who enrolled twice, and got the alert both times.
+#[test]
+#[should_panic(expected = "open bug: namesakes-both-enrol-again")]
+fn two_people_of_one_name_stay_apart_when_the_first_moves_to_another_phone() {
+    let (marked, _) = corrected_among_namesakes(&[1], 0, 2);
+    assert!(marked.contains(&2));
+    assert!(marked == [2], "open bug: namesakes-both-enrol-again");
 }
 
 #[test]
