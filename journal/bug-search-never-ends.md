@@ -29,3 +29,35 @@ A record from before the upgrade is kept until the search ends.
 **Fix.** It notes which records wait.
 
 **Test.** `a_light_reader_says_that_an_alert_waits_only_for_a_record_from_before_the_upgrade`.
+
+## On a slow path it still never ended
+
+**Found by** a model testing that fix. Behind a cache with a round trip of 60 ms, 12 of 12 runs asked for pages 0 to about 85, and stayed `WAITING`.
+
+**Cause.** Each run fetched the look-back of 128 pages again, and its 5 s ended first.
+
+**Fix.** A stop writes the search's last pages to `searched.pages`, even if they are only part of a look-back. The next run asks for the page after them. Every upgraded phone does, whatever it holds.
+
+**Set aside.** Starting the 5 s after the look-back lets a slow source put off `Current` for as long as 128 pages take, at every run.
+
+**Cost.** A file of up to 129 pages, written at each stop until the search ends.
+
+**Test.** `runs_that_each_read_less_than_a_look_back_end_the_search_and_look_alike_whatever_it_finds`.
+
+## `WAITING` became "Up to date" when the pages were pruned
+
+**Found by** the same model, in 8 of 8 runs. The search skipped pruned pages without a word, although the phone knew of an alert that it never showed.
+
+**Fix.** It notes what it skips. If a record from before the upgrade still waits at its end, the phone says `MISSED`.
+
+**Cost.** It also says so if that text has yet to be sent, since it cannot tell.
+
+**Test.** `half_an_alert_whose_pages_are_pruned_is_reported_as_missed_and_no_relay_can_tell`.
+
+## A light run said "still WAITING" after the alert had come
+
+**Found by** the same model, in 3 of 3 runs. Only whole runs asked the storage again, and not at their first verdict.
+
+**Fix.** Every `Current` after a warning asks, unless the disk is full. `--once` stops before that, so that its end does not show whether an alert waited.
+
+**Test.** `a_verdict_says_that_alerts_still_wait_only_if_they_may`.

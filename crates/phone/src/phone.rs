@@ -163,6 +163,9 @@ impl Phone {
         if let Some(store) = self.store.as_ref().filter(|_| !self.state.has_lookback()) {
             self.state.window = store.lookback(&self.state).unwrap_or_default();
         }
+        if let Some(store) = &self.store {
+            store.load_searched(&mut self.state);
+        }
         let bookmark = self.store.as_ref().map(Store::bookmark).unwrap_or_default();
         let start = self.update(true, |state| {
             (bookmark.get()).for_each(|it| state.announcements.heard(it));
@@ -261,7 +264,11 @@ impl Phone {
         self.update(true, |state| {
             state.end_run();
             Ok(())
-        })
+        })?;
+        if let Some(store) = &self.store {
+            store.save_searched(&self.state);
+        }
+        Ok(())
     }
 
     /// Reads what other handles changed, and deletes old alerts. Nobody waits for that to be stored.

@@ -62,6 +62,8 @@ pub(crate) enum Report {
     Preview(Vec<VerifiedPage>),
     /// The next of [`Start::unsearched`] that is not pruned.
     Searched(VerifiedPage),
+    /// Those of them that are.
+    SearchSkipped(Range<u64>),
     SearchEnded,
     /// Pages from the cursor on that are past the federation's retention.
     Pruned(Range<u64>),

@@ -158,7 +158,8 @@ impl State {
                 let found = self.search(page, CHECKPOINT_PAGES);
                 self.keep(found, now, events);
             }
-            Report::SearchEnded => self.end_search(),
+            Report::SearchSkipped(pages) => self.skip_in_search(pages),
+            Report::SearchEnded => self.finish_search(events),
             Report::Pruned(pages) => self.skip(pages, events),
             Report::Digests {
                 track,

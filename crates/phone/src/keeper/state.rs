@@ -36,6 +36,8 @@ pub(crate) struct State {
     pub progress: Progress,
     /// The pages up to the cursor, if they are at hand.
     pub window: Window,
+    /// The last pages of the search after an upgrade.
+    pub searched: Window,
     /// That of a run in another handle.
     pub run_status: Option<RunStatus>,
     /// Whether something must be stored before the app is told of it.
@@ -50,8 +52,6 @@ pub(crate) struct State {
 pub(super) struct Run {
     /// The newest pages, while the cursor is far behind them. They come again in order.
     pub preview: Preview,
-    /// The last pages of the search after an upgrade.
-    pub searched: Window,
     /// Indexed by track.
     pub digests: [Digests; 2],
     pub wanted: Wanted,
@@ -173,6 +173,7 @@ impl State {
             announcements: Announcements::default(),
             forks: Vec::new(),
             window: Window::default(),
+            searched: Window::default(),
             run_status: None,
             unsaved: false,
             unstored: None,
@@ -185,7 +186,7 @@ impl State {
     pub fn adopt(&mut self, stored: Self) {
         let mine = std::mem::replace(self, stored);
         (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
-        self.announcements = mine.announcements;
+        (self.searched, self.announcements) = (mine.searched, mine.announcements);
         if mine.unsaved {
             (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
             self.record = Record {

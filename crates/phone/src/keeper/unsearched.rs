@@ -10,6 +10,7 @@ use lantern_notification::{LOOKBACK_PAGES, RATCHET_MS};
 use lantern_protocol::{Hash, PageNumber, Round};
 use serde::{Deserialize, Serialize};
 
+use super::event::Event;
 use super::member::{Found, Pass};
 use super::state::State;
 use super::window::Window;
@@ -24,6 +25,8 @@ pub(crate) struct Unsearched {
     pages: Range<u64>,
     /// Those that waited at the upgrade. Only the member may learn whether there are any.
     records: Vec<Hash>,
+    /// From the first to the last page that was pruned before the search came to it.
+    pruned: Option<Range<u64>>,
 }
 
 impl State {
@@ -42,26 +45,37 @@ impl State {
         self.record.unsearched = self.progress.as_of_ms.map(|_| Unsearched {
             pages: cursor.next.0.saturating_sub(rounds(back_ms))..cursor.next.0 + rounds(WAIT_MS),
             records: self.member.waiting_records().collect(),
+            pruned: None,
         });
     }
 
-    /// With their look-back.
+    /// Where the pages at hand end, if that is in the look-back of the search's place.
+    pub fn searched_to(&self) -> Option<u64> {
+        let start = self.record.unsearched.as_ref()?.pages.start;
+        let next = self.searched.newest()?.header().number.next().0;
+        (start.saturating_sub(LOOKBACK_PAGES)..=start)
+            .contains(&next)
+            .then_some(next)
+    }
+
+    /// With what the phone lacks of their look-back.
     pub(super) fn pages_to_search(&self) -> Option<Range<u64>> {
         let pages = &self.record.unsearched.as_ref()?.pages;
-        Some(pages.start.saturating_sub(LOOKBACK_PAGES)..pages.end)
+        let lookback = pages.start.saturating_sub(LOOKBACK_PAGES);
+        Some(self.searched_to().unwrap_or(lookback)..pages.end)
     }
 
     pub(super) fn search(&mut self, page: VerifiedPage, checkpoint_pages: u64) -> Vec<Found> {
         let next = page.header().number.next();
-        self.run.searched.push(page);
+        self.searched.push(page);
         if next.0.is_multiple_of(checkpoint_pages) {
             self.checkpoint_search();
         }
-        self.member.search(&self.run.searched, Pass::Back)
+        self.member.search(&self.searched, Pass::Back)
     }
 
     pub(super) fn checkpoint_search(&mut self) {
-        let (unsearched, newest) = (self.record.unsearched.as_mut(), self.run.searched.newest());
+        let (unsearched, newest) = (self.record.unsearched.as_mut(), self.searched.newest());
         if let Some((Unsearched { pages, .. }, newest)) = unsearched.zip(newest) {
             pages.start = pages.start.max(newest.header().number.next().0);
             self.unsaved = true;
@@ -70,15 +84,36 @@ impl State {
 
     /// For when reports were dropped. Going on from there would show where the keeper stood.
     pub(super) fn set_search_back(&mut self) {
-        self.run.searched = Window::default();
+        self.searched = Window::default();
         if let Some(Unsearched { pages, .. }) = &mut self.record.unsearched {
             let start = Cursor::well_before(PageNumber(pages.start)).next.0;
             pages.start = pages.start.min(start + LOOKBACK_PAGES);
         }
     }
 
-    pub(super) fn end_search(&mut self) {
-        self.run.searched = Window::default();
+    pub(super) fn skip_in_search(&mut self, pages: Range<u64>) {
+        if let Some(Unsearched { pruned, .. }) = &mut self.record.unsearched {
+            let all = pruned.get_or_insert(pages.clone());
+            *all = all.start.min(pages.start)..all.end.max(pages.end);
+            self.unsaved = true;
+        }
+    }
+
+    /// A record that still waits may have had its text in the pruned pages.
+    pub(super) fn finish_search(&mut self, events: &mut Vec<Event>) {
+        let old = self.record.unsearched.as_ref();
+        if let Some(pages) = old.and_then(|it| it.pruned.clone())
+            && self.awaits_search()
+        {
+            // The cursor may have counted some of them.
+            self.record.pruned_pages = self.record.pruned_pages.max(pages.end - pages.start);
+            events.push(Event::Pruned(pages));
+        }
+        self.end_search();
+    }
+
+    fn end_search(&mut self) {
+        self.searched = Window::default();
         self.unsaved |= self.record.unsearched.take().is_some();
     }
 

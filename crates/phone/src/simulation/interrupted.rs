@@ -361,7 +361,7 @@ fn the_search_after_an_upgrade_is_made_once_and_misses_nothing_if_its_pages_are_
 fn the_search_after_an_upgrade_goes_on_from_where_a_short_run_left_it() {
     let mut world = World::new(1, |settings| settings.round_ms = 60_000);
     world.publish(5000);
-    let next_start = |searched_to| {
+    let next_start = |(searched_to, keeps_pages): (usize, bool)| {
         let mut trial = Trial::new(&world, 0);
         let (state, now) = (&mut trial.state, at(world.now_ms()));
         (state.apply(pages(&world, 4990..5000), now, &mut Vec::new())).unwrap();
@@ -372,11 +372,15 @@ fn the_search_after_an_upgrade_goes_on_from_where_a_short_run_left_it() {
             state.apply(report, now, &mut Vec::new()).unwrap();
         }
         state.end_run();
+        if !keeps_pages {
+            state.searched = Default::default();
+        }
         trial.run(&world, world.now_ms()..world.now_ms() + 50_000, 0);
         *trial.read_ms.keys().min().unwrap()
     };
     assert_eq!(
-        [4700, 4200].map(next_start),
-        [4700, 4200].map(|it| it as u64 - LOOKBACK_PAGES)
+        [(4700, false), (4200, false)].map(next_start),
+        [4700, 4200].map(|it| it - LOOKBACK_PAGES)
     );
+    assert_eq!([(4700, true), (4200, true)].map(next_start), [4700, 4200]);
 }

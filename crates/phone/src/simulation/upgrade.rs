@@ -7,8 +7,10 @@ use lantern_protocol::{PageNumber, Repair, Round};
 
 use super::interrupted::pages;
 use super::light::light_trial;
+use super::storage::stored_phone;
 use super::world::{SHARD, World};
 use super::{Trial, at};
+use crate::store::Store;
 use crate::{AlertId, Event, Reads};
 
 /// A day has 1,440 pages.
@@ -85,6 +87,72 @@ fn short_runs_read_their_backlog_first_and_end_the_search_and_look_alike_whateve
         trial.requests
     });
     assert_eq!(waiting, idle);
+}
+
+#[test]
+fn runs_that_each_read_less_than_a_look_back_end_the_search_and_look_alike_whatever_it_finds() {
+    let (mut world, split) = world_with_split_alert();
+    let first = world.pages.len() - 1;
+    world.publish(200);
+    let cache = world.local.directory.replicas(SHARD)[0];
+    let [waiting, idle] = [1, 3].map(|read| {
+        let folder = stored_phone(&world);
+        let store = Store::open(folder.path()).unwrap().0;
+        let (mut trial, mut page) = (upgraded(&world, read), first);
+        let backlog = pages(&world, UPGRADED..first);
+        let now = at(world.pages[first].saved_ms);
+        trial.state.apply(backlog, now, &mut Vec::new()).unwrap();
+        (trial.reads, trial.link.cache) = (Reads::Poll, Some(cache));
+        trial.link.detour_ms = 60;
+        while run(&mut trial, &world, page, 8000) {
+            page += 1;
+            assert!(page < first + 150, "the search does not move");
+            // Only the file outlasts the process.
+            trial.state.unsaved = false;
+            store.save_searched(&trial.state);
+            trial.state.searched = Default::default();
+            store.load_searched(&mut trial.state);
+        }
+        assert!(page > first + UPGRADED / 128, "the runs are not short");
+        assert!(trial.state.inbox.iter().any(|(it, _)| it.id == split));
+        store.save_searched(&trial.state);
+        assert!(!folder.path().join("searched.pages").exists());
+        trial.requests
+    });
+    assert!(waiting == idle);
+}
+
+#[test]
+fn half_an_alert_whose_pages_are_pruned_is_reported_as_missed_and_no_relay_can_tell() {
+    let mut world = World::new(1, |settings| {
+        (settings.round_ms, settings.retention_rounds) = (ROUND_MS, Some(1000));
+    });
+    world.publish(UPGRADED - 3);
+    world.send(300);
+    let [piece, record] = columns(&mut world).try_into().unwrap();
+    publish(&mut world, &piece);
+    world.publish(1);
+    publish(&mut world, &record);
+    world.publish(1010);
+    let last = world.pages.len() - 1;
+    // The piece is pruned, or it is not.
+    for (first_held, is_gone) in [(UPGRADED - 2, true), (UPGRADED - 500, false)] {
+        let [waiting, idle] = [1, 3].map(|read| {
+            let mut trial = upgraded(&world, read);
+            let report = pages(&world, UPGRADED..last);
+            let now = at(world.pages[last].saved_ms);
+            trial.state.apply(report, now, &mut Vec::new()).unwrap();
+            trial.first_held = first_held as u64;
+            assert!(!run(&mut trial, &world, last, 50_000));
+            let (status, is_missed) = (trial.state.status(now), is_gone && read == 1);
+            assert_eq!(status.alerts, usize::from(!is_missed));
+            assert_eq!(status.pruned_pages > 0, is_missed);
+            let is_told = (trial.events.iter()).any(|(_, it)| matches!(it, Event::Pruned(_)));
+            assert_eq!((is_told, status.overflowed), (is_missed, false));
+            trial.requests
+        });
+        assert!(waiting == idle);
+    }
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub(crate) use run_lock::RunLock;
 const COPIES: [&str; 2] = ["phone.db", "mirror.db"];
 /// The pages before the cursor at which a run ended. They are public and verify themselves.
 const LOOKBACK_FILE: &str = "lookback.pages";
+const SEARCHED_FILE: &str = "searched.pages";
 
 pub(crate) struct Store {
     folder: PathBuf,
@@ -243,19 +244,45 @@ impl Store {
         Ok(Rows(copies.into_iter().flat_map(|rows| rows.0).collect()))
     }
 
-    /// It only saves data, so a full disk is no failure.
     pub fn save_lookback(&self, window: &Window) {
+        self.save_pages(LOOKBACK_FILE, window);
+    }
+
+    pub fn lookback(&self, state: &State) -> Option<Window> {
+        self.pages(LOOKBACK_FILE, state)
+    }
+
+    /// The next run will not search these pages again, so what they held must have been stored.
+    pub fn save_searched(&self, state: &State) {
+        if state.record.unsearched.is_none() {
+            _ = fs::remove_file(self.folder.join(SEARCHED_FILE));
+        } else if state.searched_to().is_some() && !state.unsaved {
+            self.save_pages(SEARCHED_FILE, &state.searched);
+        }
+    }
+
+    pub fn load_searched(&self, state: &mut State) {
+        if state.record.unsearched.is_some() && state.searched_to().is_none() {
+            state.searched = self.pages(SEARCHED_FILE, state).unwrap_or_default();
+            if state.searched_to().is_none() {
+                state.searched = Window::default();
+            }
+        }
+    }
+
+    /// It only saves data, so a full disk is no failure.
+    fn save_pages(&self, name: &str, window: &Window) {
         let pages: Vec<_> = window
             .pages
             .iter()
             .map(|it| it.certified().encode())
             .collect();
-        _ = files::replace(&self.folder.join(LOOKBACK_FILE), &pages.concat());
+        _ = files::replace(&self.folder.join(name), &pages.concat());
     }
 
     /// `None` if the file is missing or damaged. The reader then fetches the pages again.
-    pub fn lookback(&self, state: &State) -> Option<Window> {
-        let file = fs::read(self.folder.join(LOOKBACK_FILE)).ok()?;
+    fn pages(&self, name: &str, state: &State) -> Option<Window> {
+        let file = fs::read(self.folder.join(name)).ok()?;
         let (mut rest, mut window) = (&file[..], Window::default());
         while let Some(page) = read_page(&mut rest, None).ok()? {
             window.push(VerifiedPage::new(&state.directories, state.bucket(), page).ok()?);

@@ -97,7 +97,13 @@ impl Backlog for Pages {
     }
 
     fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble> {
-        reading.check_pruned_before(oldest)
+        reading.check_pruned_before(oldest)?;
+        let left = left(reading);
+        let pruned = left.start..left.end.min(oldest.number.0);
+        if !pruned.is_empty() {
+            reading.report(Report::SearchSkipped(pruned));
+        }
+        Ok(())
     }
 
     fn add(&mut self, reading: &mut Reading, _: Source, page: VerifiedPage) -> Result<(), Trouble> {
