@@ -23,12 +23,15 @@ const OTHER_CONSENTS: &str = "photo video film paid amount price";
 const IN_STEMS: &str = "subscri optin optedin consent";
 /// Parts of headings that speak of a name, which may be a person's.
 const NAME_STEMS: &str = "name naam nombre family household";
-const OTHERS_NAMES: &str = "landlord agent agency employer emergency nextofkin doctor lawyer solicitor \
-    steward organizer organiser";
-/// A heading is about a place only if it has one of these, and nothing but the words beside them.
-const PLACES: &str = "street road building block group branch campaign city town";
-const BESIDE_PLACES: &str = "name address number home postal line of or and no";
-const IMPERSONAL: &str = "email mail phone language status hearing date";
+/// Whole headings, less their spaces, whose columns do not say who someone is. One that is missing
+/// here costs a question, and one too many can give her phone to the next tenant.
+const IMPERSONAL: &str = "email e-mail emailaddress e-mailaddress phone phonenumber mobilephone \
+    language preferredlanguage status hearing hearingdate date streetaddress streetaddress1 \
+    streetaddress2 town/city city/town";
+/// So are these, alone or before "name".
+const NAMED_OTHERS: &str = "street road building block group branch campaign city town landlord \
+    agent agency employer emergencycontact nextofkin doctor lawyer solicitor steward organizer \
+    organiser";
 /// Words in the headings of columns that say where someone was.
 const WHEREABOUTS: &str = "ip ipaddress latitude longitude lat lon lng coordinates geolocation gps";
 
@@ -117,20 +120,11 @@ pub fn speaks_of_leaving(text: &str) -> bool {
     OUT_STEMS.split(' ').any(|it| rest.contains(it))
 }
 
-/// Its values do not say who the row's person is.
+/// Its values do not say who the row's person is. Punctuation counts: "Street / name" is two things.
 pub fn is_impersonal(heading: &str) -> bool {
-    let mut words = heading.split(|it: char| !it.is_alphabetic());
-    let is_detail = words.any(|it| is_among(&it.to_lowercase(), IMPERSONAL));
-    (is_detail && !speaks_of_a_name(heading))
-        || has_stem(heading, OTHERS_NAMES)
-        || is_place(heading)
-}
-
-/// "Street name" is, and "Alder Street tenant" is not.
-fn is_place(heading: &str) -> bool {
-    let words = PLACES.split(' ').chain(BESIDE_PLACES.split(' '));
-    let rest = words.fold(simplify(heading), |rest, it| rest.replace(it, " "));
-    has_stem(heading, PLACES) && !rest.contains(char::is_alphabetic)
+    let heading = (heading.to_lowercase()).replace(|it: char| it.is_whitespace() || it == '_', "");
+    let other = heading.strip_suffix("name").unwrap_or(&heading);
+    is_among(&heading, IMPERSONAL) || is_among(other, NAMED_OTHERS)
 }
 
 pub fn is_groups(heading: &str) -> bool {

@@ -151,6 +151,12 @@ fn a_phone_is_never_inherited_unasked_whatever_the_headings() {
         ["Name", "Ruth Old", "Lessee", "Noah New"],
         ["Elm Street tenant", "Jo Li", "Elm Street tenant", "Di Wu"],
         ["Name (Block A)", "Jo Li", "Name (Block A)", "Di Wu"],
+        ["Name (Block 2)", "Jo Li", "Name (Block 2)", "Di Wu"],
+        ["Name and street", "Jo Li", "Name and street", "Di Wu"],
+        ["Street / name", "Jo Li", "Street / name", "Di Wu"],
+        ["Block 2", "Jo Li", "Block 2", "Di Wu"],
+        ["Tenant / phone", "Jo Li", "Tenant / phone", "Di Wu"],
+        ["Tenant (agency)", "Jo Li", "Tenant (agency)", "Di Wu"],
         ["Townhouse owner", "Jo Li", "Townhouse owner", "Di Wu"],
         ["住户", "王", "住户", "张"],
         [
