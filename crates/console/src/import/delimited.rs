@@ -33,21 +33,23 @@ pub fn read(file: &[u8], choices: Choices) -> Result<Table, Error> {
         Some(_) => return Err(Error::Unreadable("a separator must be ASCII".into())),
         None => find_separator(&text, choices)?,
     };
-    parse(&text, separator, usize::MAX)
+    let mut table = Table::default();
+    parse(&text, separator, usize::MAX, &mut table)?;
+    Ok(table)
 }
 
 /// The one that gives the widest row of headings, or else the most rows of one width.
 fn find_separator(text: &str, choices: Choices) -> Result<char, Error> {
     let mut scores = SEPARATORS.map(|separator| {
-        let Ok(top) = parse(text, separator, TOP_ROWS) else {
-            // Ranks above a separator that never occurs, so that the fault is what gets reported.
-            return ((0, 1), separator);
-        };
-        let mut rows_of_width = [0; MAX_COLUMNS + 1];
+        // The rows up to a fault count, and it ranks above a separator that never occurs, so that
+        // the fault is what gets reported.
+        let mut top = Table::default();
+        let has_fault = parse(text, separator, TOP_ROWS, &mut top).is_err();
+        let mut rows_of_width = [0_usize; MAX_COLUMNS + 1];
         top.rows().for_each(|row| rows_of_width[row.width()] += 1);
         let headings = layout::row_with_id(&top, choices).map_or(0, |row| row.filled().count());
         let alike = rows_of_width.into_iter().skip(2).max().unwrap_or(0);
-        ((headings, 2 * alike), separator)
+        ((headings, (2 * alike).max(has_fault.into())), separator)
     });
     scores.sort_by_key(|(score, _)| Reverse(*score));
     match scores {
@@ -58,13 +60,13 @@ fn find_separator(text: &str, choices: Choices) -> Result<char, Error> {
     }
 }
 
-fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> {
+fn parse(text: &str, separator: char, most_rows: usize, table: &mut Table) -> Result<(), Error> {
     let mut reader = csv::ReaderBuilder::new()
         .delimiter(separator as u8)
         .has_headers(false)
         .flexible(true)
         .from_reader(text.as_bytes().chain(LAST_LINE.as_bytes()).take(0));
-    let (mut table, mut record) = (Table::default(), csv::StringRecord::new());
+    let mut record = csv::StringRecord::new();
     table.separator = Some(separator);
     let (mut number, mut widest) = (0, 0);
     while table.rows().len() < most_rows {
@@ -101,7 +103,7 @@ fn parse(text: &str, separator: char, most_rows: usize) -> Result<Table, Error> 
             table.spaced.push(number);
         }
     }
-    Ok(table)
+    Ok(())
 }
 
 /// The parser passes over empty lines, which a spreadsheet counts as rows.

@@ -73,7 +73,11 @@ fn between_dittos(record: &StringRecord, separator: char, widest: usize) -> Opti
     let (least, most) = (record.len().min(usual).max(2), record.len().max(usual));
     let rows = widths.iter().filter(|it| **it >= least).count();
     // A row may be cut short after its mark, and then only a second mark that is alone shows it.
-    let is_short = widths[0] < least && cell.ends_with(separator);
+    // Rows are cut short by dropping their last separators, which a line of an address keeps.
+    let is_prose = |it: &str| it.ends_with(separator) && it.split(separator).count() < least;
+    let lines = Vec::from_iter(cell.split(BREAKS));
+    let has_prose = lines[1..lines.len() - 1].iter().any(|it| is_prose(it));
+    let is_short = widths[0] < least && cell.ends_with(separator) && !has_prose;
     (widths[0] <= most && rows + usize::from(is_short) > 1).then_some(cell)
 }
 

@@ -244,12 +244,24 @@ fn a_ditto_mark_takes_no_part_of_the_next_cell() {
 }
 
 #[test]
+fn another_separator_in_a_cell_does_not_hide_the_row_of_a_stray_mark() {
+    for list in [
+        "ID\tStreet\tName\n1\tElm\tAna\n2\t\"\t\"Li, Bo\"\n",
+        "ID,Note,Street\n1,paid; thanks,Elm\n2,,\"\n3,,\"\n",
+        "ID,Note,Street\n1,paid; thanks,Elm\n2,,\"\n3,,Oak\n",
+    ] {
+        assert_stops(list, SKIP, "row 3");
+    }
+}
+
+#[test]
 fn an_address_that_lacks_its_first_part_is_no_ditto_mark() {
     for address in [
         ", Elm Road,\nLeeds",
         ",\nElm Road,\nLeeds,\nN1",
         ", Elm Road, Hyde Park,\nLeeds, Yorkshire, N1",
         "\nElm Road,\nLeeds,\nYorkshire,\nN1",
+        "\n12 Elm Road,\nLeeds,",
     ] {
         for list in [
             format!("ID,Name,Address\n1,Ana,\"{address}\"\n2,Bo,Oak Road\n"),
