@@ -9,7 +9,7 @@
 **Fix.** A column of ids whose heading is no plain one for them is stored as a field from the first list on, as in 0.4.0, and gives nobody a value who has none. The upgrade keeps such copies.
 So no copies are made when another list comes. A `Flat` list is about someone who lacks the field only if it has his name, or she gives `--id`.
 
-A new id may be a move or a member number. While all ids come from `Flat`, the edit is refused unless it changes or erases `Flat` too. An address follows only to another address.
+A new id may be a move or a member number. The edit is refused unless it changes or erases `Flat` too ([old-flat-stays](bug-old-flat-stays.md)). An address follows only to another address.
 
 **Set aside,** on paper:
 

@@ -222,7 +222,7 @@ impl Roles {
                 _ if matches!(&*key, "id" | "name" | "groups") => {}
                 Meaning::Id | Meaning::Name if heading.needs_copy() => {
                     if was_copy && !is_new && !is_copy {
-                        let now = self.copy_after_edit(heading, (name, value), after)?;
+                        let now = self.copy_after_edit(heading, value, after);
                         fields.insert(name.clone(), now.into());
                     }
                 }
@@ -240,25 +240,13 @@ impl Roles {
     }
 
     /// What becomes of a copy of the id or the name that she no longer has.
-    fn copy_after_edit<'a>(
-        &self,
-        heading: &Heading,
-        (name, copy): (&str, &'a str),
-        after: &'a Person,
-    ) -> Result<&'a str, Error> {
-        match (copy.contains('@'), after.id.contains('@')) {
-            _ if heading.meaning == Meaning::Name => Ok(&after.name),
-            (true, true) => Ok(&after.id),
+    fn copy_after_edit<'a>(&self, heading: &Heading, copy: &'a str, after: &'a Person) -> &'a str {
+        match heading.meaning {
+            Meaning::Name => &after.name,
+            _ if copy.contains('@') && after.id.contains('@') => &after.id,
             // Where ids have come from several headings, her new one may be of another kind.
-            _ if self.of_ids().count() > 1 => Ok(copy),
-            _ if is_for_ids(&heading.key) => Ok(&after.id),
-            (true, false) | (false, true) => Ok(copy),
-            (false, false) => Err(Error::Invalid(format!(
-                "the id {copy:?} came from {name:?}, and {:?} may be another kind of id; change \
-                 {name:?} along with the id, or if it stays, leave it blank and enter it again \
-                 afterwards",
-                after.id
-            ))),
+            _ if is_for_ids(&heading.key) && self.of_ids().count() == 1 => &after.id,
+            _ => copy,
         }
     }
 
@@ -299,6 +287,26 @@ impl Roles {
         let pieces = replacements.iter().zip(words);
         let pieces = pieces.map(|(new, old)| new.unwrap_or(old));
         Vec::from_iter(pieces.flat_map(str::split_whitespace)).join(" ")
+    }
+}
+
+/// Fails if an edit changes her id and leaves the old one in a field. She may have moved flat or been
+/// given another kind of id, and only the organizer knows which. An address is plainly no flat.
+pub(super) fn check_new_id(before: &Person, after: &Person) -> Result<(), Error> {
+    let old = group_key(&before.id);
+    if old.is_empty() || old == group_key(&after.id) || old.contains('@') || after.id.contains('@')
+    {
+        return Ok(());
+    }
+    let is_left = |(name, value): &(&String, &String)| {
+        group_key(value) == old && group_key(field(before, &group_key(name))) == old
+    };
+    match after.fields.iter().find(is_left) {
+        None => Ok(()),
+        Some((name, value)) => Err(Error::Invalid(format!(
+            "{name:?} has the old id, {value:?}; change {name:?} along with the id, or if it stays, \
+             leave it blank and enter it again afterwards"
+        ))),
     }
 }
 

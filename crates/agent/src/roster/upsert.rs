@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::Roster;
 use super::person::{Arrival, Change, Listed, Person};
+use super::roles::check_new_id;
 use super::rows::{self, Record};
 use crate::error::{Affected, Error};
 use crate::store::{Store, unless_damaged};
@@ -99,6 +100,7 @@ impl Roster {
             let nobody = Person::default();
             let before = known.as_ref().map_or(&nobody, |it| &it.person);
             self.roles.settle(before, &mut person, false)?;
+            check_new_id(before, &person)?;
             person.check()?;
             let question = match (number, &known) {
                 (None, _) => (self.opt_outs.arrival(store, &person)? == Arrival::Undecided)

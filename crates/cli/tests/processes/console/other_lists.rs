@@ -145,6 +145,20 @@ fn a_new_id_is_not_taken_for_a_flat_or_an_address() {
 }
 
 #[test]
+fn someone_who_moves_never_keeps_his_old_flat_unasked() {
+    let her = Organizer::start();
+    her.import("Flat,Name\n12,Cy\n", "--id Flat").unwrap();
+    her.import("ID,Owed\n12,5\n", "--id ID").unwrap();
+    // No list has said what this field is, as on a roster from 0.4.0.
+    her.run("add 7 --name Di --field Unit=7");
+    for (id, field, new) in [("12", "Flat", "14"), ("7", "Unit", "8")] {
+        assert!(her.fails(&format!("add {id} --new-id {new}")), "{field}");
+        her.run(&format!("add {id} --new-id {new} --field {field}={new}"));
+        assert_eq!(her.person(new).person.fields[field], new);
+    }
+}
+
+#[test]
 fn an_answer_about_one_column_of_groups_or_names_does_not_decide_its_fellow() {
     let her = Organizer::start();
     her.import("ID,Tags,Last\n1,batch-7,RUIZ\n", "--skip Tags --skip Last")
