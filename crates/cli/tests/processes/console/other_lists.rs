@@ -102,7 +102,11 @@ fn nor_does_it_follow_her_to_an_id_of_the_other_kind() {
     let cy: Value = her.client.get("people/12", &()).unwrap();
     let mut change = cy["person"].clone();
     (change["id"], change["uid"]) = ("3".into(), cy["uid"].clone());
-    her.client.post::<Value>("people", &[change]).unwrap();
+    let refusal = her.client.post::<Value>("people", &[change]).unwrap_err();
+    assert!(refusal.to_string().contains("has the old id"), "{refusal}");
+    assert_eq!(her.person("12").person.fields["Flat"], "12");
+    her.run("add 12 --new-id 3 --field Flat=");
+    her.run("add 3 --field Flat=12");
     assert_eq!(her.person("3").person.fields["Flat"], "12");
 }
 
