@@ -1,15 +1,15 @@
-# Late successors never linked if no replica that stays was up
+# Late successors never link if no replica that stays is up (open)
 
-**Found by** a model testing replacements. It is in 0.4.0 too, and nothing was lost.
+**Found by** a model testing replacements. It is in 0.4.0 too, and nothing is lost.
 
-**How it showed.** Of three replicas one was down, and the other two were replaced at once. Their successors started 12 s late and stayed `recovering`.
+**How it shows.** Of three replicas one is down, and the other two are replaced at once. Their successors start 12 s late and stay `recovering`.
 
-**Cause.** An empty disk knows no voters and got no report, so it took back none of the dropped relays, which alone had the log.
+**Cause.** An empty disk knows no voters and gets no report, so it takes back none of the dropped relays, which alone have the log.
 
-**Fix.** An empty disk that learns of no voters for 30 s takes back the replicas of earlier versions, as far as the last one that did not list it. Versions that the directory has closed do not count.
-The first report that names voters ends the guess.
+**Tried, and undone.** An empty disk that learned of no voters for 30 s took back the replicas of earlier versions that the directory had not closed. The shard then went on after about 35 s, and 500 seeds of the simulation passed.
+A model testing that on real processes forked a shard with it, in two runs of two. A relay that had been replaced earlier came back, two replicas lost their disks, and the third was off for a minute.
+The empty disks took the old relay's log, and gave four or five saved pages' numbers to other pages. An empty disk cannot tell whether a dropped relay was ever voted out, so it must wait.
 
-**Cost.** Such a shard stands for about 35 s. A seized relay can link to an empty disk that has heard from no other replica for that long, until its version is closed.
-In this case a phone may also be left knowing no relay that is up, and then needs a newer `directories` folder. That befell two of four.
+Phones in this case may know none of the remaining relays, and then need a newer `directories` folder, as with 0.4.0. A dropped relay has the new version, but answers that it is catching up, which makes no phone ask for one.
 
-**Tests.** `late_successors_link_although_no_replica_that_stays_is_up`, in the simulation and on real processes, and `an_empty_disk_links_to_no_relay_of_a_closed_version`.
+**Tests.** `late_successors_link_although_no_replica_that_stays_is_up` is expected to fail. Its control keeps every link, and goes on. `empty_disks_do_not_go_on_from_a_relay_that_was_replaced` fails with the attempt.

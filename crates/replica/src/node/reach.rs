@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lantern_protocol::{Directory, PublicKey, RelayId, Selection};
+use lantern_protocol::{PublicKey, RelayId, Selection};
 
 use super::state::Node;
 use crate::membership::majority;
@@ -109,10 +109,7 @@ impl<S: Store> Node<S> {
         let (group, now_ms) = (&newest.membership, self.now.steady_ms);
         let in_force = self.setup.directories.at_time(self.now.wall_ms);
         let stays = |id: &RelayId| in_force.replicas(self.setup.shard).contains(id);
-        let mut dropped = match group.voters.is_empty() {
-            true => self.predecessors(in_force),
-            false => BTreeSet::from_iter(group.everyone().filter(|it| group.votes(*it))),
-        };
+        let mut dropped = BTreeSet::from_iter(group.everyone().filter(|it| group.votes(*it)));
         dropped.extend(self.certifier.awaited_replicas());
         dropped.retain(|it| !stays(it));
         let is_able = |id: &&RelayId| match self.gate.report_of(**id) {
@@ -146,23 +143,5 @@ impl<S: Store> Node<S> {
             dropped.retain(|it| self.reach.needed.contains(it));
         }
         self.reach.needed = dropped;
-    }
-
-    /// Who may have the log, for an empty disk that nobody has told of any voters: the replicas since the
-    /// last version without this one, unless their keys have been closed out.
-    fn predecessors(&self, in_force: &Directory) -> BTreeSet<RelayId> {
-        let shard = self.setup.shard;
-        let open = in_force.oldest_named.unwrap_or(1)..in_force.version;
-        let mut found = BTreeSet::new();
-        for version in open
-            .rev()
-            .filter_map(|it| self.setup.directories.version(it))
-        {
-            found.extend(version.replicas(shard));
-            if !version.replicas(shard).contains(&self.setup.me) {
-                break;
-            }
-        }
-        found
     }
 }

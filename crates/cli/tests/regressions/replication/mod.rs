@@ -1,5 +1,4 @@
 //! Shards under faults.
 
-mod dropped;
 mod old_image;
 mod stalls;
