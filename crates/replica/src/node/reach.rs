@@ -80,7 +80,9 @@ impl<S: Store> Node<S> {
                 .iter()
                 .filter(|it| self.gate.reports.contains_key(it)),
         );
-        let enough = in_touch.len().clamp(1, majority(voters.len()));
+        // Those out of touch may have her too.
+        let unheard = voters.len().saturating_sub(in_touch.len() + 1);
+        let enough = (majority(voters.len()).saturating_sub(unheard)).max(1);
         let theirs = in_touch.iter().filter_map(|it| reach.theirs.get(it));
         let theirs = Vec::from_iter(theirs.filter(|it| it.0 == version).map(|it| &it.1));
         let mut linked = vec![0; directory.organizers.len().div_ceil(8)];

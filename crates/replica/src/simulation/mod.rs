@@ -4,6 +4,7 @@
 //! `LANTERN_SIM_TRACE=1` replays one of them.
 
 mod administered;
+mod agents;
 mod checker;
 mod dropped;
 mod faults;
