@@ -116,8 +116,10 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 
 - [N6, N60: the administrator's clock closed true pages, or put a revocation off for hours](bug-administrators-clock.md)
 - [A wrong clock silenced a live alert, or called it expired, just before `WRONG CLOCK`](bug-alert-before-clock.md)
+- [Alerts that were sent around a repair of clocks waited for the false time](bug-alerts-wait-for-void-time.md)
 - [After K12: pages lag when all phones start at once after a reboot](bug-all-phones-restart.md)
 - [Answering a question about one column of groups or names changed another](bug-answer-demotes-its-fellow.md)
+- [An alert waits while a backup copies the store (open)](bug-backup-holds-alerts.md)
 - [N70: a crash left a hidden backup that nothing erased](bug-backup-left-behind.md)
 - [N16: an agent that started with no network made no backups](bug-backup-offline.md)
 - [N104 in part, and two new ones: a block hid the wrong alerts](bug-block-by-page.md)
@@ -126,8 +128,11 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N52: tags in brackets became wrong groups](bug-bracketed-tags.md)
 - [N32: correcting a cancelled correction missed most who had the wrong text](bug-cancelled-correction.md)
 - [N93: a change before the launch left a federation that never started](bug-change-before-launch.md)
+- [Words for one person went to other people, after a colleague's change](bug-change-follows-replacement.md)
+- [On six cores, `lantern check` starved its own clusters and called promises broken](bug-check-starves-itself.md)
 - [N36: a correction kept an expiry that she had cleared](bug-cleared-expiry.md)
 - [N89: a follower whose clock was behind stopped the shard once it restarted](bug-clock-behind-after-restart.md)
+- [Clocks that were ahead together erase keys that a repair needs again (partly open)](bug-clocks-ahead-erase-keys.md)
 - [K18: clocks that were ahead together stopped a shard until that time came](bug-clocks-ahead-together.md)
 - ["Yes, use mine" sent her correction only to the group that a colleague had corrected](bug-console-correction-narrowed.md)
 - [N108: small faults of the console](bug-console-statuses.md)
@@ -146,11 +151,16 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K22: a helper that held its messages cost up to a fifth of the rounds](bug-dawdling-helper.md)
 - [N72: alerts that had ended held up later ones](bug-dead-places.md)
 - [Untraced until now: a committed round that was missing after a repair](bug-deceived-follower.md)
+- [Ditto marks in three columns lost a row](bug-dittos-in-three-columns.md)
+- [After a repair a dozing phone kept the time of the void pages](bug-dozer-keeps-false-time.md)
 - [K27: dozing phones were late, and a client that redials was never greedy](bug-dozing-phones-late.md)
-- [Among six with two down, replacing a successor that is still copying stops the shard (open)](bug-dropped-learner.md)
+- [Among six with two down, replacing a successor that was still copying stopped the shard](bug-dropped-learner.md)
 - [A successor's edit made her agent forget that the old device sends the alert](bug-edit-before-takeover.md)
+- [Saving a person took her out of a group whose name has quotes](bug-edit-splits-group.md)
+- [An edit to an empty list of people kept the old audience](bug-edit-to-nobody.md)
 - [N73: while people were edited, no long alert was saved](bug-edits-starve-alerts.md)
 - [K22: a liar could make its peers sync without end](bug-empty-entries.md)
+- [An empty column of groups became a field unasked](bug-empty-fellow-demoted.md)
 - [N79, K21: slow syncs gave elections without end](bug-endless-elections.md)
 - [N15: erasing an alert was reported as damage](bug-erasing-is-damage.md)
 - [N51: an error cell took someone out of a group](bug-error-in-repeat.md)
@@ -159,6 +169,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N17: a backup that failed counted as made](bug-failed-backup-counts.md)
 - [N7: a commit that failed was taken for undone](bug-failed-sync.md)
 - [N57: a false "Your earlier try did go out"](bug-false-earlier-try.md)
+- [A new group can be taken for one that a scheduled alert leaves out (open)](bug-false-heir.md)
+- [A phone that had enrolled again said NO LONGER ENROLLED once her name changed](bug-false-no-longer-enrolled.md)
+- [A returning phone said that a correction's original was missing, and then showed it](bug-false-original-missing.md)
 - [A phone with a wrong clock flapped between `CUT OFF` and current once its uptime had gained 10 s](bug-fast-clock-drift-flaps.md)
 - [N11: an agent that started with a fast clock expired, erased and sent early](bug-fast-clock-start.md)
 - [K24, what is left: nearly all phones behind five addresses or fewer](bug-few-addresses.md)
@@ -166,6 +179,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K9: one flipped bit lost alerts or people, or stopped the agent](bug-flipped-bit.md)
 - [A flipped bit in the count of commits asked for a needless review](bug-flipped-counter.md)
 - [`fed repair` missed a fork that only a follower had seen](bug-follower-drops-fork.md)
+- [A fellow recipient can use up a light reader's fetches (open)](bug-forged-marks.md)
 - [K34: erased secrets stay in the disk's free blocks](bug-freed-blocks.md)
 - [With every follower down and two replicas frozen, a phone in ten is late (open)](bug-frozen-replicas.md)
 - [N38: on a full disk an alert was listed as cancelled, and went after a restart](bug-full-disk-cancel.md)
@@ -173,12 +187,13 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [On a full disk a phone could not delete an alert or leave](bug-full-phone-cannot-erase.md)
 - [K17 in growth: one replica becomes three, a newcomer is down, and the first reboots (forced)](bug-grow-restart.md)
 - [K23: a local guesser kept the organizer out of the console](bug-guessing-locks-her-out.md)
+- [A member number that was typed by hand became a flat](bug-hand-added-gets-flat.md)
 - [Correcting an alert that waited after a handover went to today's group](bug-handover-correct-uncancelled.md)
 - [After a handover, a correction was refused because nobody got the alert](bug-handover-correction.md)
 - [A successor sent next week's text now, as a correction of an alert that nobody had](bug-handover-far-alert.md)
 - [After a handover, a correction missed those who had joined the audience since the review](bug-handover-group-grew.md)
 - [After a handover, the successor sent what the old device had edited, cancelled or corrected](bug-handover-old-text.md)
-- [A successor acted on a takeover that had not come, or whose time then changed (two parts open)](bug-handover-plans-change.md)
+- [A successor acted on a takeover that had not come, or whose time then changed](bug-handover-plans-change.md)
 - [N46: a heading that came twice was misread](bug-heading-twice.md)
 - [N45: repeated headings in another order put values in the wrong fields](bug-headings-reordered.md)
 - [K15: a lying leader can publish a revoked laptop's earlier rounds late, while two replicas are out of reach (forced)](bug-held-rounds.md)
@@ -192,7 +207,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Five small faults of importing and printing](bug-import-small-misreadings.md)
 - [A crash in a restore left a journal full of people, which nothing erased](bug-journal-left-behind.md)
 - [A relay deleted a copy that was still needed](bug-last-copy-deleted.md)
-- [Gaps in the fixes to imports, corrections and handovers (open)](bug-last-import-and-handover-finds.md)
+- [Gaps in the fixes to imports, corrections and handovers](bug-last-import-and-handover-finds.md)
 - [K28: pages were late after all relays restarted](bug-late-after-all-restart.md)
 - [T4: a leader that heard late of a directory lost rounds, with two replicas down](bug-late-directory.md)
 - [A late edit became a correction for a colleague's wider audience](bug-late-edit-takes-audience.md)
@@ -201,6 +216,8 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [T3: lead-ins made new pages lag, and the limits were raised to fit](bug-lead-ins-lag.md)
 - [N82: on a rota, an agent that could not reach the leader saved nothing](bug-leader-cut-from-agent.md)
 - [N78, N89: a leader that did its shard no good kept the lead](bug-leader-that-cannot-hand-over.md)
+- [On a rota, a leader that had lost an agent and a replica kept the lead](bug-leader-without-agent.md)
+- [A follower that was becoming a replica called a stale head current](bug-learner-stale-current.md)
 - [N50: a leave code was rejected beside its reply code, or after a cut-off](bug-leave-code-rejected.md)
 - [What was sent before an agent's first receipt was not counted against the cap](bug-ledger-before-first-receipt.md)
 - [N71: a clock that was briefly a month ahead renewed the budget's cap](bug-ledger-clock.md)
@@ -220,18 +237,23 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N85, second part: on a rota with long cycles, a long text went out about twice](bug-long-text-goes-twice.md)
 - [T4: the replica's simulation had been loosened](bug-loosened-replica-tests.md)
 - [N76: with over 16 fields in use, statuses and alerts waited or spun](bug-many-fields.md)
+- [A store that could be mended was told to restore a backup](bug-mendable-says-restore.md)
 - [N74: a merged alert with a long field crawled](bug-merged-long-field.md)
+- [The next tenant got the last one's phone under "Name (Block 2)"](bug-name-and-block.md)
 - [N23: under "Name" and "Surname" a new tenant inherited the phone](bug-name-and-surname.md)
 - [Two people of one name on one phone counted as one reader](bug-namesakes-share-corrections.md)
 - [On a new device, a restore's alerts went on one lane](bug-new-device-one-lane.md)
+- [A new id for nobody added someone](bug-new-id-for-nobody.md)
 - [N55: "Someone new" dropped a group that she had just typed](bug-newcomer-loses-group.md)
 - [On a rota that 0.4.0 founded, a new organizer took most of the turns](bug-newcomer-takes-old-lanes.md)
 - [N48: a zero date, or any three numbers, opted someone out](bug-not-a-date.md)
 - [N54 and K7: notes became people, and a person was taken for a note](bug-notes-and-people.md)
 - [N39: a phone that was cut off under a slow clock was never told](bug-notice-stamps.md)
 - [N42: number formats gave minutes for the month, or lost the number or its sign](bug-number-formats.md)
+- [A tenant who moved kept his old flat](bug-old-flat-stays.md)
 - [A heading that once gave ids stood for everyone's id](bug-old-id-heading.md)
 - [K5: an older store's opt-out was tried in four spellings](bug-old-opt-out-spellings.md)
+- [A relay with no file descriptors refuses pages that are not in its memory (open)](bug-old-pages-without-files.md)
 - [N58: a new passphrase did not shut out the old one](bug-old-passphrase.md)
 - [N77: one request hung the agent, or took it to 1.7 GiB](bug-one-request-hangs.md)
 - [K14, K15, K17, K18, K22: what is still open in replication](bug-open-replication.md)
@@ -239,8 +261,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N47: `--opt-out` ignored yes under a heading that ends in "status"](bug-opt-out-status.md)
 - [Ordinary lists were refused, or asked needless questions](bug-ordinary-lists-refused.md)
 - [N30: an outdated correction went out after the last one](bug-outdated-correction.md)
+- [No warning came when a scheduled alert's group was renamed for all but one](bug-partly-renamed-group.md)
 - [One pause in a swap of voters stopped a shard for good](bug-pause-in-a-swap.md)
-- [One follower's pause links a replaced relay again (open)](bug-pause-relinks-replaced.md)
+- [One follower's pause linked a replaced relay again](bug-pause-relinks-replaced.md)
 - [A replica that resumed from a pause called its old head current](bug-paused-says-current.md)
 - [N44: everyone above a later row of headings was dropped](bug-people-above-headings.md)
 - [New: a repair left a phone past the log's end, or on a dead branch](bug-phone-after-repair.md)
@@ -273,7 +296,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N1, N2: after a crash a phone lost an alert of several columns](bug-pieces-out-of-order.md)
 - [K19: a plan takes effect whoever has died since (open)](bug-plan-after-deaths.md)
 - [N94: a relay that restarted while a move was planned listened on the future ports](bug-planned-move.md)
-- [Many pollers behind few addresses fall behind when a third of the phones return (open)](bug-pollers-behind-few-addresses.md)
+- [Many pollers behind few addresses fell behind when a third of the phones returned](bug-pollers-behind-few-addresses.md)
 - [New: after a power cut a phone announced its last alerts again](bug-power-cut-repeats-alerts.md)
 - [K3, again: a copy that lacked only the proxy dialled relays directly](bug-proxy-not-witnessed.md)
 - [A record that was published twice in simulation (the test was wrong)](bug-published-twice.md)
@@ -286,7 +309,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N92: `fed rebalance` waited for a far plan, an undone step or a passed-over replica](bug-rebalance-waits.md)
 - [N87: one reboot during a replacement stopped the shard](bug-reboot-during-replacement.md)
 - [K35: a member's wait tells her that others were sent an alert (open)](bug-recipients-learn.md)
-- [After enrolling again, a correction said `(ORIGINAL MISSING)` beside its unmarked original](bug-reenrolled-correction.md)
+- [After enrolling again, a correction said `[ORIGINAL MISSING]` beside its unmarked original](bug-reenrolled-correction.md)
 - [N109, a small one: a relay with a full disk ignored new directories](bug-relay-full-disk-directory.md)
 - [Four small faults of a relay and its status](bug-relay-small-faults.md)
 - [K6: off loopback a reload lost the draft's key, and any reload lost the refusals](bug-reload-loses-key.md)
@@ -306,6 +329,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K33: a restore understated the budget that was spent](bug-restore-forgets-spending.md)
 - [After a restore, a correction missed someone who was entered before the review](bug-restore-group-grew.md)
 - [K34: a machine that was resumed from a memory snapshot reused noise and packet numbers (the second is open)](bug-resumed-snapshot.md)
+- [Retiring relays could change to a rota without the reminder about lanes](bug-retire-omits-lanes.md)
 - [K24: phones that return in a crowd missed the 10 s](bug-returning-phones-late.md)
 - [Colleagues who waited for the review locked its owner out](bug-review-locks-owner-out.md)
 - [One small list changed what every other list meant](bug-roles-cross-lists.md)
@@ -319,9 +343,10 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N83: on a rota the status passed for minutes while a shard was dead](bug-rota-stall-unreported.md)
 - [N84: on a rota one late offer halved her lanes for good](bug-rota-thin-link.md)
 - [One flipped bit in an old store lost a person at the upgrade](bug-row-marked-as-text.md)
+- [Last month's command stopped at this month's list](bug-same-command-stops.md)
 - [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](bug-scattered-alerts.md)
 - [N75: scheduled alerts passed the outbox's bound](bug-scheduled-past-bound.md)
-- [An upgraded phone with short runs never ends its search (open)](bug-search-never-ends.md)
+- [An upgraded phone with short runs never ended its search](bug-search-never-ends.md)
 - [A sheet's own `ID` beside `Member no` was taken for the roster's ids](bug-second-id-column.md)
 - [N53: one of two sheets was taken without a word](bug-second-sheet.md)
 - [N21, N14: an alert saw half of a list of people, or waited for ever on one](bug-send-in-mid-import.md)
@@ -341,15 +366,22 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [After a reboot, a phone with a right clock judged alerts by a stale page](bug-stale-page-silences.md)
 - [N28: Cut off, Withdraw and Remove acted on a phone or a person that she had not seen](bug-stale-person.md)
 - [N5: `fed repair` voided what was saved while its question waited](bug-stale-question.md)
+- [After a sleep, a healthy rota was called stalled until her next turn](bug-stalled-after-waking.md)
 - [K32: an agent whose disk stalled missed offers](bug-stalled-disk.md)
 - [After an outage, a healthy rota was called stalled until her next turn](bug-stalled-while-waiting.md)
+- [A bare majority publishes nothing while two of its followers cannot reach each other (open)](bug-star-majority.md)
+- [With a committee, a starved agent misses tries (open)](bug-starved-agent-misses-tries.md)
 - [K16: on a busy machine an agent saves almost nothing (one cause fixed, the rest open)](bug-starved-agent.md)
 - [`fed status` said that agents of 0.4.0 could send nothing, while their alerts arrived](bug-status-old-agent.md)
 - [A clean stop erased who may have a cancelled alert](bug-stop-forgets-may-have.md)
 - [K22: one lying leader stops its shards until a repair (mended in part)](bug-stopped-by-a-liar.md)
+- [Returning streams are late beside pollers behind two addresses (open)](bug-streams-beside-pollers.md)
+- [The next tenant got the last one's phone under a heading with "Street"](bug-street-in-heading.md)
+- [Saving one file could delete another that was being made](bug-swept-backup.md)
 - [New: a torn write made a phone announce several alerts again](bug-torn-note-repeats-alerts.md)
 - [A misplaced block emptied an agent's store, and it said "nothing lost"](bug-tree-cut-short.md)
 - [Two starts at once on a damaged store lost confirmed writes](bug-two-starts-lose-writes.md)
+- [Of two starts at once, often neither ran](bug-two-starts-neither-runs.md)
 - [N89: with committees and five relays, two wrong clocks stopped every shard](bug-two-wrong-clocks.md)
 - [K15: a log from before committees took pages that none signed](bug-unattested-until-the-first.md)
 - [After an unblocking, a phone whose uptime had gained skipped new alerts](bug-unblock-uptime-ahead.md)
@@ -357,11 +389,13 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [No alert was saved while a lone replica's successor copied the archive](bug-unlisted-leader-publishes-filler.md)
 - [N34: a correction, cancel or edit replaced a colleague's version unseen](bug-unseen-version.md)
 - [The upgrade erased a real column, and scheduled alerts went to the wrong people](bug-upgrade-erases-column.md)
-- [The upgrade refuses a damaged store that 0.4.0 rebuilds (open)](bug-upgrade-of-a-damaged-store.md)
+- [The upgrade refused a damaged store that 0.4.0 rebuilds](bug-upgrade-of-a-damaged-store.md)
 - [The upgrade could leave an automatic backup that was never renewed](bug-upgrade-orphans-backup.md)
 - [After the upgrade, only a phone that held half an alert read the day again](bug-upgrade-reads-again.md)
 - [N12: receipts never pulled the agent's time back](bug-uptime-ahead.md)
 - [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](bug-use-mine.md)
+- [A valid address was refused, and a refusal gave a false reason](bug-valid-cell-refused.md)
+- [With a committee, an agent waits after a crash (open)](bug-wait-after-crash.md)
 - [N20: `fed withdraw` said that a change of keys would not happen, and it had](bug-withdraw-key-change.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](bug-withdrawn-handover.md)
 - [The wrong column was taken for ids, with no question](bug-wrong-id-unasked.md)
