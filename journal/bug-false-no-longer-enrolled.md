@@ -11,3 +11,4 @@ A notice names nobody else, so the warning stays if the name changed between the
 Passing over every replaced enrolment that has a later one would hide, on a shared phone, that one person has moved.
 
 **Test.** `an_enrolment_that_was_replaced_on_this_phone_follows_her_change_of_name`.
+`so_does_one_whose_name_changed_before_she_enrolled_again` is expected to fail, as `renamed-between-enrolments`. That phone has heard just what it would if one person had left it and another had come.

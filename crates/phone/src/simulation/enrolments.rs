@@ -259,3 +259,31 @@ fn an_enrolment_that_was_replaced_on_this_phone_follows_her_change_of_name() {
     let names = Vec::from_iter(names.filter_map(|it| it.person.as_deref()));
     assert_eq!(names, ["Ana Ruiz", "Ben", "Ana Ruiz"]);
 }
+
+/// The name is all that tells `status` that the first needs no warning.
+#[test]
+#[should_panic(expected = "open bug: renamed-between-enrolments")]
+fn so_does_one_whose_name_changed_before_she_enrolled_again() {
+    let mut world = World::new(1, |_| {});
+    let pairs = [world.pair.clone(), world.enrol_again()];
+    for (pair, content) in [
+        (0, notice(Notice::Enrolled, 1, "Ana Riuz")),
+        (0, notice(Notice::Replaced, 2, "")),
+        (1, notice(Notice::Enrolled, 3, "Ana Ruiz")),
+    ] {
+        world.pair = pairs[pair].clone();
+        world.send_content(content);
+        world.publish(1);
+    }
+    let mut trial = Trial::new(&world, 0);
+    trial.run_through(&world);
+    let status = trial.state.status(at(world.now_ms()));
+    let [old, new] = &status.organizers[0].enrolments[..] else {
+        panic!("{status:?}");
+    };
+    assert_eq!(new.person.as_deref(), Some("Ana Ruiz"));
+    assert_eq!(
+        old.person, new.person,
+        "open bug: renamed-between-enrolments"
+    );
+}
