@@ -22,6 +22,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Certified time](certified-time.md)
 - [Checking from outside](checker.md)
 - [Checking release 0.4.0 against its promises](checking-0.4.0.md)
+- [The last check of 0.5.0](checking-0.5.0.md)
 - [Checking an altered relay from outside](checking-an-altered-relay.md)
 - [Checking the rota](checking-the-rota.md)
 - [Which relay a phone reads, and when it dials another](choosing-a-relay.md)
@@ -212,6 +213,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [T4: a leader that heard late of a directory lost rounds, with two replicas down](bug-late-directory.md)
 - [A late edit became a correction for a colleague's wider audience](bug-late-edit-takes-audience.md)
 - [Among six with two down, replacing a live relay could stop the shard](bug-late-newcomer.md)
+- [Two more faults when a handover's versions are published late (open)](bug-late-publishing-in-a-handover.md)
 - [Late successors never link if no replica that stays is up (open)](bug-late-successors.md)
 - [T3: lead-ins made new pages lag, and the limits were raised to fit](bug-lead-ins-lag.md)
 - [N82: on a rota, an agent that could not reach the leader saved nothing](bug-leader-cut-from-agent.md)
@@ -243,6 +245,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N23: under "Name" and "Surname" a new tenant inherited the phone](bug-name-and-surname.md)
 - [Two people of one name on one phone counted as one reader](bug-namesakes-share-corrections.md)
 - [On a new device, a restore's alerts went on one lane](bug-new-device-one-lane.md)
+- [A console draft can go to the new holder of an id (open)](bug-new-holder-gets-draft.md)
 - [A new id for nobody added someone](bug-new-id-for-nobody.md)
 - [N55: "Someone new" dropped a group that she had just typed](bug-newcomer-loses-group.md)
 - [On a rota that 0.4.0 founded, a new organizer took most of the turns](bug-newcomer-takes-old-lanes.md)
@@ -293,6 +296,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N103: `member update` did nothing for a running phone](bug-phone-update-while-running.md)
 - [Behind a cache, a phone whose uptime had gained said `CUT OFF` until it rebooted](bug-phone-uptime-ahead.md)
 - [N101: a restarted light reader said only "Up to date."](bug-phone-warning-not-repeated.md)
+- [Phones do not ask dropped relays for the directory that drops them (open)](bug-phones-miss-directory.md)
 - [N1, N2: after a crash a phone lost an alert of several columns](bug-pieces-out-of-order.md)
 - [K19: a plan takes effect whoever has died since (open)](bug-plan-after-deaths.md)
 - [N94: a relay that restarted while a move was planned listened on the future ports](bug-planned-move.md)

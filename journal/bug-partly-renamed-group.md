@@ -13,3 +13,5 @@
 **Cost.** A bitmap for each such name in a scheduled alert's row. The store has format 11 for it: without that step, earlier releases' alerts read as damaged, which the `stored` tests showed. A group that really loses most of its people gives the warning too. One that is renamed for half or fewer gives none, and nor does an alert that an earlier release accepted.
 
 **Test.** `renaming_a_group_or_a_value_for_all_but_a_few_gives_a_warning`.
+
+**Still open, with no test.** A model testing this found that a filter's values count together, so one of two can be renamed unnoticed, and that an edit of the text alone clears the warning. By reading, alerts that were scheduled before the upgrade never get it.

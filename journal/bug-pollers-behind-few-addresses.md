@@ -31,4 +31,7 @@ Any grace for a new connection is also the greedy client's. Counting pulls as ph
 
 **Cost.** With half of the phones behind two addresses, [some returning streams are late](bug-streams-beside-pollers.md) in place of more pollers.
 
+**On real processes** a model got one run of each build, with the links about 70% full. Before the fix 0 and 3 pollers' new alerts of about 1,620 were late, with all and half of the phones behind two addresses, and after it none.
+Streams' went from 0 and 6 to 5 and 5. At about 80% the old build had 315 late, and the new one was not run. So the fix is not confirmed there. By reading, a client that pulls the newest page for half of its bytes escapes the new rule.
+
 **Test.** `many_pollers_behind_four_addresses_*` in the city.
