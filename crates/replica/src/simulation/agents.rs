@@ -98,3 +98,14 @@ fn the_leader_stays_when_an_agent_goes_off_or_one_replica_claims_her() -> Outcom
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "open bug: agent-reaches-a-minority")]
+fn an_agent_that_reaches_only_two_followers_is_served() {
+    let mut world = running_among(6, 1);
+    link(&mut world, &[&[4, 5]]);
+    let turns = turns(&mut world, 60_000).unwrap();
+    assert!(turns.iter().any(|it| it.1 > 0), "{turns:?}");
+    let is_served = turns.iter().any(|it| it.0 >= 4 && it.1 > 0);
+    assert!(is_served, "open bug: agent-reaches-a-minority");
+}
