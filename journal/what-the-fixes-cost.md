@@ -36,3 +36,8 @@ The same method against 2ad51469, with `benches/import.py` beside the slices on 
 The rota's figures did not move, and the committee's rose by half a second. An import takes about two fifths longer than in 0.4.0. We take that to be the rows that are kept twice and the added checks, and did not measure them apart.
 
 **Not measured:** backups, previews of a large roster, a phone's search after the upgrade, and a whole city.
+
+## The last fixes
+
+A third comparison, against 7509f5e3, added a slice of standing groups with two relays silent, and gave no figures. Release 0.4.0 took 384, 392 and 387 s for the whole set, and all three runs with the fixes passed the limit of 420 s before they printed anything.
+A rota's longer waits would explain that, but a stall is not ruled out. So the last fixes' cost in time is not measured.
