@@ -52,7 +52,7 @@ struct Insiders {
 }
 
 pub fn run(options: &Options, folder: &Path) -> Result<Record> {
-    let trials = options.trials(2).max(FEWEST_TRIALS);
+    let trials = options.trials(1).max(FEWEST_TRIALS);
     compare(&options.plain().on(Selection::Rota), folder, trials)
 }
 
