@@ -503,3 +503,21 @@ fn uptime_that_gains_during_a_run_does_not_cut_off_a_phone_whose_clock_is_wrong(
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: kept-until-a-page")]
+fn an_old_alert_is_deleted_after_a_reboot_without_a_network() {
+    let mut world = World::new(1, |_| {});
+    world.send(100);
+    world.publish(5);
+    let mut trial = Trial::new(&world, 0);
+    trial.state.preferences.keep_ms = Some(60_000);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    assert_eq!(trial.state.inbox.iter().len(), 1);
+    trial.state.delete_old_alerts(Moment {
+        boot: Default::default(),
+        ..at(BEGINS_MS + 120_000)
+    });
+    let kept = trial.state.inbox.iter().len();
+    assert_eq!(kept, 0, "open bug: kept-until-a-page");
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lantern_phone::Phone;
 use lantern_testbed::shim::{Control, Shim};
 
-use crate::org_world::World;
+use crate::org_world::{World, wait};
 use crate::support::{LANTERN, kill, printed};
 
 fn with_one_alert(world: &World) {
@@ -59,6 +59,11 @@ fn a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones() {
     let world = World::new();
     let (agent, _) = world.start("first", &[]);
     with_one_alert(&world);
+    // An alert can come before the phone has learnt the time, without which it deletes nothing.
+    wait("a current phone", || {
+        let run = world.attempt("member run --once --dir ada", &[]);
+        run.status.success().then_some(())
+    });
     let mut phone = Phone::open(&world.path("ada")).unwrap();
     phone.set_preferences(|it| it.keep_ms = Some(5000)).unwrap();
     world.run("org send --dir first --to ada --wait Second", &[]);

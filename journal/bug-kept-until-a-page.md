@@ -1,0 +1,11 @@
+# `--delete-after` waits until the phone knows the time (open)
+
+**Found by** CI, where `a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones` failed once: the old alert was still in the inbox.
+
+**Cause.** A phone deletes by a time that pages have shown, carried forward by its uptime. One that has rebooted, or that was stopped before any fresh page came, has no such time. The test killed its phone as soon as the first alert showed, which can be that early.
+With three of six relays paused for 6 s as the phone starts, the same assertion failed, and the phone had no time stored. Running 16 copies of the test at once only starved the machine. Our other guess, a time that was learnt too slow, was not seen.
+
+**No fix is possible after a reboot.** A phone with no network reads the same clocks whether a month has passed or its clock has jumped by a month. Deleting in the second case loses alerts for good, so it waits in both.
+
+**The test** now waits until the phone is current before it sets the preference. With the paused relays it then passes. Its limits and assertions are unchanged.
+`an_old_alert_is_deleted_after_a_reboot_without_a_network` is expected to fail.
