@@ -13,4 +13,4 @@ Always copying from both was set aside on paper: a broken tree can hold rows tha
 
 **Tests.** `a_wrong_passphrase_is_named_*` in `interface/setup.rs`, and `so_it_does_if_the_other_has_lost_a_leaf` in `store/salvage.rs`. The full disk was shown only on real processes.
 
-`lantern org backup` on a stopped agent does not rebuild, and needs a disk that it can write. The organizer's guide said only that the disk must be readable, and now gives the steps.
+`lantern org backup` on a stopped agent does not rebuild, so the organizer's guide gives the steps. It also [needed a disk that it could write](bug-backup-needs-room.md).

@@ -23,7 +23,7 @@ static BACKUPS: LazyLock<Vec<(Folder, Lock, Listing)>> = LazyLock::new(|| {
         let release = released(version);
         let (ana, mut todays) = (release.path().join("ana"), Vec::new());
         let (lock, old) = (lock_of(&ana), std::fs::read(ana.with_extension("backup")));
-        let mut file = Agent::backup_folder(&ana, &lock).unwrap();
+        let mut file = Agent::backup_folder(&ana, &lock, &ana).unwrap();
         file.read_to_end(&mut todays).unwrap();
         for bytes in [old.unwrap(), todays] {
             let (backup, to) = (

@@ -101,15 +101,16 @@ impl Agent {
         })
     }
 
-    /// A backup of an agent that is not running.
-    pub fn backup_folder(dir: &Path, lock: &Lock) -> Result<File, Error> {
-        let store = Store::open(dir, lock)?;
-        store.check_structure()?;
-        // The disk of a broken computer must still give a backup.
-        if Copied::note(&store).is_err() {
-            store.clear_fault();
+    /// A backup of an agent that is not running. If its disk is full or cannot be written, the
+    /// work is done on a copy in the folder `spare`.
+    pub fn backup_folder(dir: &Path, lock: &Lock, spare: &Path) -> Result<File, Error> {
+        match Store::open(dir, lock).and_then(back_up) {
+            Err(Error::Storage(_) | Error::Refused(crate::Refusal::DiskFull)) => {
+                let _turn = take_turn(dir);
+                Store::with_copy(dir, spare, lock, back_up)
+            }
+            outcome => outcome,
         }
-        store.snapshot()?.into_backup(now_ms())
     }
 
     /// Fails unless `dir` has an agent that is not running.
@@ -127,6 +128,15 @@ impl Agent {
     pub fn change_lock(dir: &Path, old: &Lock, new: &Lock) -> Result<(), Error> {
         Store::open(dir, old)?.rekey(new).map(drop)
     }
+}
+
+fn back_up(store: Store) -> Result<File, Error> {
+    store.check_structure()?;
+    // The disk of a broken computer must still give a backup.
+    if Copied::note(&store).is_err() {
+        store.clear_fault();
+    }
+    store.snapshot()?.into_backup(now_ms())
 }
 
 /// A rebuild replaces the file that SQLite locks, and a look at that lock takes it. So starts and

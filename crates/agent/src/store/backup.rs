@@ -47,6 +47,26 @@ impl Store {
         Ok(Snapshot { copy, vault })
     }
 
+    /// Gives `work` a copy of the store of `dir`, which is made in `folder` and then deleted.
+    /// Opening may have to undo a commit or migrate, so it too needs a disk that can be written.
+    pub fn with_copy<T>(
+        dir: &Path,
+        folder: &Path,
+        lock: &Lock,
+        work: impl FnOnce(Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if let Err(error @ Error::AlreadyRunning) = Self::check_free(dir) {
+            return Err(error);
+        }
+        let (copy, _side_files) = file::copy(dir, folder).map_err(|error| {
+            Error::Storage(format!(
+                "copying its store to {} failed too: {error}",
+                folder.display()
+            ))
+        })?;
+        work(Self::open_file(&copy, lock)?)
+    }
+
     /// Makes a store in `dir` that holds exactly the backup, and what `adjust` then writes. It is
     /// told when the backup was made, if the backup says. Any failure leaves nothing there.
     pub fn restore<T>(

@@ -17,6 +17,7 @@ struct Plan {
     failing: Range<u32>,
     error: Errno,
     calls: u32,
+    spares_reads: bool,
     freed: Vec<u8>,
 }
 
@@ -31,9 +32,19 @@ impl BadDisk {
             failing,
             error,
             calls: 0,
+            spares_reads: false,
             freed: Vec::new(),
         });
         Self(dir)
+    }
+
+    /// Every call fails but reads.
+    pub fn unwritable(dir: &Path, error: Errno) -> Self {
+        let disk = Self::new(dir, 0..u32::MAX, error);
+        for plan in PLANS.lock().iter_mut().filter(|it| it.dir == disk.0) {
+            plan.spares_reads = true;
+        }
+        disk
     }
 
     /// The bytes that truncations have given back to the file system.
@@ -59,13 +70,16 @@ impl Drop for BadDisk {
     }
 }
 
-fn failure(fd: c_int, cut_to: Option<usize>) -> Option<Errno> {
+fn failure(fd: c_int, is_read: bool, cut_to: Option<usize>) -> Option<Errno> {
     let mut plans = Some(PLANS.lock()).filter(|it| !it.is_empty())?;
     let path = std::fs::read_link(format!("/proc/self/fd/{fd}")).ok()?;
     let plan = plans.iter_mut().find(|it| path.starts_with(&it.dir))?;
     if let Some(length) = cut_to {
         plan.freed
             .extend(std::fs::read(&path).ok()?.iter().skip(length));
+    }
+    if is_read && plan.spares_reads {
+        return None;
     }
     plan.calls += 1;
     (plan.failing.contains(&(plan.calls - 1))).then_some(plan.error)
@@ -77,7 +91,7 @@ macro_rules! stand_in {
         unsafe extern "C" fn $name(fd: c_int, $($arg: $kind),*) -> $result {
             // SAFETY: the arguments are the caller's own, and `errno` is this thread's.
             unsafe {
-                let Some(error) = failure(fd, $cut_to) else {
+                let Some(error) = failure(fd, libc::$call == libc::SYS_pread64, $cut_to) else {
                     return libc::syscall(libc::$call, c_long::from(fd), $($arg),*) as $result;
                 };
                 *libc::__errno_location() = error.raw_os_error();

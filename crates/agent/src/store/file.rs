@@ -1,12 +1,13 @@
 //! The database as a file: finding, making, opening and checking it.
 
 use std::fs::{DirBuilder, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rustix::fs::Access;
+use tempfile::TempPath;
 
 use super::vault::Vault;
 use super::{spares, staging};
@@ -43,6 +44,26 @@ pub fn install<T>(dir: &Path, make: impl FnOnce(&Path) -> Result<T, Error>) -> R
         Err(it) => Err(it.error.into()),
         Ok(_) => Ok(File::open(dir)?.sync_all().map(|()| made)?),
     }
+}
+
+/// Copies the database and its side files to `folder`, under names that a sweep knows.
+pub(super) fn copy(dir: &Path, folder: &Path) -> io::Result<(TempPath, Vec<TempPath>)> {
+    let (mut database, mut side_files) = (staging::stage(folder)?, Vec::new());
+    io::copy(&mut File::open(dir.join(NAME))?, &mut database)?;
+    for name in SIDE_FILES {
+        let mut original = match File::open(dir.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            opened => opened?,
+        };
+        let mut copy = tempfile::Builder::new()
+            .prefix(database.path().file_name().expect("it is a file"))
+            .rand_bytes(0)
+            .suffix(&name[NAME.len()..])
+            .tempfile_in(folder)?;
+        io::copy(&mut original, &mut copy)?;
+        side_files.push(copy.into_temp_path());
+    }
+    Ok((database.into_temp_path(), side_files))
 }
 
 /// The exclusive lock lasts as long as the connection, so two agents cannot share an outbox.

@@ -117,7 +117,10 @@ fn back_up(dir: &Path, to: &Path) -> Result<()> {
     let (client, ticket) = (Client::open(dir), fresh::rng().random::<u64>());
     let mut backup: Box<dyn Read> = match &client {
         Ok(client) => Box::new(client.download(&format!("backup?ticket={ticket}"))?),
-        Err(_) => Box::new(Agent::backup_folder(dir, &lock()?)?),
+        Err(_) => {
+            let spare = std::path::absolute(to)?.with_file_name("");
+            Box::new(Agent::backup_folder(dir, &lock()?, &spare)?)
+        }
     };
     save_file(&mut backup, to, false).with_context(|| format!("cannot create {}", to.display()))?;
     if let Ok(client) = client

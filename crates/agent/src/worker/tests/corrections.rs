@@ -286,7 +286,8 @@ fn a_correction_names_an_original_that_a_backup_can_still_send() {
         let (wrong, mut backup) = (bench.sent(to_all("wrong")), Vec::new());
         if is_stopped {
             bench.worker = None;
-            let mut file = Agent::backup_folder(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+            let dir = bench.dir.path();
+            let mut file = Agent::backup_folder(dir, &Lock::key(LOCK), dir).unwrap();
             std::io::copy(&mut file, &mut backup).unwrap();
         } else {
             backup = bench.backup().unwrap();

@@ -150,6 +150,47 @@ fn a_used_up_quota_is_a_full_disk() {
 }
 
 #[test]
+fn a_stopped_agents_backup_needs_no_write_to_its_disk() {
+    for error in [Errno::NOSPC, Errno::ROFS] {
+        let mut bench = Bench::new(3);
+        bench.worker = None;
+        let [crashed, stick, new] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        // The disk failed in a commit, which only the journal can undo.
+        let db = rusqlite::Connection::open(bench.dir.path().join("agent.db")).unwrap();
+        db.execute_batch("BEGIN; DELETE FROM rows; DELETE FROM spare_rows")
+            .unwrap();
+        db.cache_flush().unwrap();
+        for name in ["agent.db", "agent.db-journal"] {
+            std::fs::copy(bench.dir.path().join(name), crashed.path().join(name)).unwrap();
+        }
+        let (disk, lock) = (BadDisk::unwritable(crashed.path(), error), Lock::key(LOCK));
+        let mut backup = Agent::backup_folder(crashed.path(), &lock, stick.path()).unwrap();
+        assert!(disk.has_failed());
+        assert_eq!(stick.path().read_dir().unwrap().count(), 0);
+        let path = stick.path().join("backup");
+        crate::store::staging::save(&mut backup, &path, false).unwrap();
+        assert_eq!(
+            Agent::restore(&path, new.path(), &lock, None)
+                .unwrap()
+                .people,
+            3
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: backup-needs-room")]
+fn a_running_agents_backup_needs_no_write_to_its_disk() {
+    let mut bench = Bench::new(3);
+    bench.backup().unwrap();
+    let _disk = BadDisk::unwritable(bench.dir.path(), Errno::NOSPC);
+    match bench.backup() {
+        Err(Error::Refused(Refusal::DiskFull)) => panic!("open bug: backup-needs-room"),
+        outcome => drop(outcome.unwrap()),
+    }
+}
+
+#[test]
 #[should_panic(expected = "open bug: freed-blocks")]
 fn an_erased_row_is_overwritten_before_its_blocks_are_freed() {
     let mut bench = Bench::new(1);

@@ -1,0 +1,15 @@
+# A running agent makes no backup while its disk is full or read-only (open)
+
+**Found by** a model testing the operator's tools. `lantern org backup` failed when the store's disk could not be written, though the backup was to go to another.
+
+**Cause.** The checked copy was made in the agent's own folder. Opening a store may write there too, to undo a commit or to migrate.
+
+**Fixed for a stopped agent.** If that disk fails, the database and its journal are copied to the backup's folder, and the work is done there. On a real file system that was full, and then read-only, the command failed before, and now gives a backup that restores.
+Moving only the checked copy was set aside on paper: a disk that turns read-only in a commit leaves a journal that cannot be undone there.
+
+**Cost.** The backup's disk then needs room for the store twice. After a crash, copies stay there as `*.lantern-partial` until the next backup to that folder.
+
+**Still open** for a running agent, which refuses with the disk's error. She must stop it first. No fix was tried. The agent does not know where the backup is going, so it has no other folder to work in.
+It also goes on sending, so it must first [record which alerts a backup has](bug-handover-old-text.md), and that is a write.
+
+**Tests.** `a_stopped_agents_backup_needs_no_write_to_its_disk` in `worker/tests/faults.rs`. `a_running_agents_backup_needs_no_write_to_its_disk` is expected to fail.
