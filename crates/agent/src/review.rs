@@ -4,7 +4,7 @@ use lantern_notification::AlertId;
 use serde::{Deserialize, Serialize};
 
 use crate::outbox::alert::AlertStatus;
-use crate::roster::person::Named;
+use crate::roster::person::Identified;
 
 /// What no backup can know of.
 pub(crate) const REDO: [&str; 5] = [
@@ -28,7 +28,7 @@ pub struct Review {
     pub alerts: Vec<AlertStatus>,
     pub alerts_total: u64,
     /// The first of those whose invitations were unanswered.
-    pub invitations: Vec<Named>,
+    pub invitations: Vec<Identified>,
     pub invitations_total: u64,
 }
 
@@ -39,7 +39,7 @@ pub struct Decisions {
     pub send: Vec<AlertId>,
     pub cancel: Vec<AlertId>,
     pub other_alerts: Option<AlertDecision>,
-    /// People's ids.
+    /// People's ids or uids.
     pub keep: Vec<String>,
     pub withdraw: Vec<String>,
     pub other_invitations: Option<InvitationDecision>,

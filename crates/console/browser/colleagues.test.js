@@ -335,6 +335,64 @@ step("someone whom she chose and then gave up does not become her audience", asy
   await now();
 });
 
+/** Presses a button of a card that Sent has had no time to bring up to date.
+ * @param {() => unknown} change @param {string} text @param {string} name */
+async function pressJustAfter(change, text, name) {
+  await go("Sent");
+  await card(text).waitFor();
+  const polls = /\/console\/alerts\?/;
+  await page.route(polls, (route) => route.abort());
+  await page.waitForEvent("requestfailed", (request) => polls.test(request.url()));
+  change();
+  await press(text, name);
+  await page.unroute(polls);
+}
+
+step("she is asked about an edit that came just before she pressed Edit", async () => {
+  const first = send("--to", "ada", "--wait", "Hall one.");
+  const alert = send("--corrects", first, "--at", "2h", "Hall two.");
+  await pressJustAfter(() => org("edit", alert, "Hall three."), "Hall two", "Edit");
+  await message().fill("Hall four.");
+  await now();
+  await button("Send").click();
+  await page.getByRole("alertdialog").getByText("Hall three").waitFor();
+  await answer("Yes, use mine");
+  await reaches("ada", "Hall four.");
+});
+
+step("and about one that came just before she pressed Correct", async () => {
+  const first = send("--to", "ada", "--wait", "Path one.");
+  const alert = send("--corrects", first, "--at", "2h", "Path two.");
+  await pressJustAfter(() => org("edit", alert, "Path three."), "Path one", "Correct:");
+  await message().fill("Path four.");
+  await button("Send").click();
+  await page.getByRole("alertdialog").getByText("Path three").waitFor();
+  await answer("Yes, use mine");
+  await card("Path four").waitFor();
+});
+
+step("and about an edit of her alert, though its series has a newer one for others", async () => {
+  const first = send("--to", "ada", "--to", "chen", "--wait", "Well one.");
+  const alert = send("--corrects", first, "--to", "ada", "--at", "2h", "Well two.");
+  await press("Well two", "Edit");
+  await message().fill("Well four.");
+  await now();
+  org("edit", alert, "Well three.");
+  send("--corrects", first, "--to", "chen", "Well for Chen.");
+  await button("Send").click();
+  await page.getByRole("alertdialog").getByText("Well three").waitFor();
+  await answer("Yes, use mine");
+  await reaches("ada", "Well four.");
+});
+
+step("a poll that is answered after she has left Sent leaves no text there", async () => {
+  await go("People");
+  await page.locator("#screen-sent").waitFor({ state: "hidden" });
+  await page.evaluate('import("/sent.js").then((it) => it.showSent())');
+  await page.locator("#sent-lists li.card").first().waitFor({ state: "detached" });
+  await go("Sent");
+});
+
 step("saving a person keeps her in groups whose names have quotes", async () => {
   const groups = ['"The Elms" block', 'Block "A", east', '"Annexe"'];
   org("add", "elm", "--name", "Elm", ...groups.flatMap((it) => ["--group", it]));

@@ -3,6 +3,7 @@
 /**
  * @typedef {{id: string, name: string, fields: Record<string, string>, groups: string[]}} Person
  * @typedef {{id: string, name: string}} Named
+ * @typedef {Named & {uid: string}} Identified
  * @typedef {{count: number, first: (Named & {reason: string})[]}} Affected
  * @typedef {{person: Person, standing: "not_invited" | "invited" | "enrolled", has_invitation: boolean,
  *   opted_out: boolean, shares_phone_with: Named[], uid: string, version: string}} Listed
@@ -17,6 +18,7 @@
  * @typedef {{to?: Audience, kind: string, text: string, merge: boolean, urgent: boolean, key?: string,
  *   send_ms: number | null, expires_ms: number | null, corrects: string | null, texts: Texts | null}} Draft
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null,
+ *   to_uids: Audience, to_hash: string,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
  *   corrected_by: string | null, latest: string | null, expected_ms: number | null, slowed: boolean,
  *   sent_by: string | null, held: Affected | null, readers: number[], missing: string[],
@@ -78,8 +80,16 @@ function find(path) {
   });
 }
 
-/** @param {string} id @returns {Promise<Listed | null>} */
-export const findPerson = (id) => find(`people/${encodeURIComponent(id)}`);
+/** @param {string} uid @returns {Promise<Listed | null>} */
+export const findPerson = (uid) => find(`people/${encodeURIComponent(uid)}`);
+
+/** What to call one of an alert's `to_uids`. An alert from before release 0.4 may have words in its place.
+ * @param {string} uid */
+export async function calledNow(uid) {
+  if (!uid.startsWith("uid:")) return uid;
+  const person = (await findPerson(uid))?.person;
+  return person ? person.name || person.id : "someone who has left";
+}
 
 /** Names her only while she is as she was read. @param {{uid: string, version: string}} it */
 export const asSeen = ({ uid, version }) => `${uid}@${version}`;

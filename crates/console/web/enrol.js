@@ -1,6 +1,6 @@
 // Enrolment: invitations out on paper, and reply codes back.
 
-/** @import {Listed, Named, PeoplePage} from "./api.js" */
+/** @import {Identified, Listed, Named, PeoplePage} from "./api.js" */
 import { asSeen, findPerson, get, Problem, post } from "./api.js";
 import { $, act, asked, complain, confirmed, make, names, number, own, people } from "./dom.js";
 
@@ -128,7 +128,7 @@ export function openReplies() {
 
 /**
  * @typedef {Named & {outcome: string, code: string, reason: string, people: Named[],
- *   shares_phone_with?: Named[], left_on_old_phone?: Named[]}} Outcome
+ *   shares_phone_with?: Named[], left_on_old_phone?: Identified[]}} Outcome
  */
 
 /** @param {Outcome} it */
@@ -180,7 +180,7 @@ async function askAboutOldPhones(outcomes) {
     const left = moved.left_on_old_phone?.filter((it) => !settled.has(it.id)) ?? [];
     if (left.length === 0) continue;
     for (const { id } of left) settled.add(id);
-    const asTheyAre = (await Promise.all(left.map((it) => findPerson(it.id)))).flatMap((it) => it ?? []);
+    const asTheyAre = (await Promise.all(left.map((it) => findPerson(it.uid)))).flatMap((it) => it ?? []);
     const title = `The old phone of ${names([moved])} still gets alerts for ${names(left)}`;
     const text = "If it is lost or has changed hands, cut it off, and invite them to a new one.";
     if (!(await asked(title, text, ["Cut it off"], "They still use it"))) continue;

@@ -2,7 +2,7 @@
 // Its choices are JSON in an unseen box of the form, so that they are kept with the rest of a draft.
 
 /** @import {Group, Listed, Mix, PeoplePage} from "./api.js" */
-import { findPerson, get } from "./api.js";
+import { calledNow, findPerson, get } from "./api.js";
 import { $, act, coalesced, isolated, make, offer, smallButton } from "./dom.js";
 import { anyOf, offerFields, offerValues, worded } from "./values.js";
 
@@ -64,10 +64,10 @@ export function mix() {
 
 /** What the box holds for an alert's mix, less those who have left. @param {Mix} mix */
 export async function choicesOf(mix) {
-  /** @param {string} role @param {string[]} groups @param {string[]} ids */
-  const named = async (role, groups, ids) => {
+  /** @param {string} role @param {string[]} groups @param {string[]} uids */
+  const named = async (role, groups, uids) => {
     const people = [];
-    for (const id of ids) people.push(await findPerson(id));
+    for (const uid of uids) people.push(await findPerson(uid));
     return [...groups.map(ofGroup), ...people.flatMap((it) => (it ? ofPerson(it) : []))].map((it) => ({
       ...it,
       role,
@@ -83,11 +83,11 @@ export async function choicesOf(mix) {
 
 /** @param {Mix} mix */
 export async function inWords(mix) {
-  /** @param {string[]} groups @param {string[]} ids */
-  const named = async (groups, ids) => {
-    const first = ids.slice(0, 3).map(async (id) => (await findPerson(id))?.person.name || id);
+  /** @param {string[]} groups @param {string[]} uids */
+  const named = async (groups, uids) => {
+    const first = uids.slice(0, 3).map(calledNow);
     const names = [...groups, ...(await Promise.all(first))].map(isolated);
-    return new Intl.ListFormat("en").format(ids.length > 3 ? [...names, `${ids.length - 3} more`] : names);
+    return new Intl.ListFormat("en").format(uids.length > 3 ? [...names, `${uids.length - 3} more`] : names);
   };
   const others = await named(mix.except_groups, mix.except_people);
   return [

@@ -1,6 +1,6 @@
 // The review after a restore. Nothing is sent until each open alert and invitation is decided.
 
-/** @import {Alert, Named} from "./api.js" */
+/** @import {Alert, Identified} from "./api.js" */
 import { get, post } from "./api.js";
 import { $, act, coalesced, make, number, own, radioGroup } from "./dom.js";
 import { allTexts } from "./sent.js";
@@ -10,7 +10,7 @@ import { addressee } from "./versions.js";
 
 /**
  * @typedef {{backup_ms: number | null, redo: string[], alerts: Alert[], alerts_total: number,
- *   invitations: Named[], invitations_total: number}} Review
+ *   invitations: Identified[], invitations_total: number}} Review
  */
 
 const ALERT_CHOICES = { send: "Send it", cancel: "Cancel it" };
@@ -20,7 +20,7 @@ let shown = "";
 
 /** @param {Alert} alert */
 async function alertChoice(alert) {
-  const about = `To ${await addressee(alert.to, alert.recipients)}, due ${time(alert.send_ms)}`;
+  const about = `To ${await addressee(alert)}, due ${time(alert.send_ms)}`;
   return radioGroup(
     `alert ${alert.alert}`,
     ALERT_CHOICES,
@@ -51,8 +51,8 @@ export const showReview = coalesced(form, async () => {
     : "This backup or copy does not say when it was made. Whatever you did after that is undone.";
   $("ul", "review-redo").replaceChildren(...review.redo.map((it) => make("li", {}, it)));
   fill("alerts", await Promise.all(review.alerts.map(alertChoice)), review.alerts_total, ALERT_CHOICES);
-  const invitations = review.invitations.map(({ id, name }) =>
-    radioGroup(`invitation ${id}`, INVITATION_CHOICES, own(name ? `${name} (${id})` : id)),
+  const invitations = review.invitations.map(({ uid, id, name }) =>
+    radioGroup(`invitation ${uid}`, INVITATION_CHOICES, own(name ? `${name} (${id})` : id)),
   );
   fill("invitations", invitations, review.invitations_total, INVITATION_CHOICES);
   for (const radio of form.querySelectorAll("input"))

@@ -23,7 +23,7 @@ import { choicesOf, mix, offerMix, showMix } from "./mix.js";
 import { labelled, offerTexts, showTexts, texts } from "./texts.js";
 import { duration, moments, time, typed, zone } from "./time.js";
 import { allCounted } from "./values.js";
-import { hasSameAudience, lastWord, newest, news, toCorrect, whomFor } from "./versions.js";
+import { hasSameAudience, lastWord, newest, newestSeen, news, toCorrect, whomFor } from "./versions.js";
 
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
@@ -140,16 +140,20 @@ async function catchUp({ purpose, original, seen = original }) {
   const now = original && (await findAlert(original.alert));
   if (!original || !now || !seen) return { original };
   const last = await newest(now);
-  if (last.alert === seen.alert) return { original: now, last };
-  if (purpose !== "correct") return { original: now, last, unseen: await news(seen, last) };
+  const changes = last.alert === seen.alert ? [] : [await news(seen, last)];
+  // The newest in the series may be for others, and then says nothing of an edit to this one.
+  const isUntold = changes.length === 0 || (now.state === "scheduled" && now.alert !== last.alert);
+  if (now.alert !== original.alert && isUntold) changes.unshift(await news(original, now));
+  if (changes.length === 0) return { original: now, last };
+  if (purpose !== "correct") return { original: now, last, unseen: changes.join("\n") };
   const isHers = now.alert === original.alert || hasSameAudience(original, now);
   const about = isHers ? await toCorrect(now) : undefined;
-  const lines = [await news(seen, last), whomFor(original, about, last)];
+  const lines = [...changes, whomFor(original, about, last)];
   return { original: about ?? now, last, unseen: lines.filter(Boolean).join("\n"), barred: !about };
 }
 
 /** Puts the audience that she saw into the form, since "as before" would now mean another.
- * Named people are not put back, because an id may have changed hands. @param {Written} written */
+ * She chooses again for a plain list of people, since the form holds only one. @param {Written} written */
 function pinAudience({ original, values, mix }) {
   const to = original?.to;
   if (values.to !== "same" || !to) return;
@@ -400,11 +404,11 @@ export function addressTo(recipient) {
 export async function rewrite(purpose, alert) {
   /** @param {string} name @param {number} ms */
   const at = (name, ms) => ({ [name]: typed(ms), [`${name}_which`]: String(ms - (ms % 60_000)) });
-  const mixed = mixOf(alert.to);
+  const mixed = mixOf(alert.to_uids);
   const choices = purpose === "edit" && mixed ? await choicesOf(mixed) : undefined;
   drafts.turnTo(
     purpose,
-    { original: alert, seen: await newest(alert), mix: choices },
+    { original: alert, seen: await newestSeen(alert), mix: choices },
     {
       text: alert.text,
       ...(alert.texts && { texts: JSON.stringify(alert.texts) }),

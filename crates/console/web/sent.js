@@ -155,7 +155,7 @@ function when({ urgent, sent_by, send_ms, first_saved_ms }) {
 /** @param {Alert} alert @param {(Alert | null)[]} quoted what it corrects, and what corrects it */
 async function card(alert, quoted) {
   const what = alert.corrects ? "Correction" : `${alert.kind[0].toUpperCase()}${alert.kind.slice(1)} alert`;
-  const title = `${what} to ${await addressee(alert.to, alert.recipients)}`;
+  const title = `${what} to ${await addressee(alert)}`;
   const element = frame(STATES[alert.state], title, when(alert), alert.text);
   if (alert.texts) element.lastElementChild?.replaceWith(...allTexts(alert));
   if (alert.missing.length > 0) element.append(missing(alert));
@@ -218,6 +218,12 @@ async function fill(list, alerts, kept, listed) {
   list.parentElement?.toggleAttribute("hidden", wanted.length === 0);
 }
 
+/** A screen that is hidden is not polled, so it would keep the texts of alerts that are erased meanwhile. */
+function clear() {
+  for (const list of [notice, coming, past, $("ul", "refusals")]) list.replaceChildren();
+  cards = new Map();
+}
+
 export const showSent = coalesced($("div", "sent-lists"), async () => {
   /** @type {{alerts: Alert[], next: number | null}} */
   const open = await get("alerts", { open: true, limit: limits.open });
@@ -248,6 +254,7 @@ export const showSent = coalesced($("div", "sent-lists"), async () => {
   $("p", "no-alerts").hidden = kept.size + refused.length > 0;
   [more.hidden, $("button", "coming-more").hidden] = [page.next === null, open.next === null];
   $("p", "sent-stale").replaceChildren();
+  if ($("section", "screen-sent").hidden) clear();
 });
 
 act(more, () => {
@@ -258,9 +265,4 @@ act($("button", "coming-more"), () => {
   limits.open += PAGE_OF_OPEN;
   return showSent();
 });
-// A screen that is hidden is not polled, so it would keep the texts of alerts that are erased meanwhile.
-addEventListener("hashchange", () => {
-  if (location.hash === "#sent") return;
-  for (const list of [notice, coming, past, $("ul", "refusals")]) list.replaceChildren();
-  cards = new Map();
-});
+addEventListener("hashchange", () => location.hash === "#sent" || clear());

@@ -1,24 +1,24 @@
 // What has become of an alert since she last saw it.
 
-/** @import {Alert, Audience} from "./api.js" */
-import { findAlert, findPerson } from "./api.js";
+/** @import {Alert} from "./api.js" */
+import { calledNow, findAlert } from "./api.js";
 import { isolated, number, people } from "./dom.js";
 import { inWords } from "./mix.js";
 import { labelled } from "./texts.js";
 import { time } from "./time.js";
 
-/** @param {Audience} to @param {number} recipients */
-export async function addressee(to, recipients) {
+/** A draft from before release 0.5 has only the ids. @param {Alert} alert */
+export async function addressee({ to: byIds, to_uids: to = byIds, recipients }) {
   if (to === "everyone") return "everyone";
   if ("mix" in to) return inWords(to.mix);
   if ("group" in to) return `the group ${isolated(to.group)}`;
   if ("recipients_of" in to || to.people.length === 0) return people(recipients);
-  const first = isolated((await findPerson(to.people[0]))?.person.name || to.people[0]);
+  const first = isolated(await calledNow(to.people[0]));
   return recipients > 1 ? `${first} and ${number(recipients - 1)} more` : first;
 }
 
 /** @param {Alert} one @param {Alert} other */
-export const hasSameAudience = (one, other) => JSON.stringify(one.to) === JSON.stringify(other.to);
+export const hasSameAudience = (one, other) => one.to_hash === other.to_hash;
 
 /** The last in the line of corrections that begins at `alert`, or else that itself.
  * @param {Alert} alert @returns {Promise<Alert>} */
@@ -50,6 +50,13 @@ export function whomFor(chosen, about, last) {
 /** The newest version in its series, whomever that is for. @param {Alert} alert */
 export const newest = async (alert) => (alert.latest && (await findAlert(alert.latest))) || alert;
 
+/** The same, unless that has been edited since `alert` was read, so that she cannot have seen it.
+ * @param {Alert} alert */
+export async function newestSeen(alert) {
+  const last = await newest(alert);
+  return last.alert === alert.latest ? last : alert;
+}
+
 /** Who changed it, and everything in which `now` differs from what she saw, a line each.
  * @param {Alert} seen @param {Alert} now */
 export async function news(seen, now) {
@@ -62,8 +69,7 @@ export async function news(seen, now) {
   const by = now.sent_by ? ` by ${isolated(now.sent_by)}` : "";
   const lines = [
     `Since you began, it was ${isCorrected ? "corrected" : "changed"}${by}.`,
-    isForOthers &&
-      `It is now for ${await addressee(now.to, now.recipients)}, and was for ${await addressee(seen.to, seen.recipients)}.`,
+    isForOthers && `It is now for ${await addressee(now)}, and was for ${await addressee(seen)}.`,
     ...changed.map((it) => `The text${whose(it.whom)} is now “${isolated(it.text)}”.`),
     ...removed.map((it) => `The text for ${it.whom} is gone.`),
     now.send_ms !== seen.send_ms && `Its time is now ${time(now.send_ms)}.`,

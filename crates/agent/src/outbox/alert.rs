@@ -83,6 +83,10 @@ pub struct AlertStatus {
     /// How many more.
     pub may_have: u64,
     pub to: Audience,
+    /// The same by uids, with only the first 1,000 of a plain list.
+    pub to_uids: Audience,
+    /// Equal for alerts that name the same people, groups and values in the same order, whatever their ids.
+    pub to_hash: String,
     pub kind: Kind,
     pub urgent: bool,
     pub express: bool,

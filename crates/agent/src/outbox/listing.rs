@@ -1,5 +1,7 @@
 //! Reading the outbox for callers.
 
+use sha2::{Digest, Sha256};
+
 use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
 use super::audience::Audience;
 use super::check::Checker;
@@ -20,11 +22,18 @@ impl Checker<'_> {
             _ => alert.status(),
         };
         status.to = self.worded(alert);
+        status.to_hash = self.audience_hash(alert);
         let series = self.outbox.series_of(self.store, alert)?;
         status.corrected_by = corrector(&series, alert);
         status.latest = series.latest().map(|it| it.trace.id);
         status.held = self.held(number, alert)?;
         Ok(status)
+    }
+
+    fn audience_hash(&self, alert: &Stored) -> String {
+        let whom = (&alert.to, Vec::from_iter(self.rest_of_list(alert)));
+        let bytes = postcard::to_stdvec(&whom).expect("an audience is plain data");
+        hex::encode(&Sha256::digest(bytes)[..16])
     }
 
     fn held(&self, number: u32, alert: &Stored) -> Result<Option<Affected>, Error> {

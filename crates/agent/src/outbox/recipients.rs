@@ -169,7 +169,7 @@ impl Checker<'_> {
     pub(super) fn worded(&self, alert: &Stored) -> Audience {
         let mut to = alert.to.renamed(|uids| self.roster.ids(uids));
         if let (Audience::People(uids), Audience::People(ids)) = (&alert.to, &mut to) {
-            let rest = &alert.recipients - self.named(&[], uids);
+            let rest = self.rest_of_list(alert);
             // Releases before 0.4 kept ids, which may be another's now.
             if uids.iter().all(|it| it.starts_with("uid:")) {
                 ids.extend(
@@ -180,6 +180,14 @@ impl Checker<'_> {
             }
         }
         to
+    }
+
+    /// Those of a list of people whom its row has only among its recipients.
+    pub(super) fn rest_of_list(&self, alert: &Stored) -> RoaringBitmap {
+        match &alert.to {
+            Audience::People(uids) => &alert.recipients - self.named(&[], uids),
+            _ => RoaringBitmap::new(),
+        }
     }
 
     fn named(&self, groups: &[String], people: &[String]) -> RoaringBitmap {

@@ -212,6 +212,8 @@ impl Stored {
             unsure: unsure > 0,
             may_have: unsure,
             to: self.to.clone(),
+            to_uids: self.to.clone(),
+            to_hash: String::new(),
             kind: self.kind,
             urgent: self.urgent,
             express: self.express,

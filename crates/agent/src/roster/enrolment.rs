@@ -223,7 +223,9 @@ impl Taken {
                 shares_phone_with,
                 left_on_old_phone: match old == phone {
                     true => Vec::new(),
-                    false => roster.others_on(store, &old, number)?,
+                    false => (roster.others_on(store, &old, number)?.into_iter())
+                        .filter_map(|it| roster.identified(it))
+                        .collect(),
                 },
             },
         })

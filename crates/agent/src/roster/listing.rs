@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 
 use super::index::Roster;
 use super::names::{group_key, search_key};
-use super::person::{Arrival, Listed, Named, PeoplePage, PeopleQuery, Person, Stage};
+use super::person::{Arrival, Identified, Listed, Named, PeoplePage, PeopleQuery, Person, Stage};
 use super::rows::{self, Record};
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
@@ -121,6 +121,12 @@ impl Roster {
             },
             person: record.person,
         })
+    }
+
+    /// With the uid of whoever holds that id now.
+    pub fn identified(&self, named: Named) -> Option<Identified> {
+        let uid = self.uid(self.number(&named.id).ok()?).to_string();
+        Some(Identified { uid, named })
     }
 
     /// The first few besides `number` who are enrolled on the phone that has this member key.

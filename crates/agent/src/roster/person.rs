@@ -64,6 +64,14 @@ pub struct Named {
     pub name: String,
 }
 
+/// Someone about whom the caller is to decide, by when her id may be another's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identified {
+    pub uid: String,
+    #[serde(flatten)]
+    pub named: Named,
+}
+
 /// One step of an import, once any change of name has been decided.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
@@ -184,7 +192,7 @@ pub enum ReplyOutcome {
         id: String,
         name: String,
         shares_phone_with: Vec<Named>,
-        left_on_old_phone: Vec<Named>,
+        left_on_old_phone: Vec<Identified>,
     },
     /// This code was taken before.
     AlreadyEnrolled {

@@ -98,7 +98,7 @@ impl Worker {
         let (invited, mut invitations) = (self.roster.invited(), Vec::new());
         for number in invited.iter().take(LISTED) {
             let record = unless_damaged(rows::record(&self.store, number))?;
-            invitations.extend(record.map(|it| it.person.named()));
+            invitations.extend(record.and_then(|it| self.roster.identified(it.person.named())));
         }
         let no_proxy = (!self.knows_route()).then_some(NO_PROXY);
         Ok(Some(Review {

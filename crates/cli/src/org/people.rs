@@ -435,12 +435,12 @@ fn describe_answer(Answered { code, outcome }: &Answered) -> String {
             id,
             name,
             shares_phone_with,
-        } => ("Enrolled", id, name, shares_phone_with, &[][..]),
+        } => ("Enrolled", id, name, shares_phone_with, Vec::new()),
         ReplyOutcome::AlreadyEnrolled {
             id,
             name,
             shares_phone_with,
-        } => ("Already enrolled:", id, name, shares_phone_with, &[][..]),
+        } => ("Already enrolled:", id, name, shares_phone_with, Vec::new()),
         ReplyOutcome::Replaced {
             id,
             name,
@@ -451,7 +451,7 @@ fn describe_answer(Answered { code, outcome }: &Answered) -> String {
             id,
             name,
             shares_phone_with,
-            &left_on_old_phone[..],
+            Vec::from_iter(left_on_old_phone.iter().map(|it| it.named.clone())),
         ),
     };
     let mut line = plain(format!("{what} {id} {name}").trim_end());
@@ -461,7 +461,7 @@ fn describe_answer(Answered { code, outcome }: &Answered) -> String {
     if !left.is_empty() {
         line += &format!(
             ". The old phone still gets alerts for {}; if it is lost, use `lantern org cut-off` and invite them again",
-            show::people(left)
+            show::people(&left)
         );
     }
     line

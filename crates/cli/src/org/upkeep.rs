@@ -175,7 +175,7 @@ fn describe_review(review: &Option<Review>) -> String {
         "\nUnanswered invitations: {}",
         review.invitations_total
     ));
-    lines.extend(review.invitations.iter().map(show::person));
+    lines.extend(review.invitations.iter().map(|it| show::person(&it.named)));
     lines.push(
         "\nThen run `lantern org review --confirm`, with --send or --cancel for each alert, and --keep or \
          --withdraw for each invitation. --alerts and --invitations decide all the others."

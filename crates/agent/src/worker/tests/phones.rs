@@ -118,7 +118,7 @@ fn people_who_share_a_phone_each_get_their_own_text() {
     );
     let moved = bench.enrol("ana", "new");
     assert!(
-        matches!(&moved, ReplyOutcome::Replaced { left_on_old_phone, .. } if of(left_on_old_phone) == ["bo"])
+        matches!(&moved, ReplyOutcome::Replaced { left_on_old_phone, .. } if left_on_old_phone.iter().map(|it| &it.named.id).eq(["bo"]))
     );
 }
 

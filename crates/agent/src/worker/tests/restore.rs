@@ -45,7 +45,7 @@ fn a_restored_agent_offers_only_cover_until_all_is_decided() {
     assert!(bench.worker().take_codes(find_codes(&reply)).is_err());
     let review = bench.worker().review().unwrap().unwrap();
     assert_eq!(
-        (review.alerts_total, &*review.invitations[0].id),
+        (review.alerts_total, &*review.invitations[0].named.id),
         (2, "invited")
     );
     assert!(review.backup_ms.is_some_and(|it| now_ms() - it < 60_000));
