@@ -10,8 +10,15 @@
 
 **Not taken.** Looking for the group's heir, as for groups that are left out: that is a guess, and more candidates would change whom those keep out. Comparing with the forecast of recipients: each import renews that, so the warning would end at the next.
 
-**Cost.** A bitmap for each such name in a scheduled alert's row. The store has format 11 for it: without that step, earlier releases' alerts read as damaged, which the `stored` tests showed. A group that really loses most of its people gives the warning too. One that is renamed for half or fewer gives none, and nor does an alert that an earlier release accepted.
+**Cost.** A bitmap for each such name in a scheduled alert's row. The store has format 11 for it: without that step, earlier releases' alerts read as damaged, which the `stored` tests showed. A group that really loses most of its people gives the warning too. One that is renamed for half or fewer gives none.
 
 **Test.** `renaming_a_group_or_a_value_for_all_but_a_few_gives_a_warning`.
 
-**Still open, with no test.** A model testing this found that a filter's values count together, so one of two can be renamed unnoticed, and that an edit of the text alone clears the warning. By reading, alerts that were scheduled before the upgrade never get it.
+**Gaps in that fix**, which a model testing it found. `worker/tests/dwindled.rs` has their tests.
+
+| Gap | Fix |
+| --- | --- |
+| A filter's values counted together, so one of two could be renamed unnoticed | Each counts by itself. Whoever moves to another of them has lost nothing, and likewise among an alert's groups or its texts |
+| An edit of the text alone cleared the warning | An edit keeps the bearers of each name that it keeps. So the warning for a group that really shrank lasts until the alert goes or is written anew |
+| An alert from an earlier release had no bearers | The first start notes them. A renaming before the upgrade stays unnoticed |
+| The warning said that nobody had the name | It says that some or all no longer have it |

@@ -142,10 +142,7 @@ impl Checker<'_> {
         }
         alert.readers = self.readers(alert.texts.as_ref(), &alert.recipients)?;
         if alert.send_ms > self.now_ms {
-            alert.bearers = match original.as_ref().filter(|_| self.roster.summary.importing) {
-                Some((_, earlier)) => earlier.bearers.clone(),
-                None => self.bearers(&alert)?,
-            };
+            alert.bearers = self.bearers(&alert, original.as_ref().map(|it| &it.1))?;
         }
         let mut merges = submission.merges;
         if alert.merge {

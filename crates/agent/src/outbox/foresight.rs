@@ -16,7 +16,7 @@ const USUAL_NAME_BYTES: usize = 32;
 
 impl Stored {
     /// The fields that decide who gets it, and which text.
-    fn fields(&self) -> impl Iterator<Item = &String> {
+    pub(super) fn fields(&self) -> impl Iterator<Item = &String> {
         let filters = self.to.filters().iter().map(|it| &it.field);
         filters.chain(self.texts.iter().map(|it| &it.field))
     }

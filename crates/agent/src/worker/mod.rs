@@ -129,11 +129,13 @@ impl Worker {
         self.outbox = Outbox::load(&self.store, self.clock.wall_ms())?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
+        let mut without_bearers = Vec::new();
         for number in &self.outbox.open.numbers {
             let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))? else {
                 continue;
             };
             self.outbox.doubts.handle_forgotten(number, &alert);
+            without_bearers.extend(alert.lacks_bearers().then_some(number));
             for id in alert.ids().filter(|_| !alert.is_notice) {
                 if self.store.alert_numbers(id.0)? != [number] {
                     let _unwritten = self.store.index_alert(id.0, number);
@@ -142,7 +144,18 @@ impl Worker {
         }
         let _unwritten = self.store.write_mended();
         self.health.begun = true;
-        self.requeue()
+        self.requeue()?;
+        for number in without_bearers {
+            // They only serve a warning, and the next start tries again.
+            let _unnoted = self.note_bearers(number);
+        }
+        Ok(())
+    }
+
+    fn note_bearers(&mut self, number: u32) -> Result<(), Error> {
+        let alert = self.outbox.read(&self.store, number)?;
+        let bearers = self.checker().bearers(&alert, None)?;
+        (self.outbox).change(&self.store, number, |it| it.bearers = bearers)
     }
 
     /// Most notices are about cover, and end here without a change of thread.

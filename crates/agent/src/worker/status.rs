@@ -171,7 +171,7 @@ impl Worker {
         });
         let changed = soonest.iter().find_map(|alert| {
             let missing = self.checker().missing(alert).ok().filter(|it| !it.is_empty())?;
-            let text = format!("A scheduled alert names {}, which nobody has any more, so it may not go as you meant. Edit it. It is due on", missing.join(" and "));
+            let text = format!("A scheduled alert names {}, which some or all of its people no longer have. If that was renamed, the alert may not go as you meant, so edit it. It is due on", missing.join(" and "));
             Some(Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms)))
         });
         coming.or(changed).into_iter().chain(past)

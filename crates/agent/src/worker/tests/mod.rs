@@ -4,6 +4,7 @@ mod audience;
 mod clocks;
 mod corrections;
 mod damage;
+mod dwindled;
 mod express;
 mod faults;
 mod handover;
