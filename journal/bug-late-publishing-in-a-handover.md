@@ -1,10 +1,29 @@
-# Two more faults when a handover's versions are published late (open)
+# More faults when a handover's versions are published late
 
-**Found by** a model testing [the fix of handovers](bug-handover-plans-change.md), each in two runs of two. Twelve other handovers were right.
+**Found by** a model testing [the fix of handovers](bug-handover-plans-change.md), which found the first two rows. The model that fixed them found the rest.
 
-| How it shows | Cause |
+| How it showed | Cause |
 | --- | --- |
-| The successor takes the signed folder by hand, and it is published after its time. She sends what the old device cancelled in between | `in_time` takes her having a version for the relays' having it. Only a relay's word should count |
-| A withdrawal is published just after the takeover, which needs `--yes`, and the old device sends a kept alert. After the real handover she cannot correct it | The first receipt clears an alert's doubts for good. That fix removed the step in `deadlines.rs` that gave them back, so this one is new |
+| The successor took the signed folder by hand, and it was published after its time. She sent what the old device had cancelled in between | `in_time` took her having a version for the relays' having it |
+| A withdrawal was published just after the takeover, and the old device sent a kept alert. After the real handover she could not correct it | The first receipt settled the inherited alerts for good. The earlier fix had removed the step that gave doubts back |
+| The first row, with a slow clock in place of the folder | "Before its time" went by her clock alone |
+| The second row, when a later version gave the entry back, or after `add-organizer` had listed her by mistake | Her takeover was the first version that listed her at all |
+| The old device's return was withdrawn late, and she sent a kept alert unasked | The same |
 
-**Fix.** None has been tried, and there is no test yet. The earlier fix stays, since the four faults that it mended took fewer steps.
+**Fix.** A plan is in time only if a relay sent it, or a later version, while it was to come by both her clock and a receipt.
+Her takeover is the first version that gives her the entry after the last that gives it to another device, void or not.
+Alerts stay marked as inherited, and the review's row names the takeover that settled them. Under any other they are unsettled, and the same chore settles them again.
+If a receipt of an earlier version settled them, that holds only until receipts name another. Random order 946 showed the need: she had the withdrawal of the old device's return by hand.
+Settling again only once receipts named the takeover's version was not enough, since she started the alert before that.
+
+**Not taken.** Putting the removed step back: it sees only open alerts, so it would miss one that she had cancelled, and a second takeover that is late too.
+
+**Cost.** If she has the plan by hand and is off at its time, what falls due before her first receipt waits for her word.
+If she plans to hand on and that is withdrawn, inherited alerts that she cancelled, and whose time has passed, have people in `may_have`.
+The review's row, which no release has, gains a field.
+
+**Test.** `worker/tests/late_versions.rs` has each row, and 100 random orders of signing, carrying, publishing and running. The first two rows also failed on real processes before the fix, and passed after it.
+
+**Still open: `edit-before-old-device-returns`.** She edits a kept alert after the takeover, and the old device then gets its place back and sends the old text.
+The edit has a new id, so neither it nor its correction marks that text. No fix was tried: an edit would have to keep the version that it replaces.
+`a_correction_marks_the_text_that_the_old_device_sent_*` is expected to fail.

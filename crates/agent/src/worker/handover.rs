@@ -4,13 +4,14 @@
 //! since the review. Nothing tells this one, so each waits for its organizer to renew or cancel it.
 //!
 //! A plan can be put off, brought forward, withdrawn or published late, also while this device is off.
-//! So the alerts stay as they were inherited until a receipt shows the takeover.
+//! So the alerts stay as they were inherited until a receipt shows the takeover. The old device may even
+//! get its place back after that, and then they wait for the next takeover in the same way.
 
-use lantern_protocol::SignedDirectory;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::Worker;
+use super::listing::Takeover;
 use crate::outbox::Stored;
 use crate::status::{Concern, Finding};
 use crate::store::{Row, Store, Table, unless_damaged};
@@ -22,14 +23,24 @@ pub struct Reviewed {
     at_ms: u64,
     /// Alerts from this number on were written here.
     next_number: u32,
-    /// Those that were open, until the takeover has settled whom the old device had them for.
+    /// Those that were open, and that the old device has too.
     inherited: RoaringBitmap,
     /// Those of them that she has asked to go at the takeover.
     renewed: RoaringBitmap,
-    /// The version that lists this device, if that came before its time.
+    /// The version that lists this device, if a relay sent it before its time.
     in_time: Option<u32>,
     /// The old device sent nothing from then on.
     takeover_ms: u64,
+    settled: Option<Settled>,
+}
+
+/// The last takeover that settled whom the old device had the inherited alerts for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Settled {
+    version: u32,
+    /// The version that receipts named then. If that is earlier, the takeover's may be unpublished and
+    /// the old device may come back, so this holds only until they name another.
+    named: u32,
 }
 
 impl Row for Reviewed {
@@ -40,14 +51,26 @@ impl Reviewed {
     pub fn load(store: &Store) -> Result<Self, Error> {
         Ok(unless_damaged(store.find(0))?.flatten().unwrap_or_default())
     }
-
-    /// Whether it is still unknown which device this alert's time belongs to.
-    pub fn is_unsettled(&self, number: u32, alert: &Stored) -> bool {
-        self.inherited.contains(number) && alert.started_ms.is_none()
-    }
 }
 
 impl Worker {
+    /// Whether it is unknown which device this alert's time belongs to.
+    pub(super) fn is_unsettled(&self, number: u32, alert: &Stored) -> bool {
+        self.reviewed.inherited.contains(number) && alert.started_ms.is_none() && !self.is_settled()
+    }
+
+    fn is_settled(&self) -> bool {
+        let Some(Settled { version, named }) = self.reviewed.settled else {
+            return false;
+        };
+        self.takeover().is_some_and(|it| it.version == version)
+            && (named >= version || named == self.listing.named())
+    }
+
+    fn takeover(&self) -> Option<Takeover> {
+        self.listing.takeover(self.clock.wall_ms())
+    }
+
     fn change_reviewed(&mut self, change: impl FnOnce(&mut Reviewed)) -> Result<(), Error> {
         let mut reviewed = self.reviewed.clone();
         change(&mut reviewed);
@@ -61,8 +84,12 @@ impl Worker {
         let now_ms = self.clock.wall_ms();
         let backup_ms = self.profile.unreviewed.and_then(|it| it.backup_ms);
         let was_listed = |time_ms: u64| self.listing.joined_ms(time_ms.min(now_ms)).is_some();
-        let mut inherited = self.reviewed.inherited.clone();
+        let (mut inherited, mut settled) = (self.reviewed.inherited.clone(), self.reviewed.settled);
         if !was_listed(backup_ms.unwrap_or(now_ms)) {
+            // That was the old device's own takeover.
+            if settled.take().is_some() {
+                inherited.clear();
+            }
             inherited |= &self.outbox.open.numbers;
         }
         // Either device may have sent what is overdue, so the takeover's time settles nothing about it.
@@ -75,34 +102,66 @@ impl Worker {
             next_number: self.outbox.open.next_number,
             inherited,
             renewed: RoaringBitmap::new(),
+            settled,
             ..self.reviewed
         };
         self.change_reviewed(|it| *it = reviewed)
     }
 
-    /// Whether a takeover is to come that has yet to be noted.
+    /// Releases before 0.5.0 noted no review. If the old device is still listed, or was when a scheduled
+    /// alert fell due, any open alert may be from its backup.
+    pub(super) fn assume_review(&mut self) {
+        let Some(&(first_ms, _)) = self.outbox.starts.first() else {
+            return;
+        };
+        let time_ms = first_ms.min(self.clock.wall_ms());
+        let is_unnoted = self.reviewed.at_ms == 0 && self.profile.unreviewed.is_none();
+        if is_unnoted && self.listing.joined_ms(time_ms).is_none() && self.is_anothers(time_ms) {
+            self.reviewed.at_ms = time_ms.saturating_sub(1);
+            self.reviewed.next_number = self.outbox.open.next_number;
+            self.reviewed.inherited = self.outbox.open.numbers.clone();
+            // The next start would assume the same.
+            let _unwritten = self.store.put(0, &self.reviewed);
+        }
+    }
+
+    /// Whether a relay has told of a takeover that has yet to be noted, and is to come by both clocks.
     pub(super) fn has_new_plan(&self) -> bool {
-        let is_new = |it: &SignedDirectory| self.reviewed.in_time != Some(it.version);
-        !self.reviewed.inherited.is_empty()
-            && self.listing.joining().is_some_and(is_new)
-            && self.listing.joined_ms(self.clock.wall_ms()).is_none()
+        let may_inherit = !self.reviewed.inherited.is_empty() || self.profile.unreviewed.is_some();
+        let Some(now) = self.clock.certified().filter(|_| may_inherit) else {
+            return false;
+        };
+        let now_ms = now.present_ms().max(self.clock.wall_ms());
+        self.takeover().is_some_and(|it| {
+            it.planned_ms > now_ms
+                && self.listing.is_published(it.version)
+                && self.reviewed.in_time != Some(it.version)
+        })
     }
 
     pub(super) fn note_plan(&mut self) -> Result<(), Error> {
-        let version = self.listing.joining().map(|it| it.version);
+        let version = self.takeover().map(|it| it.version);
         self.change_reviewed(|it| it.in_time = version)
+    }
+
+    /// The takeover's version, and the latest that it can have come.
+    fn proved_takeover(&self) -> Option<(u32, u64)> {
+        let takeover = self.takeover()?;
+        let proved_ms = self.listing.proved_ms(takeover, self.reviewed.in_time)?;
+        Some((takeover.version, proved_ms))
     }
 
     pub(super) fn can_settle_inherited(&self) -> bool {
         !self.reviewed.inherited.is_empty()
-            && (self.listing.proved_joined_ms(self.reviewed.in_time)).is_some()
+            && !self.is_settled()
+            && self.proved_takeover().is_some()
     }
 
     /// The old device looked each audience up when its alert fell due, whatever was decided here. So at
     /// the takeover, whoever has joined such an audience since the review may have the alert too. What
     /// is due later has reached nobody.
     pub(super) fn settle_inherited(&mut self) -> Result<(), Error> {
-        let Some(takeover_ms) = self.listing.proved_joined_ms(self.reviewed.in_time) else {
+        let Some((version, takeover_ms)) = self.proved_takeover() else {
             return Ok(());
         };
         self.change_reviewed(|it| it.takeover_ms = takeover_ms)?;
@@ -130,7 +189,9 @@ impl Worker {
             }
         }
         self.outbox.flush(&self.store)?;
-        self.change_reviewed(|it| (it.inherited, it.renewed) = Default::default())
+        let named = self.listing.named();
+        let settled = Some(Settled { version, named });
+        self.change_reviewed(|it| (it.settled, it.renewed) = (settled, RoaringBitmap::new()))
     }
 
     /// Notes that whoever is in its audience now may have it from the old device.
@@ -158,7 +219,7 @@ impl Worker {
         if needs_word {
             self.outbox.undecided.insert((alert.send_ms, number));
         }
-        let is_held = needs_word || reviewed.is_unsettled(number, alert);
+        let is_held = needs_word || self.is_unsettled(number, alert);
         if is_held {
             self.outbox.starts.remove(&(alert.send_ms, number));
         }
@@ -178,7 +239,7 @@ impl Worker {
 
     /// It keeps its id, so a phone that has it from the old device drops it.
     pub(super) fn adopt(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
-        if !self.reviewed.is_unsettled(number, alert) {
+        if !self.is_unsettled(number, alert) {
             self.make_due(number)?;
             return self.outbox.flush(&self.store);
         }
@@ -201,7 +262,7 @@ impl Worker {
             alert.is_ok_and(|it| it.id == id && it.state.is_open())
         };
         let is_renewed = self.reviewed.renewed.iter().any(is_it);
-        is_renewed.then(|| self.listing.joined_ms(u64::MAX))?
+        is_renewed.then(|| self.takeover().map(|it| it.planned_ms))?
     }
 
     pub(super) fn undecided(&self) -> Option<Finding> {

@@ -135,7 +135,7 @@ impl Worker {
     /// or a correction in its place, would go to today's audience and forget who may have the old text.
     fn check_is_hers(&self, number: u32, alert: &Stored) -> Result<(), Error> {
         let is_unsettled =
-            |it: &Version| (it.row.iter()).any(|row| self.reviewed.is_unsettled(it.number, row));
+            |it: &Version| (it.row.iter()).any(|row| self.is_unsettled(it.number, row));
         let series = self.outbox.series(&self.store, number, alert)?;
         let takeover_ms = self.listing.joined_ms(u64::MAX).unwrap_or(u64::MAX);
         let reason = if series.versions.iter().any(is_unsettled) {

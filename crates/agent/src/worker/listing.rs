@@ -18,8 +18,19 @@ pub struct Listing {
     is_new: bool,
     /// A version could not be written.
     is_unsaved: bool,
-    /// The latest time at which a receipt has shown this device to be listed.
+    /// The latest time at which a receipt has shown this device to be listed, since the newest version came.
     proved_ms: Option<u64>,
+    /// The newest version that a relay has sent since the start. One that came by hand may be unpublished.
+    published: u32,
+    /// The newest version that a receipt has named since the start.
+    named: u32,
+}
+
+/// The version by which this device takes its organizer's place, and the time that it names.
+#[derive(Clone, Copy)]
+pub struct Takeover {
+    pub version: u32,
+    pub planned_ms: u64,
 }
 
 impl Listing {
@@ -31,10 +42,14 @@ impl Listing {
             is_new: false,
             is_unsaved: false,
             proved_ms: None,
+            published: 0,
+            named: 0,
         }
     }
 
+    /// For a version from a relay.
     pub fn add(&mut self, next: SignedDirectory) {
+        (self.published, self.proved_ms) = (next.version, None);
         (self.directories.add(next)).expect("the links have added the same versions");
         self.is_new = true;
     }
@@ -67,38 +82,64 @@ impl Listing {
     }
 
     /// A plan that was withdrawn or overtaken never takes effect.
+    fn is_void(&self, plan: &SignedDirectory) -> bool {
+        self.directories.at(plan.activation).version != plan.version
+    }
+
     fn not_void(&self) -> impl Iterator<Item = &SignedDirectory> {
-        (self.directories.iter())
-            .filter(|it| self.directories.at(it.activation).version == it.version)
+        self.directories.iter().filter(|it| !self.is_void(it))
     }
 
-    /// The version by which this device joined the directory, or is to.
-    pub fn joining(&self) -> Option<&SignedDirectory> {
-        (self.not_void()).find(|it| it.organizer_with_key(&self.key).is_some())
+    /// How this device gets its [entry](Self::entry) of that time, after the last other device to have it.
+    /// A void version counts for that one, since what made it void may have been published late.
+    pub fn takeover(&self, time_ms: u64) -> Option<Takeover> {
+        let mut versions = self.directories.current_and_coming(time_ms);
+        let (listed, entry) =
+            versions.find_map(|it| Some((it.version, it.organizer_with_key(&self.key)?.id)))?;
+        let is_mine = |it: &SignedDirectory| Some(it.organizer(entry)?.card.signing == self.key);
+        let mut earlier = self.directories.iter().take(listed as usize);
+        let anothers = (earlier.rfind(|it| is_mine(it) == Some(false))).map_or(0, |it| it.version);
+        let mut later = self.directories.iter().skip(anothers as usize);
+        let first = later.find(|it| is_mine(it) == Some(true) && !self.is_void(it))?;
+        Some(Takeover {
+            version: first.version,
+            planned_ms: first.settings.round_start_ms(first.activation),
+        })
     }
 
-    /// When this device joined the directory, if it has by now.
+    pub fn is_published(&self, version: u32) -> bool {
+        version <= self.published
+    }
+
+    /// When this device first joined the directory, if it has by now.
     pub fn joined_ms(&self, now_ms: u64) -> Option<u64> {
-        let first = self.joining()?;
+        let first = (self.not_void()).find(|it| it.organizer_with_key(&self.key).is_some())?;
         Some(first.settings.round_start_ms(first.activation)).filter(|ms| *ms <= now_ms)
     }
 
     /// For a receipt of the round that began at that time, which names this version.
     pub fn handle_receipt(&mut self, version: u32, round_ms: u64) {
-        let named = self.directories.version(version);
-        if named.is_some_and(|it| it.organizer_with_key(&self.key).is_some()) {
-            self.proved_ms = self.proved_ms.max(Some(round_ms));
+        if version < self.named {
+            return;
         }
+        self.named = version;
+        let entry =
+            (self.directories.version(version)).and_then(|it| it.organizer_with_key(&self.key));
+        self.proved_ms = entry.and(self.proved_ms.max(Some(round_ms)));
     }
 
-    /// The latest that this device can have joined, once a receipt has shown that it has. A plan's time may
-    /// pass after it was withdrawn, or before it is published, unless it is the one that came `in_time`.
-    pub fn proved_joined_ms(&self, in_time: Option<u32>) -> Option<u64> {
-        let planned_ms = self.joined_ms(self.proved_ms?)?;
-        match in_time == Some(self.joining()?.version) {
-            true => Some(planned_ms),
-            false => self.proved_ms,
-        }
+    pub fn named(&self) -> u32 {
+        self.named
+    }
+
+    /// The latest that a takeover can have come, once a receipt has shown that it has. A plan's time may
+    /// pass after it was withdrawn, or before it is published, unless a relay had it `in_time`.
+    pub fn proved_ms(&self, takeover: Takeover, in_time: Option<u32>) -> Option<u64> {
+        let proved_ms = self.proved_ms.filter(|ms| *ms >= takeover.planned_ms)?;
+        Some(match in_time == Some(takeover.version) {
+            true => takeover.planned_ms,
+            false => proved_ms,
+        })
     }
 
     /// Whether this device has been replaced or revoked.

@@ -145,6 +145,7 @@ impl Worker {
         let _unwritten = self.store.write_mended();
         self.health.begun = true;
         self.requeue()?;
+        self.assume_review();
         for number in without_bearers {
             // They only serve a warning, and the next start tries again.
             let _unnoted = self.note_bearers(number);

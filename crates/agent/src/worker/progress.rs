@@ -252,7 +252,7 @@ impl Worker {
         let is_to_come = alert.state == State::Scheduled && alert.send_ms > now_ms;
         let is_hers_alone = is_to_come
             && self.listing.joined_ms(now_ms).is_some()
-            && !self.reviewed.is_unsettled(number, &alert);
+            && !self.is_unsettled(number, &alert);
         if is_hers_alone && !alert.unsure.is_empty() {
             self.outbox.doubts.forget(number);
             return self.outbox.change(&self.store, number, |alert| {

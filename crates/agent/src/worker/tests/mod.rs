@@ -9,6 +9,7 @@ mod express;
 mod faults;
 mod handover;
 mod keys;
+mod late_versions;
 mod life;
 mod mixes;
 mod outbox;

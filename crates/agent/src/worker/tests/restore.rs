@@ -380,7 +380,7 @@ fn a_successor_corrects_those_who_joined_the_audience_under_the_old_device() {
 }
 
 /// A new device that has kept an alert to the group North, which has "0" of three people.
-fn successor(due_in_ms: u64) -> (Bench, Identity, crate::AlertId) {
+pub fn successor(due_in_ms: u64) -> (Bench, Identity, crate::AlertId) {
     let mut bench = Bench::new(3);
     bench.put("0", "", &["North"]);
     let to = crate::Audience::Group("North".into());
