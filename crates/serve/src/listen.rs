@@ -5,7 +5,7 @@
 use std::convert::Infallible;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::body::{Body, Incoming};
@@ -28,7 +28,7 @@ use tokio_rustls::server::TlsStream;
 use crate::admission::{Admission, Place};
 use crate::fanout::{Fanout, Subscriber, Subscription};
 use crate::light;
-use crate::response::{NO_STORE, binary, refusing};
+use crate::response::{NO_STORE, binary, date, refusing};
 use crate::routes::{Answer, Routes};
 use crate::shared::{IDLE_LIMIT, Shared};
 
@@ -197,8 +197,7 @@ async fn await_turn(socket: &TcpStream, shared: &Shared, network: Network) -> io
 }
 
 fn stream_head() -> String {
-    let date = httpdate::fmt_http_date(SystemTime::now());
-    format!("{STREAM_HEAD}date: {date}\r\n\r\n")
+    format!("{STREAM_HEAD}date: {}\r\n\r\n", date())
 }
 
 /// Answers requests until the connection ends, or one of them wants the socket for itself.

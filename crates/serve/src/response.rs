@@ -1,9 +1,11 @@
 //! The forms of an answer.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::StatusCode;
-use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, DATE, HeaderValue, RETRY_AFTER};
 use lantern_feed::Refusal;
 use serde_json::json;
 
@@ -25,7 +27,13 @@ fn respond(body: Bytes, kind: &'static str, cache: &'static str) -> Response {
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static(kind));
     headers.insert(CACHE_CONTROL, HeaderValue::from_static(cache));
+    headers.insert(DATE, date().try_into().expect("a date is ASCII"));
     response
+}
+
+/// Phones judge their clocks by it. hyper's own would stand still after this clock is set back.
+pub(crate) fn date() -> String {
+    httpdate::fmt_http_date(SystemTime::now())
 }
 
 pub(crate) fn refusing(refusal: &Refusal, is_uplink_limited: bool) -> Response {

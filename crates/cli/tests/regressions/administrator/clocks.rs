@@ -1,5 +1,9 @@
 //! The administrator's clock is wrong, or those of all relays are.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use lantern_link::tls;
 use lantern_protocol::RelayId;
 use lantern_protocol::clock::now_ms;
 use lantern_testbed::shim::{Control, Shim};
@@ -88,4 +92,34 @@ fn a_repair_brings_back_a_shard_whose_clocks_were_all_ahead_and_no_alert_is_lost
     let kept = world.pages(RelayId(0));
     assert!(kept.len() > true_pages.len());
     assert!(true_pages.iter().zip(&kept).all(|(a, b)| a.page == b.page));
+}
+
+#[test]
+fn a_relays_date_goes_back_with_its_clock() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let shim = Shim::new(&world.path("shim"), 0, 0).unwrap();
+    world.kill("r0");
+    world.start_with("r0", "relay --dir r0 run", |it| shim.preload(it));
+    let relay = world.newest().relays[0].clone();
+    world.wait_for("the relay", || {
+        TcpStream::connect(&relay.public_address).is_ok()
+    });
+    for hours in [24, 0] {
+        shim.set(Control::ClockOffsetS, hours * 3600).unwrap();
+        // Enough to come to one thread both times.
+        for _ in 0..50 {
+            let config = tls::anonymous_client(relay.card.signing);
+            let session = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
+            let socket = TcpStream::connect(&relay.public_address).unwrap();
+            let mut stream = rustls::StreamOwned::new(session, socket);
+            stream
+                .write_all(b"GET /v1/status HTTP/1.1\r\n\r\n")
+                .unwrap();
+            let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
+            let date =
+                lines.find_map(|it| jiff::fmt::rfc2822::parse(it.strip_prefix("date: ")?).ok());
+            let ahead_ms = date.unwrap().timestamp().as_millisecond() - now_ms() as i64;
+            assert_eq!((ahead_ms + 1_800_000) / 3_600_000, hours);
+        }
+    }
 }
