@@ -233,6 +233,8 @@ impl State {
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
         self.forget_void_time(now);
+        // Void pages may have given the time at which they were lifted.
+        self.end_lifted_blocks_by(repaired_ms);
         self.forget_pages_from(repaired.next);
     }
 

@@ -286,7 +286,7 @@ impl State {
         let unread_ms = running_ms.or(self.progress.as_of_ms).map_or(0, |ms| ms + 1);
         let latest_ms = self.latest_time_ms(now).max(unread_ms);
         let earliest_ms =
-            (self.sure_time_ms(now).saturating_sub(CLOCK_TOLERANCE_MS)).max(unread_ms);
+            (self.reached_time_ms(now).saturating_sub(CLOCK_TOLERANCE_MS)).max(unread_ms);
         self.member.change_blocks(id, |blocks| match blocked {
             true => blocks.begin(latest_ms),
             false => blocks.lift(earliest_ms),
@@ -305,7 +305,7 @@ impl State {
     /// Deletes the alerts that have been kept for as long as the member wants.
     pub fn delete_old_alerts(&mut self, now: Moment) {
         if let Some(keep_ms) = self.preferences.keep_ms {
-            let now_ms = self.sure_time_ms(now);
+            let now_ms = self.reached_time_ms(now);
             let is_old = |_: &_, got_ms: u64| got_ms.saturating_add(keep_ms) <= now_ms;
             self.unsaved |= self.delete_where(is_old) > 0;
         }

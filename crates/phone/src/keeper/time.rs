@@ -15,8 +15,12 @@ impl State {
     pub(super) fn learn_time(&mut self, federation_ms: u64, now: Moment) -> Option<Event> {
         (self.record.time, self.unsaved) = (Some((federation_ms, now)), true);
         self.run.has_time = true;
-        (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.end_by(federation_ms));
+        self.end_lifted_blocks_by(federation_ms);
         (self.clock_ahead_ms(now)).map(|ahead_ms| Event::WrongClock { ahead_ms })
+    }
+
+    pub(super) fn end_lifted_blocks_by(&mut self, time_ms: u64) {
+        (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.end_by(time_ms));
     }
 
     /// After a repair, a time that is ahead of the clock may stem from void pages. The reader tells it again.
@@ -75,6 +79,11 @@ impl State {
     /// A time that has surely come, whatever the phone's clock says.
     pub(super) fn sure_time_ms(&self, now: Moment) -> u64 {
         (self.earliest_time_ms(now).max(self.progress.as_of_ms)).unwrap_or(0)
+    }
+
+    /// The same, for what loses alerts if it is too late. The relays' clocks may be ahead together.
+    pub(super) fn reached_time_ms(&self, now: Moment) -> u64 {
+        self.sure_time_ms(now).min(now.wall_ms)
     }
 
     /// The federation's time if the phone's clock is known to be wrong, and else that clock's.

@@ -6,7 +6,7 @@ use lantern_notification::{Content, RATCHET_MS};
 use lantern_protocol::{PageNumber, Repair, Round};
 
 use super::interrupted::pages;
-use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
+use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
 use super::{Trial, at};
 use crate::keeper::{OrganizerState, State, Status};
 use crate::report::Report;
@@ -100,6 +100,47 @@ fn keys_are_erased_on_time_but_for_the_length_of_an_outage_in_the_last_day() {
     assert_eq!(days_kept(&world, 15), 3);
     world.publish(DAY as _);
     assert_eq!(days_kept(&world, 16), 0);
+}
+
+#[test]
+fn an_alert_after_an_unblocking_is_shown_although_pages_were_from_the_future() {
+    for is_her_clock_ahead in [false, true] {
+        let (mut void, mut repaired) = (world(), world());
+        let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
+        state.set_blocked(ORGANIZER, true, at(BEGINS_MS)).unwrap();
+        void.round.0 += 60;
+        void.publish(1);
+        let now = at([&repaired, &void][usize::from(is_her_clock_ahead)].now_ms());
+        state.apply(pages(&void, 0..6), now, events).unwrap();
+        state.set_blocked(ORGANIZER, false, now).unwrap();
+
+        repair(&mut repaired, 0);
+        repaired.send(ORDINARY);
+        repaired.publish(2);
+        let directory = Report::Directory(repaired.directories.latest().clone());
+        for report in [directory, pages(&repaired, 5..7)] {
+            state = restarted(state);
+            state.apply(report, at(repaired.now_ms()), events).unwrap();
+        }
+        assert_eq!(state.inbox.iter().len(), 1);
+    }
+}
+
+#[test]
+fn the_relays_clocks_alone_delete_no_alert() {
+    let mut world = world();
+    let (mut state, events) = (Trial::new(&world, 0).state, &mut Vec::new());
+    state.preferences.keep_ms = Some(2 * RATCHET_MS);
+    world.send(ORDINARY);
+    world.publish(2);
+    let now = at(world.now_ms());
+    world.round.0 += 3 * DAY;
+    world.publish(1);
+    state.apply(pages(&world, 0..8), now, events).unwrap();
+    for (now, kept) in [(now, 1), (at(world.now_ms()), 0)] {
+        state.delete_old_alerts(now);
+        assert_eq!(state.inbox.iter().len(), kept);
+    }
 }
 
 #[test]
