@@ -19,7 +19,7 @@ A running agent also went on erasing new pairs' keys up to the false day. It now
 The test that a phone erases keys once pages and clock have moved on used a jump of two days for that. It now runs pages through midnight, and a new test pins the outage.
 
 **Still open.** Keys are erased too soon if false pages run on for over a day, or if the first page or receipt that a device sees, when new or just upgraded, is false. The same may happen under a budget, where a page may cover several rounds, to a device that has not seen the latest true pages.
-If only the phone erased them, its organizer cannot know: alerts count as saved, and the phone warns but never shows them. Notices are not held.
+If only the phone erased them, its organizer cannot know: alerts count as saved, and the phone warns but never shows them.
 No rule can close this. A device that has seen a day of false pages sees just what it would if that day had come, and must erase the key or break the promise on stolen devices.
 
 | Weighed | Why not |

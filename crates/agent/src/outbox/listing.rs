@@ -47,7 +47,10 @@ impl Checker<'_> {
             match unless_damaged(rows::record(self.store, person))? {
                 None => held.add(id, "", "their entry is damaged".into()),
                 Some(record) if record.pair.as_ref().is_some_and(is_stranded) => {
-                    let reason = "today's key for their phone is erased, so invite them again";
+                    let reason = match self.basis {
+                        None => "a key for their phone was erased too soon, so invite them again",
+                        Some(_) => "this computer's clock may be behind",
+                    };
                     held.add(id, &record.person.name, reason.into());
                 }
                 Some(record) => {

@@ -175,7 +175,9 @@ impl<'a> Source<'a> {
             let content = Content::notice(content.id, notice, content.sent_ms, name);
             Ok(batch(encode(content)?, vec![(to.into(), pair)]))
         };
-        self.read(run, read)?.into_iter().map(each).collect()
+        let mut notices = self.read(run, read)?;
+        notices.retain(|(to, (.., pair))| !self.hold_if_stranded(*to, pair));
+        notices.into_iter().map(each).collect()
     }
 
     /// One batch for those whose values fit the template's fields, and a whole text for each of the rest.

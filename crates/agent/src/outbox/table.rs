@@ -199,6 +199,10 @@ impl Outbox {
         }
     }
 
+    pub fn count_held(&self) -> u64 {
+        self.held.values().map(RoaringBitmap::len).sum()
+    }
+
     /// Forgets what was counted, and returns the alerts to [`count`](Self::count) again.
     pub fn reset(&mut self) -> RoaringBitmap {
         self.counts = Counts::default();

@@ -40,18 +40,18 @@ impl Row for Times {
     const TABLE: Table = Table::Ratchet;
 }
 
-/// The days, after today, to which a pass has moved pairs. Both sides of a pair that begins on
-/// another later day were enrolled so, and agree.
+/// The days, from today on, to which a pass has moved pairs. Today counts, since a phone whose clock
+/// was as wrong keeps no yesterday. Both sides of a pair that begins later were enrolled so, and agree.
 #[derive(Clone, Copy, PartialEq)]
 pub struct TooSoon {
     today_ms: u64,
-    pub last_ms: u64,
+    pub until_ms: u64,
 }
 
 impl TooSoon {
-    /// Whether her phone could not open what is sealed today.
+    /// Whether her phone may be unable to open what is sealed today.
     pub fn strands(self, pair: &Pair) -> bool {
-        (self.today_ms + 1..=self.last_ms).contains(&pair.first_day_ms())
+        (self.today_ms..self.until_ms).contains(&pair.first_day_ms())
     }
 }
 
@@ -88,9 +88,10 @@ impl Ratchet {
 
     /// `None` unless clocks were ahead, and today's keys were erased.
     pub fn too_soon(&self, now_ms: u64) -> Option<TooSoon> {
-        (now_ms < self.times.erased_before_ms).then_some(TooSoon {
+        let until_ms = self.times.erased_before_ms + RATCHET_MS;
+        (now_ms < until_ms).then_some(TooSoon {
             today_ms: now_ms - now_ms % RATCHET_MS,
-            last_ms: self.times.erased_before_ms,
+            until_ms,
         })
     }
 

@@ -246,7 +246,7 @@ impl Worker {
         !self.dispatch.paused
             && self.clock.certified().is_some()
             && !self.roster.summary.untold.is_empty()
-            && self.outbox.counts.notices <= NOTICE_BATCH as u64
+            && self.outbox.counts.notices <= NOTICE_BATCH as u64 + self.outbox.count_held()
     }
 
     /// Notices claim nothing under a budget, and go at whatever pace there is.

@@ -95,8 +95,8 @@ impl Worker {
         }));
         let is_clock_right = (self.clock.certified()).is_some_and(|it| it.bears_clock_out());
         problems.extend((is_clock_right && self.holds_stranded()).then(|| {
-            let text = "Clocks were ahead, so today's keys for some phones were erased, and alerts to them are held. The list of sent alerts says whose. Invite those people again, or wait: the keys work from";
-            Finding::new(Concern::Held, text).at(self.outbox.too_soon.map(|it| it.last_ms))
+            let text = "Clocks were ahead, so some phones' keys were erased too soon, and alerts and notices to them are held. The list of sent alerts says whose alerts. Invite those people again, or wait: the keys work from";
+            Finding::new(Concern::Held, text).at(self.outbox.too_soon.map(|it| it.until_ms))
         }));
         let mut of_links = link_problems(traffic, self.clock.wall_ms());
         if let Ok(Some(proxy)) = self.profile.route.proxy()
@@ -201,7 +201,7 @@ impl Worker {
             let text = "Tell your successor of any alert that you schedule, edit or cancel. This device leaves the directory, and will not send what is then unsent or scheduled, on";
             Finding::new(Concern::Handover, text).at(Some(at_ms))
         });
-        let held: u64 = self.outbox.held.values().map(|people| people.len()).sum();
+        let held = self.outbox.count_held();
         let held = (held > 0 && !self.holds_stranded()).then(|| {
             let text = format!(
                 "Notifications that are held, since a person's text cannot be made: {held}. The list of sent alerts says whose. Each goes once that entry is put right."

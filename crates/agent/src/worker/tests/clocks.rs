@@ -227,6 +227,50 @@ fn a_running_agent_holds_it_too_and_keeps_the_keys_of_a_new_pair() {
     assert_eq!(bench.texts("new"), ["after"]);
 }
 
+/// Restarts so many days from now, and runs some rounds.
+fn run_in_days(bench: &mut Bench, days: u64) {
+    let later_ms = days * 24 * HOUR_MS;
+    SKIPPED_MS.set(later_ms);
+    bench.restart();
+    bench.round = (bench.local.directory.settings).round_at(now_ms() + later_ms);
+    (0..20).for_each(|_| bench.round(|_| true));
+}
+
+#[test]
+fn it_is_held_until_the_day_that_the_clocks_showed() {
+    let mut bench = Bench::new(1);
+    run_ahead(&mut bench, true);
+    let alert = send_after(&mut bench);
+    for (days, state) in [(2, State::Queued), (3, State::Saved)] {
+        run_in_days(&mut bench, days);
+        assert_eq!(bench.alert(alert).state, state);
+    }
+    assert_eq!(bench.texts("0"), ["after"]);
+}
+
+#[test]
+fn so_is_the_notice_to_a_phone_that_is_cut_off_meanwhile() {
+    let mut bench = Bench::new(1);
+    run_ahead(&mut bench, true);
+    bench.worker().cut_off(vec!["0".into()], None).unwrap();
+    (0..20).for_each(|_| bench.round(|_| true));
+    run_in_days(&mut bench, 3);
+    let last = bench.phones["0"].notices.last().and_then(|it| it.notice);
+    assert_eq!(last, Some(lantern_notification::Notice::Removed));
+}
+
+#[test]
+fn a_slow_clock_is_not_taken_for_erased_keys() {
+    let mut bench = Bench::new(1);
+    run_in_days(&mut bench, 3);
+    SKIPPED_MS.set(0);
+    bench.restart();
+    let alert = bench.sent(to_all("after"));
+    (0..4).for_each(|_| bench.worker().step(Vec::new()));
+    let held = format!("{:?}", bench.alert(alert).held);
+    assert!(held.contains("clock may be behind"), "{held}");
+}
+
 #[test]
 fn a_pair_that_was_enrolled_by_a_fast_clock_is_not_held() {
     let mut bench = Bench::new(0);
