@@ -5,6 +5,8 @@
 **Cause.** A group is only a name that people have, so the agent [infers a renaming](bug-renamed-exclusion.md) from the roster.
 
 **Why it stays.** A list that renames `landlords` to `owners` and names more owners leaves the same roster, before and after. There the new owners must stay out, and here the others must get the alert. No rule that reads the roster is right for both.
-We keep the error that shows nobody a text that was to be kept from her. A cure needs groups with an identity and a command that renames one.
+We keep the error that shows nobody a text that was to be kept from her. That rules out only a better inference. A cure must get the answer from the organizer, by a question at the import or a command that renames a group, and neither has been built.
 
-**Test.** `a_new_group_for_everyone_is_not_taken_*` is expected to fail.
+**Tried.** An heir must also consist mostly of the old group's people. That mended this bug's test, and sent the landlords' alert to 3 people in place of 1: both new owners got it.
+
+**Test.** `a_new_group_for_everyone_is_not_taken_*` is expected to fail. `a_group_that_is_renamed_and_grows_is_left_out_whole` makes the same calls under other names, and wants the opposite.

@@ -134,6 +134,16 @@ fn a_new_group_for_everyone_is_not_taken_for_one_that_was_left_out_and_emptied()
     assert_eq!(bench.alert(id).recipients, 3, "open bug: false-heir");
 }
 
+/// But for the names, the same calls as in the test above, which wants the opposite.
+#[test]
+fn a_group_that_is_renamed_and_grows_is_left_out_whole() {
+    let mut bench = Bench::new(4);
+    regroup(&mut bench, &[&["Landlords"], &[], &[], &[]]);
+    let id = bench.sent(later(except("Landlords", "Strike"), 3_600_000));
+    regroup(&mut bench, &[&["Owners"], &["Owners"], &["Owners"], &[]]);
+    assert_eq!(bench.alert(id).recipients, 1);
+}
+
 #[test]
 fn a_group_is_left_out_under_a_later_name_while_some_keep_the_old_one() {
     let (old, new, none): (&[&str], &[&str], &[&str]) = (&["Landlords"], &["Owners"], &[]);
