@@ -122,6 +122,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Answering a question about one column of groups or names changed another](bug-answer-demotes-its-fellow.md)
 - [An alert waits while a backup copies the store (open)](bug-backup-holds-alerts.md)
 - [N70: a crash left a hidden backup that nothing erased](bug-backup-left-behind.md)
+- [A running agent makes no backup while its disk is full or read-only (open)](bug-backup-needs-room.md)
 - [N16: an agent that started with no network made no backups](bug-backup-offline.md)
 - [N104 in part, and two new ones: a block hid the wrong alerts](bug-block-by-page.md)
 - [A blocked organizer delayed a light reader's other alerts](bug-blocked-organizer-delays.md)
@@ -149,6 +150,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A crash between the two copies, on a full disk, left an erased text in `mirror.db`](bug-crash-leaves-erased-text.md)
 - [K12: a crash left an alert in the inbox unannounced](bug-crash-unannounced.md)
 - [N29: Cut off left a stolen phone's invitation alive](bug-cut-off-keeps-invitation.md)
+- [A relay's `date` header stayed in the future after its clock was put right](bug-date-stands-still.md)
 - [K22: a helper that held its messages cost up to a fifth of the rounds](bug-dawdling-helper.md)
 - [N72: alerts that had ended held up later ones](bug-dead-places.md)
 - [Untraced until now: a committed round that was missing after a repair](bug-deceived-follower.md)
@@ -157,6 +159,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K27: dozing phones were late, and a client that redials was never greedy](bug-dozing-phones-late.md)
 - [Among six with two down, replacing a successor that was still copying stopped the shard](bug-dropped-learner.md)
 - [A successor's edit made her agent forget that the old device sends the alert](bug-edit-before-takeover.md)
+- [A colleague's edit just before hers counted as seen](bug-edit-just-before.md)
 - [Saving a person took her out of a group whose name has quotes](bug-edit-splits-group.md)
 - [An edit to an empty list of people kept the old audience](bug-edit-to-nobody.md)
 - [N73: while people were edited, no long alert was saved](bug-edits-starve-alerts.md)
@@ -173,6 +176,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A new group can be taken for one that a scheduled alert leaves out (open)](bug-false-heir.md)
 - [A phone that had enrolled again said NO LONGER ENROLLED once her name changed](bug-false-no-longer-enrolled.md)
 - [A returning phone said that a correction's original was missing, and then showed it](bug-false-original-missing.md)
+- [Pages from the future prolonged a block, and emptied an inbox](bug-false-time-on-a-phone.md)
 - [A phone with a wrong clock flapped between `CUT OFF` and current once its uptime had gained 10 s](bug-fast-clock-drift-flaps.md)
 - [N11: an agent that started with a fast clock expired, erased and sent early](bug-fast-clock-start.md)
 - [K24, what is left: nearly all phones behind five addresses or fewer](bug-few-addresses.md)
@@ -188,7 +192,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [On a full disk a phone could not delete an alert or leave](bug-full-phone-cannot-erase.md)
 - [K17 in growth: one replica becomes three, a newcomer is down, and the first reboots (forced)](bug-grow-restart.md)
 - [K23: a local guesser kept the organizer out of the console](bug-guessing-locks-her-out.md)
+- [`lantern check --minutes 60 collusion` watched for 30 minutes](bug-half-an-hour-of-twins.md)
 - [A member number that was typed by hand became a flat](bug-hand-added-gets-flat.md)
+- [A successor who reviewed under 0.4.0 sent what the old device had cancelled](bug-handover-across-upgrade.md)
 - [Correcting an alert that waited after a handover went to today's group](bug-handover-correct-uncancelled.md)
 - [After a handover, a correction was refused because nobody got the alert](bug-handover-correction.md)
 - [A successor sent next week's text now, as a correction of an alert that nobody had](bug-handover-far-alert.md)
@@ -199,6 +205,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N45: repeated headings in another order put values in the wrong fields](bug-headings-reordered.md)
 - [K15: a lying leader can publish a revoked laptop's earlier rounds late, while two replicas are out of reach (forced)](bug-held-rounds.md)
 - [N43: text that a merge hides was read](bug-hidden-under-merge.md)
+- [Three faults in the hold for keys that were erased too soon](bug-hold-for-erased-keys.md)
 - [N24: a new household inherited the phone](bug-household-renamed.md)
 - [N80, N81: a replica whose disk hung passed for current, and went on taking offers](bug-hung-disk.md)
 - [N67: idle connections stopped the agent](bug-idle-connections.md)
@@ -207,13 +214,14 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K7: a failed allocation in an import ended the agent](bug-import-out-of-memory.md)
 - [Five small faults of importing and printing](bug-import-small-misreadings.md)
 - [A crash in a restore left a journal full of people, which nothing erased](bug-journal-left-behind.md)
+- [`--delete-after` waits until the phone knows the time (open)](bug-kept-until-a-page.md)
 - [A relay deleted a copy that was still needed](bug-last-copy-deleted.md)
 - [Gaps in the fixes to imports, corrections and handovers](bug-last-import-and-handover-finds.md)
 - [K28: pages were late after all relays restarted](bug-late-after-all-restart.md)
 - [T4: a leader that heard late of a directory lost rounds, with two replicas down](bug-late-directory.md)
 - [A late edit became a correction for a colleague's wider audience](bug-late-edit-takes-audience.md)
 - [Among six with two down, replacing a live relay could stop the shard](bug-late-newcomer.md)
-- [Two more faults when a handover's versions are published late (open)](bug-late-publishing-in-a-handover.md)
+- [More faults when a handover's versions are published late](bug-late-publishing-in-a-handover.md)
 - [Late successors never link if no replica that stays is up (open)](bug-late-successors.md)
 - [T3: lead-ins made new pages lag, and the limits were raised to fit](bug-lead-ins-lag.md)
 - [N82: on a rota, an agent that could not reach the leader saved nothing](bug-leader-cut-from-agent.md)
@@ -245,7 +253,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N23: under "Name" and "Surname" a new tenant inherited the phone](bug-name-and-surname.md)
 - [Two people of one name on one phone counted as one reader](bug-namesakes-share-corrections.md)
 - [On a new device, a restore's alerts went on one lane](bug-new-device-one-lane.md)
-- [A console draft can go to the new holder of an id (open)](bug-new-holder-gets-draft.md)
+- [A console draft could go to the new holder of an id](bug-new-holder-gets-draft.md)
 - [A new id for nobody added someone](bug-new-id-for-nobody.md)
 - [N55: "Someone new" dropped a group that she had just typed](bug-newcomer-loses-group.md)
 - [On a rota that 0.4.0 founded, a new organizer took most of the turns](bug-newcomer-takes-old-lanes.md)
