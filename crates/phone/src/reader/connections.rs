@@ -187,7 +187,11 @@ impl Connections {
     }
 
     pub fn has_spare(&self, source: Source) -> bool {
-        self.spares.iter().any(|(to, ..)| *to == source)
+        self.spare_sources().any(|to| to == source)
+    }
+
+    pub fn spare_sources(&self) -> impl Iterator<Item = Source> {
+        self.spares.iter().map(|(to, ..)| *to)
     }
 
     pub fn close_old_spares(&mut self) {

@@ -348,12 +348,12 @@ impl Reading {
 
     /// Fetches the version after the newest that the phone has.
     async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
-        let answer = self.get_next_directory(source, "?changes=1").await?;
+        let answer = self.get_next_directory(source, true).await?;
         let directory = match self.pool.next_directory(&self.directories, answer) {
             Ok(directory) => directory,
             // A later release may have signed fields that this one would leave out.
             Err(_) => {
-                let file = self.get_next_directory(source, "").await?;
+                let file = self.get_next_directory(source, false).await?;
                 self.pool.next_directory(&self.directories, file)?
             }
         };
@@ -381,14 +381,19 @@ impl Reading {
     async fn get_next_directory(
         &mut self,
         source: Source,
-        query: &str,
+        as_changes: bool,
     ) -> Result<Vec<u8>, Trouble> {
-        let version = self.directories.latest().version + 1;
         // Every phone asks at once, so an answer may have to queue.
         self.allow(VISIT_MS << self.directory_failures.saturating_sub(1).min(3));
-        let path = format!("/v1/directory/{version}{query}");
+        let path = self.next_directory_path(as_changes);
         (self.connections).send(&self.directories, source, Request::Get(&path));
         self.connections.body(SignedDirectory::MAX_BYTES).await
+    }
+
+    pub(super) fn next_directory_path(&self, as_changes: bool) -> String {
+        let version = self.directories.latest().version + 1;
+        let query = if as_changes { "?changes=1" } else { "" };
+        format!("/v1/directory/{version}{query}")
     }
 
     pub(super) fn get(&mut self, path_in_bucket: &str) {

@@ -18,6 +18,7 @@ mod pool;
 mod proxies;
 mod relays;
 mod repaired_clocks;
+mod replaced;
 mod replicas;
 mod scenarios;
 mod schedules;

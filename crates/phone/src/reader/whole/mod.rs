@@ -8,11 +8,13 @@
 //! | [`pull`] | A replica, for the rest of the backlog | No feed owes it |
 //! | [`search`] | A replica, for pages that an earlier release has read | The phone has every other page |
 //! | [`watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue, and they have not [`vouched`] that there is none |
+//! | [`lookout`] | A relay that answers, whether there is a newer directory | The replicas have not explained that, or it has lasted a minute |
 
 mod backoff;
 mod feed;
 mod feeds;
 mod held;
+mod lookout;
 mod pull;
 mod search;
 mod timeouts;
@@ -35,6 +37,7 @@ use backoff::Backoff;
 use feed::{Feed, NEW_FEED_MS};
 use feeds::Feeds;
 pub(super) use held::Held;
+use lookout::Lookout;
 use pull::{Backlog, Pull};
 use search::Search;
 use vouched::Vouched;
@@ -66,6 +69,7 @@ struct Whole<'a> {
     search: Option<Box<Search>>,
     watch: Watch,
     vouched: Vouched,
+    lookout: Lookout,
     /// No page counts as late before this.
     grace_ms: u64,
     /// A source whose answers suggest that the shard was repaired or has moved.
@@ -87,6 +91,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         search: reading.unsearched.is_some().then(|| Search::new().into()),
         watch: Watch::new(),
         vouched: Vouched::default(),
+        lookout: Lookout::new(),
         grace_ms: reading.now_ms() + WAKING_MS,
         suggests_directory: None,
         looks: LOOKS,
@@ -292,6 +297,7 @@ impl Whole<'_> {
         if self.held.top(reading) > top {
             self.feeds.won(reading, feed, !reading.is_overdue());
             (self.looks, self.suggests_directory) = (LOOKS, None);
+            self.lookout = Lookout::new();
         } else {
             self.pull.note_page(reading.now_ms());
         }
@@ -300,11 +306,18 @@ impl Whole<'_> {
 
     /// After a repair the shard goes on from an earlier page, so no page may name the directory.
     async fn look_for_directory(&mut self, reading: &mut Reading) {
+        let has_newer = self.lookout.listen(reading, &self.feeds);
+        self.suggests_directory = has_newer.or(self.suggests_directory);
         if self.suggests_directory.is_some()
             && reading.clock.has_come(self.looks.at_ms)
             && let Some(source) = self.suggests_directory.take()
         {
+            let known = reading.replicas();
             Box::pin(reading.look_for_directories(source)).await;
+            // Those that it has been asking would go on passing for a majority.
+            if reading.replicas().iter().any(|it| !known.contains(it)) {
+                self.watch.end(reading);
+            }
             reading.connections.hang_up(None);
             // A fork ends only by a repair, and no alert comes until the phone has heard of that.
             if self.held.is_contradicted {
@@ -366,6 +379,9 @@ impl Whole<'_> {
         };
         let must_tour = must_ask && reading.clock.has_come(late_ms + timeout_ms);
         self.feeds.dial_if_due(reading, self.held, must_tour);
+        if must_tour {
+            self.lookout.ask_if_due(reading, &self.feeds);
+        }
     }
 
     fn seek_backlog(&mut self, reading: &mut Reading) {

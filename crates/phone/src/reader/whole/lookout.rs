@@ -1,0 +1,67 @@
+//! Asking whether there is a newer directory, while no page comes that could name one.
+//!
+//! Relays that have all been replaced may know of their successors, and have no more pages. The
+//! question holds up nothing else, since in an outage the relay may never answer it.
+
+use std::task::Poll;
+
+use lantern_protocol::SignedDirectory;
+use rand::seq::IteratorRandom;
+
+use super::LOOKS;
+use super::backoff::Backoff;
+use super::feeds::Feeds;
+use crate::buffered::BufferedConnection;
+use crate::reader::visit::Reading;
+use crate::transport::{Request, Source};
+
+const GIVE_UP_MS: u64 = 30_000;
+
+pub(super) struct Lookout {
+    asked: Option<Box<(Source, BufferedConnection)>>,
+    tries: Backoff,
+}
+
+impl Lookout {
+    pub fn new() -> Self {
+        Self {
+            asked: None,
+            tries: LOOKS,
+        }
+    }
+
+    /// It asks only a relay to which it has a connection, and so none that is down or turns it away.
+    pub fn ask_if_due(&mut self, reading: &mut Reading, feeds: &Feeds) {
+        if self.asked.is_some() || !reading.clock.has_come(self.tries.at_ms) {
+            return;
+        }
+        let fed = feeds.answered().map(|feed| feed.source);
+        let reached = fed.chain(reading.connections.spare_sources());
+        if let Some(source) = reached.choose(&mut reading.rng) {
+            let path = reading.next_directory_path(true);
+            let connection = (reading.connections).send_on(
+                None,
+                &reading.directories,
+                source,
+                Request::Get(&path),
+            );
+            self.asked = Some((source, connection).into());
+            self.tries.note_try(reading);
+        }
+    }
+
+    /// The source, once it has said that it has a newer version.
+    pub fn listen(&mut self, reading: &mut Reading, feeds: &Feeds) -> Option<Source> {
+        let connection = &mut self.asked.as_mut()?.1;
+        let answer = connection.body(SignedDirectory::MAX_BYTES, reading.now_ms());
+        if answer.is_pending() && !reading.clock.has_come(connection.asked_ms + GIVE_UP_MS) {
+            return None;
+        }
+        let (source, connection) = *self.asked.take()?;
+        let has_newer = matches!(answer, Poll::Ready(Ok(_)));
+        if has_newer || feeds.answered().next().is_none() {
+            reading.connections.put_back(source, connection);
+        }
+        has_newer.then_some(source)
+    }
+}
