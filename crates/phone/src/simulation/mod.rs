@@ -22,6 +22,7 @@ mod replaced;
 mod replicas;
 mod scenarios;
 mod schedules;
+mod short_runs;
 mod statuses;
 mod storage;
 mod upgrade;

@@ -24,7 +24,7 @@ mod watch;
 use std::ops::Range;
 use std::task::Poll;
 
-use lantern_protocol::feed::{MAX_NEWEST, Signal};
+use lantern_protocol::feed::{MAX_NEWEST, RECENT_PAGES, Signal};
 use lantern_protocol::{CertifiedPage, Round};
 use rand::RngExt;
 
@@ -66,6 +66,8 @@ struct Whole<'a> {
     feeds: Feeds,
     held: &'a mut Held,
     pull: Pull,
+    /// Behind a cache, for the pages at the cursor while `pull` is on newer ones.
+    cursor_pull: Option<Box<Pull>>,
     search: Option<Box<Search>>,
     watch: Watch,
     vouched: Vouched,
@@ -88,6 +90,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         feeds: Feeds::new(reading),
         held,
         pull: Pull::default(),
+        cursor_pull: None,
         search: reading.unsearched.is_some().then(|| Search::new().into()),
         watch: Watch::new(),
         vouched: Vouched::default(),
@@ -125,6 +128,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         whole.look_for_directory(reading).await;
         whole.seek_new_pages(reading);
         whole.seek_backlog(reading);
+        whole.seek_at_cursor(reading);
         reading.connections.close_old_spares();
         if activity(reading) == before {
             reading.clock.next_step().await;
@@ -174,8 +178,10 @@ impl Whole<'_> {
             }
         }
         self.release(reading);
-        if let Err((source, trouble)) = self.pull.read(reading, self.held).await {
-            reading.blame(source, trouble);
+        for pull in std::iter::once(&mut self.pull).chain(self.cursor_pull.as_deref_mut()) {
+            if let Err((source, trouble)) = pull.read(reading, self.held).await {
+                reading.blame(source, trouble);
+            }
         }
         self.release(reading);
     }
@@ -190,6 +196,7 @@ impl Whole<'_> {
         if self.held.is_contradicted && (!was_contradicted || !self.pull.is_idle()) {
             (self.feeds.open.drain(..)).for_each(|feed| feed.close(reading));
             self.pull.hang_up();
+            self.cursor_pull = None;
         }
     }
 
@@ -434,8 +441,28 @@ impl Whole<'_> {
             }
         } else if self.feeds.open.iter().any(|feed| feed.is_successor) {
             // It may be about to bring them.
+        } else if self.cursor_pull.as_ref().is_some_and(|it| !it.is_idle())
+            && newest.end <= top.saturating_sub(RECENT_PAGES).max(gaps[0].start + 1)
+        {
+            // The page that it would ask for is on its way.
         } else if self.feeds.answered().next().is_some() && self.held.batch.has_room(reading) {
             self.pull.ask(reading, &gaps, top);
+        }
+    }
+
+    /// A cache takes a round trip for each page, and a run's end drops those that are ahead of the
+    /// cursor. So short runs would read the newest part again and again, and never the rest.
+    fn seek_at_cursor(&mut self, reading: &mut Reading) {
+        if !reading.cached || self.cursor_pull.as_ref().is_some_and(|it| !it.is_idle()) {
+            return;
+        }
+        let oldest = self.held.gaps(reading).first().map(|gap| gap.start);
+        match oldest.filter(|page| self.pull.is_ahead_of(*page) && !reading.is_overdue()) {
+            Some(page) => {
+                let top = self.held.top(reading);
+                (self.cursor_pull.get_or_insert_default()).ask_for(reading, page..page + 1, top);
+            }
+            None => self.cursor_pull = None,
         }
     }
 }

@@ -178,6 +178,12 @@ impl Pull {
         self.ask_for(reading, gap.start..gap.end.min(gap.start + pages), top);
     }
 
+    /// Whether it is busy with pages after `page`, as it is with the newest part of a backlog.
+    pub fn is_ahead_of(&self, page: u64) -> bool {
+        let asked = self.open.as_ref().map(|open| &open.asked);
+        matches!(asked, Some(Asked::Pages { all, is_edge: false, .. }) if all.start > page)
+    }
+
     /// Asks `source` for the first of `pages`.
     pub fn ask_of(&mut self, reading: &mut Reading, source: Source, pages: Range<u64>) {
         let kept = self.open.take().filter(|it| it.source == source);
@@ -185,7 +191,7 @@ impl Pull {
         self.request(reading, (source, kept.map(|it| it.connection)), all, false);
     }
 
-    fn ask_for(&mut self, reading: &mut Reading, all: Range<u64>, top: u64) {
+    pub fn ask_for(&mut self, reading: &mut Reading, all: Range<u64>, top: u64) {
         let recent = top.saturating_sub(RECENT_PAGES);
         // Every relay keeps the recent pages, but may have been started since.
         let needs_replica = all.start < recent + FIRST_RUN_PAGES && recent > 0;
