@@ -91,7 +91,8 @@ pub struct Content {
     /// When the agent began to send it, which for a late alert is after it was due.
     pub sent_ms: u64,
     pub expires_ms: Option<u64>,
-    /// The earlier alert that this one corrects.
+    /// The earlier alert that this one corrects. In a notice it is the person's token, which is the
+    /// same for all her enrolments on this phone.
     pub corrects: Option<AlertId>,
     pub text: String,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lantern_notification::{Alert, Content, Fields, Layout, Notice, Pair};
+use lantern_notification::{Alert, AlertId, Content, Fields, Layout, Notice, Pair};
 use lantern_sending::{Batch, Exposure, Notification};
 use parking_lot::Mutex;
 
@@ -164,15 +164,19 @@ impl<'a> Source<'a> {
 
     fn notices(&self, run: &[Notification], content: &Content) -> Result<Vec<Batch>, Error> {
         let read = |store: &Store, person: u32| match person {
-            ..FIRST_FORMER => {
-                enrolled(store, person).map(|(it, pair)| (Notice::Enrolled, it.name, pair))
-            }
+            ..FIRST_FORMER => enrolled(store, person).map(|(it, pair)| {
+                let token = self.roster.token(store, person, pair.member());
+                (Notice::Enrolled, it.name, Some(AlertId(token)), pair)
+            }),
             _ => store
                 .get(person)
-                .map(|it: FormerPhone| (it.notice, String::new(), it.pair)),
+                .map(|it: FormerPhone| (it.notice, String::new(), None, it.pair)),
         };
-        let each = |(to, (notice, name, pair)): (Notification, _)| {
-            let content = Content::notice(content.id, notice, content.sent_ms, name);
+        let each = |(to, (notice, name, token, pair)): (Notification, _)| {
+            let content = Content {
+                corrects: token,
+                ..Content::notice(content.id, notice, content.sent_ms, name)
+            };
             Ok(batch(encode(content)?, vec![(to.into(), pair)]))
         };
         let mut notices = self.read(run, read)?;

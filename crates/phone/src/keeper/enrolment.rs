@@ -19,6 +19,10 @@ pub(crate) struct Enrolment {
     /// The invitation's hash and the reply to it, so that joining twice enrols once.
     pub answer: Option<Box<(Hash, Reply)>>,
     pub contact: Contact,
+    /// Stands for the person's entry in the roster. Agents before release 0.5.0 sent none. It has a
+    /// row of its own.
+    #[serde(skip)]
+    pub token: Option<u64>,
 }
 
 /// What the organizer last said of an enrolment.
@@ -53,11 +57,17 @@ impl Enrolment {
             notice_ms: None,
             answer: None,
             contact: Contact::new(pair),
+            token: None,
         }
     }
 
     pub fn is_blocked(&self) -> bool {
         self.blocks.is_in_force()
+    }
+
+    /// Whether the organizer has said that both are one person's.
+    pub fn shares_token(&self, other: &Self) -> bool {
+        self.token.is_some() && (self.organizer, self.token) == (other.organizer, other.token)
     }
 
     /// Returns whether a notice has news for the member. An alert shows that the reply was accepted.
@@ -74,6 +84,7 @@ impl Enrolment {
         if !content.text.is_empty() && (is_latest || self.person.is_none()) {
             self.person = Some(content.text.clone());
         }
+        self.token = self.token.or(content.corrects.map(|it| it.0));
         self.notice_ms = self.notice_ms.max(Some(content.sent_ms));
         if matches!(
             self.state,

@@ -49,7 +49,11 @@ impl State {
                 && it.contact.pair().first_day_ms() > now_ms
         };
         let is_enrolled = |it: &&Enrolment| it.state == EnrolmentState::Enrolled;
-        let is_hers = |it: &&Enrolment| enrolment.person.is_none() || it.person == enrolment.person;
+        let is_hers = |it: &&Enrolment| {
+            enrolment.person.is_none()
+                || it.person == enrolment.person
+                || it.shares_token(enrolment)
+        };
         let all = self.member.with(enrolment.organizer);
         is_enrolled(&enrolment)
             && lacks_key(enrolment)

@@ -196,16 +196,28 @@ impl Inbox {
         later
     }
 
-    /// She may have enrolled again between the two. Each sign of that can mislead: names are missing,
-    /// put right or shared, and the phone may not have heard that an enrolment has ended. So it takes
-    /// two, and no third enrolment that fits better.
+    /// She may have enrolled again between the two. Equal tokens show that. Different ones rule it out
+    /// if the later had a copy of its own: if not, she may have been removed and added again.
+    ///
+    /// Each other sign can mislead: names are missing, put right or shared, and the phone may not have
+    /// heard that an enrolment has ended. So it takes two, and no third enrolment that fits better.
     fn have_same_reader(&self, member: &Member, mut pair: [&Alert; 2]) -> bool {
         pair.sort_by_key(|it| it.enrolment);
         let [old, new] = pair;
         let first_of = |enrolment| (new.organizer, enrolment, old.corrects.unwrap_or(old.id));
-        let first = first_of(new.enrolment);
-        let lacks_first =
-            || !self.alerts.contains_key(&first) && self.deleted.iter().all(|(it, _)| *it != first);
+        let had_first = |enrolment| {
+            let first = first_of(enrolment);
+            self.alerts.contains_key(&first) || self.deleted.iter().any(|(it, _)| *it == first)
+        };
+        if old.organizer != new.organizer {
+            return false;
+        } else if let [Some(earlier), Some(later)] = pair.map(|it| member.token(it.enrolment)) {
+            let mut hers = (member.with(new.organizer)).filter(|it| it.token == Some(later));
+            if earlier == later || hers.any(|it| had_first(it.number)) {
+                return earlier == later;
+            }
+        }
+        let lacks_first = || !had_first(new.enrolment);
         let has_her_name = |person: &Option<String>| person.is_some() && *person == new.person;
         let signs = |it: &Alert| (has_her_name(&it.person), member.has_ended(it.enrolment));
         let has_surer_past = || {
@@ -217,13 +229,12 @@ impl Inbox {
             let mut later = (member.with(new.organizer)).filter(|it| it.number > new.enrolment);
             !member.has_ended(new.enrolment) && later.any(|it| has_her_name(&it.person))
         };
-        old.organizer == new.organizer
-            && ([new.enrolment, NO_ENROLMENT].contains(&old.enrolment)
-                || match signs(old) {
-                    (true, true) => lacks_first() || !has_later_namesake(),
-                    (false, false) => false,
-                    _ => lacks_first() && !has_surer_past(),
-                })
+        [new.enrolment, NO_ENROLMENT].contains(&old.enrolment)
+            || match signs(old) {
+                (true, true) => lacks_first() || !has_later_namesake(),
+                (false, false) => false,
+                _ => lacks_first() && !has_surer_past(),
+            }
     }
 
     /// A correction may name the thread's first alert or any later one.

@@ -148,10 +148,26 @@ impl Member {
         self.enrolments.iter().filter(move |it| it.organizer == id)
     }
 
+    fn numbered(&self, number: u32) -> Option<&Enrolment> {
+        self.enrolments.iter().find(|it| it.number == number)
+    }
+
+    pub(super) fn token(&self, number: u32) -> Option<u64> {
+        self.numbered(number)?.token
+    }
+
+    /// Under the person's present name, of which only her latest enrolment hears.
+    pub(super) fn status_of(&self, enrolment: &Enrolment) -> EnrolmentStatus {
+        let latest = (self.enrolments.iter()).rfind(|it| it.shares_token(enrolment));
+        EnrolmentStatus {
+            person: latest.unwrap_or(enrolment).person.clone(),
+            ..enrolment.status()
+        }
+    }
+
     /// Whether the organizer or the member has ended the enrolment with this number.
     pub(super) fn has_ended(&self, number: u32) -> bool {
-        let enrolment = self.enrolments.iter().find(|it| it.number == number);
-        enrolment
+        self.numbered(number)
             .is_none_or(|it| matches!(it.state, EnrolmentState::Removed | EnrolmentState::Replaced))
     }
 
@@ -235,11 +251,12 @@ impl Member {
         found
     }
 
-    /// Only the name shows that an enrolment took an earlier one's place, and only the later hears of a new name.
+    /// Without a token, only the name shows whose an earlier enrolment was.
     fn rename_replaced(&mut self, organizer: OrganizerId, before: &str, now: &EnrolmentStatus) {
         for it in &mut self.enrolments {
             if (it.organizer, it.state) == (organizer, EnrolmentState::Replaced)
                 && it.number < now.number
+                && it.token.is_none()
                 && it.person.as_deref() == Some(before)
             {
                 it.person.clone_from(&now.person);

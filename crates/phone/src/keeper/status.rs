@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lantern_protocol::{Bucket, OrganizerId, PageNumber};
 use serde::Serialize;
 
-use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
+use super::enrolment::{EnrolmentState, EnrolmentStatus};
 use super::event::Event;
 use super::member::Left;
 use super::state::State;
@@ -234,7 +234,7 @@ impl State {
                 _ if any(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ => OrganizerState::Unenrolled,
             },
-            enrolments: enrolments.clone().map(Enrolment::status).collect(),
+            enrolments: enrolments.map(|it| self.member.status_of(it)).collect(),
             left: left.cloned().collect(),
         }
     }

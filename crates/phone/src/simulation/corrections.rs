@@ -5,6 +5,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
+use super::enrolments::enrolled_as;
 use super::light::light_trial;
 use super::scenarios::verified;
 use super::world::{BEGINS_MS, World};
@@ -190,6 +191,16 @@ fn a_correction_for_one_of_two_people_of_one_name_leaves_the_others_copy_alone()
 /// Enrolments 1 and 2 get an alert, and those that have `ended` are followed by so many `new` ones, all under
 /// one name. Returns those whose copies a correction for `reader` marks, and how many alerts go with it.
 fn corrected_among_namesakes(ended: &[usize], new: usize, reader: usize) -> (Vec<u32>, usize) {
+    corrected_with_tokens(&[], ended, new, reader)
+}
+
+/// The same, where the first enrolments have been told these tokens.
+fn corrected_with_tokens(
+    tokens: &[u64],
+    ended: &[usize],
+    new: usize,
+    reader: usize,
+) -> (Vec<u32>, usize) {
     let phone = &mut phone();
     let mut pairs = vec![phone.0.pair.clone()];
     for nth in 1..2 + new {
@@ -198,6 +209,10 @@ fn corrected_among_namesakes(ended: &[usize], new: usize, reader: usize) -> (Vec
         phone.1.member.enrolments.push(again);
     }
     (phone.1.member.enrolments.iter_mut()).for_each(|it| it.person = Some("Ada".into()));
+    for (pair, token) in pairs.iter().zip(tokens) {
+        phone.0.pair = pair.clone();
+        deliver(phone, enrolled_as(*token, 1, "Ada"));
+    }
     for pair in &pairs[..2] {
         phone.0.pair = pair.clone();
         deliver(phone, nth(0, None));
@@ -222,7 +237,38 @@ fn two_people_of_one_name_stay_apart_when_either_enrols_again() {
     }
 }
 
-/// Nothing that the phone is told says which of the old enrolments a new one follows.
+#[test]
+fn tokens_keep_two_people_of_one_name_apart_whatever_has_ended() {
+    for tokens in [
+        &[7, 8][..],
+        &[7, 8, 7],
+        &[7, 8, 8],
+        &[7, 8, 7, 8],
+        &[7, 8, 8, 7],
+    ] {
+        for ended in [&[][..], &[1], &[2], &[1, 2]] {
+            for (reader, token) in (1..).zip(tokens) {
+                let corrected = corrected_with_tokens(tokens, ended, tokens.len() - 2, reader);
+                let hers = if *token == tokens[0] { 1 } else { 2 };
+                assert_eq!(corrected, (vec![hers], 2), "{tokens:?} {ended:?} {reader}");
+            }
+        }
+    }
+}
+
+#[test]
+fn one_person_who_got_an_alert_under_two_enrolments_has_both_copies_marked() {
+    let (mut marked, deleted) = corrected_with_tokens(&[7, 7], &[], 0, 2);
+    marked.sort();
+    assert_eq!((marked, deleted), (vec![1, 2], 3));
+}
+
+#[test]
+fn a_thread_follows_someone_who_was_removed_and_added_again() {
+    assert_eq!(corrected_with_tokens(&[7, 8, 9], &[1], 1, 3), (vec![1], 2));
+}
+
+/// Without tokens, nothing says which of the old enrolments a new one follows.
 #[test]
 #[should_panic(expected = "open bug: namesakes-both-enrol-again")]
 fn two_people_of_one_name_stay_apart_when_both_enrol_again() {

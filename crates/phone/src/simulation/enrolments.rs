@@ -2,9 +2,11 @@
 
 use lantern_notification::{Content, InvitationSecret, Notice};
 
+use super::storage::{read, stored_phone};
 use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
 use crate::keeper::{Record, State};
+use crate::store::Store;
 use crate::{AlertId, EnrolmentState, Event, Kind, Light, Member, OrganizerState, Reads};
 
 fn alert(id: u64, kind: Kind, text: &str) -> Content {
@@ -13,6 +15,13 @@ fn alert(id: u64, kind: Kind, text: &str) -> Content {
 
 fn notice(notice: Notice, sent_ms: u64, name: &str) -> Content {
     Content::notice(AlertId(sent_ms), notice, sent_ms, name)
+}
+
+pub(super) fn enrolled_as(token: u64, sent_ms: u64, name: &str) -> Content {
+    Content {
+        corrects: Some(AlertId(token)),
+        ..notice(Notice::Enrolled, sent_ms, name)
+    }
 }
 
 #[test]
@@ -260,7 +269,31 @@ fn an_enrolment_that_was_replaced_on_this_phone_follows_her_change_of_name() {
     assert_eq!(names, ["Ana Ruiz", "Ben", "Ana Ruiz"]);
 }
 
-/// The name is all that tells `status` that the first needs no warning.
+#[test]
+fn a_new_name_goes_to_the_enrolments_with_her_token_and_to_no_namesake() {
+    let mut world = World::new(1, |_| {});
+    let pairs = [world.pair.clone(), world.enrol_again(), world.enrol_again()];
+    for (pair, content) in [
+        (0, enrolled_as(7, 1, "Ana Riuz")),
+        (1, enrolled_as(8, 2, "Ana Ruiz")),
+        (0, notice(Notice::Replaced, 3, "")),
+        (1, notice(Notice::Replaced, 4, "")),
+        (2, enrolled_as(7, 5, "Ana Ruiz")),
+        (2, enrolled_as(7, 6, "Ana Obi")),
+    ] {
+        world.pair = pairs[pair].clone();
+        world.send_content(content);
+        world.publish(1);
+    }
+    let folder = stored_phone(&world);
+    read(folder.path(), &world, 0..world.pages.len(), |_| {});
+    let status = (Store::open(folder.path()).unwrap().1).status(at(world.now_ms()));
+    let names = status.organizers[0].enrolments.iter();
+    let names = Vec::from_iter(names.filter_map(|it| it.person.as_deref()));
+    assert_eq!(names, ["Ana Obi", "Ana Ruiz", "Ana Obi"]);
+}
+
+/// Without tokens, the name is all that tells `status` that the first needs no warning.
 #[test]
 #[should_panic(expected = "open bug: renamed-between-enrolments")]
 fn so_does_one_whose_name_changed_before_she_enrolled_again() {

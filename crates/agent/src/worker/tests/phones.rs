@@ -44,6 +44,31 @@ fn household() -> Bench {
 }
 
 #[test]
+fn a_persons_token_is_her_own_and_stays_for_as_long_as_she_keeps_the_phone() {
+    let mut bench = household();
+    bench.restart();
+    bench.put("ana", "Bo", &[]);
+    let invitation: Invitation = bench.invite("ana", false).parse().unwrap();
+    let device = bench.worker().listing.device.verifying_key();
+    let key = bench.phones["ana"].key.clone();
+    let (pair, reply) = invitation.accept(&key, &device, &mut bench.rng).unwrap();
+    let phone = Phone {
+        key,
+        contact: Contact::new(pair),
+        inbox: Vec::new(),
+        notices: Vec::new(),
+    };
+    bench.phones.insert("again".into(), phone);
+    bench.accept_all(&reply.to_string());
+    bench.drain();
+    bench.enrol("ana", "elsewhere");
+    bench.drain();
+    let [ana, bo, again, elsewhere] = ["ana", "bo", "again", "elsewhere"]
+        .map(|label| bench.phones[label].notices[0].corrects.unwrap());
+    assert!(ana == again && ana != bo && ana != elsewhere);
+}
+
+#[test]
 fn a_phone_is_told_when_it_is_enrolled_and_when_it_no_longer_is() {
     let mut bench = Bench::new(0);
     for id in ["moved", "removed", "robbed", "unwilling"] {
