@@ -175,6 +175,11 @@ pub enum Event {
     },
     /// Light reads have a queue, so alerts may be waiting until the next `Current`.
     Fetching,
+    /// Today's key for her was erased too soon, so her alerts cannot be opened. A new invitation mends that.
+    Unreadable {
+        organizer: u32,
+        organizer_name: String,
+    },
 }
 
 impl Event {
@@ -205,6 +210,13 @@ impl Event {
                 organizer,
                 organizer_name,
             } => Self::Revoked {
+                organizer: organizer.0,
+                organizer_name,
+            },
+            Unreadable {
+                organizer,
+                organizer_name,
+            } => Self::Unreadable {
                 organizer: organizer.0,
                 organizer_name,
             },

@@ -29,6 +29,7 @@ pub struct Events {
     /// What is stored may be out of date.
     cannot_store: bool,
     said_revoked: bool,
+    said_unreadable: bool,
     said_missed: bool,
 }
 
@@ -61,6 +62,14 @@ fn event_json(event: &Event) -> Value {
             organizer_name,
         } => json!({
             "event": "revoked",
+            "organizer": organizer,
+            "organizer_name": organizer_name,
+        }),
+        Event::Unreadable {
+            organizer,
+            organizer_name,
+        } => json!({
+            "event": "unreadable",
             "organizer": organizer,
             "organizer_name": organizer_name,
         }),
@@ -100,6 +109,7 @@ impl Events {
             said_waiting: false,
             cannot_store: false,
             said_revoked: false,
+            said_unreadable: false,
             said_missed: false,
         }
     }
@@ -110,8 +120,11 @@ impl Events {
             pruned(out, status.pruned_pages)?;
         }
         let mut status = status.clone();
-        (status.organizers)
-            .retain(|it| !(self.said_revoked && it.state == OrganizerState::Removed));
+        status.organizers.retain(|it| match it.state {
+            OrganizerState::Removed => !self.said_revoked,
+            OrganizerState::Unreadable => !self.said_unreadable,
+            _ => true,
+        });
         warnings(out, &status)
     }
 
@@ -130,6 +143,7 @@ impl Events {
     pub fn print(&mut self, out: &mut impl Write, event: &Event) -> io::Result<()> {
         self.said_waiting |= matches!(event, Event::Overflow);
         self.said_revoked |= matches!(event, Event::Revoked { .. });
+        self.said_unreadable |= matches!(event, Event::Unreadable { .. });
         self.said_missed |= matches!(event, Event::Pruned(_));
         match event {
             _ if self.json => json(out, &event_json(event)),
@@ -144,6 +158,7 @@ impl Events {
                 ..
             } => writeln!(out, "{}", enrolled(organizer_name, enrolment)),
             Event::Revoked { organizer_name, .. } => revoked(out, organizer_name),
+            Event::Unreadable { organizer_name, .. } => unreadable(out, organizer_name),
             Event::CannotStore { cause } => writeln!(
                 out,
                 "CANNOT STORE: {cause}. Alerts still come, and go to the inbox once there is room."
@@ -337,12 +352,7 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
                 && all.iter().any(|other| is_enrolled(other) && is_hers(other))
         };
         if organizer.state == OrganizerState::Unreadable {
-            writeln!(
-                out,
-                "UNREADABLE: clocks were ahead, so this phone erased today's key and cannot open \
-                 alerts from {}. Ask for a new invitation, and what was sent meanwhile.",
-                plain(&organizer.name)
-            )?;
+            unreadable(out, &organizer.name)?;
         }
         if matches!(organizer.state, Active | Waiting | Unenrolled) {
             for enrolment in all.iter().filter(|it| !is_reached(it)) {
@@ -359,6 +369,15 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     let mut removed = (status.organizers.iter()).filter(|it| it.state == OrganizerState::Removed);
     removed.try_for_each(|it| revoked(out, &it.name))
+}
+
+fn unreadable(out: &mut impl Write, organizer: &str) -> io::Result<()> {
+    writeln!(
+        out,
+        "UNREADABLE: clocks were ahead, so this phone erased today's key and cannot open \
+         alerts from {}. Ask for a new invitation, and what was sent meanwhile.",
+        plain(organizer)
+    )
 }
 
 fn revoked(out: &mut impl Write, organizer: &str) -> io::Result<()> {

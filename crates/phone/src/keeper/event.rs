@@ -32,6 +32,12 @@ pub enum Event {
         organizer: OrganizerId,
         organizer_name: String,
     },
+    /// Clocks that were ahead made the phone erase today's key for this organizer, so it cannot open her
+    /// alerts. Each run repeats it with its first recent page, and the status says when it is over.
+    Unreadable {
+        organizer: OrganizerId,
+        organizer_name: String,
+    },
     /// The storage is full or failing. The run goes on from memory and keeps trying. If it ends
     /// first, the next run reads the same pages and shows their alerts again.
     CannotStore {

@@ -208,6 +208,7 @@ impl State {
         // Versions come one by one, and only recent pages show that none is missing.
         if is_reading && self.current_for_ms(now) > 0 {
             self.note_revocations(now, events);
+            self.note_unreadable(now, events);
         }
         Ok(())
     }

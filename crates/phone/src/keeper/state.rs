@@ -76,6 +76,8 @@ pub(super) struct Run {
     pub revoked: Vec<OrganizerId>,
     /// Whether this run has told the app of those.
     pub told_revoked: bool,
+    /// Those whose alerts the app has been told that it cannot open.
+    pub unreadable: Vec<OrganizerId>,
     /// The app has been told that the storage fails.
     pub told_unstored: bool,
 }

@@ -191,6 +191,22 @@ impl State {
         }
     }
 
+    /// Tells of each organizer whose standing has become unreadable since the last call.
+    pub(super) fn note_unreadable(&mut self, now: Moment, events: &mut Vec<Event>) {
+        let known = std::mem::take(&mut self.run.unreadable);
+        let unreadable = (self.member.enrolments.iter()).filter(|it| self.is_unreadable(it, now));
+        for id in BTreeSet::from_iter(unreadable.map(|it| it.organizer)) {
+            let OrganizerStatus { name, state, .. } = self.organizer(id, now);
+            if state == OrganizerState::Unreadable {
+                self.run.unreadable.push(id);
+                events.extend((!known.contains(&id)).then_some(Event::Unreadable {
+                    organizer: id,
+                    organizer_name: name,
+                }));
+            }
+        }
+    }
+
     pub(super) fn as_of_ms(&self) -> Option<u64> {
         let running_ms = self.run_status.map(|it| it.as_of_ms);
         running_ms.or(self.progress.as_of_ms)

@@ -44,8 +44,12 @@ fn restarted(mut state: State) -> State {
 /// The relays' clocks and the phone's are three days ahead for so many pages. Returns
 /// the status once the shard is repaired and an alert is sent.
 fn status_after(false_pages: u64) -> Status {
+    status_and_events_after(false_pages, &mut Vec::new())
+}
+
+fn status_and_events_after(false_pages: u64, events: &mut Vec<Event>) -> Status {
     let (mut void, mut repaired) = (world(), world());
-    let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
+    let mut state = Trial::new(&void, 0).state;
     (state.apply(pages(&void, 0..5), at(void.now_ms()), events)).unwrap();
     void.round.0 += 3 * DAY;
     void.publish(false_pages as _);
@@ -72,7 +76,10 @@ fn a_phone_whose_clock_passed_midnight_early_with_the_relays_gets_alerts_after_t
 
 #[test]
 fn a_phone_that_erased_todays_key_says_so() {
-    let status = status_after(DAY + 1);
+    let mut events = Vec::new();
+    let status = status_and_events_after(DAY + 1, &mut events);
+    events.retain(|it| matches!(it, Event::Unreadable { .. }));
+    assert_eq!(events.len(), 1);
     assert_eq!(status.organizers[0].state, OrganizerState::Unreadable);
     assert!(!status.is_healthy());
 }
