@@ -110,6 +110,8 @@ pub struct Organizer {
     pub name: String,
     pub standing: Standing,
     pub enrolments: Vec<EnrolmentStatus>,
+    /// The numbers of those that have ended, but whose person has enrolled again here. They need no warning.
+    pub superseded: Vec<u32>,
     pub left: Vec<Left>,
 }
 
@@ -324,6 +326,7 @@ impl From<phone::Status> for Status {
             name: it.name,
             standing: it.state,
             enrolments: it.enrolments,
+            superseded: it.superseded,
             left: it.left.into_iter().map(Into::into).collect(),
         };
         Self {

@@ -342,15 +342,8 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
         use OrganizerState::{Active, Unenrolled, Waiting};
         let all = &organizer.enrolments;
         let is_enrolled = |it: &EnrolmentStatus| it.state == EnrolmentState::Enrolled;
-        let is_reached = |it: &EnrolmentStatus| {
-            // One that was replaced before its first notice has no name.
-            let is_nameless = it.state == EnrolmentState::Replaced && it.person.is_none();
-            let is_hers = |other: &EnrolmentStatus| {
-                other.person == it.person || (is_nameless && other.number > it.number)
-            };
-            it.state != EnrolmentState::Waiting
-                && all.iter().any(|other| is_enrolled(other) && is_hers(other))
-        };
+        let is_reached =
+            |it: &EnrolmentStatus| is_enrolled(it) || organizer.superseded.contains(&it.number);
         if organizer.state == OrganizerState::Unreadable {
             unreadable(out, &organizer.name)?;
         }

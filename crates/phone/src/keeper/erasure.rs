@@ -48,15 +48,8 @@ impl State {
             self.record.erasure.moved.contains(&it.number)
                 && it.contact.pair().first_day_ms() > now_ms
         };
-        let is_enrolled = |it: &&Enrolment| it.state == EnrolmentState::Enrolled;
-        let is_hers = |it: &&Enrolment| {
-            enrolment.person.is_none()
-                || it.person == enrolment.person
-                || it.shares_token(enrolment)
-        };
-        let all = self.member.with(enrolment.organizer);
-        is_enrolled(&enrolment)
+        enrolment.state == EnrolmentState::Enrolled
             && lacks_key(enrolment)
-            && all.filter(is_enrolled).filter(is_hers).all(lacks_key)
+            && self.member.reaching(enrolment).all(lacks_key)
     }
 }

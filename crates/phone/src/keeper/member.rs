@@ -156,11 +156,36 @@ impl Member {
         self.numbered(number)?.token
     }
 
+    /// The last with the same token.
+    fn latest<'a>(&'a self, enrolment: &'a Enrolment) -> &'a Enrolment {
+        let latest = (self.enrolments.iter()).rfind(|it| it.shares_token(enrolment));
+        latest.unwrap_or(enrolment)
+    }
+
+    /// The enrolments that the organizer sends to, and that seem to be for the same person as `hers`.
+    pub(super) fn reaching<'a>(
+        &'a self,
+        hers: &'a Enrolment,
+    ) -> impl Iterator<Item = &'a Enrolment> {
+        let is_hers = |it: &Enrolment| match (hers.token, &hers.person) {
+            _ if it.shares_token(hers) => true,
+            (Some(_), None) => false,
+            // She has moved to another phone. If not, she may have been removed and added again.
+            (Some(_), _) if self.latest(hers).state == EnrolmentState::Replaced => false,
+            // It may have been replaced before its first notice.
+            (None, None) if hers.state != EnrolmentState::Removed && it.number > hers.number => {
+                true
+            }
+            _ => it.person == hers.person,
+        };
+        (self.with(hers.organizer))
+            .filter(move |it| it.state == EnrolmentState::Enrolled && is_hers(it))
+    }
+
     /// Under the person's present name, of which only her latest enrolment hears.
     pub(super) fn status_of(&self, enrolment: &Enrolment) -> EnrolmentStatus {
-        let latest = (self.enrolments.iter()).rfind(|it| it.shares_token(enrolment));
         EnrolmentStatus {
-            person: latest.unwrap_or(enrolment).person.clone(),
+            person: self.latest(enrolment).person.clone(),
             ..enrolment.status()
         }
     }

@@ -55,6 +55,8 @@ pub struct OrganizerStatus {
     #[serde(rename = "standing")]
     pub state: OrganizerState,
     pub enrolments: Vec<EnrolmentStatus>,
+    /// The numbers of those that have ended, but whose person has enrolled again here. They need no warning.
+    pub superseded: Vec<u32>,
     pub left: Vec<Left>,
 }
 
@@ -250,6 +252,10 @@ impl State {
                 _ if any(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ => OrganizerState::Unenrolled,
             },
+            superseded: (enrolments.clone())
+                .filter(|it| self.member.has_ended(it.number))
+                .filter_map(|it| self.member.reaching(it).next().and(Some(it.number)))
+                .collect(),
             enrolments: enrolments.map(|it| self.member.status_of(it)).collect(),
             left: left.cloned().collect(),
         }

@@ -293,6 +293,42 @@ fn a_new_name_goes_to_the_enrolments_with_her_token_and_to_no_namesake() {
     assert_eq!(names, ["Ana Obi", "Ana Ruiz", "Ana Obi"]);
 }
 
+#[test]
+fn an_ended_enrolment_needs_no_warning_only_if_the_same_person_has_enrolled_again() {
+    use Notice::{Removed, Replaced};
+    for (first, end, (token, name), is_superseded) in [
+        (Some(""), Replaced, (8, "Ben"), false),
+        (Some(""), Replaced, (8, ""), false),
+        (Some(""), Removed, (8, ""), false),
+        (Some("Ana"), Replaced, (8, "Ana"), false),
+        (Some("Ana"), Removed, (8, "Ben"), false),
+        (Some(""), Replaced, (7, ""), true),
+        (Some("Ana"), Replaced, (7, "Anna"), true),
+        (Some("Ana"), Removed, (7, "Anna"), true),
+        // She was added again.
+        (Some("Ana"), Removed, (8, "Ana"), true),
+        (None, Replaced, (7, "Ana"), true),
+    ] {
+        let mut world = World::new(1, |_| {});
+        let later = world.enrol_again();
+        let enrolled = first.map(|name| enrolled_as(7, 1, name));
+        for content in enrolled.into_iter().chain([notice(end, 2, "")]) {
+            world.send_content(content);
+        }
+        world.pair = later;
+        world.send_content(enrolled_as(token, 3, name));
+        world.publish(3);
+        let mut trial = Trial::new(&world, 0);
+        trial.run_through(&world);
+        let status = trial.state.status(at(world.now_ms()));
+        assert_eq!(
+            status.organizers[0].superseded,
+            Vec::from_iter(is_superseded.then_some(1)),
+            "{first:?} {end:?} {token} {name}"
+        );
+    }
+}
+
 /// Without tokens, the name is all that tells `status` that the first needs no warning.
 #[test]
 #[should_panic(expected = "open bug: renamed-between-enrolments")]
