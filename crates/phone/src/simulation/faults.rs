@@ -16,6 +16,8 @@ pub enum Fault {
     Stale,
     /// The same, but it sends no ticks and says so when asked.
     OutOfTouch,
+    /// The same, and it refuses feeds and pages that it lacks.
+    CatchesUp,
     /// As when its ticks wait in the same queue as its pages.
     NeverTicks,
     /// Asks every phone to move.

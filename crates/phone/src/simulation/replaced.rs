@@ -41,7 +41,11 @@ fn a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages() {
     world.publish(100);
     let every = Duration::from_secs(10);
     let ways = [Reads::Stream, Reads::Poll, Reads::Doze { every }];
-    for (fault, within_ms) in [(Fault::OutOfTouch, 30_000), (Fault::Stale, 90_000)] {
+    for (fault, within_ms) in [
+        (Fault::OutOfTouch, 30_000),
+        (Fault::CatchesUp, 30_000),
+        (Fault::Stale, 90_000),
+    ] {
         for (seed, reads) in (0..18).zip(ways.into_iter().cycle()) {
             let mut trial = with_old_relays(&world, seed, fault, replaced_ms);
             trial.reads = reads;
@@ -60,6 +64,7 @@ fn an_outage_costs_a_question_a_minute_and_none_if_all_relays_are_down() {
     world.publish(10);
     for (fault, expected) in [
         (Fault::OutOfTouch, 5..=14),
+        (Fault::CatchesUp, 5..=14),
         (Fault::Busy, 5..=14),
         (Fault::Dead, 0..=0),
         (Fault::Frozen, 0..=14),

@@ -107,7 +107,9 @@ impl Replicas {
             return saved_ms;
         };
         during.end.min(match fault {
-            Fault::Stale | Fault::Paused | Fault::Frozen | Fault::OutOfTouch => u64::MAX,
+            Fault::Stale | Fault::Paused | Fault::Frozen | Fault::OutOfTouch | Fault::CatchesUp => {
+                u64::MAX
+            }
             Fault::Late { ms } => saved_ms + ms,
             Fault::Creeps => saved_ms + (saved_ms - during.start) / 8,
             Fault::Trickles => 2 * saved_ms - during.start,
@@ -253,7 +255,11 @@ impl Replicas {
             page if page < held.start => Err(Trouble::Status(gone)),
             page => Ok(page),
         };
+        let catches_up = self.fault(relay, now_ms) == Some(Fault::CatchesUp);
+        let busy = Err(Trouble::Busy(Duration::from_secs(1)));
         match words[..] {
+            ["buckets", _, "feed", ..] if catches_up => return busy,
+            ["buckets", _, "pages", page] if catches_up && number(page) >= held.end => return busy,
             ["directory", version, "changes", "1"] => {
                 let (directories, version) = (&self.directories, number(version) as u32);
                 let next = directories.version(version).ok_or(Trouble::Status(404))?;
@@ -275,7 +281,7 @@ impl Replicas {
             }
             ["buckets", _, "head"] => {
                 let Range { start, end } = self.claimed(relay);
-                let current = self.fault(relay, now_ms) != Some(Fault::OutOfTouch);
+                let current = !catches_up && self.fault(relay, now_ms) != Some(Fault::OutOfTouch);
                 let head = format!(r#"{{"first":{start},"next":{end},"current":{current}}}"#);
                 self.push(relay, now_ms, head.into(), Part::Bytes);
             }

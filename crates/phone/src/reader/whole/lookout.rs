@@ -20,6 +20,8 @@ const GIVE_UP_MS: u64 = 30_000;
 pub(super) struct Lookout {
     asked: Option<Box<(Source, BufferedConnection)>>,
     tries: Backoff,
+    /// When the next page was first late. A relay that answers and then refuses does not put it off.
+    late_ms: Option<u64>,
 }
 
 impl Lookout {
@@ -27,12 +29,15 @@ impl Lookout {
         Self {
             asked: None,
             tries: LOOKS,
+            late_ms: None,
         }
     }
 
-    /// It asks only a relay to which it has a connection, and so none that is down or turns it away.
-    pub fn ask_if_due(&mut self, reading: &mut Reading, feeds: &Feeds) {
-        if self.asked.is_some() || !reading.clock.has_come(self.tries.at_ms) {
+    /// Call it while the next page is late. After `wait_ms` it asks a relay to which it has a
+    /// connection, and so none that is down.
+    pub fn ask_if_due(&mut self, reading: &mut Reading, feeds: &Feeds, wait_ms: u64) {
+        let first_ms = *self.late_ms.get_or_insert(reading.now_ms()) + wait_ms;
+        if self.asked.is_some() || !reading.clock.has_come(self.tries.at_ms.max(first_ms)) {
             return;
         }
         let fed = feeds.answered().map(|feed| feed.source);

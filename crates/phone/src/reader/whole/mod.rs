@@ -386,8 +386,8 @@ impl Whole<'_> {
         };
         let must_tour = must_ask && reading.clock.has_come(late_ms + timeout_ms);
         self.feeds.dial_if_due(reading, self.held, must_tour);
-        if must_tour {
-            self.lookout.ask_if_due(reading, &self.feeds);
+        if must_ask {
+            self.lookout.ask_if_due(reading, &self.feeds, timeout_ms);
         }
     }
 
