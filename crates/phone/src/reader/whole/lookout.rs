@@ -33,6 +33,11 @@ impl Lookout {
         }
     }
 
+    /// The waits between questions stay as long, since stalls come in runs.
+    pub fn note_page(&mut self) {
+        (self.asked, self.late_ms) = (None, None);
+    }
+
     /// Call it while the next page is late. After `wait_ms` it asks a relay to which it has a
     /// connection, and so none that is down.
     pub fn ask_if_due(&mut self, reading: &mut Reading, feeds: &Feeds, wait_ms: u64) {

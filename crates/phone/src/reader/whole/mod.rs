@@ -304,7 +304,7 @@ impl Whole<'_> {
         if self.held.top(reading) > top {
             self.feeds.won(reading, feed, !reading.is_overdue());
             (self.looks, self.suggests_directory) = (LOOKS, None);
-            self.lookout = Lookout::new();
+            self.lookout.note_page();
         } else {
             self.pull.note_page(reading.now_ms());
         }
