@@ -12,3 +12,4 @@ Passing over every replaced enrolment that has a later one would hide, on a shar
 
 **Test.** `an_enrolment_that_was_replaced_on_this_phone_follows_her_change_of_name`.
 `so_does_one_whose_name_changed_before_she_enrolled_again` is expected to fail, as `renamed-between-enrolments`. That phone has heard just what it would if one person had left it and another had come.
+That now holds only for enrolments without a [token](bug-enrolments-joined-by-name.md).

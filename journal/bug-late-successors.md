@@ -10,6 +10,6 @@
 A model testing that on real processes forked a shard with it, in two runs of two. A relay that had been replaced earlier came back, two replicas lost their disks, and the third was off for a minute.
 The empty disks took the old relay's log, and gave four or five saved pages' numbers to other pages. An empty disk cannot tell whether a dropped relay was ever voted out, so it must wait.
 
-Phones in this case may know none of the remaining relays, and then need a newer `directories` folder, as with 0.4.0. A dropped relay has the new version, but answers that it is catching up, which makes no phone ask for one.
+Phones in this case may know none of the remaining relays. They [ask a dropped one](bug-phones-miss-directory.md) for the new version.
 
 **Tests.** `late_successors_link_although_no_replica_that_stays_is_up` is expected to fail. Its control keeps every link, and goes on. `empty_disks_do_not_go_on_from_a_relay_that_was_replaced` fails with the attempt.

@@ -19,7 +19,7 @@ goes on and has its own copy, if a later one has that name.
 
 **Tests.** `two_people_of_one_name_stay_apart_when_either_enrols_again`, and `a_thread_runs_through_three_enrolments_of_which_the_second_had_no_name` against going too far.
 
-**Still open** (`namesakes-both-enrol-again`). If both enrol again, or the phone has yet to hear that her old enrolment has ended, the two old copies show the same signs, and her correction marks both.
+**Still open** for enrolments without a [token](bug-enrolments-joined-by-name.md) (`namesakes-both-enrol-again`). If both enrol again, or the phone has yet to hear that her old enrolment has ended, the two old copies show the same signs, and her correction marks both.
 No rule on the phone can do better: the two ways to pair old and new enrolments leave it the same state. Marking neither would let her own outdated copy pass for right.
 A cure needs the notice to name the enrolment that it replaces. `two_people_of_one_name_stay_apart_when_both_enrol_again` is expected to fail.
 

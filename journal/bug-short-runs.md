@@ -1,0 +1,18 @@
+# Short runs behind a cache never read their backlog
+
+**Found by** a model testing the phone, as a lead.
+
+**How it showed.** On real processes a phone was away for 175 pages, and then ran for 8 s at a time behind a cache that adds 60 ms. After four runs its cursor had not moved, and an alert from its absence had not come. With no delay one run read it all.
+
+**Cause.** The last 160 pages come newest first, and a cache gives one a round trip, so they take about 10 s. The cursor moved only after that, and a run's end drops the pages ahead of it.
+
+**Fix.** Behind a cache a further connection reads from the cursor meanwhile. A copy of that phone showed the alert in its first run, and each run moved the cursor by 83 to 111 pages.
+Taking turns on one connection was not tried: it would halve the recent pages that a run shows.
+
+**Cost.** One more connection to the cache for those seconds. If the link is the limit, the two share it. A phone that is away for more pages than a run can read still falls behind.
+
+**Tests.** `short_runs_read_a_backlog_through_a_cache`, and two beside it for repeated and pruned pages.
+
+**Still open** (`short-runs-on-a-thin-link`). In the simulation the same happens without a cache, if no run is long enough for the link to carry 160 pages, about 740 kB. One longer run reads everything. No fix was tried:
+a second request beside every feed would compete in each returning crowd, and storing the pages ahead changes what a restart shows to relays.
+`so_they_do_on_a_link_that_carries_fewer_than_the_recent_pages_in_a_run` is expected to fail.
