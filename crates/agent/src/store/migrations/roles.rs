@@ -2,8 +2,8 @@
 //! copies go, and their headings are noted as other names for what they copied. A column such as
 //! "Email", which says more than who is who, stays a field.
 //!
-//! Nothing says which fields were copies. So one that differs for anybody stays as it is, unless it
-//! names one group under a heading that was always taken for groups.
+//! Nothing says which fields were copies. So one goes only if its heading then gives everyone just
+//! what she had under it: see journal/bug-upgrade-changes-group.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,7 @@ use crate::store::file;
 use crate::store::vault::Vault;
 
 const PRESENT: u8 = 1;
+const IMPORT: i64 = 11;
 const ROLES: i64 = 40 << 32;
 /// How the headings end that were taken for ids, and those that were taken for groups. Another
 /// field may only happen to agree with them.
@@ -35,38 +36,51 @@ enum Meaning {
     Groups(BTreeSet<String>),
 }
 
-/// Of those who have a field, how many have each thing in it.
+/// What people have under all spellings of a field.
 #[derive(Default)]
 struct Counts {
-    all: u32,
-    ids: u32,
-    names: u32,
+    /// Values that are not blank, and those among them that are part of her name.
+    values: u32,
     parts: u32,
-    in_groups: u32,
-    lists: u32,
-    groups: BTreeSet<String>,
+    /// For each of [`originals`], how many people have it here.
+    copies: [u32; 3],
+    /// For each of them, whether anyone has something else here.
+    differs: [bool; 3],
 }
 
 pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
-    let (mut fields, mut people) = (BTreeMap::<String, Counts>::new(), 0);
+    let mut fields = BTreeMap::<String, Counts>::new();
+    let (mut owners, mut groups) = ([0; 3], BTreeSet::new());
     rewrite(db, vault, PEOPLE, |_, plain| {
-        let ((id, name, hers, groups), _) = person(plain)?;
-        people += 1;
-        for (field, value) in hers.iter().filter(|it| !it.1.is_empty()) {
-            let counts = fields.entry(group_key(field)).or_default();
-            counts.all += 1;
-            counts.ids += u32::from(*value == id);
-            counts.names += u32::from(*value == name);
-            counts.parts += u32::from(name_heading(field).is_some() && is_within(value, &name));
-            let group = groups.get(value).map(|it| group_key(it));
-            counts.in_groups += u32::from(group.is_some());
-            counts.lists += u32::from(group.is_none() && value.contains(", "));
-            counts.groups.extend(group);
+        let (person, _) = person(plain)?;
+        let (originals, (_, name, hers, her_groups)) = (originals(&person), &person);
+        for (count, original) in owners.iter_mut().zip(originals) {
+            *count += u32::from(original != Some(""));
+        }
+        groups.extend(her_groups.iter().map(|it| group_key(it)));
+        let mut seen = BTreeSet::new();
+        for (field, value) in hers {
+            let key = group_key(field);
+            let is_counted = seen.insert(key.clone()) && !value.is_empty();
+            let counts = fields.entry(key).or_default();
+            counts.values += u32::from(!value.is_empty());
+            counts.parts += u32::from(name_heading(field).is_some() && is_within(value, name));
+            for (at, original) in originals.into_iter().enumerate() {
+                match original == Some(value.as_str()) {
+                    true => counts.copies[at] += u32::from(is_counted),
+                    false => counts.differs[at] = true,
+                }
+            }
         }
         None
     })?;
+    // Those whom it has yet to bring were not counted.
+    let sql = "SELECT count(*) > 0 FROM rows WHERE place >> 32 = ?";
+    let is_importing: bool = db.query_row(sql, [IMPORT], |row| row.get(0))?;
     let meanings = fields.into_iter().filter_map(|(key, counts)| {
-        let meaning = counts.meaning(&key, people)?;
+        let is_copy =
+            |at: usize| !is_importing && !counts.differs[at] && counts.copies[at] == owners[at];
+        let meaning = counts.meaning(&key, [0, 1, 2].map(is_copy), &groups)?;
         Some((key, meaning, false))
     });
     let mut meanings = Vec::from_iter(meanings);
@@ -98,9 +112,16 @@ fn person(plain: &[u8]) -> Option<(Person, &[u8])> {
     postcard::take_from_bytes(plain.strip_prefix(&[PRESENT])?).ok()
 }
 
+/// What a field may be a copy of: her id, her name and her group. It is blank if she has none. With
+/// several groups it is `None`, since a filter would take her for each of them.
+fn originals((id, name, _, groups): &Person) -> [Option<&str>; 3] {
+    let group = groups.first().map_or("", String::as_str);
+    [Some(id), Some(name), (groups.len() <= 1).then_some(group)]
+}
+
 impl Counts {
-    fn meaning(self, key: &str, people: u32) -> Option<Meaning> {
-        let holds = |count: u32| 2 * count >= self.all;
+    fn meaning(&self, key: &str, is_copy: [bool; 3], groups: &BTreeSet<String>) -> Option<Meaning> {
+        let [has_ids, has_names, has_groups] = is_copy;
         let word = simplify(key);
         let is_id = IDS.split(' ').any(|it| word.ends_with(it));
         let is_name = name_heading(key) == Some(NameHeading::Whole);
@@ -109,13 +130,12 @@ impl Counts {
             Some(NameHeading::First | NameHeading::Last)
         );
         match () {
-            () if matches!(key, "id" | "name" | "groups") => None,
-            () if is_id && self.ids == people && self.all == people => Some(Meaning::Id),
-            () if is_part && holds(self.parts) => Some(Meaning::NamePart),
-            () if is_name && self.names == people => Some(Meaning::Name),
-            () if is_among(&word, GROUPS) && holds(self.in_groups) && self.lists == 0 => {
-                Some(Meaning::Groups(self.groups))
-            }
+            () if self.values == 0 || matches!(key, "id" | "name" | "groups") => None,
+            () if is_id && has_ids => Some(Meaning::Id),
+            // These stay fields, so no value changes.
+            () if is_part && 2 * self.parts >= self.values => Some(Meaning::NamePart),
+            () if is_name && has_names => Some(Meaning::Name),
+            () if is_among(&word, GROUPS) && has_groups => Some(Meaning::Groups(groups.clone())),
             () => None,
         }
     }
@@ -123,23 +143,101 @@ impl Counts {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::sync::Arc;
 
-    fn is_copy(key: &str, all: u32, ids: u32, names: u32) -> bool {
-        let counts = Counts {
-            all,
-            ids,
-            names,
-            ..Counts::default()
+    use rusqlite::Connection;
+
+    use super::*;
+    use crate::Roles;
+    use crate::store::migrations::apply_through;
+
+    /// Her fields and her groups. Her id is her number, and her name that after an N.
+    type Details<'a> = (&'a [(&'a str, &'a str)], &'a [&'a str]);
+
+    /// Whether any field goes. It asserts that every heading gives everyone what it gave.
+    fn drops(people: &[Details], is_importing: bool) -> bool {
+        let (mut db, vault) = (
+            Connection::open_in_memory().unwrap(),
+            Arc::new(Vault::generate()),
+        );
+        apply_through(&mut db, &vault, 5).unwrap();
+        let db = db.transaction().unwrap();
+        let put = |place: i64, plain| {
+            file::write_row(&db, place, &vault.seal(&place.to_be_bytes(), plain)).unwrap()
         };
-        counts.meaning(key, 5).is_some()
+        for (number, (fields, groups)) in (0..).zip(people) {
+            let (id, name) = (format!("{number}"), format!("N{number}"));
+            let plain = postcard::to_stdvec(&(PRESENT, id, name, fields, groups));
+            put(PEOPLE << 32 | number, plain.unwrap());
+        }
+        if is_importing {
+            put(IMPORT << 32, Vec::new());
+        }
+        let rows = |table| {
+            let mut rows = Vec::new();
+            let read = |_, plain: &[u8]| {
+                rows.push(plain.to_vec());
+                None
+            };
+            rewrite(&db, &vault, table, read).map(|()| rows).unwrap()
+        };
+        let values = |roles: &Roles, plain: &[u8]| {
+            let ((id, name, fields, groups), _) = person(plain).unwrap();
+            let person = crate::Person {
+                id,
+                name,
+                fields,
+                groups,
+            };
+            let fields = roles.expand(person).fields.into_iter();
+            let filled = fields.filter(|it| !it.1.is_empty());
+            BTreeSet::from_iter(filled.map(|(field, value)| (group_key(&field), value)))
+        };
+        let before = rows(PEOPLE);
+        drop_copies(&db, &vault).unwrap();
+        let (after, roles) = (rows(PEOPLE), rows(ROLES >> 32).pop());
+        let roles = roles.map_or(Roles::default(), |it| postcard::from_bytes(&it).unwrap());
+        for (before, after) in before.iter().zip(&after) {
+            assert_eq!(values(&roles, after), values(&Roles::default(), before));
+        }
+        before != after
+    }
+
+    const NORTH: Details = (&[("Group", "north")], &["north"]);
+
+    #[test]
+    fn a_field_of_groups_goes_only_if_it_is_everyones_only_group() {
+        assert!(drops(&[NORTH, NORTH, (&[("Group", "")], &[])], false));
+        let others: [Details; 6] = [
+            (&[("Group", "south")], &[]),
+            (&[("Group", "south")], &["north"]),
+            (&[("Group", "north")], &["informers", "north"]),
+            (&[("Group", "east, north")], &["east", "north"]),
+            (&[], &["north"]),
+            (&[], &["informers"]),
+        ];
+        for other in others {
+            assert!(!drops(&[NORTH, NORTH, other], false), "{other:?}");
+        }
     }
 
     #[test]
-    fn a_field_is_a_copy_only_under_a_usual_heading_and_if_it_is_for_everyone() {
-        assert!(is_copy("member number", 5, 5, 0) && is_copy("full name", 5, 0, 5));
-        assert!(!is_copy("flat number", 5, 4, 0) && !is_copy("flat number", 4, 4, 0));
-        assert!(!is_copy("full name", 5, 0, 4) && !is_copy("full name", 3, 0, 3));
-        assert!(!is_copy("signed by", 3, 0, 3) && !is_copy("signed by", 5, 0, 5));
+    fn an_id_or_a_name_goes_only_under_a_usual_heading_and_if_it_is_everyones() {
+        for (heading, [first, second]) in [("Member no", ["0", "1"]), ("Full name", ["N0", "N1"])] {
+            let drops = |one, other| drops(&[(one, &[]), (other, &[])], false);
+            let (upper, hers) = (heading.to_uppercase(), [(heading, first)]);
+            let (his, twice) = ([(heading, second)], [(&*upper, first), hers[0]]);
+            let differing = [(&*upper, "other"), hers[0]];
+            assert!(drops(&hers, &his));
+            assert!(!drops(&hers, &hers) && !drops(&hers, &[]));
+            assert!(!drops(&twice, &[]) && !drops(&differing, &his));
+        }
+        let unusual = [("Flat number", "0"), ("Signed by", "N0")];
+        assert!(!drops(&[(&unusual, &[])], false));
+    }
+
+    #[test]
+    fn nothing_goes_while_an_import_may_bring_someone_who_differs() {
+        assert!(!drops(&[NORTH], true));
     }
 }

@@ -323,18 +323,14 @@ fn an_export_by_0_4_0_imports_after_the_upgrade() {
              9,Ana Vega,South,no,enrolled,1,Ana,Ruiz,{group},3B\n"
         )
     };
-    assert!(
-        her.import(&export("South"), "")
-            .unwrap()
-            .contains("1 unchanged")
-    );
-    let complaint = her.import(&export("North"), "").unwrap_err();
-    assert!(complaint.contains("skip that column"), "{complaint}");
-    assert!(
-        her.import(&export("North"), "--skip Group")
-            .unwrap()
-            .contains("1 unchanged")
-    );
+    for (group, options, outcome) in [
+        ("North", "", "1 unchanged"),
+        ("South", "--skip Group", "1 unchanged"),
+        ("South", "", "1 updated"),
+    ] {
+        let said = her.import(&export(group), options).unwrap();
+        assert!(said.contains(outcome), "{said}");
+    }
 }
 
 /// The backup is from `stores/make-imported`.
@@ -345,16 +341,19 @@ fn of_the_fields_that_0_4_0_stored_only_true_copies_go() {
     let fields = |id| json!(her.person(id).person.fields);
     let differing =
         json!({"Member number": "1", "First name": "Ana", "Last name": "Ruiz", "Flat": "3B"});
-    assert_eq!(fields("9"), differing);
     let whole = json!({"Member number": "2", "First name": "Bo", "Last name": "Li", "Flat": "1A"});
-    assert_eq!(fields("2"), whole);
-    let values: Value = her.client.get("fields/Group", &()).unwrap();
-    let one = |value| json!({"value": value, "people": 1});
-    assert_eq!(values, json!([one("North"), one("South")]));
+    let [differing, copied] = [differing, whole.clone()].map(|mut it| {
+        it["Group"] = "North".into();
+        it
+    });
+    assert_eq!([&fields("9"), &fields("2")], [&differing, &copied]);
+    let values = || her.client.get::<Value>("fields/Group", &()).unwrap();
+    assert_eq!(values(), json!([{"value": "North", "people": 2}]));
     let list = "Member number,First name,Last name,Group\n2,Bo,Li,North\n07700900123,Di,Wu,\n";
     let said = her.import(list, "").unwrap();
-    assert!(said.contains("1 new, 0 updated, 1 unchanged"), "{said}");
+    assert!(said.contains("1 new, 1 updated"), "{said}");
     assert_eq!([fields("2"), fields("9")], [whole, differing]);
+    assert_eq!(values(), json!([{"value": "North", "people": 2}]));
     assert!(her.person("07700900123").opted_out);
 }
 
