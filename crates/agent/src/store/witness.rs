@@ -3,6 +3,7 @@
 //! A small file outside the folder, the *witness*, follows the count of commits in the store's
 //! header. A store that is behind it has lost something. Each of the two also knows when its own
 //! file was made, so a copy shows as one, and a copy of the store needs a witness that is none.
+//! Every copy can work out the name of the store's first witness, so it tells on older ones too.
 //! See journal/bug-copied-folder.md.
 
 use std::fs::{DirBuilder, File, Metadata};
@@ -56,7 +57,10 @@ impl Store {
     /// `folder` is where witnesses are kept.
     pub fn ask_witness(&self, folder: &Path) -> Result<Option<PutBack>, Error> {
         let Some(origin) = self.origin()? else {
-            return Ok(None);
+            let was_witnessed = self.first_origin()?.path(folder).exists();
+            return Ok(was_witnessed.then_some(PutBack {
+                had_no_proxy: false,
+            }));
         };
         let (heard, commits) = (hear(&origin.path(folder)), self.commits()?);
         let is_ahead =
@@ -70,15 +74,16 @@ impl Store {
 
     /// After a restore, the old witness stays to tell on other copies, and the store gets another.
     pub fn leave_witness(&self) -> Result<(), Error> {
-        self.delete::<Origin>(ORIGIN..=ORIGIN)
+        let (witness, birth) = (rand::random(), self.birth()?);
+        self.put(ORIGIN, &Origin { witness, birth })
     }
 
     /// From now on the witness is told of each commit. Without one, any copy is taken for an old one.
     pub fn keep_witness(&self, folder: &Path, has_proxy: bool) -> Result<(), Error> {
-        let known = self.origin()?;
+        let (known, first) = (self.origin()?, self.first_origin()?);
         let origin = Origin {
-            witness: known.map_or_else(rand::random, |it| it.witness),
-            birth: self.birth()?,
+            witness: known.unwrap_or(first).witness,
+            ..first
         };
         if known != Some(origin) {
             self.put(ORIGIN, &origin)?;
@@ -111,6 +116,14 @@ impl Store {
         {
             tracing::warn!(%error, "a copy of the folder will need a review");
         }
+    }
+
+    /// For a store that has never had a witness.
+    fn first_origin(&self) -> Result<Origin, Error> {
+        Ok(Origin {
+            witness: u128::from_be_bytes(self.tag("witness", &[]).as_chunks().0[0]),
+            birth: self.birth()?,
+        })
     }
 
     fn origin(&self) -> Result<Option<Origin>, Error> {
@@ -208,5 +221,28 @@ mod tests {
             }
             store.set_commits(latest).unwrap();
         }
+    }
+
+    #[test]
+    fn a_copy_from_before_the_first_witness_is_taken_for_an_old_one() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let [file, witnesses] = ["agent.db", "witnesses"].map(|it| dir.path().join(it));
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let copy = std::fs::read(&file).unwrap();
+        let store = Store::open(dir.path(), &lock).unwrap();
+        let store = store.rekey(&lock).unwrap();
+        assert!(store.ask_witness(&witnesses).unwrap().is_none());
+        store.keep_witness(&witnesses, false).unwrap();
+        assert!(store.ask_witness(&witnesses).unwrap().is_none());
+        drop(store);
+        std::fs::write(file, copy).unwrap();
+        let store = Store::open(dir.path(), &lock).unwrap();
+        let put_back = store.ask_witness(&witnesses).unwrap();
+        assert!(put_back.is_some_and(|it| !it.had_no_proxy));
+
+        let other = dir.path().join("other");
+        Store::create(&other, &lock, |_| Ok(())).unwrap();
+        let other = Store::open(&other, &lock).unwrap();
+        assert!(other.ask_witness(&witnesses).unwrap().is_none());
     }
 }
