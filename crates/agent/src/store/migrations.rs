@@ -14,6 +14,7 @@ use roaring::RoaringBitmap;
 use rusqlite::{Connection, OptionalExtension, Transaction};
 use rusqlite_migration::{HookResult, M, Migrations};
 
+use super::spares;
 use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
@@ -29,15 +30,29 @@ const FORMAT_9: &str =
     "CREATE TABLE spare_tags (tag BLOB PRIMARY KEY, alert INTEGER NOT NULL) WITHOUT ROWID";
 
 /// Fails unless this release knows it.
+///
+/// Releases with one copy of the number wrote only 1, 2 and 5. Any other that is one bit from one of
+/// those is that one, damaged. Taken at its word, it would have the wrong steps rewrite every row.
 pub fn format(db: &Connection) -> Result<u32, Error> {
-    match db.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        known @ 1..=LATEST => Ok(known),
-        0 => Err(Error::Unreadable),
-        later => Err(Error::UnknownFormat(later)),
+    match (stated_format(db)?, spares::exist(db)?) {
+        (0, _) | (3, false) => Err(Error::Unreadable),
+        (9, false) => Ok(1),
+        (6 | 10, false) => Ok(2),
+        (4 | 7, false) => Ok(5),
+        (known @ 1..=LATEST, _) => Ok(known),
+        (later, _) => Err(Error::UnknownFormat(later)),
     }
 }
 
+fn stated_format(db: &Connection) -> rusqlite::Result<u32> {
+    db.pragma_query_value(None, "user_version", |row| row.get(0))
+}
+
 pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
+    let stated = stated_format(db)?;
+    if (1..LATEST).contains(&stated) && format(db)? != stated {
+        db.pragma_update(None, "user_version", format(db)?)?;
+    }
     apply_through(db, vault, LATEST)
 }
 
@@ -141,4 +156,19 @@ fn to_format_10(db: &Transaction, vault: &Vault) -> HookResult {
 /// Alerts gain the bearers of their groups and values at the end, which are an empty list.
 fn to_format_11(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, ALERTS, |_, it| Some([it, &[0]].concat()))
+}
+
+#[test]
+fn a_flipped_bit_in_an_older_stores_format_changes_none_of_its_steps() {
+    let converted = |stated: u32| {
+        let (mut db, place) = (Connection::open_in_memory().unwrap(), ALERTS << 32);
+        let vault = Arc::new(Vault::generate());
+        apply_through(&mut db, &vault, 5).unwrap();
+        let sealed = vault.seal(&place.to_be_bytes(), vec![0; 500]);
+        super::file::write_row(&db, place, &sealed).unwrap();
+        db.pragma_update(None, "user_version", stated).unwrap();
+        apply(&mut db, &vault).unwrap();
+        spares::copy(&db, "rows", place).unwrap().unwrap().len()
+    };
+    assert_eq!([4, 7].map(converted), [converted(5); 2]);
 }
