@@ -170,6 +170,10 @@ fn hold_for_review(
 /// What must be known before any relay is dialled: whether the folder was put back, and the route.
 pub(super) fn prepare(store: &Store, options: &mut Options) -> Result<Profile, Error> {
     let mut profile = Profile::load(store)?;
+    store.compare_copies::<Profile>(0)?;
+    if store.has_lost_write()? {
+        store.transaction(|| hold_for_review(store, &mut profile, None))?;
+    }
     if let Some(folder) = &options.witness_folder
         && let Some(put_back) = store.ask_witness(folder)?
     {
@@ -234,5 +238,26 @@ mod tests {
         std::fs::write(path, bytes).unwrap();
         let started = Agent::start(dir.path(), &Lock::key([2; 32]), Options::default()).await;
         assert!(matches!(started, Err(Error::WrongPassphrase)));
+    }
+
+    #[test]
+    fn a_proxy_whose_write_was_lost_is_not_dialled_round() {
+        let (dir, lock) = new_store();
+        let store = Store::open(dir.path(), &lock).unwrap();
+        let mut profile = Profile::default();
+        store.put(0, &profile).unwrap();
+        let old = store.sealed_rows(crate::store::Table::Profile).remove(0);
+        profile.route = "127.0.0.1:9050".parse().unwrap();
+        store.put(0, &profile).unwrap();
+        let new = store.sealed_rows(crate::store::Table::Profile).remove(0);
+        drop(store);
+        let db = rusqlite::Connection::open(dir.path().join("agent.db")).unwrap();
+        db.execute("UPDATE rows SET sealed = ?", [old]).unwrap();
+        db.execute("UPDATE spare_rows SET sealed = ?", [new])
+            .unwrap();
+        drop(db);
+        let store = Store::open(dir.path(), &lock).unwrap();
+        let profile = prepare(&store, &mut Options::default()).unwrap();
+        assert!(!profile.knows_route(None));
     }
 }

@@ -39,6 +39,7 @@ impl Store {
     /// Lifts the fault for an owner who reads everything again.
     pub fn clear_fault(&self) {
         self.access.fault.take();
+        self.is_reconciled.set(false);
     }
 
     pub fn set_fault(&self, error: Error) -> Error {

@@ -111,6 +111,8 @@ pub(crate) struct Store {
     mended: Cell<u64>,
     /// The places of rows that are mended at each read, and have yet to be written.
     to_mend: RefCell<BTreeSet<i64>>,
+    /// No two copies of a row were in dispute when all were last compared, with no fault since.
+    is_reconciled: Cell<bool>,
     /// Only while the agent runs.
     stamps: Option<Arc<Stamps>>,
 }
@@ -185,6 +187,7 @@ impl Store {
             damaged: RefCell::default(),
             mended: Cell::new(0),
             to_mend: RefCell::default(),
+            is_reconciled: Cell::new(false),
             stamps: None,
         }
     }
@@ -278,6 +281,7 @@ impl Store {
     }
 
     fn unseal<R: Row>(&self, place: i64, sealed: &[u8]) -> Result<Option<R>, Error> {
+        self.check_spare(place, sealed)?;
         let mut plain = self.vault.open(&place.to_be_bytes(), sealed);
         if plain.is_none()
             && let Some(sound) = spares::best(&self.db, &self.vault, place)?

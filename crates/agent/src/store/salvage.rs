@@ -39,11 +39,10 @@ impl Store {
         let vault = Arc::new(vault);
         if spares::exist(&db)? {
             let old = Self::migrated(db, &path, vault)?;
-            let is_broken = |table: &&str| file::check_integrity(&old.db, table).is_err();
             return match old.replace_file(sound_table(&old.db), &wrapped, &adjust) {
                 // The sound copy may be one that was cut short, and the broken one have what it lacks.
                 Err(Error::Damaged(_) | Error::Unreadable | Error::NoDirectory)
-                    if ROW_TABLES.into_iter().filter(is_broken).count() == 1 =>
+                    if has_one_broken_table(&old.db) =>
                 {
                     old.replace_file(None, &wrapped, adjust)
                 }
@@ -111,6 +110,9 @@ impl Store {
         new.transaction(|| {
             self.copy_rows_of(sound, &new.db)?;
             (TAG_TABLES.iter()).try_for_each(|it| copy_tags(&self.db, &new.db, it))?;
+            if self.has_dispute(&new.db)? {
+                new.note_lost_write()?;
+            }
             new.reconcile_index()
         })?;
         new.lineage = new.find(rekey::LINEAGE)?.unwrap_or_default();
@@ -120,6 +122,20 @@ impl Store {
         drop(new);
         copy.persist(&self.path).map_err(|it| it.error)?;
         Ok(File::open(dir)?.sync_all()?)
+    }
+
+    /// Whether the copies of any row that `new` has disagree. One sound table outweighs a broken one.
+    fn has_dispute(&self, new: &Connection) -> Result<bool, Error> {
+        if has_one_broken_table(&self.db) {
+            return Ok(false);
+        }
+        let mut places = new.prepare("SELECT place FROM rows")?;
+        for place in places.query_map([], |row| row.get(0))? {
+            if self.is_disputed(place?).unwrap_or(false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn copy_rows_of(&self, sound: Option<&str>, to: &Connection) -> Result<(), Error> {
@@ -179,6 +195,11 @@ impl Store {
         }
         Ok(last)
     }
+}
+
+fn has_one_broken_table(db: &Connection) -> bool {
+    let is_broken = |table: &&str| file::check_integrity(db, table).is_err();
+    ROW_TABLES.into_iter().filter(is_broken).count() == 1
 }
 
 /// A tree whose root has been overwritten can be sound and yet lack rows, so the fuller counts.

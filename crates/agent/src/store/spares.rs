@@ -1,13 +1,15 @@
 //! A second copy of every row and of the wrapped key, in tables of their own.
 //!
 //! It shares no page with the first but the file's header, and triggers write it in the same commit.
-//! Seals tell which of two copies is right. See journal/bug-flipped-bit.md.
+//! Seals tell which of two copies is right. See journal/bug-flipped-bit.md. If both open and
+//! differ, the disk has lost a write, and nothing tells which is newer: see journal/bug-lost-write.md.
 
 use rusqlite::{Connection, OptionalExtension};
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::vault::{self, Vault};
-use super::{Store, file};
+use super::{Row, Store, Table, file, unless_damaged};
 use crate::error::Error;
 
 pub(super) const ROW_TABLES: [&str; 2] = ["rows", "spare_rows"];
@@ -32,6 +34,17 @@ const SCHEMA: &str = "
 pub(super) struct Sound {
     pub sealed: Vec<u8>,
     pub plain: Zeroizing<Vec<u8>>,
+}
+
+/// Rows 0 to 2 of its table are those of marks and the witness.
+const LOST_WRITE: u32 = 3;
+
+/// Some row may be older than it should be, and the organizer has yet to be asked for a review.
+#[derive(Serialize, Deserialize)]
+struct LostWrite;
+
+impl Row for LostWrite {
+    const TABLE: Table = Table::Mark;
 }
 
 pub(super) fn exist(db: &Connection) -> rusqlite::Result<bool> {
@@ -81,7 +94,63 @@ pub(super) fn best(db: &Connection, vault: &Vault, place: i64) -> rusqlite::Resu
 }
 
 impl Store {
+    /// Whether both copies of the row open, and differ.
+    pub(super) fn is_disputed(&self, place: i64) -> rusqlite::Result<bool> {
+        let [first, second] = ROW_TABLES.map(|table| copy(&self.db, table, place));
+        let open = |it: Option<Vec<u8>>| self.vault.open(&place.to_be_bytes(), &it?);
+        Ok(open(first?)
+            .zip(open(second?))
+            .is_some_and(|it| it.0 != it.1))
+    }
+
+    /// For a row that is acted on before [`Self::reconcile`].
+    pub fn compare_copies<R: Row>(&self, number: u32) -> Result<(), Error> {
+        match self.read(|_| Ok(self.is_disputed(R::TABLE.place(number))?))? {
+            true => self.note_lost_write(),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if the copies have come to disagree since they were reconciled, so that they are again.
+    pub(super) fn check_spare(&self, place: i64, sealed: &[u8]) -> Result<(), Error> {
+        let is_disputed = self.is_reconciled.get()
+            && copy(&self.db, ROW_TABLES[1], place)?.is_some_and(|it| it != sealed)
+            && self.is_disputed(place)?;
+        match is_disputed {
+            true => Err(Error::Storage("the disk has lost a write".into())),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn note_lost_write(&self) -> Result<(), Error> {
+        self.put(LOST_WRITE, &LostWrite)
+    }
+
+    pub fn has_lost_write(&self) -> Result<bool, Error> {
+        Ok(unless_damaged(self.find::<LostWrite>(LOST_WRITE))?.is_none_or(|it| it.is_some()))
+    }
+
+    /// Once a review has been asked for.
+    pub fn forget_lost_write(&self) -> Result<(), Error> {
+        self.delete::<LostWrite>(LOST_WRITE..=LOST_WRITE)
+    }
+
+    /// Each place comes with whether only one copy has a row there. One that opens was either added
+    /// or deleted by a lost write, unless the other copy has it under a damaged place.
+    fn show_lost_write(&self, differing: &[(i64, bool)]) -> rusqlite::Result<bool> {
+        let mut unexplained = 0;
+        for &(place, is_alone) in differing {
+            if is_alone {
+                unexplained += best(&self.db, &self.vault, place)?.map_or(-1, |_| 1);
+            } else if self.is_disputed(place)? {
+                return Ok(true);
+            }
+        }
+        Ok(unexplained > 0)
+    }
+
     /// Makes the two copies agree, and says whether that changed anything. It reads the whole file.
+    /// A lost write is noted first, since this leaves no sign of it.
     pub fn reconcile(&self) -> Result<bool, Error> {
         let sql = "
             SELECT place, other.place IS NULL FROM rows LEFT JOIN spare_rows AS other USING (place)
@@ -92,6 +161,10 @@ impl Store {
             let rows = statement.query_map([], |row| row.try_into())?;
             Ok(rows.collect::<Result<_, _>>()?)
         })?;
+        let is_lost = self.read(|_| Ok(self.show_lost_write(&differing)?))?;
+        if is_lost {
+            self.note_lost_write()?;
+        }
         // Searches ask both copies, so a full disk can leave it for another start.
         let _unwritten = self.reconcile_index();
         let mut is_changed = false;
@@ -102,13 +175,19 @@ impl Store {
                 None if is_alone => self.write(&|db| file::delete_row(db, place)),
                 None => continue,
             };
-            // On a full disk each read falls back on the other copy.
+            // On a full disk each read falls back on the other copy, if only one opens.
             is_changed |= written.is_ok();
+            if is_lost {
+                written?;
+            }
         }
         if is_changed {
             self.damaged.take();
+        }
+        if is_changed && !is_lost {
             self.note_mended();
         }
+        self.is_reconciled.set(true);
         Ok(is_changed)
     }
 }

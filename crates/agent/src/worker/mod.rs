@@ -144,6 +144,7 @@ impl Worker {
         }
         let _unwritten = self.store.write_mended();
         self.health.begun = true;
+        self.follow_lost_write()?;
         self.requeue()?;
         self.assume_review();
         for number in without_bearers {

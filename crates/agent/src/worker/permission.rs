@@ -66,6 +66,19 @@ impl Worker {
         Ok(())
     }
 
+    /// Any row may be out of date then, as in a folder that was copied back.
+    pub(super) fn follow_lost_write(&mut self) -> Result<(), Error> {
+        if !self.store.has_lost_write()? {
+            return Ok(());
+        }
+        self.profile.change(&self.store, |it| {
+            it.unreviewed.get_or_insert(Unreviewed { backup_ms: None });
+            it.salvaged = true;
+        })?;
+        self.ask_for_review(None)?;
+        self.store.forget_lost_write()
+    }
+
     /// Does to a folder that was copied back what a restore does to a backup.
     fn ask_for_review(&mut self, backup_ms: Option<u64>) -> Result<(), Error> {
         self.keys.cohorts.retire_if(|_| true);

@@ -275,7 +275,7 @@ impl Worker {
         if self.profile.salvaged {
             text += " It was rebuilt from what could be read: check that your latest alerts are listed.";
         }
-        if mended > 0 {
+        if mended > 0 && !self.profile.salvaged {
             text += &format!(" Entries that were mended, with nothing lost: {mended}.");
         }
         if !people.is_empty() {

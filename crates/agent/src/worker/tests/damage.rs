@@ -244,3 +244,102 @@ fn a_damaged_root_of_the_first_copy_is_damage_and_no_lack_of_a_directory() {
         "{refusal:?}"
     );
 }
+
+impl Bench {
+    /// Stops the agent, and changes its file.
+    fn tamper(&mut self, sql: &str) {
+        self.worker = None;
+        let db = rusqlite::Connection::open(self.dir.path().join("agent.db")).unwrap();
+        let old = self.dir.path().join("old.db");
+        db.execute("ATTACH ? AS old", [old.to_str()]).unwrap();
+        let triggers = rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
+        db.set_db_config(triggers, false).unwrap();
+        db.execute_batch(sql).unwrap();
+    }
+
+    /// It has cancelled an alert, and `old.db` is from before that.
+    fn after_a_cancel() -> Self {
+        let mut bench = Bench::new(1);
+        let alert = bench.sent(to_all("wrong"));
+        let [old, new] = ["old.db", "agent.db"].map(|it| bench.dir.path().join(it));
+        std::fs::copy(new, old).unwrap();
+        bench.worker().cancel(alert).unwrap();
+        bench
+    }
+
+    fn assert_is_held_for_a_lost_write(&mut self) {
+        for _ in 0..2 {
+            self.round(|_| true);
+            assert_eq!(self.phones_with("wrong"), 0);
+            assert!(self.status().needs_review);
+            let warning = self.warning(Concern::Damage).unwrap();
+            assert!(!warning.contains("nothing lost"), "{warning}");
+            self.restart();
+        }
+        let decisions = crate::Decisions {
+            other_alerts: Some(crate::AlertDecision::Cancel),
+            ..Default::default()
+        };
+        self.worker().confirm(decisions).unwrap();
+        self.worker().erase_damaged().unwrap();
+        self.restart();
+        assert!(!self.status().needs_review && self.warning(Concern::Damage).is_none());
+        self.sent(to_all("right"));
+        self.drain();
+        assert_eq!(self.texts("0"), ["right"]);
+    }
+}
+
+fn undo(table: &str) -> String {
+    format!("INSERT OR REPLACE INTO {table} SELECT * FROM old.{table} WHERE place >> 32 IN (5, 9)")
+}
+
+#[test]
+fn a_write_that_either_copy_has_lost_needs_a_review() {
+    for table in ["rows", "spare_rows"] {
+        let lone = format!("DELETE FROM {table} WHERE place >> 32 = 5");
+        for sql in [undo(table), lone] {
+            let mut bench = Bench::after_a_cancel();
+            bench.tamper(&sql);
+            bench.restart();
+            bench.assert_is_held_for_a_lost_write();
+        }
+    }
+}
+
+#[test]
+fn neither_a_rebuild_nor_a_new_key_hides_a_lost_write() {
+    let lock = Lock::key(LOCK);
+    for is_rebuilt in [true, false] {
+        let mut bench = Bench::after_a_cancel();
+        bench.tamper(&undo("rows"));
+        match is_rebuilt {
+            true => crate::interface::salvage::salvage(bench.dir.path(), &lock).unwrap(),
+            false => crate::Agent::change_lock(bench.dir.path(), &lock, &lock).unwrap(),
+        }
+        bench.restart();
+        bench.assert_is_held_for_a_lost_write();
+    }
+}
+
+#[test]
+fn a_running_agent_notices_a_lost_write_when_it_reads_the_row() {
+    let mut bench = Bench::after_a_cancel();
+    let path = bench.dir.path().join("agent.db");
+    let mut with_flat = |flat: &str| {
+        let mut person = bench.worker().person("0").unwrap().person;
+        person.fields.insert("flat".into(), flat.into());
+        bench.worker().upsert(vec![person]).unwrap();
+        bench.worker().store.compact().unwrap();
+        bench.worker().store.sealed_rows(Table::People).remove(0)
+    };
+    let (old, new) = (with_flat("1"), with_flat("2"));
+    let mut bytes = std::fs::read(&path).unwrap();
+    let at = bytes.windows(new.len()).position(|it| it == new).unwrap();
+    bytes[at..][..new.len()].copy_from_slice(&old);
+    std::fs::write(path, bytes).unwrap();
+    bench.worker().store.drop_cache();
+    assert!(bench.worker().person("0").is_err());
+    bench.worker().step(Vec::new());
+    bench.assert_is_held_for_a_lost_write();
+}
