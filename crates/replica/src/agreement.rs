@@ -4,7 +4,8 @@
 //! sign only when no other page of that number can be certified.
 //!
 //! Two majorities of six share an honest replica, so there a majority's confirmations settle it, and
-//! nothing less does. Two majorities of an odd number may share only a leader that lies, so there:
+//! nothing less does. One that cannot hear them all learns of them from two replicas' signatures.
+//! Two majorities of an odd number may share only a leader that lies, so there:
 //!
 //! * One more than a majority has confirmed it. The rest and the liar are then too few.
 //! * Or a majority has, and so has a majority of the shard's [witnesses](crate::witness).
@@ -82,6 +83,13 @@ impl Agreement {
             || confirmed >= self.before.settings.majority()
                 && vouched > 0
                 && vouched > witnesses(&self.before, self.shard).len() / 2
+    }
+
+    /// Whether two of six have signed. One of them is honest, so a majority has confirmed the page.
+    /// Among five it may have signed for want of an objection, which shows nothing.
+    pub fn is_seconded(&self, has_signed: impl Fn(&RelayId) -> bool) -> bool {
+        let replicas = self.before.replicas(self.shard).iter();
+        excludes_forks(&self.before) && replicas.filter(|it| has_signed(it)).count() >= 2
     }
 
     /// Whether a majority of `named`'s replicas has confirmed it, and nobody has objected in time.

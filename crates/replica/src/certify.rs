@@ -192,7 +192,8 @@ impl Certifier {
             |(_, it): &(_, &mut Waiting)| it.is_released && !it.is_done && it.fetched.is_none();
         for (&number, waiting) in self.waiting.iter_mut().filter(due) {
             let is_unopposed = waiting.agreement.is_unopposed(&waiting.directory, now_ms);
-            if waiting.agreement.is_certain() {
+            let is_seconded = (waiting.agreement).is_seconded(|it| waiting.signed.contains_key(it));
+            if waiting.agreement.is_certain() || is_seconded {
                 // Pages are served in order, so a later one is no news for one that still waits.
                 self.alone_since_ms.take_if(|_| is_first);
             } else if !is_unopposed

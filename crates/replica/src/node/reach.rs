@@ -103,7 +103,7 @@ impl<S: Store> Node<S> {
 
     /// The directory drops a replaced relay at once, which is right for one that was seized. It stays a
     /// voter until the swap, so a replica that cannot go on without it takes it back until then.
-    /// Having a leader is not enough: each signer must hear the confirmations for itself.
+    /// Having a leader is not enough: signers must hear the confirmations for themselves.
     fn review_needed(&mut self) {
         let own = self.report();
         let reports = self.gate.reports().map(|(_, it)| it).chain([&own]);

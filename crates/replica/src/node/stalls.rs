@@ -19,6 +19,8 @@ use crate::store::Store;
 const EXPIRY_ROUNDS: u64 = 2;
 /// A replica that is passed over can unseat only a leader that has led for this long.
 const REJOIN_MS: u64 = 30_000;
+/// Longer than pings take to bring a leader the directory for which its peers hold signatures back.
+const SIGNATURES_MS: u64 = 5_000;
 
 impl<S: Store> Node<S> {
     pub(super) fn tick_watch(&mut self) {
@@ -38,7 +40,8 @@ impl<S: Store> Node<S> {
     }
 
     /// Whether this leader's rounds are committed, and their certificates need every replica that is
-    /// in touch. No other leader could then do better.
+    /// in touch. For a while no other leader could do better. After that its followers may be cut apart,
+    /// and one of them may reach replicas that it cannot.
     fn only_awaits_signatures(&self) -> bool {
         let voters = &self.chain.membership.voters;
         let others = voters
@@ -46,7 +49,9 @@ impl<S: Store> Node<S> {
             .filter(|it| self.gate.report_of(**it).is_some());
         // Pages that name an older version wait for one more round, which another might make.
         let in_force = self.setup.directories.at_time(self.clock.wall_ms(self.now));
+        let since_ms = self.now.steady_ms.saturating_sub(SIGNATURES_MS);
         self.leads()
+            && self.certifier.overdue(since_ms).next().is_none()
             && self.certifier.newest_directory() >= Some(in_force.version)
             && others.count() + 1 == majority(voters.len())
     }

@@ -3,18 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rand::RngExt;
-
 use super::checker::Violation;
 use super::scenarios::{Outcome, running_among};
+use super::stars::{cut, cut_around_a_majority};
 use super::world::World;
 use super::{assert_each_passes, seeds};
 use crate::Role;
-use crate::membership::majority;
-
-fn cut(world: &mut World, one: usize, other: usize) {
-    world.network.cut.extend([(one, other), (other, one)]);
-}
 
 /// Links the first organizers' agents, each to these replicas and no others.
 fn link(world: &mut World, agents: &[&[usize]]) {
@@ -74,14 +68,7 @@ fn an_agent_that_reaches_a_connected_majority_is_served() {
     assert_each_passes(seeds(), |seed| {
         let count = [3, 5, 6][seed as usize % 3];
         let mut world = running_among(count as u8, seed);
-        let sound = rand::seq::index::sample(&mut world.rng, count, majority(count)).into_vec();
-        for one in 0..count {
-            for other in 0..one {
-                if !(sound.contains(&one) && sound.contains(&other)) && world.rng.random() {
-                    cut(&mut world, one, other);
-                }
-            }
-        }
+        let sound = cut_around_a_majority(&mut world, count);
         link(&mut world, &[&sound]);
         settles_on_one_of(&mut world, &sound, 40_000)
     });

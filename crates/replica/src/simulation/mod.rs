@@ -13,6 +13,7 @@ mod liveness;
 mod network;
 mod scenarios;
 mod six;
+mod stars;
 mod unsteady;
 mod world;
 

@@ -166,22 +166,3 @@ fn a_page_is_served_four_trips_after_its_proposal_and_five_with_two_down() -> Ou
     }
     Ok(())
 }
-
-/// Two replicas are down, and two of the others reach the leader and not each other.
-#[test]
-#[should_panic(expected = "open bug: star-majority")]
-fn a_bare_majority_publishes_while_two_of_its_followers_are_cut_apart() {
-    let goes_on = |replicas: u8, is_cut: bool| {
-        let mut world = running_among(replicas, 1);
-        (replicas - 2..replicas).for_each(|index| world.kill(index.into()));
-        if is_cut {
-            world.network.cut.extend([(1, 2), (2, 1)]);
-        }
-        world.publish(8, 60_000).is_ok()
-    };
-    assert!(goes_on(5, false) && goes_on(6, false));
-    assert!(
-        goes_on(5, true) || goes_on(6, true),
-        "open bug: star-majority"
-    );
-}

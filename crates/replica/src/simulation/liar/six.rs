@@ -185,6 +185,19 @@ fn followers_that_were_told_different_pages_go_on_by_themselves() {
     });
 }
 
+/// Had the pair signed, they could not drop their page, and the other three would be too few.
+#[test]
+fn a_pair_that_has_only_the_liars_signature_does_not_add_its_own() -> Outcome {
+    let mut liar = Liar::among(6, 1);
+    liar.cut(&[4, 5], &[1, 2, 3]);
+    liar.branch(&[4, 5])?;
+    liar.branch_unsigned(&[1, 2, 3])?;
+    liar.hold_for(3_000)?;
+    liar.world.network.heal();
+    liar.world.proposing = true;
+    liar.world.publish(8, 20_000).map(drop)
+}
+
 /// Two of them must drop their page, and after a restart they cannot tell whether they signed it.
 #[test]
 #[should_panic(expected = "open bug: stopped-by-a-liar")]
