@@ -8,3 +8,11 @@ With no fault its head once went from 63 to 30 and back. No phone lost an alert 
 **Fix.** `Held::new` joins the followed pages to the copy on disk. If a gap lies between them, the relay is not current. Joining them for a relay that is not current too was tried first, and gains nothing.
 
 **Test.** `a_follower_whose_own_copy_lags_is_current_only_with_the_pages_that_it_follows`. On real processes the head was stale in 0 of 10 samples afterwards.
+
+## An empty copy, or one far behind
+
+A second model found that the fix left two cases. With an empty copy the relay gave 503 for every page that it followed. With a copy over 160 pages behind, its head went back and it gave 404.
+
+**Fix.** Until the version is in force, a relay whose copy is not current and is behind the followed pages answers as a follower. From then on it follows no more, and lags like any replica that is cut from its leader.
+
+**Test.** `it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy`, on real processes.

@@ -22,6 +22,17 @@ pub struct Public {
 }
 
 impl Public {
+    /// Whether the relay is only to become a replica, and has followed the shard further than its copy goes.
+    fn still_follows(&self, bucket: Bucket) -> bool {
+        let directories = self.versions.get();
+        let (in_force, latest) = (directories.at_time(now_ms()), directories.latest());
+        latest.settings.shard_of(bucket).is_some_and(|shard| {
+            !in_force.replicas(shard).contains(&self.me)
+                && latest.replicas(shard).contains(&self.me)
+                && self.monitor.following.next_page(shard) > self.shards.next_page(shard)
+        })
+    }
+
     /// Keeps a repair that would void pages unawares from entering the mesh here. Once another relay
     /// has it, phones and agents go by it, so it is taken from a peer whatever it says.
     fn check_repairs(&self, next: &Directory) -> Result<(), String> {
@@ -76,7 +87,11 @@ impl Source for Public {
     }
 
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable> {
-        holder(self, bucket)?.pages().ok_or(Unavailable::CatchingUp)
+        let held = holder(self, bucket)?;
+        if !held.is_current() && self.still_follows(bucket) {
+            return Err(Unavailable::NotHeld);
+        }
+        held.pages().ok_or(Unavailable::CatchingUp)
     }
 
     fn is_current(&self, bucket: Bucket) -> bool {

@@ -1,4 +1,5 @@
 //! Shards under faults.
 
+mod learner;
 mod old_image;
 mod stalls;
