@@ -37,6 +37,9 @@ pub(super) struct Reach {
     calm_ms: u64,
     /// When it last stood still, or heard too few to go on even with the dropped voters.
     away_ms: u64,
+    /// The most pages beyond our log that a peer has reported, and by when the next should follow.
+    pages_elsewhere: u64,
+    next_elsewhere_ms: u64,
     pub needed: BTreeSet<RelayId>,
 }
 
@@ -136,7 +139,17 @@ impl<S: Store> Node<S> {
             self.reach.away_ms = now_ms;
         }
         let mut overdue = self.certifier.overdue(now_ms.saturating_sub(STALL_MS));
-        if dropped.is_empty() || self.is_following() && overdue.next().is_none() {
+        // Pages that come without a voter show that the shard has a leader. A learner must still reach
+        // that leader, dropped or not, since the swap waits for it.
+        let known = own.pages_logged.max(self.reach.pages_elsewhere);
+        let theirs = self.gate.reports().map(|(_, it)| it.pages_archived);
+        if let Some(pages) = theirs.max().filter(|it| *it > known) {
+            self.reach.pages_elsewhere = pages;
+            self.reach.next_elsewhere_ms = now_ms + self.settings().page_gap_ms() + TELL_EVERY_MS;
+        }
+        let votes = own.trust == Trust::Sound && group.votes(self.setup.me);
+        let has_leader = self.is_following() || votes && now_ms < self.reach.next_elsewhere_ms;
+        if dropped.is_empty() || has_leader && overdue.next().is_none() {
             self.reach.calm_ms = now_ms;
         }
         // Its own absence is no stall of the shard.

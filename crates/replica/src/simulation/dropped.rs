@@ -98,6 +98,17 @@ fn a_replica_that_was_paused_or_cut_off_for_any_time_does_not_link_it_again() ->
     Ok(())
 }
 
+#[test]
+fn nor_does_a_follower_that_is_cut_from_the_leader_alone() {
+    assert_each_passes(few_seeds(), |seed| {
+        let fault = |world: &mut World, _| super::stars::cut(world, 0, 1);
+        match is_linked_again(([5, 6][seed as usize % 2], &[]), (seed, 10_000), fault)? {
+            true => Err(Violation::Stuck("it is linked again".into())),
+            false => Ok(()),
+        }
+    });
+}
+
 /// With two down, a live relay is replaced, and so is its successor before it votes.
 fn replace_twice(replicas: u8, seed: u64, gap_ms: u64) -> Outcome {
     let (mut world, next) = (running_among(replicas, seed), usize::from(replicas));
