@@ -17,6 +17,8 @@ pub(crate) struct Gate {
     /// Each was made after its sender learned of our start, and by the sender's newest start.
     pub reports: BTreeMap<RelayId, (Report, u64)>,
     pub since_ms: u64,
+    /// When a survey first gave a floor that is [doubtful](crate::recovery::Floor::is_doubtful).
+    pub doubted_ms: Option<u64>,
     pub report_due_ms: u64,
 }
 
@@ -34,6 +36,7 @@ impl Gate {
             floor: sound.then(Position::default),
             reports: BTreeMap::new(),
             since_ms: now.steady_ms,
+            doubted_ms: None,
             report_due_ms: 0,
         }
     }

@@ -31,6 +31,7 @@ pub(crate) fn floor(surveyed: Option<Floor>, own: &Report) -> Option<Floor> {
         true => Some(Floor {
             term: own.term,
             last: own.last,
+            is_doubtful: false,
         }),
         false => surveyed,
     }

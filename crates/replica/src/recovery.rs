@@ -22,7 +22,8 @@ use crate::membership::{Membership, majority};
 use crate::position::Position;
 
 /// How long a survey waits for the last replica before it assumes that at most one disk is bad.
-const SURVEY_WAIT_MS: u64 = 3_000;
+/// It is also longer than pings take to bring a directory.
+pub(crate) const SURVEY_WAIT_MS: u64 = 3_000;
 
 /// One start of one replica. The nonce tells apart two starts that chose one count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,7 +103,7 @@ pub(crate) struct Report {
     pub swept: bool,
     /// Whether it holds every page, so that nobody else's copy is needed.
     pub complete: bool,
-    /// Its clock is off or it has resigned, so it leads only if nobody else can.
+    /// Its clock is off, it has resigned or it reaches no majority, so it leads only if nobody else can.
     pub reluctant: bool,
     /// The leaders under which it has lately seen no page for too long.
     pub passed_over: Vec<RelayId>,
@@ -117,14 +118,28 @@ pub(crate) struct Report {
 pub(crate) struct Floor {
     pub term: u64,
     pub last: Position,
+    /// A majority's disks may have forgotten a swap, and the surveyor's the directory that called for it.
+    pub is_doubtful: bool,
+}
+
+/// A replica in a later version of the directory, which has come into force.
+pub(crate) struct Successor {
+    pub id: RelayId,
+    /// The version now in force has it too.
+    pub is_listed: bool,
 }
 
 /// Returns the floor if `reports`, which include the surveyor's own, are enough to give one.
 ///
-/// The newest committed membership in the reports says who must answer. It cannot be out of date
-/// in a way that matters: the old voters count in every quorum until a swap is finished, and
-/// whoever holds the entry that finishes it knows that the swap began.
-pub(crate) fn survey(reports: &BTreeMap<RelayId, &Report>, waited_ms: u64) -> Option<Floor> {
+/// The newest committed membership in the reports says who must answer. The old voters count in
+/// every quorum until a swap is finished, and whoever holds the entry that finishes it knows that the
+/// swap began. So it is out of date only if a majority of its voters have forgotten that. Then the log
+/// is with the `successors` of its version.
+pub(crate) fn survey(
+    reports: &BTreeMap<RelayId, &Report>,
+    successors: impl FnOnce(u32) -> Vec<Successor>,
+    waited_ms: u64,
+) -> Option<Floor> {
     let membership = &reports
         .values()
         .max_by_key(|report| report.commit.index)?
@@ -139,34 +154,63 @@ pub(crate) fn survey(reports: &BTreeMap<RelayId, &Report>, waited_ms: u64) -> Op
     // Going on from a log that lacks a certified page would give its number to another page.
     let logged = voters().map(|report| report.pages_logged).max();
     let archived = reports.values().map(|report| report.pages_archived).max();
-    let covered = [&membership.voters, &membership.outgoing]
-        .iter()
-        .all(|set| covers(set, reports, waited_ms));
+    let mut unheard = successors(membership.version);
+    unheard.retain(|it| !membership.votes(it.id) && !reports.contains_key(&it.id));
+    let sets = [&membership.voters, &membership.outgoing].into_iter();
+    let tallies = Vec::from_iter(
+        sets.filter(|it| !it.is_empty())
+            .map(|it| Tally::of(it, reports)),
+    );
+    let covered = tallies.iter().all(|tally| {
+        // One that has been replaced in its turn may never answer, so a mere power cut does not wait for it.
+        let lacks_a_successor = unheard.iter().any(|it| it.is_listed || tally.lost > 0);
+        tally.covers(lacks_a_successor, waited_ms)
+    });
     let floor = Floor {
         term: reports.values().map(|report| report.term).max()?,
         last: voters().map(|report| report.last).max()?,
+        is_doubtful: tallies.iter().any(Tally::is_doubtful),
     };
     (covered && logged >= archived).then_some(floor)
 }
 
-/// Whether every majority of `voters` includes one whose report can be believed.
-fn covers(voters: &[RelayId], reports: &BTreeMap<RelayId, &Report>, waited_ms: u64) -> bool {
-    let count = |trust| {
-        let trusts = voters
-            .iter()
-            .map(|id| reports.get(id).map(|report| report.trust));
-        trusts.filter(|found| *found == trust).count()
-    };
-    let silent = count(None);
-    let lost = count(Some(Trust::Lost));
-    let unproven = count(Some(Trust::Unproven));
-    let bad_disks = if waited_ms < SURVEY_WAIT_MS {
-        lost + unproven
-    } else {
-        lost.max(unproven.min(1))
-    };
-    // With nobody silent, whatever survives anywhere has been reported and waiting adds nothing.
-    silent == 0 || silent + bad_disks < majority(voters.len())
+/// One set of voters, by how far each can be believed.
+struct Tally {
+    majority: usize,
+    silent: usize,
+    lost: usize,
+    unproven: usize,
+}
+
+impl Tally {
+    fn of(voters: &[RelayId], reports: &BTreeMap<RelayId, &Report>) -> Self {
+        let count = |trust| {
+            let trusts = voters
+                .iter()
+                .map(|id| reports.get(id).map(|report| report.trust));
+            trusts.filter(|found| *found == trust).count()
+        };
+        Self {
+            majority: majority(voters.len()),
+            silent: count(None),
+            lost: count(Some(Trust::Lost)),
+            unproven: count(Some(Trust::Unproven)),
+        }
+    }
+
+    /// Whether every majority includes one whose report can be believed.
+    fn covers(&self, lacks_a_successor: bool, waited_ms: u64) -> bool {
+        let is_certain = self.silent + self.lost + self.unproven < self.majority;
+        let silent = self.silent.max(lacks_a_successor.into());
+        let bad_disks = self.lost.max(self.unproven.min(1));
+        let is_assumed = waited_ms >= SURVEY_WAIT_MS && silent + bad_disks < self.majority;
+        // With nobody silent, whatever survives anywhere has been reported and waiting adds nothing.
+        is_certain || is_assumed || silent == 0
+    }
+
+    fn is_doubtful(&self) -> bool {
+        self.lost + self.unproven.min(1) >= self.majority
+    }
 }
 
 #[cfg(test)]
@@ -195,7 +239,7 @@ mod tests {
 
     fn floor(reports: &[Report], waited_ms: u64) -> Option<u64> {
         let reports = (0..).map(RelayId).zip(reports).collect();
-        survey(&reports, waited_ms).map(|floor| floor.last.index)
+        survey(&reports, |_| Vec::new(), waited_ms).map(|floor| floor.last.index)
     }
 
     fn passes(trusts: &[Trust], waited_ms: u64) -> bool {

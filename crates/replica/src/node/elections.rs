@@ -82,7 +82,9 @@ impl<S: Store> Node<S> {
         }
         let admitted = match &mut message {
             RaftMessage::Canvass { last, .. } => *last >= floor || self.gate.trust == Trust::Sound,
-            RaftMessage::TakeOver => self.gate.trust == Trust::Sound && flushed,
+            RaftMessage::TakeOver => {
+                self.gate.trust == Trust::Sound && flushed && self.reaches_a_majority()
+            }
             RaftMessage::Vote { .. } => flushed,
             RaftMessage::Append {
                 previous,

@@ -10,7 +10,7 @@ use crate::chain::Command;
 use crate::gate::Gate;
 use crate::membership::{majority, raft_id};
 use crate::position::Position;
-use crate::recovery::{Incarnations, Report, Trust, survey};
+use crate::recovery::{Incarnations, Report, SURVEY_WAIT_MS, Trust, survey};
 use crate::store::{Promises, Store};
 
 const REPORT_EVERY_MS: u64 = 1_000;
@@ -111,8 +111,17 @@ impl<S: Store> Node<S> {
         }
         let own = self.report();
         let reports = self.gate.reports().chain([(self.setup.me, &own)]).collect();
-        let found = survey(&reports, self.now.steady_ms - self.gate.since_ms)
-            .filter(|_| !self.is_alone() || self.is_borne_out());
+        let now_ms = self.now.steady_ms;
+        let waited_ms = now_ms - self.gate.since_ms;
+        let found = if self.is_alone() {
+            survey(&reports, |_| Vec::new(), waited_ms).filter(|_| self.is_borne_out())
+        } else {
+            // Those who have answered get time to send a directory that lists successors.
+            survey(&reports, |it| self.successors_of(it), waited_ms).filter(|floor| {
+                !floor.is_doubtful
+                    || now_ms - *self.gate.doubted_ms.get_or_insert(now_ms) >= SURVEY_WAIT_MS
+            })
+        };
         #[cfg(test)]
         let found = crate::planted::floor(found, &own);
         if let Some(floor) = found {
@@ -166,7 +175,7 @@ impl<S: Store> Node<S> {
             pages_archived: self.store.pages().end,
             swept: is_settled && self.backfill.is_swept(),
             complete: is_settled && self.holds_every_page(),
-            reluctant: self.is_reluctant(),
+            reluctant: self.is_reluctant() || !self.reaches_a_majority(),
             passed_over: self.watch.passed_over().collect(),
             challenge: self.challenge,
             echo: None,

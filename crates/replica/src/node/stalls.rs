@@ -135,6 +135,11 @@ impl<S: Store> Node<S> {
         })
     }
 
+    /// Otherwise a handover to this replica would unseat the leader, and elect nobody.
+    pub(super) fn reaches_a_majority(&self) -> bool {
+        self.is_majority(true, |_, _| true)
+    }
+
     /// Whether those that agree could elect a leader, which in a swap takes a majority of each set.
     fn is_majority(&self, own: bool, agrees: impl Fn(RelayId, &Report) -> bool) -> bool {
         let membership = &self.chain.membership;

@@ -25,6 +25,7 @@ use crate::membership::{raft_id, relay_id};
 use crate::message::{Body, CATCH_UP_BYTES};
 use crate::patience::Patience;
 use crate::position::Position;
+use crate::recovery::Successor;
 use crate::repair;
 use crate::scrub::Scrub;
 use crate::store::{Image, Store};
@@ -228,10 +229,27 @@ impl<S: Store> Node<S> {
 
     /// The same, without versions that a later one has made void.
     pub(super) fn wanted_since(&self, version: u32) -> impl Iterator<Item = RelayId> {
-        let holds = move |it: &&SignedDirectory| {
-            it.version == version || self.setup.directories.at(it.activation).version == it.version
-        };
+        let holds = move |it: &&SignedDirectory| it.version == version || self.stands(it);
         self.replicas_in(self.versions_since(version).filter(holds))
+    }
+
+    /// Those to whom a version after `version` may have given a vote, by our clock or the shard's.
+    pub(super) fn successors_of(&self, version: u32) -> Vec<Successor> {
+        let now_ms = self.now.wall_ms.max(self.clock.wall_ms(self.now));
+        let in_force = self.setup.directories.at_time(now_ms);
+        let has_held = move |it: &&SignedDirectory| {
+            it.version > version && it.version <= in_force.version && self.stands(it)
+        };
+        let successor = |id| Successor {
+            id,
+            is_listed: in_force.replicas(self.setup.shard).contains(&id),
+        };
+        let all = self.replicas_in(self.versions_since(version).filter(has_held));
+        all.map(successor).collect()
+    }
+
+    fn stands(&self, directory: &SignedDirectory) -> bool {
+        self.setup.directories.at(directory.activation).version == directory.version
     }
 
     fn versions_since(&self, version: u32) -> impl Iterator<Item = &SignedDirectory> {

@@ -86,6 +86,36 @@ fn the_leader_stays_when_an_agent_goes_off_or_one_replica_claims_her() -> Outcom
     Ok(())
 }
 
+/// Only replica 5 has every agent, and it reaches too few to be elected.
+#[test]
+fn leaders_that_lack_an_agent_do_not_give_way_to_one_that_cannot_lead() {
+    assert_each_passes(0..8, |seed| {
+        let mut world = running_among(6, seed);
+        world.amend(|next| {
+            for n in 1..3 {
+                let elsewhere = World::new(seed + 100 * n as u64, 1, None).directories;
+                let mut entry = elsewhere.latest().organizers[0].clone();
+                (entry.id.0, entry.name) = (entry.id.0 + n, format!("Another {n}"));
+                next.organizers.push(entry);
+            }
+        });
+        (2..5).for_each(|other| cut(&mut world, 5, other));
+        link(
+            &mut world,
+            &[&[2, 3, 4, 5], &[0, 1, 4, 5], &[0, 1, 2, 3, 5]],
+        );
+        let turns = turns(&mut world, 90_000)?;
+        let pages = |by: &[usize]| -> u64 {
+            let led = turns.iter().filter(|it| by.contains(&it.0));
+            led.map(|it| it.1).sum()
+        };
+        match pages(&[0, 1, 2, 3, 4]) >= 170 && pages(&[2, 3, 4]).min(pages(&[0, 1, 4])) >= 30 {
+            true => Ok(()),
+            false => Err(Violation::Stuck(format!("{turns:?}"))),
+        }
+    });
+}
+
 #[test]
 #[should_panic(expected = "open bug: agent-reaches-a-minority")]
 fn an_agent_that_reaches_only_two_followers_is_served() {

@@ -8,6 +8,7 @@ mod agents;
 mod checker;
 mod dropped;
 mod faults;
+mod forgotten_swaps;
 mod liar;
 mod liveness;
 mod network;

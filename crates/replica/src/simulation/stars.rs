@@ -71,8 +71,7 @@ fn a_connected_majority_publishes_whatever_else_is_cut() {
     });
 }
 
-/// Meanwhile its leader hands over to followers that cannot be elected, which slows elections. Saved
-/// pages need no leader, and new ones wait for one such election.
+/// Meanwhile its leader offers the lead to followers that cannot be elected.
 #[test]
 fn a_bare_majority_that_could_not_sign_goes_on_once_its_cuts_heal() {
     assert_each_passes(seeds(), |seed| {
@@ -81,7 +80,6 @@ fn a_bare_majority_that_could_not_sign_goes_on_once_its_cuts_heal() {
         world.run_for(stall_ms)?;
         world.network.heal();
         world.publish(1, 4_000)?;
-        world.run_until(15_000, "a leader", |it| it.leader().is_some())?;
         world.publish(40, 25_000)?;
         world.settle()
     });

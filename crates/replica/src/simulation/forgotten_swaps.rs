@@ -1,0 +1,134 @@
+//! Disks from before a swap, and replaced relays that come back.
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::checker::Violation;
+use super::faults::Damage::{self, Restore, Rollback, Wipe};
+use super::scenarios::{Outcome, running_among};
+use super::world::World;
+use super::{assert_each_passes, seeds};
+use crate::Role;
+
+/// Every disk is backed up. Then the last `dead` replicas die one by one, and are replaced.
+fn after_swaps(count: usize, dead: usize, seed: u64) -> Result<World, Violation> {
+    let mut world = running_among(count as u8, seed);
+    world.network.drops_replaced = seed.is_multiple_of(2);
+    (0..count).for_each(|index| world.back_up(index));
+    for swap in 0..dead {
+        let (old, new) = (count - 1 - swap, count + swap);
+        world.cut_power(old);
+        world.replace(old, 0);
+        (world.listed().into_iter()).for_each(|index| world.spread_directories(index));
+        world.start(new);
+        let votes = |it: crate::Status| it.role == Role::Follower && it.outgoing.is_empty();
+        world.run_until(30_000, "the swap", |it| it.status(new).is_some_and(votes))?;
+        world.publish(4, 10_000)?;
+    }
+    Ok(world)
+}
+
+/// Of three, the successor is off, and those who knew of the swap have forgotten it.
+fn forget_a_swap(damages: [Damage; 2], directory_after_ms: u64, seed: u64) -> Outcome {
+    let mut world = after_swaps(3, 1, seed)?;
+    world.kill(3);
+    for (index, damage) in damages.into_iter().enumerate() {
+        world.damage(index, damage);
+    }
+    world.machines[0].directories = world.machines[2].directories.clone();
+    (0..3).for_each(|index| world.start(index));
+    world.run_for(directory_after_ms)?;
+    (0..3).for_each(|index| world.spread_directories(index));
+    world.run_for(45_000)?;
+    assert!((0..3).all(|it| world.status(it).unwrap().role == Role::Recovering));
+    world.settle()
+}
+
+#[test]
+fn old_disks_and_a_replaced_relay_wait_for_its_successor() -> Outcome {
+    for first in [Restore, Rollback] {
+        for second in [Wipe, Restore, Rollback] {
+            (0..2).try_for_each(|seed| forget_a_swap([first, second], 0, seed))?;
+        }
+    }
+    Ok(())
+}
+
+/// Pings bring it the newer one within 2 s.
+#[test]
+fn so_does_a_backup_whose_directory_is_as_old_as_its_log() -> Outcome {
+    [[Restore, Wipe], [Restore, Restore], [Rollback, Wipe]]
+        .into_iter()
+        .try_for_each(|damages| (0..2).try_for_each(|seed| forget_a_swap(damages, 2_000, seed)))
+}
+
+#[test]
+fn any_two_old_disks_lose_nothing_whoever_is_off_when_replaced_relays_return() {
+    assert_each_passes(seeds(), |seed| {
+        let (count, dead) = (
+            [3, 3, 3, 5, 6][seed as usize % 5],
+            1 + seed as usize / 2 % 2,
+        );
+        let mut world = after_swaps(count, dead, seed)?;
+        let mut listed = world.listed();
+        listed.shuffle(&mut world.rng);
+        for &index in &listed[..2] {
+            let damage = *[Wipe, Restore].choose(&mut world.rng).unwrap();
+            world.damage(index, damage);
+        }
+        for &index in &listed[2..] {
+            if world.rng.random_bool(0.7) {
+                world.kill(index);
+            }
+        }
+        for index in (0..count + dead).filter(|it| !listed[2..].contains(it)) {
+            world.spread_directories(index);
+            world.start(index);
+        }
+        world.run_for(20_000)?;
+        world.settle()
+    });
+}
+
+/// Two sound replicas show that there has been no swap.
+#[test]
+fn one_of_three_that_reboots_does_not_wait_for_a_successor() -> Outcome {
+    let mut world = running_among(3, 1);
+    world.replace(2, 0);
+    (0..3).for_each(|index| world.spread_directories(index));
+    world.run_for(2_000)?;
+    world.cut_power(1);
+    world.start(1);
+    world.publish(8, 10_000)?;
+    world.settle()
+}
+
+#[test]
+fn a_power_cut_waits_for_no_successor_that_is_only_planned_nor_for_one_among_five() -> Outcome {
+    for (count, after_rounds) in [(3, 1_000), (5, 0), (6, 0)] {
+        let mut world = running_among(count as u8, 1);
+        world.replace(2, after_rounds);
+        (0..count).for_each(|index| world.spread_directories(index));
+        world.run_for(2_000)?;
+        (0..count).for_each(|index| world.cut_power(index));
+        (0..count).for_each(|index| world.start(index));
+        world.publish(8, 12_000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_does_not_wait_for_a_successor_that_never_started_once_that_is_replaced() -> Outcome {
+    let mut world = running_among(3, 1);
+    world.network.drops_replaced = true;
+    world.replace(2, 0);
+    (0..3).for_each(|index| world.spread_directories(index));
+    world.run_for(2_000)?;
+    (0..3).for_each(|index| world.cut_power(index));
+    world.replace(2, 0);
+    for index in [0, 1, 2, 4] {
+        world.spread_directories(index);
+        world.start(index);
+    }
+    world.publish(40, 45_000).map(drop)
+}
