@@ -8,4 +8,4 @@
 
 **Cost.** The leader refuses rounds for up to 0.7 s while such a handover goes unanswered. A replica of 0.4.0 still takes it.
 
-**Test.** `leaders_that_lack_an_agent_do_not_give_way_to_one_that_cannot_lead` asks for 170 pages in 180 rounds. Without the fix its eight seeds made 39 to 127.
+**Test.** `leaders_that_lack_an_agent_do_not_give_way_to_one_that_cannot_lead` asks for 170 pages in 180 rounds. Without the fix its eight seeds made 39 to 127. The case on real processes now makes 94 pages in 95 rounds.

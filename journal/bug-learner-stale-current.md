@@ -13,6 +13,8 @@ With no fault its head once went from 63 to 30 and back. No phone lost an alert 
 
 A second model found that the fix left two cases. With an empty copy the relay gave 503 for every page that it followed. With a copy over 160 pages behind, its head went back and it gave 404.
 
-**Fix.** Until the version is in force, a relay whose copy is not current and is behind the followed pages answers as a follower. From then on it follows no more, and lags like any replica that is cut from its leader.
+**Fix.** Until the version is in force, a relay whose copy is not current and is behind the followed pages answers as a follower.
 
-**Test.** `it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy`, on real processes.
+**Still open.** From then on it follows no more. If it is still cut from its leader it serves only its copy, so its head goes back, and it says that it is not current. No fix was tried: a listed replica that answered as a follower would give 404 for old pages, where readers need 503.
+
+**Test.** `it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy`, on real processes. `it_still_serves_them_once_it_is_a_replica` is expected to fail.

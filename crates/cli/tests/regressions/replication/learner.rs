@@ -9,8 +9,7 @@ use lantern_protocol::{Bucket, RelayId, Shard};
 use crate::federation_world::World;
 
 /// The first replica leads, and dials the newcomer at a socket that never answers.
-#[test]
-fn it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy() {
+fn follower_cut_from_the_leader() -> (World, Client, UdpSocket) {
     let mut world = World::founded_with(3, "--buckets 1");
     let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
     let first = format!("r{}", world.newest().replicas(Shard(0))[0].0);
@@ -26,22 +25,52 @@ fn it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy() {
         world.hand_directories_to(relay);
         world.start_relay(relay);
     }
-    let role = |relay: &str| {
-        let status = world
-            .run(&format!("relay --dir {relay} status --json"))
-            .stdout;
-        let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
-        status["shards"][0]["role"].clone()
-    };
-    world.wait_for("the first replica to lead", || role(&first) == "leader");
-    world.ok("fed rebalance --offline --in 3600 --yes");
-    world.ok("fed publish --yes");
-    world.wait_for("the newcomer's copy", || role("r3").is_string());
-    let goal = world.pages(RelayId(0)).len() as u64 + 4;
-    let newcomer = world.newest().relay(RelayId(3)).unwrap().clone();
-    let mut client = Client::new(&newcomer, Duration::from_secs(10));
-    world.wait_for("the newcomer to serve new pages", || {
-        client.head(Bucket(0)).is_ok_and(|it| it.next > goal)
-            && client.get(&format!("/v1/buckets/0/pages/{goal}")).is_ok()
+    world.wait_for("the first replica to lead", || {
+        role(&world, &first) == "leader"
     });
+    let newcomer = world.newest().relay(RelayId(3)).unwrap().clone();
+    (
+        world,
+        Client::new(&newcomer, Duration::from_secs(10)),
+        silent,
+    )
+}
+
+fn role(world: &World, relay: &str) -> serde_json::Value {
+    let status = world.run(&format!("relay --dir {relay} status --json"));
+    let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+    status["shards"][0]["role"].clone()
+}
+
+fn give_it_the_shard(world: &World, in_s: u64) {
+    world.ok(&format!("fed rebalance --offline --in {in_s} --yes"));
+    world.ok("fed publish --yes");
+    world.wait_for("the newcomer's copy", || role(world, "r3").is_string());
+}
+
+fn serves(client: &mut Client, page: u64) -> bool {
+    client.head(Bucket(0)).is_ok_and(|it| it.next > page)
+        && client.get(&format!("/v1/buckets/0/pages/{page}")).is_ok()
+}
+
+#[test]
+fn it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy() {
+    let (world, mut client, _silent) = follower_cut_from_the_leader();
+    give_it_the_shard(&world, 3_600);
+    let page = world.pages(RelayId(0)).len() as u64 + 4;
+    world.wait_for("a new page", || serves(&mut client, page));
+}
+
+#[test]
+#[should_panic(expected = "open bug: new-replica-drops-followed-pages")]
+fn it_still_serves_them_once_it_is_a_replica() {
+    let (world, mut client, _silent) = follower_cut_from_the_leader();
+    let (page, version) = (world.pages(RelayId(0)).len() as u64, world.newest().version);
+    world.wait_for("a new page", || serves(&mut client, page));
+    give_it_the_shard(&world, 2);
+    world.wait_for_page_after(version);
+    assert!(
+        serves(&mut client, page),
+        "open bug: new-replica-drops-followed-pages"
+    );
 }
