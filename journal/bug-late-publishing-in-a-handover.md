@@ -25,5 +25,7 @@ The review's row, which no release has, gains a field.
 **Test.** `worker/tests/late_versions.rs` has each row, and 100 random orders of signing, carrying, publishing and running. The first two rows also failed on real processes before the fix, and passed after it.
 
 **Still open: `edit-before-old-device-returns`.** She edits a kept alert after the takeover, and the old device then gets its place back and sends the old text.
-The edit has a new id, so neither it nor its correction marks that text. No fix was tried: an edit would have to keep the version that it replaces.
+The edit has a new id, so neither it nor its correction marks that text. An edit would have to keep the version that it replaces.
+We tried taking an edit of an inherited alert for a correction in its place, which does keep that. An edit that changed the audience was then refused, and so was a repeated request, so we undid it.
+It did show [a relative](bug-correction-before-old-device-returns.md), which is fixed. The aliases will not do either: nothing says which of them the backup had, or with what time and audience.
 `a_correction_marks_the_text_that_the_old_device_sent_*` is expected to fail.

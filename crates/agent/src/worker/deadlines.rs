@@ -45,7 +45,7 @@ impl Worker {
             let alert = self.outbox.read(&self.store, number)?;
             if alert.expires_ms.is_some_and(|it| it <= now.reached_ms()) {
                 self.end(number, State::Expired)?;
-            } else if alert.state == State::Scheduled && !self.hold_inherited(number, &alert) {
+            } else if alert.state == State::Scheduled && !self.hold_inherited(number, &alert)? {
                 self.start(number, &alert, now)?;
             }
         }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Worker;
 use super::listing::Takeover;
 use crate::outbox::Stored;
+use crate::outbox::series::Version;
 use crate::status::{Concern, Finding};
 use crate::store::{Row, Store, Table, unless_damaged};
 use crate::{AlertId, Error, State};
@@ -57,6 +58,14 @@ impl Worker {
     /// Whether it is unknown which device this alert's time belongs to.
     pub(super) fn is_unsettled(&self, number: u32, alert: &Stored) -> bool {
         self.reviewed.inherited.contains(number) && alert.started_ms.is_none() && !self.is_settled()
+    }
+
+    /// Whether that is unknown of any version of it.
+    pub(super) fn is_series_unsettled(&self, number: u32, alert: &Stored) -> Result<bool, Error> {
+        let is_unsettled =
+            |it: &Version| (it.row.iter()).any(|row| self.is_unsettled(it.number, row));
+        let series = self.outbox.series(&self.store, number, alert)?;
+        Ok(series.versions.iter().any(is_unsettled))
     }
 
     fn is_settled(&self) -> bool {
@@ -159,7 +168,7 @@ impl Worker {
 
     /// The old device looked each audience up when its alert fell due, whatever was decided here. So at
     /// the takeover, whoever has joined such an audience since the review may have the alert too. What
-    /// is due later has reached nobody.
+    /// is due later has reached nobody. Corrections that waited to know this may now start.
     pub(super) fn settle_inherited(&mut self) -> Result<(), Error> {
         let Some((version, takeover_ms)) = self.proved_takeover() else {
             return Ok(());
@@ -173,6 +182,11 @@ impl Worker {
             let Some(alert) = alert.filter(|it| it.started_ms.is_none()) else {
                 continue;
             };
+            let series = self.outbox.series_of(&self.store, &alert)?;
+            for version in series.versions {
+                let scheduled = version.row.filter(|it| it.state == State::Scheduled);
+                (self.outbox.starts).extend(scheduled.map(|it| (it.send_ms, version.number)));
+            }
             // After a crash here, a renewed one has its new time already.
             let is_renewed = self.reviewed.renewed.contains(number);
             if alert.send_ms > takeover_ms && !is_renewed {
@@ -209,21 +223,25 @@ impl Worker {
 
     /// Keeps back a due alert that waits for her word or for the takeover, and returns whether it did.
     /// What was overdue at the review, she chose to send knowing that.
-    pub(super) fn hold_inherited(&mut self, number: u32, alert: &Stored) -> bool {
+    pub(super) fn hold_inherited(&mut self, number: u32, alert: &Stored) -> Result<bool, Error> {
         let reviewed = &self.reviewed;
-        let was_to_come = number < reviewed.next_number && alert.send_ms > reviewed.at_ms;
-        if !was_to_come {
-            return false;
+        let is_own = number >= reviewed.next_number;
+        if !is_own && alert.send_ms <= reviewed.at_ms {
+            return Ok(false);
         }
-        let needs_word = self.is_anothers(alert.send_ms) && !reviewed.renewed.contains(number);
+        let needs_word =
+            !is_own && self.is_anothers(alert.send_ms) && !reviewed.renewed.contains(number);
         if needs_word {
             self.outbox.undecided.insert((alert.send_ms, number));
         }
-        let is_held = needs_word || self.is_unsettled(number, alert);
+        let is_held = match is_own {
+            true => self.is_series_unsettled(number, alert)?,
+            false => needs_word || self.is_unsettled(number, alert),
+        };
         if is_held {
             self.outbox.starts.remove(&(alert.send_ms, number));
         }
-        is_held
+        Ok(is_held)
     }
 
     /// Whether another device may have been this organizer's at that time.

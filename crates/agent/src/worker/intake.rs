@@ -134,11 +134,8 @@ impl Worker {
     /// Fails if the device that the backup came from may send the alert, or another of its series. An edit,
     /// or a correction in its place, would go to today's audience and forget who may have the old text.
     fn check_is_hers(&self, number: u32, alert: &Stored) -> Result<(), Error> {
-        let is_unsettled =
-            |it: &Version| (it.row.iter()).any(|row| self.is_unsettled(it.number, row));
-        let series = self.outbox.series(&self.store, number, alert)?;
         let takeover_ms = self.listing.joined_ms(u64::MAX).unwrap_or(u64::MAX);
-        let reason = if series.versions.iter().any(is_unsettled) {
+        let reason = if self.is_series_unsettled(number, alert)? {
             "until this device has taken over, the old one may send that alert, or a correction of it, as it was; change it then, or cancel it on both and write a new one"
         } else if alert.state == State::Scheduled
             && !alert.reached().is_empty()

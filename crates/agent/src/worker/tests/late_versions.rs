@@ -256,6 +256,29 @@ fn in_any_order_of_signing_carrying_and_publishing_the_alert_goes_or_waits_as_it
 }
 
 #[test]
+fn a_correction_marks_the_text_that_the_old_device_sent_after_she_had_replaced_it() {
+    let cases: [(&[Device], u64, bool); 3] =
+        [(&[Old], 80, true), (&[Old], 50, false), (&[], 80, false)];
+    for (between, until, may_have_gone) in cases {
+        for runs_when_due in [false, true] {
+            let mut it = Story::new();
+            it.sign(&[New], 20).publish().run_at(30);
+            it.bench.sent(correction(it.alert, "Tuesday"));
+            it.sign(between, 40).sign(&[New], until).publish();
+            // She learns of the next takeover in time.
+            it.run_at(45);
+            if runs_when_due {
+                it.run_at(70).bench.worker().flush();
+            }
+            it.run_at(90).bench.drain();
+            assert_eq!(it.bench.texts("0"), ["Tuesday"]);
+            let corrects = it.bench.phones["0"].inbox[0].corrects;
+            assert_eq!(corrects, may_have_gone.then_some(it.alert), "{until}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "open bug: edit-before-old-device-returns")]
 fn a_correction_marks_the_text_that_the_old_device_sent_after_she_had_edited_it() {
     let mut it = Story::new();
