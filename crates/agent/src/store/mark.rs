@@ -210,6 +210,33 @@ mod tests {
         assert!(!store.is_in_doubt());
     }
 
+    /// A clock that was days ahead has left its mark. A copy is reviewed before it dials, as one that is
+    /// restored with no proxy is. Returns whether the relays' stamp then asks for another review.
+    fn is_reviewed_twice(original_changes_after_review: bool) -> bool {
+        let ((dir, lock), other) = (made(), TempDir::new().unwrap());
+        std::fs::copy(dir.path().join("agent.db"), other.path().join("agent.db")).unwrap();
+        let ahead = Mark(now_ms() + 72 * 3_600_000);
+        started(&dir, &lock, &[]).0.put(0, &ahead).unwrap();
+        let (original, stamps) = started(&dir, &lock, &[]);
+        original.mark().unwrap();
+        started(&other, &lock, &[]).0.write_off_losses().unwrap();
+        if original_changes_after_review {
+            original.mark().unwrap();
+        }
+        started(&other, &lock, &[stamps.seal()]).0.is_in_doubt()
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug: second-review")]
+    fn a_review_accounts_for_earlier_changes_whose_marks_are_ahead() {
+        assert!(!is_reviewed_twice(false), "open bug: second-review");
+    }
+
+    #[test]
+    fn a_review_does_not_account_for_later_ones() {
+        assert!(is_reviewed_twice(true));
+    }
+
     #[test]
     fn a_copy_from_before_a_change_of_key_is_in_doubt_and_reads_no_later_mark() {
         let (dir, lock) = made();

@@ -227,6 +227,33 @@ fn a_running_agent_holds_it_too_and_keeps_the_keys_of_a_new_pair() {
     assert_eq!(bench.texts("new"), ["after"]);
 }
 
+#[test]
+#[should_panic(expected = "open bug: wait-from-void-time")]
+fn a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair() {
+    let mut bench = Bench::new(1);
+    bench.worker().clock.handle_receipt(now_ms() + 2 * HOUR_MS);
+    let id = send_by(&mut bench, 2 * HOUR, later(to_all("Vote"), HOUR_MS));
+    bench.void_all_pages();
+    bench.worker().clock.handle_receipt(now_ms());
+    bench.work();
+    assert!(
+        bench.alert(id).send_ms.abs_diff(now_ms() + HOUR_MS) < SOON_MS,
+        "open bug: wait-from-void-time"
+    );
+}
+
+#[test]
+fn a_pause_that_uptime_misses_does_not_put_a_wait_off() {
+    let mut bench = Bench::new(1);
+    bench.worker().clock.handle_receipt(now_ms());
+    let id = bench.sent(later(to_all("Vote"), 2 * HOUR_MS));
+    let send_ms = bench.alert(id).send_ms;
+    let worker = work_by(&mut bench, HOUR);
+    worker.clock.handle_receipt(now_ms() + HOUR_MS);
+    worker.work().unwrap();
+    assert_eq!(worker.alert(id).unwrap().send_ms, send_ms);
+}
+
 /// Restarts so many days from now, and runs some rounds.
 fn run_in_days(bench: &mut Bench, days: u64) {
     let later_ms = days * 24 * HOUR_MS;

@@ -1,0 +1,14 @@
+# A wait that was given while all clocks were ahead ends late (open)
+
+**Found by** a model testing the operator's tools, 3 times of 3.
+
+**How it showed.** The agent's clock and the relays' were an hour ahead, and an alert was given a wait of 50 s. After the clocks were set and the shard repaired, it stayed scheduled for the false time, with no warning. An edit can give it a new time.
+
+**Cause.** A wait follows the clock only until receipts bear that out, and is then a plain time. These receipts did, falsely. The row no longer says that it was a wait, or when it was given.
+
+**Tried.** Letting a scheduled alert's wait follow the clock for good. That cures this case. But a pause that uptime misses, as a virtual machine's may be, looks like setting the clock, and an hour's pause put an alert off by an hour.
+`a_pause_that_uptime_misses_does_not_put_a_wait_off` failed, so we undid it.
+
+**Not tried.** Storing with each wait the round that bore it out, so that only a repair of that round moves it. It changes the store's format.
+
+**Test.** `a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair` is expected to fail, as `wait-from-void-time`.
