@@ -133,7 +133,9 @@ export const allTexts = (alert) =>
 function missing({ missing, state }) {
   const gone = missing.map(isolated).join(" or ");
   const words =
-    state === "scheduled" ? `Nobody has ${gone} any more. Edit it.` : `When it went, nobody had ${gone}.`;
+    state === "scheduled"
+      ? `Some or all of those who had ${gone} no longer do. If that was renamed, edit the alert.`
+      : `When it went, some or all of those who once had ${gone} no longer did.`;
   return make("p", { className: "warning" }, words);
 }
 

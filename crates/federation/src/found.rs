@@ -39,8 +39,7 @@ pub struct Founding {
     /// The length of a round. Permanent.
     #[arg(long, value_parser = clap::value_parser!(u32).range(200..=60_000))]
     pub round_ms: Option<u32>,
-    /// 3 shortens a surge's wait, and 2 takes a sixth off the data of light reads. A federation can
-    /// go from 2 to 3, and never back [default: 3].
+    /// 3 shortens a surge's wait. A federation can go from 2 to 3, and never back [default: 3].
     #[arg(long, value_parser = clap::value_parser!(u8).range(2..=3))]
     pub record_format: Option<u8>,
     /// Make a second key in this file, which can replace the first if that is lost or stolen. Keep

@@ -57,7 +57,7 @@ pub struct Stored {
     pub readers: Readers,
     /// Those whom its mix left out when it was accepted.
     pub excepted: Option<RoaringBitmap>,
-    /// What it names that nobody had when it started.
+    /// What it names that was wholly or partly gone when it started.
     pub missing: Vec<String>,
     pub waits: Waits,
     /// Only while it is scheduled.

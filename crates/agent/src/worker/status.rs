@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::Bucket;
 use lantern_protocol::egress::AgentTraffic;
+use lantern_protocol::{Bucket, Selection};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -226,8 +226,12 @@ impl Worker {
         });
         let overdue = self.dispatch.sender.overdue(self.clock.wall_ms()).len();
         let overdue = (overdue > 0).then(|| {
+            let advice = match self.dispatch.sender.directory().selection() {
+                Selection::Committee => " They are tried less and less often. The list of sent alerts says when each alert will go, and can renew it.",
+                Selection::Rota => "",
+            };
             let text = format!(
-                "Alerts, and notices to phones, that the relays have not published in time, and that are now tried less and less often: {overdue}. The list of sent alerts says when each alert will go, and can renew it. If there has been no outage, tell the administrator."
+                "Alerts, and notices to phones, that the relays have not published in time: {overdue}.{advice} If there has been no outage, tell the administrator."
             );
             Finding::new(Concern::Overdue, text)
         });

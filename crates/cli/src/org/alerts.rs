@@ -39,7 +39,8 @@ pub enum Command {
     Edit(Edit),
     /// Stop what is unsent of an alert, or fail if nothing is. What is saved cannot be taken back: correct it.
     Cancel { alert: AlertId },
-    /// Send now what an outage has left of an alert. Otherwise it is tried less and less often.
+    /// Send now what an outage has left of an alert. With a committee, it is otherwise tried less and
+    /// less often.
     Renew { alert: AlertId },
 }
 
