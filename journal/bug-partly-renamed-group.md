@@ -22,3 +22,4 @@
 | An edit of the text alone cleared the warning | An edit keeps the bearers of each name that it keeps. So the warning for a group that really shrank lasts until the alert goes or is written anew |
 | An alert from an earlier release had no bearers | The first start notes them. A renaming before the upgrade stays unnoticed |
 | The warning said that nobody had the name | It says that some or all no longer have it |
+| The first row's fix hid the renaming of a group with a text of its own, if its people were also in a later text's group | Only an earlier text, or one that she gets by a value that she has gained, makes it no loss |

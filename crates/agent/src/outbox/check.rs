@@ -1,11 +1,14 @@
 //! From a draft to an alert: whom it is for, when it goes, and whether it breaks a rule.
 
+use std::collections::BTreeSet;
+
 use lantern_notification::AlertId;
 use lantern_protocol::fresh;
 use rand::RngExt;
 use roaring::RoaringBitmap;
 
 use super::alert::{Draft, State};
+use super::audience::Filter;
 use super::stored::Stored;
 use super::submission::{Example, Submission};
 use super::table::Outbox;
@@ -15,6 +18,7 @@ use crate::error::Error;
 use crate::roster::Roster;
 use crate::roster::person::check_label;
 use crate::store::Store;
+use crate::{group_key, value_key};
 
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
@@ -228,7 +232,7 @@ impl Checker<'_> {
             alert.id = AlertId(u64::from_be_bytes(alert.fingerprint.as_chunks().0[0]));
             alert.aliases.push(self.key_id(key));
         }
-        let audience = match &original {
+        let mut audience = match &original {
             Some((_, earlier)) if submission.edits.is_some() => {
                 self.edit(&mut alert, earlier, draft)?
             }
@@ -237,6 +241,19 @@ impl Checker<'_> {
         };
         let kept = original.as_ref().filter(|it| it.1.to == alert.to);
         self.note_excepted(&mut alert, kept.map(|it| &it.1))?;
+        if let Some((_, earlier)) = &original {
+            if kept.is_none() {
+                audience -= self.keep_heirs_out(&mut alert, earlier)?;
+                audience -= self.keep_blanked_out(&mut alert, earlier)?;
+            }
+            // A later version may leave out again what this one does not.
+            if left_out(&alert).is_empty() {
+                alert.former_groups = earlier.former_groups.clone();
+            }
+            if alert.to.filters().is_empty() {
+                alert.former_fields = earlier.former_fields.clone();
+            }
+        }
         if let Some(send_ms) = send_ms {
             (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(self.basis));
         }
@@ -244,6 +261,55 @@ impl Checker<'_> {
             (alert.send_ms, alert.waits.send) = (self.now_ms, self.basis);
         }
         Ok((alert, original, audience))
+    }
+
+    /// For a new audience: those whom a group that it still leaves out has under a later name.
+    fn keep_heirs_out(&self, alert: &mut Stored, earlier: &Stored) -> Result<RoaringBitmap, Error> {
+        let heirs_of = |groups: &[String]| earlier.former_groups.heirs(self.roster, groups);
+        let unnamed = heirs_of(left_out(alert)) - alert.excepted.clone().unwrap_or_default();
+        if unnamed.is_empty() {
+            return Ok(unnamed);
+        }
+        // An alert knows the groups of only one moment, and a further one may have changed since.
+        let known = BTreeSet::from_iter(left_out(earlier).iter().map(|it| group_key(it)));
+        let is_further = |name: &String| {
+            !known.contains(&group_key(name)) && heirs_of(std::slice::from_ref(name)).is_empty()
+        };
+        if left_out(alert).iter().any(is_further) {
+            let reason = "a group that it leaves out seems to be renamed for some; leave out the \
+                          new name too, or cancel it and write a new alert";
+            return Err(Error::Invalid(reason.into()));
+        }
+        alert.former_groups = earlier.former_groups.clone();
+        *alert.excepted.get_or_insert_default() |= &unnamed;
+        Ok(unnamed)
+    }
+
+    /// For a new audience: those who would pass as blank only because a field is being renamed.
+    fn keep_blanked_out(
+        &self,
+        alert: &mut Stored,
+        earlier: &Stored,
+    ) -> Result<RoaringBitmap, Error> {
+        let passes_blanks = |it: &&Filter| it.values.iter().any(|it| value_key(it).is_empty());
+        let (former, mut all, mut is_unclear) =
+            (&earlier.former_fields, RoaringBitmap::new(), false);
+        for filter in alert.to.filters().iter().filter(passes_blanks) {
+            let (blanked, is_gone) = former.blanked(self.roster, self.store, &filter.field)?;
+            let is_further = blanked.is_empty() && !earlier.to.filters().contains(filter);
+            is_unclear |= is_gone || is_further;
+            all |= blanked;
+        }
+        if all.is_empty() {
+            return Ok(all);
+        }
+        if is_unclear {
+            let reason = "a field that it is narrowed by seems to be renamed for some; narrow it \
+                          by the new name instead, or cancel it and write a new alert";
+            return Err(Error::Invalid(reason.into()));
+        }
+        alert.former_fields = former.clone();
+        Ok(all)
     }
 
     /// A wait is over by any clock, but only receipts can say that a time has come.
@@ -296,6 +362,10 @@ impl Checker<'_> {
 }
 
 type Plan = (Stored, Option<(u32, Stored)>, RoaringBitmap);
+
+fn left_out(alert: &Stored) -> &[String] {
+    alert.to.mix().map_or(&[], |it| &it.except_groups)
+}
 
 fn check_limits(alert: &Stored) -> Result<(), Error> {
     let invalid = |reason: &str| Err(Error::Invalid(reason.into()));

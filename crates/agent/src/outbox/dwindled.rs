@@ -11,18 +11,27 @@ use super::alert::State;
 use super::audience::{Audience, Filter};
 use super::check::Checker;
 use super::stored::Stored;
+use super::texts::Texts;
 use crate::error::Error;
 
 /// Who has had each group and value that an alert is for, by its name in words.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Bearers(BTreeMap<String, RoaringBitmap>);
 
-/// Names that stand for each other: an alert's groups, the values of one filter, or those of its texts.
+impl Bearers {
+    fn of(&self, name: &str) -> RoaringBitmap {
+        self.0.get(name).cloned().unwrap_or_default()
+    }
+}
+
+/// Names that stand for each other: an alert's groups, the values of one filter, or those of one text.
 #[derive(Default)]
 struct Choice {
     bearers: BTreeMap<String, RoaringBitmap>,
-    /// Those who have any of them.
+    /// Those who have any of them, or need none.
     all: RoaringBitmap,
+    /// Those who get one of the texts by a value that they have gained.
+    moved: RoaringBitmap,
 }
 
 impl Choice {
@@ -51,21 +60,21 @@ impl Stored {
 impl Checker<'_> {
     /// Today's, and for each name that it keeps from an `earlier` version, that one's too.
     pub fn bearers(&self, alert: &Stored, earlier: Option<&Stored>) -> Result<Bearers, Error> {
-        let earlier = earlier.map(|it| &it.bearers);
+        let earlier = earlier.map(|it| it.bearers.clone()).unwrap_or_default();
         if self.roster.summary.importing {
-            return Ok(earlier.cloned().unwrap_or_default());
+            return Ok(earlier);
         }
-        let choices = self.choices(alert)?.into_iter();
-        let mut bearers = BTreeMap::from_iter(choices.flat_map(|it| it.bearers));
-        for (name, then) in earlier.iter().flat_map(|it| &it.0) {
-            if let Some(people) = bearers.get_mut(name) {
-                *people |= then;
+        let mut bearers = BTreeMap::<String, RoaringBitmap>::new();
+        for choice in self.choices(alert, &earlier)? {
+            for (name, now) in choice.bearers {
+                let people = now | (earlier.of(&name) - &choice.moved);
+                *bearers.entry(name).or_default() |= people;
             }
         }
         Ok(Bearers(bearers))
     }
 
-    fn choices(&self, alert: &Stored) -> Result<Vec<Choice>, Error> {
+    fn choices(&self, alert: &Stored, then: &Bearers) -> Result<Vec<Choice>, Error> {
         let mut groups = Choice::default();
         for name in alert.groups() {
             let members = self.roster.group(name).cloned().unwrap_or_default();
@@ -80,9 +89,26 @@ impl Checker<'_> {
             });
         }
         if let Some(texts) = &alert.texts {
-            let values = texts.variants.iter().flat_map(|it| &it.values);
-            choices.push(self.choice(&texts.field, values)?);
+            choices.extend(self.text_choices(texts, then)?);
         }
+        Ok(choices)
+    }
+
+    /// She gets the first text that she matches. So it is a loss to fall back on a later one that she
+    /// always matched.
+    fn text_choices(&self, texts: &Texts, then: &Bearers) -> Result<Vec<Choice>, Error> {
+        let mut choices = Vec::new();
+        let [mut served, mut moved] = [(); 2].map(|()| RoaringBitmap::new());
+        for variant in &texts.variants {
+            let mut choice = self.choice(&texts.field, &variant.values)?;
+            for (name, now) in &choice.bearers {
+                moved |= now - &served - then.of(name);
+            }
+            served |= &choice.all;
+            choice.all = served.clone();
+            choices.push(choice);
+        }
+        choices.iter_mut().for_each(|it| it.moved = moved.clone());
         Ok(choices)
     }
 
@@ -102,9 +128,10 @@ impl Checker<'_> {
     /// In words, each name that some still have, and that more have lost since the alert was accepted.
     pub(super) fn dwindled(&self, alert: &Stored) -> Result<Vec<String>, Error> {
         let mut dwindled = BTreeSet::new();
-        for Choice { bearers, all } in self.choices(alert)? {
-            let lost = |then: &RoaringBitmap| (then - &all).intersection_len(self.roster.present());
-            for (name, now) in bearers {
+        for choice in self.choices(alert, &alert.bearers)? {
+            let without = self.roster.present() - choice.all - choice.moved;
+            let lost = |then: &RoaringBitmap| then.intersection_len(&without);
+            for (name, now) in choice.bearers {
                 if !now.is_empty() && alert.bearers.0.get(&name).map_or(0, lost) > now.len() {
                     dwindled.insert(format!("{name} as it was"));
                 }

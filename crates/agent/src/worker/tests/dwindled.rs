@@ -1,20 +1,22 @@
-//! The warning for a group or a value that is renamed for all but a few.
+//! A group or a value that is renamed for all but a few.
 
 use super::steps::*;
 use super::*;
-use crate::{AlertId, Concern, Filter, Mix, Person};
+use crate::{AlertId, Concern, Filter, Meaning, Mix, Person, Texts, Variant};
 
 const BEFORE: [&str; 8] = ["A", "A", "A", "A", "B", "B", "B", "B"];
 const RENAMED: [&str; 8] = ["A", "A", "A", "A", "B", "C", "C", "C"];
 
-/// Each is in the group of that name, and has it as her block.
+/// Each is in a group for each letter of that name, and has it as her block.
 fn post(bench: &mut Bench, names: [&str; 8]) {
     let person = |(id, name): (usize, &str)| {
         let mut her = Person::with_id(id.to_string());
-        her.groups = [name.to_owned()].into();
+        her.groups = name.chars().map(String::from).collect();
         her.fields.insert("Block".into(), name.into());
         her
     };
+    let groups = Some(Meaning::Groups(Default::default()));
+    bench.worker().roster.roles.set("groups", groups, false);
     let people = names.into_iter().enumerate().map(person);
     bench.worker().upsert(people.collect()).unwrap();
 }
@@ -94,4 +96,122 @@ fn an_alert_that_an_earlier_release_scheduled_gets_the_warning_too() {
         bench.stop_and_start();
         assert_eq!(bench.alert(id).missing.len(), 1);
     }
+}
+
+fn with_texts(field: &str, names: &[&str]) -> Draft {
+    let variant = |name: &&str| Variant {
+        values: vec![name.to_string()],
+        text: format!("For {name}"),
+    };
+    let (field, variants) = (field.into(), names.iter().map(variant).collect());
+    Draft {
+        texts: Some(Texts { field, variants }),
+        ..to_all("Hall")
+    }
+}
+
+#[test]
+fn falling_back_on_a_later_text_is_a_loss() {
+    for (order, warnings) in [(["B", "M"], 1), (["M", "B"], 0)] {
+        let mut bench = Bench::new(8);
+        post(&mut bench, ["M", "M", "M", "M", "BM", "BM", "BM", "BM"]);
+        let id = bench.sent(later(with_texts("groups", &order), 3_600_000));
+        post(&mut bench, ["M", "M", "M", "M", "BM", "CM", "CM", "CM"]);
+        assert_eq!(bench.alert(id).missing.len(), warnings);
+        let id = edit(&mut bench, id, with_texts("groups", &order));
+        assert_eq!(bench.alert(id).missing.len(), warnings);
+        edit(&mut bench, id, with_texts("groups", &["B", "C", "M"]));
+        assert_eq!(bench.warning(Concern::NoRecipients), None);
+    }
+}
+
+#[test]
+fn moving_to_a_later_text_is_no_loss_even_after_an_edit() {
+    for field in ["groups", "Block"] {
+        let (mut bench, id) = scheduled(with_texts(field, &["B", "A"]));
+        post(&mut bench, ["A", "A", "A", "A", "B", "A", "A", "A"]);
+        assert_eq!(bench.warning(Concern::NoRecipients), None);
+        edit(&mut bench, id, with_texts(field, &["B", "A"]));
+        assert_eq!(bench.warning(Concern::NoRecipients), None);
+    }
+}
+
+fn to_all_but(groups: &[&str], people: &[&str]) -> Draft {
+    to_mix(Mix {
+        everyone: true,
+        except_groups: groups.iter().map(|&it| it.into()).collect(),
+        except_people: people.iter().map(|&it| it.into()).collect(),
+        ..Mix::default()
+    })
+}
+
+#[test]
+fn a_partly_renamed_group_stays_out_when_the_rest_of_the_audience_changes() {
+    for is_correction in [false, true] {
+        let (mut bench, id) = scheduled(to_all_but(&["B"], &["0"]));
+        post(&mut bench, RENAMED);
+        let mut draft = later(to_all_but(&["b"], &[]), SOON_MS);
+        draft.corrects = is_correction.then_some(id);
+        let id = match is_correction {
+            true => bench.sent(draft),
+            false => edit(&mut bench, id, draft),
+        };
+        bench.restart();
+        bench.drain_after(id);
+        assert_eq!(bench.phones_with("Hall"), 4);
+    }
+}
+
+#[test]
+fn it_stays_out_when_its_exception_is_taken_away_and_put_back() {
+    let (mut bench, mut id) = scheduled(to_all_but(&["B"], &[]));
+    post(&mut bench, RENAMED);
+    for (draft, recipients) in [
+        (to_group("C", "Hall"), 3),
+        (to_all_but(&[], &["0"]), 7),
+        (to_all_but(&[], &["0"]), 7),
+        (to_all_but(&["B"], &[]), 4),
+    ] {
+        id = edit(&mut bench, id, draft);
+        assert_eq!(bench.alert(id).recipients, recipients);
+    }
+}
+
+#[test]
+fn a_further_group_is_left_out_only_with_the_new_name() {
+    let (mut bench, id) = scheduled(to_all_but(&["B"], &[]));
+    post(&mut bench, ["D", "A", "A", "A", "B", "C", "C", "C"]);
+    let further = Submission::edit(id, to_all_but(&["B", "D"], &[]));
+    let refusal = bench.worker().accept(vec![further]).remove(0).unwrap_err();
+    assert!(refusal.to_string().contains("renamed"));
+    let id = edit(&mut bench, id, to_all_but(&["B", "C", "D"], &[]));
+    assert_eq!(bench.alert(id).recipients, 3);
+    assert_eq!(bench.warning(Concern::NoRecipients), None);
+}
+
+#[test]
+fn a_partly_renamed_field_passes_nobody_as_blank_when_the_audience_changes() {
+    let to_blanks = |except: &str| {
+        let mut mix = to_blocks(&["A", ""]).to.mix().unwrap().clone();
+        mix.except_people = vec![except.into()];
+        to_mix(mix)
+    };
+    let rename = |bench: &mut Bench, id: &str| {
+        let mut her = Person::with_id(id.to_string());
+        her.fields.insert("House".into(), "B".into());
+        bench.worker().upsert(vec![her]).unwrap();
+    };
+    let (mut bench, id) = scheduled(to_blanks("0"));
+    rename(&mut bench, "7");
+    let id = edit(&mut bench, id, to_blanks("1"));
+    assert_eq!(bench.alert(id).recipients, 3);
+    rename(&mut bench, "6");
+    rename(&mut bench, "5");
+    let when_gone = Submission::edit(id, to_blanks("2"));
+    let refusal = bench
+        .worker()
+        .accept(vec![when_gone])
+        .remove(0)
+        .unwrap_err();
+    assert!(refusal.to_string().contains("renamed"));
 }
