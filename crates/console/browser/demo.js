@@ -12,8 +12,8 @@ const LANTERN = process.env.LANTERN ?? resolve(import.meta.dirname, "../../../ta
 
 const env = { ...process.env, LANTERN_PASSPHRASE: PASSPHRASE };
 
-/** @param {string} folder an agent's @returns {string} */
-const urlOf = (folder) => JSON.parse(readFileSync(join(folder, "endpoint.json"), "utf8")).url;
+/** @param {string} folder an agent's @returns {{url: string, token: string}} */
+const endpointOf = (folder) => JSON.parse(readFileSync(join(folder, "endpoint.json"), "utf8"));
 
 export async function startDemo() {
   const demo = spawn(LANTERN, ["demo"], { stdio: ["ignore", "pipe", "inherit"] });
@@ -31,8 +31,24 @@ export async function startDemo() {
   const lantern = (...args) =>
     execFileSync(LANTERN, args, { cwd: root, env, encoding: "utf8", stdio: "pipe" }).trim();
   return {
-    url: urlOf(organizer),
+    url: endpointOf(organizer).url,
     lantern,
+    /** Posts to the agent, as a script would. @param {string} path @param {unknown} body */
+    async api(path, body) {
+      const { url, token } = endpointOf(organizer);
+      const headers = {
+        Authorization: `Bearer ${token}`,
+        "Content-Type": "application/json",
+        Connection: "close",
+      };
+      const response = await fetch(`${url}/v1/${path}`, {
+        method: "POST",
+        headers,
+        body: JSON.stringify(body),
+      });
+      if (!response.ok) throw new Error(await response.text());
+      return response.json();
+    },
     agentPid: () => Number(execFileSync("pgrep", ["-P", String(demo.pid), "-f", " org run "])),
     relayPids: () =>
       execFileSync("pgrep", ["-P", String(demo.pid), "-f", "relay.* run "], { encoding: "utf8" })
@@ -52,7 +68,7 @@ export async function startDemo() {
       const args = ["org", "run", "--dir", "restored", "--listen", "127.0.0.1:0"];
       const agent = spawn(LANTERN, args, { cwd: root, env, stdio: ["ignore", "pipe", "inherit"] });
       await once(agent.stdout, "data");
-      return { url: urlOf(join(root, "restored")), stop: () => agent.kill() && once(agent, "exit") };
+      return { url: endpointOf(join(root, "restored")).url, stop: () => agent.kill() && once(agent, "exit") };
     },
     stop() {
       for (const phone of phones) phone.kill();

@@ -120,26 +120,93 @@ step("a mix of a group and of people is put back with those whom it took in and 
   }
 });
 
+/** Enrols two on one phone, and returns the code of the first one's next. @param {string[]} names */
+function sharedAndReplaced([mover, sharer]) {
+  for (const id of [mover, sharer]) {
+    org("add", `${id}-id`, "--name", `${id} Shares`);
+    org("accept", demo.join(`${mover}-old`, org("invite", `${id}-id`)));
+  }
+  return demo.join(`${mover}-new`, org("invite", `${mover}-id`));
+}
+
 step("a question that waited behind another cuts off whom it names", async () => {
   const codes = [
     ["Mo", "Nat"],
     ["Oz", "Pia"],
-  ].map(([mover, sharer]) => {
-    for (const id of [mover, sharer]) {
-      org("add", `${id}-id`, "--name", `${id} Shares`);
-      org("accept", demo.join(`${mover}-old`, org("invite", `${id}-id`)));
-    }
-    return demo.join(`${mover}-new`, org("invite", `${mover}-id`));
-  });
+  ].map(sharedAndReplaced);
   await paste(codes.join("\n"));
   await see(/still gets alerts for .Nat/);
   swap("Pia-id", "13");
   await answer("They still use it");
   await see(/still gets alerts for .Pia/);
+  await see(/The details of .Pia.* were changed meanwhile/);
   await answer("Cut it off");
   await see(/Cut off 1 person: .Pia/);
   await button("Close").click();
   assert.deepEqual([listed("Jon").standing, listed("Pia Shares").standing], ["enrolled", "not_invited"]);
+});
+
+step("nor does it cut off a phone that she has got since, and the next is still asked", async () => {
+  const codes = [
+    ["Sam", "Tia"],
+    ["Uma", "Vic"],
+    ["Wes", "Xan"],
+  ].map(sharedAndReplaced);
+  await paste(codes.join("\n"));
+  await see(/still gets alerts for .Tia/);
+  org("accept", demo.join("Vic-new", org("invite", "Vic-id")));
+  await answer("They still use it");
+  await see(/still gets alerts for .Vic/);
+  await answer("Cut it off");
+  await see(/still gets alerts for .Xan/);
+  assert.equal(listed("Vic Shares").standing, "enrolled");
+  await answer("Cut it off");
+  await see(/Not cut off.*Vic/);
+  await see(/Cut off 1 person: .Xan/);
+  await button("Close").click();
+});
+
+step("a mix that is put back keeps a partly renamed group out, or else asks", async () => {
+  for (const name of ["Abe", "Bea", "Cal"]) enrol(`${name}-id`, name, "--group", "west");
+  /** @param {string[]} groups of Bea and of Cal */
+  const regroup = (...groups) =>
+    demo.api(
+      "people",
+      ["Bea", "Cal"].map((name, index) => ({ id: `${name}-id`, name, groups: ["west", groups[index]] })),
+    );
+  for (const isCancelled of [false, true]) {
+    const [theirs, hers] = isCancelled ? ["March one.", "March two."] : ["Strike one.", "Strike two."];
+    await regroup("landlords", "landlords");
+    const alert = schedule("--group", "west", "--except-group", "landlords", theirs);
+    await regroup("owners", "landlords");
+    await rewrite(theirs, hers);
+    await see("Goes to 1 person");
+    if (isCancelled) org("cancel", alert);
+    else org("edit", alert, "--group", "east");
+    await button("Send").click();
+    if (isCancelled) {
+      await see("Goes to 2 people");
+      await button("Send").click();
+      await see("The alert that you began from was for 1 person");
+    }
+    await answer(isCancelled ? "Yes, send" : "Yes, use mine");
+    await reachesOnly(hers, ["Abe"], isCancelled ? ["Cal"] : ["Bea", "Cal"]);
+  }
+});
+
+step("she can choose again whom a scheduled correction is for, once a colleague has", async () => {
+  const corrects = JSON.parse(org("send", "--json", "--wait", "--group", "west", "Room one.")).alert;
+  const draft = { to: { recipients_of: corrects }, corrects, text: "Room two.", send_in_ms: 7_200_000 };
+  const { alert } = await demo.api("alerts", draft);
+  await rewrite("Room two", "Room three.");
+  org("edit", alert, "--to", "Abe-id");
+  await button("Send").click();
+  await answer("Yes, use mine");
+  await see("Choose who it is for");
+  await page.locator("#find-person").fill("Bea");
+  await see("Goes to 1 person");
+  await button("Send").click();
+  await reachesOnly("Room three.", ["Bea"], ["Abe"]);
 });
 
 step("in a review, a decision about an invitation follows its person", async () => {

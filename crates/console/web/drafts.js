@@ -13,6 +13,7 @@ import { findAlert, get } from "./api.js";
  * @property {Alert} [original]
  * @property {Alert} [seen] the original's last correction when she began, if it had any
  * @property {string} [mix] the original's mix as the form had it when she began
+ * @property {number} [wasFor] how many that mix was for, once it has been put back in the form
  * @property {Record<string, string>} values of the form's controls, by name
  * @property {string} [person] how the chosen person is listed
  * @property {Draft} [tried] what was posted, until the answer comes

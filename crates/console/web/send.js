@@ -154,7 +154,8 @@ async function catchUp({ purpose, original, seen = original }) {
 
 /** Puts the audience that she saw into the form, since "as before" would now mean another.
  * She chooses again for a plain list of people, since the form holds only one. @param {Written} written */
-function pinAudience({ original, values, mix }) {
+function pinAudience(written) {
+  const { original, values, mix } = written;
   const to = original?.to;
   if (values.to !== "same" || !to) return;
   // The form still has whatever she tried before she went back to "as before".
@@ -162,7 +163,15 @@ function pinAudience({ original, values, mix }) {
   else if ("group" in to) Object.assign(values, { to: "group", group: to.group });
   else if ("mix" in to) Object.assign(values, { to: "mix", mix: mix ?? "[]" });
   else Object.assign(values, { to: "person", find: "", person: "" });
+  written.wasFor = mixOf(to) ? original.recipients : undefined;
 }
+
+/** A warning if a mix that was put back has grown. Only its own alert knew what had been renamed.
+ * @param {Written} written @param {Preview} it */
+const hasGrown = ({ values, wasFor = Infinity }, it) =>
+  values.to === "mix" &&
+  it.recipients > wasFor &&
+  `The alert that you began from was for ${people(wasFor)}. If something that you leave out has been renamed, leave out its new name too.`;
 
 /** If she is changing an alert that is no longer scheduled, keeps her words as a draft of another kind.
  * A correction goes to those who got the alert, so it is one only if that is whom she wrote for.
@@ -286,7 +295,8 @@ function update() {
   $("p", "original-text").textContent = original
     ? `${purpose === "edit" ? "This replaces" : "This corrects"} your alert for ${time(original.send_ms)}: ${excerpt(original.text)}`
     : "";
-  $("fieldset", "audience").hidden = purpose === "correct" || Boolean(original?.corrects);
+  $("fieldset", "audience").hidden =
+    purpose === "correct" || Boolean(original?.corrects && radios("to").value === "same");
   $("fieldset", "when").hidden = purpose === "correct";
   $("label", "to-same").hidden = purpose !== "edit";
   $("div", "to-person").hidden = radios("to").value !== "person";
@@ -467,8 +477,9 @@ async function send(written) {
   const unchanged =
     written.purpose === "correct" && (isRepeat(written, wanted) || forgotten(written, wanted));
   if (unchanged && !(await confirmed("Send it as it is?", unchanged, "Yes, as it is"))) return;
-  if (it.recipients >= LARGE_AUDIENCE || wanted.to === "everyone" || mixOf(wanted.to)?.everyone) {
-    const warning = `${timing(it)} What has gone cannot be taken back.`;
+  const grown = hasGrown(written, it);
+  if (grown || it.recipients >= LARGE_AUDIENCE || wanted.to === "everyone" || mixOf(wanted.to)?.everyone) {
+    const warning = `${grown || timing(it)} What has gone cannot be taken back.`;
     if (!(await confirmed(`Send to ${people(it.recipients)}?`, warning, "Yes, send"))) return;
   }
   [written.tried, written.triedValues] = [
