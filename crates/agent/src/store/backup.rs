@@ -10,11 +10,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use super::vault::Vault;
 use super::{Lock, Store, file, staging};
-use crate::error::Error;
+use crate::error::{Error, Refusal};
 
 const LABEL: &[u8; 16] = b"lantern backup 2";
 const TRAILER_BYTES: usize = 8 + 32 + 32 + LABEL.len();
@@ -27,6 +27,8 @@ const NOT_A_BACKUP: Error = Error::BadBackup(
 /// A consistent copy of the database, which can be made into a backup on another thread.
 pub struct Snapshot {
     copy: NamedTempFile,
+    /// SQLite leaves it behind on a full disk.
+    _journal: TempPath,
     vault: Arc<Vault>,
 }
 
@@ -42,9 +44,14 @@ impl Store {
         let copy = staging::stage(&self.path.with_file_name("."))?;
         let path = copy.path().to_str().ok_or_else(not_utf8)?;
         self.fault().map_or(Ok(()), Err)?;
+        let _journal = TempPath::try_from_path(format!("{path}-journal"))?;
         self.db.execute("VACUUM INTO ?", [path])?;
         let vault = self.vault.clone();
-        Ok(Snapshot { copy, vault })
+        Ok(Snapshot {
+            copy,
+            _journal,
+            vault,
+        })
     }
 
     /// Gives `work` a copy of the store of `dir`, which is made in `folder` and then deleted.
@@ -58,13 +65,20 @@ impl Store {
         if let Err(error @ Error::AlreadyRunning) = Self::check_free(dir) {
             return Err(error);
         }
-        let (copy, _side_files) = file::copy(dir, folder).map_err(|error| {
+        let failed = |reason: &str| {
+            let folder = folder.display();
             Error::Storage(format!(
-                "copying its store to {} failed too: {error}",
-                folder.display()
+                "working on a copy in {folder} failed too: {reason}"
             ))
-        })?;
-        work(Self::open_file(&copy, lock)?)
+        };
+        let copy = file::copy(dir, folder).map_err(Error::from);
+        match copy.and_then(|(copy, _side_files)| work(Self::open_file(&copy, lock)?)) {
+            Err(Error::Refused(Refusal::DiskFull)) => Err(failed(
+                "that disk needs room for up to four times the size of agent.db",
+            )),
+            Err(Error::Storage(reason)) => Err(failed(&reason)),
+            outcome => outcome,
+        }
     }
 
     /// Makes a store in `dir` that holds exactly the backup, and what `adjust` then writes. It is

@@ -51,16 +51,16 @@ pub(super) fn copy(dir: &Path, folder: &Path) -> io::Result<(TempPath, Vec<TempP
     let (mut database, mut side_files) = (staging::stage(folder)?, Vec::new());
     io::copy(&mut File::open(dir.join(NAME))?, &mut database)?;
     for name in SIDE_FILES {
-        let mut original = match File::open(dir.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            opened => opened?,
-        };
+        // Even if it stays empty, so that what SQLite writes there is deleted too.
         let mut copy = tempfile::Builder::new()
             .prefix(database.path().file_name().expect("it is a file"))
             .rand_bytes(0)
             .suffix(&name[NAME.len()..])
             .tempfile_in(folder)?;
-        io::copy(&mut original, &mut copy)?;
+        match File::open(dir.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            original => _ = io::copy(&mut original?, &mut copy)?,
+        }
         side_files.push(copy.into_temp_path());
     }
     Ok((database.into_temp_path(), side_files))

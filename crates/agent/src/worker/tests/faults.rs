@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rustix::io::Errno;
 
+use super::steps::{correction, later};
 use super::*;
 use crate::store::bad_disk::BadDisk;
 use crate::{AlertsQuery, Concern, Person, Refusal};
@@ -175,6 +176,53 @@ fn a_stopped_agents_backup_needs_no_write_to_its_disk() {
                 .people,
             3
         );
+    }
+}
+
+#[test]
+fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corrected() {
+    let (mut bench, stick) = (Bench::new(20), tempfile::tempdir().unwrap());
+    let to_come = bench.sent(later(to_all("to come"), 3_600_000));
+    let (wrong, mut backup) = (bench.sent(to_all("wrong")), Vec::new());
+    bench.worker = None;
+    let disk = BadDisk::unwritable(bench.dir.path(), Errno::NOSPC);
+    let mut file = Agent::backup_folder(bench.dir.path(), &Lock::key(LOCK), stick.path()).unwrap();
+    std::io::copy(&mut file, &mut backup).unwrap();
+    drop(disk);
+    bench.restart();
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    (bench.worker, bench.dir) = (None, restore::restored(&backup, None).unwrap());
+    bench.restart();
+    let decisions = crate::Decisions {
+        other_alerts: Some(crate::AlertDecision::Send),
+        ..Default::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["right"]);
+    let states = [wrong, to_come].map(|it| bench.alert(it).state);
+    assert_eq!(states, [crate::State::Expired, crate::State::Scheduled]);
+    assert_eq!(bench.alert(to_come).expires_ms, None);
+    bench.sent(correction(wrong, "again"));
+    bench.drain();
+    assert_eq!(bench.phones_with("again"), 20);
+}
+
+#[test]
+fn a_backup_names_its_own_disk_if_that_fills_up_and_leaves_nothing_there() {
+    let mut bench = Bench::new(3);
+    bench.worker = None;
+    let _own = BadDisk::unwritable(bench.dir.path(), Errno::ROFS);
+    for first in 0.. {
+        let stick = tempfile::tempdir().unwrap();
+        let disk = BadDisk::new(stick.path(), first..u32::MAX, Errno::NOSPC);
+        let outcome = Agent::backup_folder(bench.dir.path(), &Lock::key(LOCK), stick.path());
+        assert_eq!(stick.path().read_dir().unwrap().count(), 0);
+        assert!(!matches!(outcome, Err(Error::Refused(Refusal::DiskFull))));
+        if !disk.has_failed() {
+            return drop(outcome.unwrap());
+        }
     }
 }
 
