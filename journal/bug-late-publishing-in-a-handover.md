@@ -19,7 +19,7 @@ Settling again only once receipts named the takeover's version was not enough, s
 **Not taken.** Putting the removed step back: it sees only open alerts, so it would miss one that she had cancelled, and a second takeover that is late too.
 
 **Cost.** If she has the plan by hand and is off at its time, what falls due before her first receipt waits for her word.
-If she plans to hand on and that is withdrawn, inherited alerts that she cancelled, and whose time has passed, have people in `may_have`.
+If she plans to hand on, and hears only after its time that this was withdrawn, inherited alerts that she cancelled, and whose time has passed, have people in `may_have`.
 The review's row, which no release has, gains a field.
 
 **Test.** `worker/tests/late_versions.rs` has each row, and 100 random orders of signing, carrying, publishing and running. The first two rows also failed on real processes before the fix, and passed after it.

@@ -157,7 +157,13 @@ impl Worker {
     fn proved_takeover(&self) -> Option<(u32, u64)> {
         let takeover = self.takeover()?;
         let proved_ms = self.listing.proved_ms(takeover, self.reviewed.in_time)?;
-        Some((takeover.version, proved_ms))
+        // A plan that is void before its time has given no other device a turn since the last takeover.
+        let past = self.listing.past_takeover(self.clock.wall_ms())?.version;
+        let covers = |it: Settled| past <= it.version.min(it.named);
+        Some(match self.reviewed.settled.is_some_and(covers) {
+            true => (takeover.version, self.reviewed.takeover_ms),
+            false => (takeover.version, proved_ms),
+        })
     }
 
     pub(super) fn can_settle_inherited(&self) -> bool {

@@ -93,12 +93,29 @@ impl Listing {
     /// How this device gets its [entry](Self::entry) of that time, after the last other device to have it.
     /// A void version counts for that one, since what made it void may have been published late.
     pub fn takeover(&self, time_ms: u64) -> Option<Takeover> {
+        self.takeover_from(time_ms, |_| true)
+    }
+
+    /// The same without the other devices whose time has come by neither this clock nor a receipt.
+    pub fn past_takeover(&self, now_ms: u64) -> Option<Takeover> {
+        let latest_ms = now_ms.max(self.proved_ms.unwrap_or(0));
+        self.takeover_from(now_ms, |it| {
+            it.settings.round_start_ms(it.activation) <= latest_ms
+        })
+    }
+
+    fn takeover_from(
+        &self,
+        time_ms: u64,
+        counts: impl Fn(&SignedDirectory) -> bool,
+    ) -> Option<Takeover> {
         let mut versions = self.directories.current_and_coming(time_ms);
         let (listed, entry) =
             versions.find_map(|it| Some((it.version, it.organizer_with_key(&self.key)?.id)))?;
         let is_mine = |it: &SignedDirectory| Some(it.organizer(entry)?.card.signing == self.key);
         let mut earlier = self.directories.iter().take(listed as usize);
-        let anothers = (earlier.rfind(|it| is_mine(it) == Some(false))).map_or(0, |it| it.version);
+        let anothers = (earlier.rfind(|it| is_mine(it) == Some(false) && counts(it)))
+            .map_or(0, |it| it.version);
         let mut later = self.directories.iter().skip(anothers as usize);
         let first = later.find(|it| is_mine(it) == Some(true) && !self.is_void(it))?;
         Some(Takeover {

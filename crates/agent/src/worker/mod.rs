@@ -324,6 +324,9 @@ impl Worker {
             return Ok(());
         }
         let has_new_directory = self.listing.take_news(&self.store);
+        if has_new_directory {
+            self.assume_review();
+        }
         self.health.write_outages(&self.store);
         self.attempt(Self::settle);
         self.follow_stamps()?;

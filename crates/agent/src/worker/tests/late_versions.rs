@@ -30,7 +30,18 @@ struct Story {
 impl Story {
     fn new() -> Self {
         SKIPPED_MS.set(0);
-        let (mut bench, device, alert) = successor(60 * MINUTE_MS);
+        Self::of(successor(60 * MINUTE_MS))
+    }
+
+    fn on_old_device() -> Self {
+        SKIPPED_MS.set(0);
+        let mut bench = Bench::new(1);
+        let alert = bench.sent(later(to_all("Monday"), 60 * MINUTE_MS));
+        let device = Identity::generate(&mut bench.rng);
+        Self::of((bench, device, alert))
+    }
+
+    fn of((mut bench, device, alert): (Bench, Identity, AlertId)) -> Self {
         Self {
             signed: bench.worker().directories(),
             published: bench.worker().directories(),
@@ -82,7 +93,7 @@ impl Story {
         }
         let now_ms = bench.worker().clock.wall_ms();
         let in_force = self.published.at_time(now_ms).clone();
-        let is_listed = (in_force.organizer_with_key(&self.device.public_key())).is_some();
+        let is_listed = (in_force.organizer_with_key(&bench.worker().listing.key)).is_some();
         (bench.round, bench.local.directory) = (in_force.settings.round_at(now_ms), in_force);
         (0..4).for_each(|_| bench.round(|_| is_listed));
         self
@@ -197,6 +208,49 @@ fn a_review_that_an_earlier_release_did_not_note_counts_too() {
             false => it.waits_and_can_be_corrected_at(90),
         }
     }
+}
+
+#[test]
+fn so_does_it_if_she_has_yet_to_hear_that_the_handover_was_put_off() {
+    let mut it = Story::new();
+    it.sign(&[New], 40).publish().run_at(10);
+    it.bench.worker().store.delete::<Reviewed>(0..=0).unwrap();
+    it.sign(&[Old], 20).sign(&[New], 80).publish();
+    it.waits_and_can_be_corrected_at(90);
+}
+
+#[test]
+fn a_plan_to_hand_on_that_is_void_before_its_time_holds_nothing_back() {
+    for (plan, hears_early) in [(1000, false), (50, true)] {
+        let mut it = Story::new();
+        it.sign(&[New], 10).publish().run_at(20);
+        it.sign(&[Old], plan).publish().run_at(30);
+        it.sign(&[New], 40).publish();
+        if hears_early {
+            it.run_at(45);
+        }
+        assert_eq!(it.run_at(90).bench.texts("0"), ["Monday"], "{plan}");
+    }
+}
+
+#[test]
+fn the_old_device_sends_unasked_after_a_handover_that_was_withdrawn_in_time() {
+    let mut it = Story::on_old_device();
+    it.sign(&[New], 20).publish().run_at(10);
+    it.sign(&[Old], 15).publish().run_at(90);
+    assert_eq!(it.bench.texts("0"), ["Monday"]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: old-device-returns")]
+fn the_old_device_holds_what_fell_due_before_a_late_withdrawal() {
+    let mut it = Story::on_old_device();
+    it.sign(&[New], 20).publish().run_at(10).run_at(30);
+    it.sign(&[Old], 15).publish().run_at(90);
+    assert!(
+        it.bench.texts("0").is_empty(),
+        "open bug: old-device-returns"
+    );
 }
 
 #[test]
