@@ -4,6 +4,6 @@
 
 **Cause.** hyper keeps a date for each thread, and renews it only once the clock has passed it. Phones take a majority's dates as proof of whether their own clock is fast.
 
-**Fix.** The relay writes the date itself, as it did for streams. The same script then gave 0 of 15.
+**Fix.** The relay writes the date itself, as it did for streams. The same script then gave 0 of 15. The first fix missed the light routes, as its tester found.
 
 **Test.** `a_relays_date_goes_back_with_its_clock`.

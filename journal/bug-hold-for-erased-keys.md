@@ -11,3 +11,6 @@
 The first and third scripts now pass. The second wants the notice within 80 s, which no key allows: the phone says "enrolled" until the hold ends.
 
 **Cost.** The hold is a day longer, also for phones whose clocks were right, since the agent cannot tell those apart. So it now also follows a first receipt that was only one midnight early.
+
+**Its tester** found no loss, and two false statuses that these fixes caused. Held notices to replaced phones kept the advice to invite people again, and now give a warning of their own (`the_held_notice_to_her_old_phone_is_then_only_a_warning`).
+A clock that stepped back 8 s over midnight gave that advice too, which a hold of 10 s or less no longer does (`nor_is_a_small_step_back_over_midnight`). Shortening the hold instead would seal its last alerts with the erased day's key.

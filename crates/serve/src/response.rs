@@ -23,11 +23,16 @@ pub(crate) fn json(body: &serde_json::Value) -> Response {
 }
 
 fn respond(body: Bytes, kind: &'static str, cache: &'static str) -> Response {
-    let mut response = Response::new(body.into());
+    let mut response = dated(body);
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static(kind));
     headers.insert(CACHE_CONTROL, HeaderValue::from_static(cache));
-    headers.insert(DATE, date().try_into().expect("a date is ASCII"));
+    response
+}
+
+pub(crate) fn dated(body: Bytes) -> Response {
+    let mut response = Response::new(body.into());
+    (response.headers_mut()).insert(DATE, date().try_into().expect("a date is ASCII"));
     response
 }
 

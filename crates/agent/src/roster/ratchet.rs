@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ed25519_dalek::SigningKey;
 use lantern_notification::{LogTime, Pair, RATCHET_MS};
 use lantern_protocol::{Receipt, Settings, Shard};
+use lantern_sending::CLOCK_TOLERANCE_MS;
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
@@ -49,6 +50,11 @@ pub struct TooSoon {
 }
 
 impl TooSoon {
+    /// Whether a clock that passes for right, and was set back over midnight, would explain it.
+    pub fn is_brief(self, now_ms: u64) -> bool {
+        self.until_ms <= now_ms + CLOCK_TOLERANCE_MS
+    }
+
     /// Whether her phone may be unable to open what is sealed today.
     pub fn strands(self, pair: &Pair) -> bool {
         (self.today_ms..self.until_ms).contains(&pair.first_day_ms())

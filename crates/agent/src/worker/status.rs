@@ -93,10 +93,9 @@ impl Worker {
             );
             Finding::new(Concern::Store, text)
         }));
-        let is_clock_right = (self.clock.certified()).is_some_and(|it| it.bears_clock_out());
-        problems.extend((is_clock_right && self.holds_stranded()).then(|| {
+        problems.extend(self.stranded_until_ms(|it| it < rows::FIRST_FORMER).map(|until_ms| {
             let text = "Clocks were ahead, so some phones' keys were erased too soon, and alerts and notices to them are held. The list of sent alerts says whose alerts. Invite those people again, or wait: the keys work from";
-            Finding::new(Concern::Held, text).at(self.outbox.too_soon.map(|it| it.until_ms))
+            Finding::new(Concern::Held, text).at(Some(until_ms))
         }));
         let mut of_links = link_problems(traffic, self.clock.wall_ms());
         if let Ok(Some(proxy)) = self.profile.route.proxy()
@@ -125,12 +124,28 @@ impl Worker {
         problems
     }
 
-    fn holds_stranded(&self) -> bool {
+    /// When the hold ends, if any of these is held and this computer's clock is not to blame.
+    fn stranded_until_ms(&self, among: fn(u32) -> bool) -> Option<u64> {
+        let too_soon = self
+            .outbox
+            .too_soon
+            .filter(|it| !it.is_brief(self.clock.now_ms()))?;
+        (self.clock.certified()?.bears_clock_out() && self.holds_stranded(among))
+            .then_some(too_soon.until_ms)
+    }
+
+    fn holds_stranded(&self, among: fn(u32) -> bool) -> bool {
         let is_stranded = |person| {
             let pair = rows::pair(&self.store, person).ok();
             (self.outbox.too_soon.zip(pair)).is_some_and(|(it, pair)| it.strands(&pair))
         };
-        self.outbox.too_soon.is_some() && self.outbox.held.values().flatten().any(is_stranded)
+        self.outbox.too_soon.is_some()
+            && self
+                .outbox
+                .held
+                .values()
+                .flatten()
+                .any(|it| among(it) && is_stranded(it))
     }
 
     /// The buckets to which nothing is going.
@@ -202,12 +217,16 @@ impl Worker {
             Finding::new(Concern::Handover, text).at(Some(at_ms))
         });
         let held = self.outbox.count_held();
-        let held = (held > 0 && !self.holds_stranded()).then(|| {
+        let held = (held > 0 && !self.holds_stranded(|_| true)).then(|| {
             let text = format!(
                 "Notifications that are held, since a person's text cannot be made: {held}. The list of sent alerts says whose. Each goes once that entry is put right."
             );
             Finding::new(Concern::Held, text)
         });
+        let held = held.or(self.stranded_until_ms(|it| it >= rows::FIRST_FORMER).map(|until_ms| {
+            let text = "Keys were erased too soon, so some phones that were cut off or replaced cannot be told that until";
+            Finding::new(Concern::Held, text).at(Some(until_ms))
+        }));
         let held_back = (!self.dispatch.held_back.is_empty()).then(|| {
             let text = "An alert could not be cancelled, since the disk takes no writes. It is held back, and is cancelled once the disk does. Until then a restart would send it.";
             Finding::new(Concern::Held, text)

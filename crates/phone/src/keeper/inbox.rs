@@ -119,6 +119,10 @@ impl Inbox {
         self.alerts.insert(alert.identity(), (alert, got_ms));
     }
 
+    pub fn note_all_got_by(&mut self, time_ms: u64) {
+        (self.alerts.values_mut()).for_each(|(_, got_ms)| *got_ms = time_ms.min(*got_ms));
+    }
+
     pub fn get(&self, identity: &Identity) -> Option<&Alert> {
         self.alerts.get(identity).map(|(alert, _)| alert)
     }

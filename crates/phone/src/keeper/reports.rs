@@ -234,8 +234,9 @@ impl State {
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
         self.forget_void_time(now);
-        // Void pages may have given the time at which they were lifted.
+        // Void pages may have given the time at which a block was lifted, or an alert came.
         self.end_lifted_blocks_by(repaired_ms);
+        self.inbox.note_all_got_by(repaired_ms.max(now.wall_ms));
         self.forget_pages_from(repaired.next);
     }
 

@@ -151,6 +151,27 @@ fn the_relays_clocks_alone_delete_no_alert() {
 }
 
 #[test]
+fn an_alert_that_came_in_a_void_page_is_deleted_on_time() {
+    let (mut void, mut repaired) = (world(), world());
+    let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
+    state.preferences.keep_ms = Some(60_000);
+    void.round.0 += 60;
+    void.send(ORDINARY);
+    void.publish(2);
+    repair(&mut repaired, 0);
+    let directory = Report::Directory(repaired.directories.latest().clone());
+    for report in [pages(&void, 0..7), directory] {
+        state.apply(report, at(repaired.now_ms()), events).unwrap();
+    }
+    assert_eq!(state.inbox.iter().len(), 1);
+    repaired.publish(5);
+    let now = at(repaired.now_ms());
+    state.apply(pages(&repaired, 5..10), now, events).unwrap();
+    state.delete_old_alerts(now);
+    assert_eq!(state.inbox.iter().len(), 0);
+}
+
+#[test]
 fn a_dozing_phone_drops_the_time_that_void_pages_told_it() {
     const HOUR_MS: u64 = 3_600_000;
     let every = Duration::from_secs(15);

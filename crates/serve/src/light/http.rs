@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::frames::BODY_LIMIT;
 use super::frames::malformed;
 use super::service::Light;
-use crate::response::Response;
+use crate::response::{Response, dated};
 
 pub(crate) async fn digests(light: &Light, bucket: Bucket, from: u64) -> Result<Response, Refusal> {
     let held = light.shared.cache.source.pages(bucket)?;
@@ -35,8 +35,8 @@ pub(crate) async fn columns(
     Ok(respond(light.sums.answer(bucket, query).await?))
 }
 
-/// Without headers, which a light reader would pay for. A response with a query string and no
+/// Without other headers, which a light reader would pay for. A response with a query string and no
 /// freshness is not cached.
 fn respond(body: Bytes) -> Response {
-    Response::new(body.into())
+    dated(body)
 }

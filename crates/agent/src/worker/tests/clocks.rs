@@ -217,6 +217,22 @@ fn an_alert_is_held_for_a_phone_whose_key_was_erased_too_soon_until_she_enrols_a
 }
 
 #[test]
+fn the_held_notice_to_her_old_phone_is_then_only_a_warning() {
+    let mut bench = Bench::new(1);
+    run_ahead(&mut bench, true);
+    bench.enrol("0", "new");
+    (0..3).for_each(|_| bench.round(|_| true));
+    let problems = bench.status().problems;
+    assert!(!problems.iter().any(|it| it.text.contains("were ahead")));
+    assert!(
+        bench
+            .warning(crate::Concern::Held)
+            .unwrap()
+            .contains("replaced")
+    );
+}
+
+#[test]
 fn a_running_agent_holds_it_too_and_keeps_the_keys_of_a_new_pair() {
     let mut bench = Bench::new(1);
     run_ahead(&mut bench, false);
@@ -296,6 +312,32 @@ fn a_slow_clock_is_not_taken_for_erased_keys() {
     (0..4).for_each(|_| bench.worker().step(Vec::new()));
     let held = format!("{:?}", bench.alert(alert).held);
     assert!(held.contains("clock may be behind"), "{held}");
+}
+
+#[test]
+fn nor_is_a_small_step_back_over_midnight() {
+    let mut bench = Bench::new(1);
+    let midnight_ms = now_ms().next_multiple_of(24 * HOUR_MS) + 24 * HOUR_MS;
+    SKIPPED_MS.set(midnight_ms - now_ms());
+    bench.restart();
+    bench.round = (bench.local.directory.settings)
+        .round_at(midnight_ms)
+        .next();
+    bench.round(|_| true);
+    let alert = send_by(&mut bench, -HOUR, to_all("after"));
+    let worker = work_by(&mut bench, -HOUR);
+    let step_ms = midnight_ms as i64 - 1000 - worker.clock.wall_ms() as i64;
+    worker.clock.misset(step_ms);
+    let traffic = Traffic::new(0, 10_000, midnight_ms);
+    let said = format!(
+        "{:?} {:?}",
+        worker.alert(alert).unwrap().held,
+        worker.status(traffic).unwrap().problems
+    );
+    assert!(
+        said.contains("clock may be behind") && !said.contains("erased"),
+        "{said}"
+    );
 }
 
 #[test]

@@ -101,20 +101,16 @@ fn a_relays_date_goes_back_with_its_clock() {
     world.kill("r0");
     world.start_with("r0", "relay --dir r0 run", |it| shim.preload(it));
     let relay = world.newest().relays[0].clone();
-    world.wait_for("the relay", || {
-        TcpStream::connect(&relay.public_address).is_ok()
-    });
+    world.wait_until_clean();
     for hours in [24, 0] {
         shim.set(Control::ClockOffsetS, hours * 3600).unwrap();
         // Enough to come to one thread both times.
-        for _ in 0..50 {
+        for path in ["status", "buckets/0/digests?from=0"].repeat(50) {
             let config = tls::anonymous_client(relay.card.signing);
             let session = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
             let socket = TcpStream::connect(&relay.public_address).unwrap();
             let mut stream = rustls::StreamOwned::new(session, socket);
-            stream
-                .write_all(b"GET /v1/status HTTP/1.1\r\n\r\n")
-                .unwrap();
+            write!(stream, "GET /v1/{path} HTTP/1.1\r\n\r\n").unwrap();
             let mut lines = BufReader::new(stream).lines().map(Result::unwrap);
             let date =
                 lines.find_map(|it| jiff::fmt::rfc2822::parse(it.strip_prefix("date: ")?).ok());
