@@ -116,6 +116,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 ## Bugs
 
 - [N6, N60: the administrator's clock closed true pages, or put a revocation off for hours](bug-administrators-clock.md)
+- [On a rota, an agent that reaches only a minority of the replicas sends nothing (open)](bug-agent-reaches-a-minority.md)
 - [A wrong clock silenced a live alert, or called it expired, just before `WRONG CLOCK`](bug-alert-before-clock.md)
 - [Alerts that were sent around a repair of clocks waited for the false time](bug-alerts-wait-for-void-time.md)
 - [After K12: pages lag when all phones start at once after a reboot](bug-all-phones-restart.md)
@@ -141,6 +142,8 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K2 and K3: a folder that was put back went unnoticed, or dialled round its proxy](bug-copied-folder.md)
 - [N25: copies of the id, the name and the groups drifted](bug-copies-drift.md)
 - [A folder from before a change of passphrase was put back unnoticed](bug-copy-from-before-new-key.md)
+- [A copy of the folder from before the upgrade escaped the witness](bug-copy-from-before-the-witness.md)
+- [A successor's correction went as a plain alert after the old device had come back](bug-correction-before-old-device-returns.md)
 - [N35: a correction that went in the original's place read as one of a missing alert](bug-correction-in-place.md)
 - [N31: a correction of a replaced scheduled alert left the wrong text unmarked](bug-correction-loses-thread.md)
 - [N37: a correction was silenced and its original announced](bug-correction-silenced.md)
@@ -149,6 +152,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N90: a kill during a compaction made a replica wait at the gate](bug-crash-in-compaction.md)
 - [A crash between the two copies, on a full disk, left an erased text in `mirror.db`](bug-crash-leaves-erased-text.md)
 - [K12: a crash left an alert in the inbox unannounced](bug-crash-unannounced.md)
+- [A follower that was cut from its leader linked a dropped relay again](bug-cut-follower-relinks.md)
 - [N29: Cut off left a stolen phone's invitation alive](bug-cut-off-keeps-invitation.md)
 - [A relay's `date` header stayed in the future after its clock was put right](bug-date-stands-still.md)
 - [K22: a helper that held its messages cost up to a fifth of the rounds](bug-dawdling-helper.md)
@@ -160,12 +164,14 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Among six with two down, replacing a successor that was still copying stopped the shard](bug-dropped-learner.md)
 - [A successor's edit made her agent forget that the old device sends the alert](bug-edit-before-takeover.md)
 - [A colleague's edit just before hers counted as seen](bug-edit-just-before.md)
+- [An edit let in the people of a left-out group that was partly renamed](bug-edit-lets-heirs-in.md)
 - [Saving a person took her out of a group whose name has quotes](bug-edit-splits-group.md)
 - [An edit to an empty list of people kept the old audience](bug-edit-to-nobody.md)
 - [N73: while people were edited, no long alert was saved](bug-edits-starve-alerts.md)
 - [K22: a liar could make its peers sync without end](bug-empty-entries.md)
 - [An empty column of groups became a field unasked](bug-empty-fellow-demoted.md)
 - [N79, K21: slow syncs gave elections without end](bug-endless-elections.md)
+- [A phone guessed by name which enrolments were one person's](bug-enrolments-joined-by-name.md)
 - [N15: erasing an alert was reported as damage](bug-erasing-is-damage.md)
 - [N51: an error cell took someone out of a group](bug-error-in-repeat.md)
 - [N86, second part: on a rota an estimate left out her earlier alerts](bug-estimate-ignores-queue.md)
@@ -183,8 +189,10 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A file that was cut short stopped a phone or an agent, though its second copy was sound](bug-file-cut-short.md)
 - [K9: one flipped bit lost alerts or people, or stopped the agent](bug-flipped-bit.md)
 - [A flipped bit in the count of commits asked for a needless review](bug-flipped-counter.md)
+- [A flipped bit in an older store's format number converted it wrongly, in place](bug-flipped-format.md)
 - [`fed repair` missed a fork that only a follower had seen](bug-follower-drops-fork.md)
 - [A fellow recipient can use up a light reader's fetches (open)](bug-forged-marks.md)
+- [Old disks and a replaced relay forked a shard of three](bug-forgotten-swap.md)
 - [K34: erased secrets stay in the disk's free blocks](bug-freed-blocks.md)
 - [With every follower down and two replicas frozen, a phone in ten is late (open)](bug-frozen-replicas.md)
 - [N38: on a full disk an alert was listed as cancelled, and went after a restart](bug-full-disk-cancel.md)
@@ -199,6 +207,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [After a handover, a correction was refused because nobody got the alert](bug-handover-correction.md)
 - [A successor sent next week's text now, as a correction of an alert that nobody had](bug-handover-far-alert.md)
 - [After a handover, a correction missed those who had joined the audience since the review](bug-handover-group-grew.md)
+- [Leaders handed over again and again to a replica that could not be elected](bug-handover-loop.md)
 - [After a handover, the successor sent what the old device had edited, cancelled or corrected](bug-handover-old-text.md)
 - [A successor acted on a takeover that had not come, or whose time then changed](bug-handover-plans-change.md)
 - [N46: a heading that came twice was misread](bug-heading-twice.md)
@@ -246,6 +255,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N85: on a rota a long text was sent again and again](bug-long-text-feeds-on-itself.md)
 - [N85, second part: on a rota with long cycles, a long text went out about twice](bug-long-text-goes-twice.md)
 - [T4: the replica's simulation had been loosened](bug-loosened-replica-tests.md)
+- [One lost write beat the right second copy, and the status said "nothing lost"](bug-lost-write.md)
 - [N76: with over 16 fields in use, statuses and alerts waited or spun](bug-many-fields.md)
 - [A store that could be mended was told to restore a backup](bug-mendable-says-restore.md)
 - [N74: a merged alert with a long field crawled](bug-merged-long-field.md)
@@ -261,11 +271,13 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N54 and K7: notes became people, and a person was taken for a note](bug-notes-and-people.md)
 - [N39: a phone that was cut off under a slow clock was never told](bug-notice-stamps.md)
 - [N42: number formats gave minutes for the month, or lost the number or its sign](bug-number-formats.md)
+- [An old device that gets its place back sends what the successor cancelled (open)](bug-old-device-returns.md)
 - [A tenant who moved kept his old flat](bug-old-flat-stays.md)
 - [A heading that once gave ids stood for everyone's id](bug-old-id-heading.md)
 - [K5: an older store's opt-out was tried in four spellings](bug-old-opt-out-spellings.md)
 - [A relay with no file descriptors refuses pages that are not in its memory (open)](bug-old-pages-without-files.md)
 - [N58: a new passphrase did not shut out the old one](bug-old-passphrase.md)
+- ["Cut it off", asked of an old shared phone, cut off a member's new one](bug-old-phone-question.md)
 - [N77: one request hung the agent, or took it to 1.7 GiB](bug-one-request-hangs.md)
 - [K14, K15, K17, K18, K22: what is still open in replication](bug-open-replication.md)
 - [N49: an opt-out went to the wrong id, or was lost with a change of id](bug-opt-out-spelling.md)
@@ -304,7 +316,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N103: `member update` did nothing for a running phone](bug-phone-update-while-running.md)
 - [Behind a cache, a phone whose uptime had gained said `CUT OFF` until it rebooted](bug-phone-uptime-ahead.md)
 - [N101: a restarted light reader said only "Up to date."](bug-phone-warning-not-repeated.md)
-- [Phones do not ask dropped relays for the directory that drops them (open)](bug-phones-miss-directory.md)
+- [Phones did not ask dropped relays for the directory that drops them](bug-phones-miss-directory.md)
 - [N1, N2: after a crash a phone lost an alert of several columns](bug-pieces-out-of-order.md)
 - [K19: a plan takes effect whoever has died since (open)](bug-plan-after-deaths.md)
 - [N94: a relay that restarted while a move was planned listened on the future ports](bug-planned-move.md)
@@ -355,17 +367,20 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N83: on a rota the status passed for minutes while a shard was dead](bug-rota-stall-unreported.md)
 - [N84: on a rota one late offer halved her lanes for good](bug-rota-thin-link.md)
 - [One flipped bit in an old store lost a person at the upgrade](bug-row-marked-as-text.md)
+- [A running phone never said UNREADABLE](bug-run-never-says-unreadable.md)
 - [Last month's command stopped at this month's list](bug-same-command-stops.md)
 - [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](bug-scattered-alerts.md)
 - [N75: scheduled alerts passed the outbox's bound](bug-scheduled-past-bound.md)
 - [An upgraded phone with short runs never ended its search](bug-search-never-ends.md)
 - [A sheet's own `ID` beside `Member no` was taken for the roster's ids](bug-second-id-column.md)
+- [After a fast clock, a restore asks for two reviews (open)](bug-second-review.md)
 - [N53: one of two sheets was taken without a word](bug-second-sheet.md)
 - [N21, N14: an alert saw half of a list of people, or waited for ever on one](bug-send-in-mid-import.md)
 - [N18: after a power cut, the newest saved page was not served](bug-served-page-after-power-cut.md)
 - [N95: an organizer who held a version that was set aside could never send](bug-set-aside-version.md)
 - [N41: a row with an unquoted comma was imported out of line](bug-shifted-row.md)
 - [K15: two seats can fake a hash in a committee's receipt (fixed with six replicas)](bug-short-receipt-hashes.md)
+- [Short runs behind a cache never read their backlog](bug-short-runs.md)
 - [K10: alerts that were shown and never called saved](bug-shown-never-saved.md)
 - [Six replicas bore a slow disk less well than five](bug-six-with-a-slow-disk.md)
 - [`fed rebalance --yes` signed a version that no relay could read](bug-sixth-replica-before-the-upgrade.md)
@@ -381,7 +396,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [After a sleep, a healthy rota was called stalled until her next turn](bug-stalled-after-waking.md)
 - [K32: an agent whose disk stalled missed offers](bug-stalled-disk.md)
 - [After an outage, a healthy rota was called stalled until her next turn](bug-stalled-while-waiting.md)
-- [A bare majority publishes nothing while two of its followers cannot reach each other (open)](bug-star-majority.md)
+- [A bare majority publishes nothing while two of its followers cannot reach each other (mended in part)](bug-star-majority.md)
 - [With a committee, a starved agent misses tries (open)](bug-starved-agent-misses-tries.md)
 - [K16: on a busy machine an agent saves almost nothing (one cause fixed, the rest open)](bug-starved-agent.md)
 - [`fed status` said that agents of 0.4.0 could send nothing, while their alerts arrived](bug-status-old-agent.md)
@@ -389,6 +404,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K22: one lying leader stops its shards until a repair (mended in part)](bug-stopped-by-a-liar.md)
 - [Returning streams are late beside pollers behind two addresses (open)](bug-streams-beside-pollers.md)
 - [The next tenant got the last one's phone under a heading with "Street"](bug-street-in-heading.md)
+- [The console asked whom a correction was for, and hid the choices](bug-stuck-correction-draft.md)
 - [Saving one file could delete another that was being made](bug-swept-backup.md)
 - [New: a torn write made a phone announce several alerts again](bug-torn-note-repeats-alerts.md)
 - [A misplaced block emptied an agent's store, and it said "nothing lost"](bug-tree-cut-short.md)
@@ -399,7 +415,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [After an unblocking, a phone whose uptime had gained skipped new alerts](bug-unblock-uptime-ahead.md)
 - [N69: the service undid a later proxy](bug-unit-forgets-proxy.md)
 - [No alert was saved while a lone replica's successor copied the archive](bug-unlisted-leader-publishes-filler.md)
+- [After a backup from a full disk, a corrected text came back as the last word](bug-unnoted-backup.md)
 - [N34: a correction, cancel or edit replaced a colleague's version unseen](bug-unseen-version.md)
+- [The upgrade erased a `Group` value, and showed a member the organizer's own groups](bug-upgrade-changes-group.md)
 - [The upgrade erased a real column, and scheduled alerts went to the wrong people](bug-upgrade-erases-column.md)
 - [The upgrade refused a damaged store that 0.4.0 rebuilds](bug-upgrade-of-a-damaged-store.md)
 - [The upgrade could leave an automatic backup that was never renewed](bug-upgrade-orphans-backup.md)
@@ -407,7 +425,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N12: receipts never pulled the agent's time back](bug-uptime-ahead.md)
 - [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](bug-use-mine.md)
 - [A valid address was refused, and a refusal gave a false reason](bug-valid-cell-refused.md)
+- [An unrelated change to the directory held a successor's scheduled alert](bug-void-plan-holds-alerts.md)
 - [With a committee, an agent waits after a crash (open)](bug-wait-after-crash.md)
+- [A wait that was given while all clocks were ahead ends late (open)](bug-wait-from-void-time.md)
 - [N20: `fed withdraw` said that a change of keys would not happen, and it had](bug-withdraw-key-change.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](bug-withdrawn-handover.md)
 - [The wrong column was taken for ids, with no question](bug-wrong-id-unasked.md)
