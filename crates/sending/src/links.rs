@@ -393,7 +393,7 @@ impl Links {
         let mut traffic = self.shared.traffic.lock();
         traffic.lanes_in_use = self.lanes.limit();
         count(&mut traffic.offer_sizes, bytes);
-        traffic.shards[usize::from(shard.0)].note_offer(round, relays, now.unix_ms);
+        traffic.note_shard_offer((shard, round), relays, now.unix_ms);
         let outage = traffic.note_offer(now.unix_ms);
         (self.outputs).extend(outage.map(|it| Output::Notice(Notice::Outage(it))));
     }

@@ -119,7 +119,7 @@ impl Offer {
 }
 
 impl ShardTraffic {
-    pub(crate) fn note_offer(&mut self, round: Round, relays: usize, now_ms: u64) {
+    fn note_offer(&mut self, round: Round, relays: usize, now_ms: u64) {
         (self.offer_ms, self.pages_since_offer) = (Some(now_ms), 0);
         self.offers.truncate(REMEMBERED - 1);
         let refusals = BTreeMap::new();
@@ -178,6 +178,16 @@ impl Traffic {
                 .for_each(|it| it.pages_since_offer = 0);
         }
         self.looked_ms = now_ms;
+    }
+
+    pub(crate) fn note_shard_offer(&mut self, task: (Shard, Round), relays: usize, now_ms: u64) {
+        let (Shard(shard), round) = task;
+        let shard = &mut self.shards[usize::from(shard)];
+        // On waking she answers at once the invites that she slept through. That is one mishap.
+        if (shard.offer_ms).is_some_and(|it| now_ms.abs_diff(it) < self.least_page_gap_ms) {
+            shard.offers.pop_front();
+        }
+        shard.note_offer(round, relays, now_ms);
     }
 
     /// Returns the gap before this offer, if it was long and the agent was away in it. Otherwise the
@@ -435,6 +445,23 @@ mod tests {
         assert_eq!(traffic.troubles(NOW_MS), [refused]);
         (6..10).for_each(|round| traffic.shards[0].note_offer(Round(round), 4, NOW_MS));
         assert_eq!(traffic.troubles(NOW_MS), []);
+    }
+
+    #[test]
+    fn offers_that_she_makes_together_on_waking_are_no_run_of_refusals() {
+        let is_refused = |gap_ms: u64| {
+            let mut traffic = Traffic {
+                least_page_gap_ms: 500,
+                ..healthy()
+            };
+            for nth in 0..5 {
+                let (round, now_ms) = (Round(6 + nth), NOW_MS + 5000 + nth * gap_ms);
+                traffic.note_shard_offer((Shard(0), round), 1, now_ms);
+                traffic.shards[0].note_refusal(round, RelayId(0), "late".into());
+            }
+            matches!(traffic.troubles(NOW_MS + 9000)[..], [Trouble::Refused(..)])
+        };
+        assert_eq!([5, 1000].map(is_refused), [false, true]);
     }
 
     #[test]
