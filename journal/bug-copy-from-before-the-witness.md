@@ -11,7 +11,7 @@ The file is made after its name is stored, so a crash between the two asks for n
 
 A first try had every start leave an empty file of such a name. A backup that was restored and started beside an original that had yet to start then put the original under review. An existing test caught that.
 
-**What cannot be fixed.** On another computer, or with the witnesses' folder gone, such a copy looks just like a first upgrade. Only relays can tell on it there.
+**What cannot be fixed.** On another computer, or with the witnesses' folder gone, such a copy looks just like a first upgrade. Only relays can tell on it there. The expected failure is `early-copy-elsewhere`.
 
 **Cost.** Someone who goes back to her copy by 0.4.0, and upgrades again, is asked for a review.
 

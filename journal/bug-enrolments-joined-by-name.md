@@ -16,6 +16,7 @@ Different tokens do not prove two people, since someone who is removed and added
 An earlier phone with this agent, and this phone with an earlier agent, do as before.
 
 **Cost.** Eight bytes in that notice. Someone who moves to another phone, is removed, is added again and comes back now has a warning for her first enrolment, until `leave --enrolment`.
+The phone hears just what it would of a namesake, who needs that warning. The expected failure is `moved-and-added-again`.
 
 **Tests.** `tokens_keep_two_people_of_one_name_apart_whatever_has_ended`, `a_new_name_goes_to_the_enrolments_with_her_token_and_to_no_namesake`,
 `an_ended_enrolment_needs_no_warning_only_if_the_same_person_has_enrolled_again` and `a_persons_token_is_her_own_and_stays_for_as_long_as_she_keeps_the_phone`.

@@ -14,7 +14,7 @@ A backup may hold an old directory too, and then knows of no successor. So a sur
 **Cost.** Two of three that reboot during a replacement wait for the successor. If it never starts, replacing it ends the wait, unless a disk is lost too. With two of three disks lost, a start takes 3 s more.
 Five and six wait for a successor only with at least two or three disks lost.
 
-**What it leaves.** By reading, the old voters still go on in three cases. Two disks are rolled back without a trace, and the silent successor has been replaced too. Or no relay in reach has the newer directory.
-Or the swap's version was withdrawn so late that the swap had happened.
+**What it leaves.** The old voters still fork the shard in three cases, in the simulation. Two disks are rolled back without a trace, and the silent successor has been replaced too, by a relay that answers. Or no relay in reach has the newer directory.
+Or the swap's version was withdrawn so late that the swap had happened. Each has a test that is expected to fail, named `forgotten-successor`. No fix was tried.
 
 **Tests.** `simulation/forgotten_swaps.rs`. Its first three fork without the fix, and 664 seeds of the random one pass with it. The case on real processes passes with an empty and with an old second disk.

@@ -7,5 +7,5 @@ With three of six relays paused for 6 s as the phone starts, the same assertion 
 
 **No fix is possible after a reboot.** A phone with no network reads the same clocks whether a month has passed or its clock has jumped by a month. Deleting in the second case loses alerts for good, so it waits in both.
 
-**The test** now waits until the phone is current before it sets the preference. With the paused relays it then passes. Its limits and assertions are unchanged.
+**The test** now waits until the phone is current before the first alert is sent, and still kills it once that shows. With the paused relays, such a wait after the kill made it pass. Its limits and assertions are unchanged.
 `an_old_alert_is_deleted_after_a_reboot_without_a_network` is expected to fail.

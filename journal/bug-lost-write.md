@@ -18,7 +18,8 @@ The store notes that in a row of its own before it makes the copies agree. The a
 
 A counter in each row would tell which is newer. We set that aside on paper, since it changes every row's format.
 
-**Limits.** A rebuild from two sound tables still trusts the fuller, so a row whose deletion was lost can come back there. A write that both copies lose leaves nothing to compare.
+**Limits.** A rebuild from two sound tables still trusts the fuller, so an erased alert whose deletion one copy lost comes back there, with no review (`lost-deletion`).
+A write that both copies lose leaves nothing to compare, so a cancelled alert is then sent (`write-lost-twice`). Each has a test that is expected to fail. No fix was tried.
 
 **Cost.** A running agent looks each row up twice. A review is asked for even when the copy that was kept is the newer.
 

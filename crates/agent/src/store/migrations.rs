@@ -158,17 +158,40 @@ fn to_format_11(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, ALERTS, |_, it| Some([it, &[0]].concat()))
 }
 
-#[test]
-fn a_flipped_bit_in_an_older_stores_format_changes_none_of_its_steps() {
-    let converted = |stated: u32| {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The length of an alert of 500 bytes from a store of format `real` that says `stated`.
+    fn converted(real: u32, stated: u32) -> Result<usize, Error> {
         let (mut db, place) = (Connection::open_in_memory().unwrap(), ALERTS << 32);
         let vault = Arc::new(Vault::generate());
-        apply_through(&mut db, &vault, 5).unwrap();
+        apply_through(&mut db, &vault, real).unwrap();
         let sealed = vault.seal(&place.to_be_bytes(), vec![0; 500]);
-        super::file::write_row(&db, place, &sealed).unwrap();
+        crate::store::file::write_row(&db, place, &sealed).unwrap();
         db.pragma_update(None, "user_version", stated).unwrap();
-        apply(&mut db, &vault).unwrap();
-        spares::copy(&db, "rows", place).unwrap().unwrap().len()
-    };
-    assert_eq!([4, 7].map(converted), [converted(5); 2]);
+        apply(&mut db, &vault)?;
+        Ok(spares::copy(&db, "rows", place).unwrap().unwrap().len())
+    }
+
+    #[test]
+    fn a_flipped_bit_in_an_older_stores_format_changes_none_of_its_steps() {
+        let converted = |stated| converted(5, stated).unwrap();
+        assert_eq!([4, 7].map(converted), [converted(5); 2]);
+    }
+
+    #[test]
+    fn one_that_cannot_be_put_right_is_refused() {
+        for (real, stated) in [(1, 3), (2, 3), (5, 1), (5, 13)] {
+            assert!(converted(real, stated).is_err(), "{real} as {stated}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug: format-1-read-as-5")]
+    fn a_store_of_format_1_that_says_5_is_converted_rightly_or_refused() {
+        let right = converted(1, 1).unwrap();
+        let is_spoiled = converted(1, 5).is_ok_and(|it| it != right);
+        assert!(!is_spoiled, "open bug: format-1-read-as-5");
+    }
 }

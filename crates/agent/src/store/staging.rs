@@ -149,14 +149,19 @@ mod tests {
         drop(failed);
         under_way.as_file().lock().unwrap();
         std::fs::copy(path("agent.db"), path(".tmpAbCdEf")).unwrap();
-        let journals = (names
-            .into_iter()
-            .chain([".tmpAbCdEf", ".tmpTheirs"].map(path)))
-        .map(|it| format!("{}-journal", it.display()));
+        std::fs::write(path(".tmpTheirs"), "another program's").unwrap();
+        let files = [
+            &names[..],
+            &[".tmpAbCdEf", ".tmpTheirs", ".tmpGone"].map(path),
+        ]
+        .concat();
+        let journals = files.iter().map(|it| format!("{}-journal", it.display()));
         let journals = Vec::from_iter(journals);
         (journals.iter()).for_each(|it| std::fs::write(it, "rows as they were").unwrap());
         Store::open(dir.path(), &Lock::key([1; 32])).unwrap();
         let stayed = Vec::from_iter(journals.iter().map(|it| Path::new(it).exists()));
-        assert_eq!(stayed, [false, false, true, false, true]);
+        assert_eq!(stayed, [false, false, true, false, true, true]);
+        let stayed = Vec::from_iter(files.iter().map(|it| it.exists()));
+        assert_eq!(stayed, [false, false, true, false, true, false]);
     }
 }

@@ -245,4 +245,21 @@ mod tests {
         let other = Store::open(&other, &lock).unwrap();
         assert!(other.ask_witness(&witnesses).unwrap().is_none());
     }
+
+    #[test]
+    #[should_panic(expected = "open bug: early-copy-elsewhere")]
+    fn so_is_such_a_copy_on_another_computer() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let [here, there] = ["here", "there"].map(|it| dir.path().join(it));
+        Store::create(&here, &lock, |_| Ok(())).unwrap();
+        std::fs::create_dir(&there).unwrap();
+        std::fs::copy(here.join("agent.db"), there.join("agent.db")).unwrap();
+        let store = Store::open(&here, &lock).unwrap();
+        store.keep_witness(&here.join("witnesses"), true).unwrap();
+        let copy = Store::open(&there, &lock).unwrap();
+        let [is_caught_here, is_caught_there] =
+            [here, there].map(|it| copy.ask_witness(&it.join("witnesses")).unwrap().is_some());
+        assert!(is_caught_here);
+        assert!(is_caught_there, "open bug: early-copy-elsewhere");
+    }
 }

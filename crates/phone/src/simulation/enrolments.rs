@@ -293,6 +293,23 @@ fn a_new_name_goes_to_the_enrolments_with_her_token_and_to_no_namesake() {
     assert_eq!(names, ["Ana Obi", "Ana Ruiz", "Ana Obi"]);
 }
 
+/// The enrolments that need no warning, when one with token 7 has ended and another has followed.
+fn superseded(first: Option<&str>, end: Notice, (token, name): (u64, &str)) -> Vec<u32> {
+    let mut world = World::new(1, |_| {});
+    let later = world.enrol_again();
+    let enrolled = first.map(|name| enrolled_as(7, 1, name));
+    for content in enrolled.into_iter().chain([notice(end, 2, "")]) {
+        world.send_content(content);
+    }
+    world.pair = later;
+    world.send_content(enrolled_as(token, 3, name));
+    world.publish(3);
+    let mut trial = Trial::new(&world, 0);
+    trial.run_through(&world);
+    let status = trial.state.status(at(world.now_ms()));
+    status.organizers[0].superseded.clone()
+}
+
 #[test]
 fn an_ended_enrolment_needs_no_warning_only_if_the_same_person_has_enrolled_again() {
     use Notice::{Removed, Replaced};
@@ -309,24 +326,21 @@ fn an_ended_enrolment_needs_no_warning_only_if_the_same_person_has_enrolled_agai
         (Some("Ana"), Removed, (8, "Ana"), true),
         (None, Replaced, (7, "Ana"), true),
     ] {
-        let mut world = World::new(1, |_| {});
-        let later = world.enrol_again();
-        let enrolled = first.map(|name| enrolled_as(7, 1, name));
-        for content in enrolled.into_iter().chain([notice(end, 2, "")]) {
-            world.send_content(content);
-        }
-        world.pair = later;
-        world.send_content(enrolled_as(token, 3, name));
-        world.publish(3);
-        let mut trial = Trial::new(&world, 0);
-        trial.run_through(&world);
-        let status = trial.state.status(at(world.now_ms()));
         assert_eq!(
-            status.organizers[0].superseded,
+            superseded(first, end, (token, name)),
             Vec::from_iter(is_superseded.then_some(1)),
             "{first:?} {end:?} {token} {name}"
         );
     }
+}
+
+/// Her removal is told to the other phone, so this one hears just what it would of a namesake, for
+/// whom the test above wants the opposite.
+#[test]
+#[should_panic(expected = "open bug: moved-and-added-again")]
+fn nor_does_it_if_she_moved_away_was_removed_and_came_back_as_a_new_entry() {
+    let superseded = superseded(Some("Ana"), Notice::Replaced, (8, "Ana"));
+    assert_eq!(superseded, [1], "open bug: moved-and-added-again");
 }
 
 /// Without tokens, the name is all that tells `status` that the first needs no warning.

@@ -44,14 +44,14 @@ fn restarted(mut state: State) -> State {
 /// The relays' clocks and the phone's are three days ahead for so many pages. Returns
 /// the status once the shard is repaired and an alert is sent.
 fn status_after(false_pages: u64) -> Status {
-    status_and_events_after(false_pages, &mut Vec::new())
+    status_and_events_after(3 * DAY, false_pages, &mut Vec::new())
 }
 
-fn status_and_events_after(false_pages: u64, events: &mut Vec<Event>) -> Status {
+fn status_and_events_after(ahead: u64, false_pages: u64, events: &mut Vec<Event>) -> Status {
     let (mut void, mut repaired) = (world(), world());
     let mut state = Trial::new(&void, 0).state;
     (state.apply(pages(&void, 0..5), at(void.now_ms()), events)).unwrap();
-    void.round.0 += 3 * DAY;
+    void.round.0 += ahead;
     void.publish(false_pages as _);
     let (mut state, report) = (restarted(state), pages(&void, 5..5 + false_pages as usize));
     state.apply(report, at(void.now_ms()), events).unwrap();
@@ -69,15 +69,17 @@ fn status_and_events_after(false_pages: u64, events: &mut Vec<Event>) -> Status 
 
 #[test]
 fn a_phone_whose_clock_passed_midnight_early_with_the_relays_gets_alerts_after_the_repair() {
-    let status = status_after(1);
-    assert_eq!(status.alerts, 1);
-    assert!(status.is_healthy(), "{status:?}");
+    for ahead in [10, DAY, 3 * DAY] {
+        let status = status_and_events_after(ahead, 1, &mut Vec::new());
+        assert_eq!(status.alerts, 1, "{ahead}");
+        assert!(status.is_healthy(), "{ahead}: {status:?}");
+    }
 }
 
 #[test]
 fn a_phone_that_erased_todays_key_says_so() {
     let mut events = Vec::new();
-    let status = status_and_events_after(DAY + 1, &mut events);
+    let status = status_and_events_after(3 * DAY, DAY + 1, &mut events);
     events.retain(|it| matches!(it, Event::Unreadable { .. }));
     assert_eq!(events.len(), 1);
     assert_eq!(status.organizers[0].state, OrganizerState::Unreadable);

@@ -158,19 +158,21 @@ fn the_whole_directory_is_fetched_only_if_its_changes_are_unusable() {
     }
 }
 
+/// Whether a stolen copy of her keys does.
+fn opens_first_page(trial: &Trial, world: &World) -> bool {
+    let stored = postcard::to_stdvec(&trial.state.member).unwrap();
+    let mut stolen: crate::Member = postcard::from_bytes(&stored).unwrap();
+    let mut window = crate::Window::default();
+    window.push(verified(world, &world.pages[0].bytes));
+    !stolen.scan(&window).is_empty()
+}
+
 #[test]
 fn old_secrets_are_erased_once_the_pages_and_the_phones_clock_have_both_moved_on() {
     let mut world = world();
     world.send(100);
     world.publish(1);
     let mut trial = Trial::new(&world, 0);
-    let opens_first_page = |trial: &Trial, world: &World| {
-        let stored = postcard::to_stdvec(&trial.state.member).unwrap();
-        let mut stolen: crate::Member = postcard::from_bytes(&stored).unwrap();
-        let mut window = crate::Window::default();
-        window.push(verified(world, &world.pages[0].bytes));
-        !stolen.scan(&window).is_empty()
-    };
     trial.run_through(&world);
     assert!(opens_first_page(&trial, &world));
 
@@ -189,6 +191,42 @@ fn old_secrets_are_erased_once_the_pages_and_the_phones_clock_have_both_moved_on
     while world.now_ms() < BEGINS_MS + 310_000 {
         world.publish(1);
     }
+    trial.run(&world, world.now_ms()..world.now_ms() + 1000, 0);
+    assert!(!opens_first_page(&trial, &world));
+}
+
+#[test]
+fn after_a_jump_old_secrets_are_erased_once_pages_have_run_on_for_a_day() {
+    const DAY: u64 = 24 * 60;
+    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
+    let mut trial = Trial::new(&world, 0);
+    // The alert comes just after a midnight, so pages alone pass the next only a day later.
+    world.round.0 += 5;
+    world.send(100);
+    for (jump, count, opens) in [(0, 1, true), (2 * DAY, 1, true), (0, DAY, false)] {
+        let first = world.pages.len();
+        world.round.0 += jump;
+        world.publish(count as _);
+        let report = super::interrupted::pages(&world, first..world.pages.len());
+        (trial
+            .state
+            .apply(report, at(world.now_ms()), &mut Vec::new()))
+        .unwrap();
+        assert_eq!(opens_first_page(&trial, &world), opens, "{jump} {count}");
+    }
+}
+
+#[test]
+fn a_jump_does_not_put_off_the_erasure_that_pages_alone_call_for() {
+    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
+    world.send(100);
+    world.publish(1);
+    let mut trial = Trial::new(&world, 0);
+    trial.run_through(&world);
+    assert!(opens_first_page(&trial, &world));
+    world.round.0 += 2 * 24 * 60;
+    // The first page was five minutes before a midnight.
+    world.publish(6);
     trial.run(&world, world.now_ms()..world.now_ms() + 1000, 0);
     assert!(!opens_first_page(&trial, &world));
 }

@@ -62,6 +62,53 @@ fn so_does_a_backup_whose_directory_is_as_old_as_its_log() -> Outcome {
         .try_for_each(|damages| (0..2).try_for_each(|seed| forget_a_swap(damages, 2_000, seed)))
 }
 
+/// As above, but `hide` keeps the old three from counting the successor.
+fn forget_a_successor(damages: [Damage; 2], hide: impl FnOnce(&mut World)) {
+    let mut world = after_swaps(3, 1, 1).unwrap();
+    world.kill(3);
+    for (index, damage) in damages.into_iter().enumerate() {
+        world.damage(index, damage);
+    }
+    hide(&mut world);
+    (0..3).for_each(|index| world.start(index));
+    let outcome = world.run_for(45_000);
+    let has_forked = matches!(outcome, Err(Violation::Fork(_)));
+    assert!(!has_forked, "open bug: forgotten-successor");
+    outcome.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug: forgotten-successor")]
+fn two_disks_that_are_rolled_back_fork_nothing_though_the_successor_was_replaced_too() {
+    forget_a_successor([Rollback, Rollback], |world| {
+        world.replace(2, 0);
+        (0..5).for_each(|index| world.spread_directories(index));
+        world.start(4);
+    });
+}
+
+#[test]
+#[should_panic(expected = "open bug: forgotten-successor")]
+fn old_disks_fork_nothing_though_no_relay_in_reach_has_the_newer_directory() {
+    forget_a_successor([Restore, Wipe], |world| {
+        let old = world.machines[2].directories.clone();
+        (0..2).for_each(|index| world.machines[index].directories = old.clone());
+    });
+}
+
+#[test]
+#[should_panic(expected = "open bug: forgotten-successor")]
+fn old_disks_fork_nothing_though_the_swap_was_withdrawn_after_it_happened() {
+    forget_a_successor([Restore, Wipe], |world| {
+        let swap = world.directories.latest();
+        let mut withdrawal = swap.successor(swap.activation);
+        withdrawal.shards = world.directories.version(1).unwrap().shards.clone();
+        let signed = withdrawal.sign(&world.local.federation).unwrap();
+        world.directories.add(signed).unwrap();
+        (0..3).for_each(|index| world.spread_directories(index));
+    });
+}
+
 #[test]
 fn any_two_old_disks_lose_nothing_whoever_is_off_when_replaced_relays_return() {
     assert_each_passes(seeds(), |seed| {

@@ -424,12 +424,15 @@ fn a_new_device_corrects_what_the_old_one_may_have_sent_before_the_handover() {
 
 #[test]
 fn a_correction_misses_nobody_who_was_sent_the_original_while_the_disk_was_full() {
-    for is_scheduled in [false, true] {
+    for (is_scheduled, rounds_before) in [(false, 0), (true, 0), (true, 5)] {
+        crate::worker::clock::SKIPPED_MS.set(0);
         let mut bench = Bench::new(400);
         bench.round(|_| true);
         let wrong = bench.sent(later(to_all("wrong"), SOON_MS * u64::from(is_scheduled)));
-        bench.skip_to(wrong);
         let full = BadDisk::new(bench.dir.path(), 0..u32::MAX, Errno::NOSPC);
+        (0..rounds_before).for_each(|_| bench.round(|_| true));
+        assert_eq!(bench.phones_with("wrong"), 0);
+        bench.skip_to(wrong);
         while bench.phones_with("wrong") == 0 {
             bench.round(|_| true);
         }

@@ -257,12 +257,16 @@ impl Bench {
         db.execute_batch(sql).unwrap();
     }
 
+    fn keep_old_file(&self) {
+        let [old, new] = ["old.db", "agent.db"].map(|it| self.dir.path().join(it));
+        std::fs::copy(new, old).unwrap();
+    }
+
     /// It has cancelled an alert, and `old.db` is from before that.
     fn after_a_cancel() -> Self {
         let mut bench = Bench::new(1);
         let alert = bench.sent(to_all("wrong"));
-        let [old, new] = ["old.db", "agent.db"].map(|it| bench.dir.path().join(it));
-        std::fs::copy(new, old).unwrap();
+        bench.keep_old_file();
         bench.worker().cancel(alert).unwrap();
         bench
     }
@@ -342,4 +346,36 @@ fn a_running_agent_notices_a_lost_write_when_it_reads_the_row() {
     assert!(bench.worker().person("0").is_err());
     bench.worker().step(Vec::new());
     bench.assert_is_held_for_a_lost_write();
+}
+
+#[test]
+#[should_panic(expected = "open bug: lost-deletion")]
+fn a_rebuild_hides_no_deletion_that_one_copy_has_lost() {
+    let is_back_unnoticed = |is_rebuilt: bool| {
+        let mut bench = Bench::new(1);
+        let alert = bench.sent(to_all("erased"));
+        bench.drain();
+        bench.keep_old_file();
+        bench.worker().erase(&[alert]).unwrap();
+        assert!(bench.worker().store.sealed_rows(Table::Alerts).is_empty());
+        bench.tamper("INSERT INTO rows SELECT * FROM old.rows WHERE place >> 32 = 5");
+        if is_rebuilt {
+            crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+        }
+        bench.restart();
+        let is_back = !bench.worker().store.sealed_rows(Table::Alerts).is_empty();
+        is_back && !bench.status().needs_review
+    };
+    assert!(!is_back_unnoticed(false));
+    assert!(!is_back_unnoticed(true), "open bug: lost-deletion");
+}
+
+#[test]
+#[should_panic(expected = "open bug: write-lost-twice")]
+fn an_alert_stays_unsent_though_both_copies_have_lost_its_cancelling() {
+    let mut bench = Bench::after_a_cancel();
+    bench.tamper(&["rows", "spare_rows"].map(undo).join(";"));
+    bench.restart();
+    (0..20).for_each(|_| bench.round(|_| true));
+    assert_eq!(bench.phones_with("wrong"), 0, "open bug: write-lost-twice");
 }

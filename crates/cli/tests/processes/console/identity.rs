@@ -243,6 +243,24 @@ fn headings_for_the_id_the_name_and_groups_follow_every_edit() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: blank-group-shows-labels")]
+fn a_merge_shows_no_group_made_by_hand_to_someone_whose_cell_was_blank() {
+    let her = Organizer::start();
+    her.import("ID,Name,Group\n1,Ana Ruiz,North\n2,Bo Li,\n", "")
+        .unwrap();
+    for id in ["1", "2"] {
+        her.enrol(id);
+        her.run(&format!("add {id} --group Informers"));
+    }
+    her.assert_merges("1", "{{Group}}", "North");
+    let draft = json!({"to": {"people": ["2"]}, "text": "{{Group}}", "merge": true});
+    // A refusal for her missing value would be right too.
+    let preview = her.client.post::<Value>("previews", &draft);
+    let is_shown = preview.is_ok_and(|it| it["sample"] == "Informers");
+    assert!(!is_shown, "open bug: blank-group-shows-labels");
+}
+
+#[test]
 fn a_name_that_is_edited_in_an_export_is_asked_about() {
     let her = Organizer::start();
     her.import("ID,First name,Surname\n1,Bo,Li\n", "").unwrap();

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::process::Command;
+use std::process::{Child, Command};
 use std::thread;
 use std::time::Duration;
 
@@ -13,7 +13,10 @@ use crate::org_world::{World, wait};
 use crate::support::{LANTERN, kill, printed};
 
 fn with_one_alert(world: &World) {
-    let phone = world.enrol("first", "ada");
+    kill_after_one_alert(world, world.enrol("first", "ada"));
+}
+
+fn kill_after_one_alert(world: &World, phone: Child) {
     world.run("org send --dir first --to ada First", &[]);
     world.shows("ada", &["First"]);
     kill(phone);
@@ -58,12 +61,13 @@ fn a_phone_that_has_no_room_to_convert_its_store_still_shows_alerts() {
 fn a_phone_that_cannot_delete_an_old_alert_still_shows_new_ones() {
     let world = World::new();
     let (agent, _) = world.start("first", &[]);
-    with_one_alert(&world);
+    kill(world.enrol("first", "ada"));
     // An alert can come before the phone has learnt the time, without which it deletes nothing.
     wait("a current phone", || {
         let run = world.attempt("member run --once --dir ada", &[]);
         run.status.success().then_some(())
     });
+    kill_after_one_alert(&world, world.spawn("member run --dir ada", &[]));
     let mut phone = Phone::open(&world.path("ada")).unwrap();
     phone.set_preferences(|it| it.keep_ms = Some(5000)).unwrap();
     world.run("org send --dir first --to ada --wait Second", &[]);
