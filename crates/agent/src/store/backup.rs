@@ -41,7 +41,7 @@ struct Trailer {
 impl Store {
     pub fn snapshot(&self) -> Result<Snapshot, Error> {
         let not_utf8 = || Error::Invalid("the path of the agent's folder is not UTF-8".into());
-        let copy = staging::stage(&self.path.with_file_name("."))?;
+        let copy = staging::stage_beside(&self.path)?;
         let path = copy.path().to_str().ok_or_else(not_utf8)?;
         self.fault().map_or(Ok(()), Err)?;
         let _journal = TempPath::try_from_path(format!("{path}-journal"))?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rustix::fs::Access;
-use tempfile::TempPath;
+use tempfile::{NamedTempFile, TempPath};
 
 use super::vault::Vault;
 use super::{spares, staging};
@@ -47,8 +47,9 @@ pub fn install<T>(dir: &Path, make: impl FnOnce(&Path) -> Result<T, Error>) -> R
 }
 
 /// Copies the database and its side files to `folder`, under names that a sweep knows.
-pub(super) fn copy(dir: &Path, folder: &Path) -> io::Result<(TempPath, Vec<TempPath>)> {
-    let (mut database, mut side_files) = (staging::stage(folder)?, Vec::new());
+pub(super) fn copy(dir: &Path, folder: &Path) -> io::Result<(TempPath, Vec<NamedTempFile>)> {
+    let locked = staging::stage_locked(folder)?;
+    let (mut database, mut side_files) = (staging::stage_beside(locked.path())?, vec![locked]);
     io::copy(&mut File::open(dir.join(NAME))?, &mut database)?;
     for name in SIDE_FILES {
         // Even if it stays empty, so that what SQLite writes there is deleted too.
@@ -61,7 +62,7 @@ pub(super) fn copy(dir: &Path, folder: &Path) -> io::Result<(TempPath, Vec<TempP
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             original => _ = io::copy(&mut original?, &mut copy)?,
         }
-        side_files.push(copy.into_temp_path());
+        side_files.push(copy);
     }
     Ok((database.into_temp_path(), side_files))
 }

@@ -2,6 +2,8 @@
 //!
 //! A crash leaves one behind, where it would outlast whatever is later erased. So whoever next
 //! works in that folder deletes it. In a folder that others may share, one that is being made is locked.
+//! SQLite cannot open a locked file on every file system. So there its files are named after a locked
+//! one, with a dash and more, and stay for as long as that does.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -17,8 +19,19 @@ pub fn stage(folder: &Path) -> io::Result<NamedTempFile> {
     names.prefix("").suffix(PARTIAL).tempfile_in(folder)
 }
 
+/// In the folder of `path`. If that is a partial file or is named after one, so is this.
+pub(super) fn stage_beside(path: &Path) -> io::Result<NamedTempFile> {
+    let folder = path.with_file_name(".");
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    if !name.contains(PARTIAL) {
+        return stage(&folder);
+    }
+    let prefix = format!("{name}-");
+    tempfile::Builder::new().prefix(&prefix).tempfile_in(folder)
+}
+
 /// Another's sweep can take the file before it is locked.
-fn stage_locked(folder: &Path) -> io::Result<NamedTempFile> {
+pub(super) fn stage_locked(folder: &Path) -> io::Result<NamedTempFile> {
     loop {
         let file = stage(folder)?;
         let _not_on_every_file_system = file.as_file().lock();
@@ -28,16 +41,13 @@ fn stage_locked(folder: &Path) -> io::Result<NamedTempFile> {
     }
 }
 
-/// SQLite's journal of a partial store holds its rows too, and goes after it.
+/// What is named after a partial file, such as SQLite's journal, holds rows too, and goes after it.
 pub fn sweep(folder: &Path) {
     files::sweep(folder);
     for entry in folder.read_dir().into_iter().flatten().flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
-        if let Some(store) = name
-            .strip_suffix(JOURNAL)
-            .filter(|it| it.ends_with(PARTIAL))
-        {
-            if !folder.join(store).exists() {
+        if let Some((stem, _)) = name.split_once(&format!("{PARTIAL}-")) {
+            if !folder.join(format!("{stem}{PARTIAL}")).exists() {
                 let _gone_or_stuck = std::fs::remove_file(entry.path());
             }
         // Releases up to 0.4 named them as any program might.
@@ -105,6 +115,26 @@ mod tests {
         let snapshot = Store::open(dir.path(), &lock).unwrap().snapshot().unwrap();
         save(&mut &b"id,name"[..], &dir.path().join("roster.csv"), true).unwrap();
         snapshot.into_backup(0).unwrap();
+    }
+
+    #[test]
+    fn work_on_a_copy_in_a_shared_folder_is_swept_only_after_a_crash() {
+        let [dir, stick, crashed] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let lock = Lock::key([1; 32]);
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let backup = Store::with_copy(dir.path(), stick.path(), &lock, |copy| {
+            sweep(stick.path());
+            let snapshot = copy.snapshot()?;
+            sweep(stick.path());
+            for entry in stick.path().read_dir()? {
+                File::create(crashed.path().join(entry?.file_name()))?;
+            }
+            snapshot.into_backup(0)
+        });
+        backup.unwrap();
+        sweep(crashed.path());
+        let left = [stick, crashed].map(|it| it.path().read_dir().unwrap().count());
+        assert_eq!(left, [0, 0]);
     }
 
     #[test]
