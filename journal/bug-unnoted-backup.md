@@ -13,6 +13,8 @@ If the disk had room for the note and not for the copy, nothing changes.
 
 **Cost.** She must write those alerts again, even if the old store never ran again. Only the restore says why: the review still lists them as open.
 
-**Limit.** If the old store runs on after the restore, as in a handover, an alert that falls due later waits for the successor's word, and is unmarked if she renews it after such a correction.
+**Still open: `unnoted-backup`.** If the old store runs on after the restore, as in a handover, an alert that falls due later waits for the successor's word, and is unmarked if she renews it after such a correction.
+So is one that falls due between the restore and the review, if she keeps it there. No fix was tried.
+`a_correction_marks_what_falls_due_after_an_unnoted_backup_is_restored` shows that second case and is expected to fail. With a noted backup its steps pass.
 
 **Test.** `a_backup_that_its_store_could_not_note_*` in `worker/tests/faults.rs`.

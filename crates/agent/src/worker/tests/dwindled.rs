@@ -178,6 +178,19 @@ fn it_stays_out_when_its_exception_is_taken_away_and_put_back() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: renaming-forgotten")]
+fn it_stays_out_after_a_version_that_left_out_only_another_group() {
+    let (mut bench, id) = scheduled(to_all_but(&["B"], &[]));
+    post(&mut bench, RENAMED);
+    assert_eq!(bench.alert(id).recipients, 4);
+    let id = edit(&mut bench, id, to_all_but(&["A"], &[]));
+    let id = edit(&mut bench, id, to_all_but(&["B"], &[]));
+    let recipients = bench.alert(id).recipients;
+    assert_ne!(recipients, 7, "open bug: renaming-forgotten");
+    assert_eq!(recipients, 4);
+}
+
+#[test]
 fn a_further_group_is_left_out_only_with_the_new_name() {
     let (mut bench, id) = scheduled(to_all_but(&["B"], &[]));
     post(&mut bench, ["D", "A", "A", "A", "B", "C", "C", "C"]);

@@ -8,6 +8,7 @@ use rustix::io::Errno;
 use super::steps::{correction, later};
 use super::*;
 use crate::store::bad_disk::BadDisk;
+use crate::worker::clock::SKIPPED_MS;
 use crate::{AlertsQuery, Concern, Person, Refusal};
 
 /// What the organizer can see of the roster and the outbox, from memory where it is kept there.
@@ -179,17 +180,23 @@ fn a_stopped_agents_backup_needs_no_write_to_its_disk() {
     }
 }
 
-#[test]
-fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corrected() {
-    let (mut bench, stick) = (Bench::new(20), tempfile::tempdir().unwrap());
-    let to_come = bench.sent(later(to_all("to come"), 3_600_000));
-    let (wrong, mut backup) = (bench.sent(to_all("wrong")), Vec::new());
+fn unnoted_backup(bench: &mut Bench) -> Vec<u8> {
+    let (stick, mut backup) = (tempfile::tempdir().unwrap(), Vec::new());
     bench.worker = None;
     let disk = BadDisk::unwritable(bench.dir.path(), Errno::NOSPC);
     let mut file = Agent::backup_folder(bench.dir.path(), &Lock::key(LOCK), stick.path()).unwrap();
     std::io::copy(&mut file, &mut backup).unwrap();
     drop(disk);
     bench.restart();
+    backup
+}
+
+#[test]
+fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corrected() {
+    let mut bench = Bench::new(20);
+    let to_come = bench.sent(later(to_all("to come"), 3_600_000));
+    let wrong = bench.sent(to_all("wrong"));
+    let backup = unnoted_backup(&mut bench);
     bench.sent(correction(wrong, "right"));
     bench.drain();
     (bench.worker, bench.dir) = (None, restore::restored(&backup, None).unwrap());
@@ -207,6 +214,46 @@ fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corre
     bench.sent(correction(wrong, "again"));
     bench.drain();
     assert_eq!(bench.phones_with("again"), 20);
+}
+
+/// The old store runs on after the restore, and corrects an alert that has started meanwhile.
+fn successor_sends_the_old_text_unmarked(back_up: fn(&mut Bench) -> Vec<u8>) -> bool {
+    SKIPPED_MS.set(0);
+    let mut bench = Bench::new(20);
+    let wrong = bench.sent(later(to_all("wrong"), 3_600_000));
+    let successor = restore::restored(&back_up(&mut bench), None).unwrap();
+    SKIPPED_MS.set(3_700_000);
+    bench.restart();
+    let now_ms = bench.worker().clock.wall_ms();
+    bench.round = bench.local.directory.settings.round_at(now_ms);
+    for _ in 0..10 {
+        if bench.alert(wrong).state == crate::State::Scheduled {
+            bench.round(|_| true);
+        }
+    }
+    assert_ne!(bench.alert(wrong).state, crate::State::Scheduled);
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["right"]);
+    (bench.worker, bench.dir) = (None, successor);
+    bench.restart();
+    let decisions = crate::Decisions {
+        other_alerts: Some(crate::AlertDecision::Send),
+        ..Default::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    bench.round(|_| true);
+    bench.drain();
+    bench.phones_with("wrong") > 0 && bench.phones["0"].inbox[0].corrects != Some(wrong)
+}
+
+#[test]
+#[should_panic(expected = "open bug: unnoted-backup")]
+fn a_correction_marks_what_falls_due_after_an_unnoted_backup_is_restored() {
+    let noted = |bench: &mut Bench| bench.backup().unwrap();
+    assert!(!successor_sends_the_old_text_unmarked(noted));
+    let is_unmarked = successor_sends_the_old_text_unmarked(unnoted_backup);
+    assert!(!is_unmarked, "open bug: unnoted-backup");
 }
 
 #[test]
