@@ -6,10 +6,9 @@
 
 **Cause.** The console read her version just before each question, and so took the change as seen.
 
-**Fix.** It reads all versions as soon as the codes are accepted. If one has changed, it says that she was not cut off and goes on to the next question, which an error used to skip.
+**Fix.** The answer that reports the old phone gives each person's `phone_version`, which covers only her enrolment and her invitation. The console cuts her off by that.
+If it has changed, the console says that she was not cut off and goes on to the next question, which an error used to skip.
 
-That alone also refused after a mere change of her id, which an older test forbids. A version does not say what changed, so if her details did, the question says so and warns that a new phone would be cut off.
+**Tried first.** The console read all versions as soon as the codes were accepted. That missed a change just before the read. And a whole version does not say what changed, so after a change of her id it could only warn.
 
-**Limit.** The agent's answer has no versions, so a change between that answer and the read is still taken as seen. That is the time of one request, or of the remaining ones if over 2,000 codes were pasted.
-
-**Test.** "nor does it cut off a phone" in `holders.test.js`.
+**Tests.** "nor does it cut off a phone" and "nor one that she got" in `holders.test.js`.

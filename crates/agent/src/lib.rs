@@ -46,8 +46,8 @@ pub use roster::choices::{Choice, Role};
 pub use roster::headings;
 pub use roster::names::{group_key, id_key, is_within, search_key, value_key};
 pub use roster::person::{
-    Answered, Arrival, Change, Enrolment, Group, Identified, Invited, Listed, MAX_PEOPLE, Named,
-    Others, PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,
+    Answered, Arrival, Change, Enrolment, Group, Identified, Invited, LeftBehind, Listed,
+    MAX_PEOPLE, Named, Others, PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,
 };
 pub use roster::roles::{Heading, Meaning, Roles};
 pub use roster::upsert::{NO_VERSION, Renamed, Upsert};

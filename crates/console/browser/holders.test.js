@@ -139,7 +139,6 @@ step("a question that waited behind another cuts off whom it names", async () =>
   swap("Pia-id", "13");
   await answer("They still use it");
   await see(/still gets alerts for .Pia/);
-  await see(/The details of .Pia.* were changed meanwhile/);
   await answer("Cut it off");
   await see(/Cut off 1 person: .Pia/);
   await button("Close").click();
@@ -163,6 +162,32 @@ step("nor does it cut off a phone that she has got since, and the next is still 
   await answer("Cut it off");
   await see(/Not cut off.*Vic/);
   await see(/Cut off 1 person: .Xan/);
+  await button("Close").click();
+});
+
+step("nor one that she got as the codes were answered, or along with new details", async () => {
+  const codes = [
+    ["Dov", "Eli"],
+    ["Yan", "Zoe"],
+  ].map(sharedAndReplaced);
+  await page.route(
+    "**/replies",
+    async (route) => {
+      const response = await route.fetch();
+      org("accept", demo.join("Eli-new", org("invite", "Eli-id")));
+      await route.fulfill({ response });
+    },
+    { times: 1 },
+  );
+  await paste(codes.join("\n"));
+  await see(/still gets alerts for .Eli/);
+  org("accept", demo.join("Zoe-new", org("invite", "Zoe-id")));
+  org("add", "Zoe-id", "--new-id", "Zoe-2");
+  await answer("Cut it off");
+  await see(/still gets alerts for .Zoe/);
+  await answer("Cut it off");
+  await see(/cut off.*: .Zoe/i);
+  assert.deepEqual([listed("Eli Shares").standing, listed("Zoe Shares").standing], ["enrolled", "enrolled"]);
   await button("Close").click();
 });
 

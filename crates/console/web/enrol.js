@@ -128,7 +128,7 @@ export function openReplies() {
 
 /**
  * @typedef {Named & {outcome: string, code: string, reason: string, people: Named[],
- *   shares_phone_with?: Named[], left_on_old_phone?: Identified[]}} Outcome
+ *   shares_phone_with?: Named[], left_on_old_phone?: (Identified & {phone_version: string})[]}} Outcome
  */
 
 /** @param {Outcome} it */
@@ -172,33 +172,18 @@ function showOutcomes(outcomes) {
   codes.value = rejected.map((it) => it.code).join("\n");
 }
 
-/** Less those who have left. @param {Identified[]} some */
-const lookUp = async (some) =>
-  (await Promise.all(some.map((it) => findPerson(it.uid)))).flatMap((it) => it ?? []);
-
 /** Those who shared a phone that was replaced, and have not moved with it. @param {Outcome[]} outcomes */
 async function askAboutOldPhones(outcomes) {
   const replaced = outcomes.filter((it) => it.outcome === "replaced");
   const settled = new Set(replaced.map((it) => it.id));
-  // Before the first question, which may be open for hours.
-  const sharers = await lookUp(replaced.flatMap((it) => it.left_on_old_phone ?? []));
-  const asTheyWere = new Map(sharers.map((it) => [it.uid, it]));
   for (const moved of replaced) {
     const left = moved.left_on_old_phone?.filter((it) => !settled.has(it.id)) ?? [];
     if (left.length === 0) continue;
     for (const { id } of left) settled.add(id);
-    // Once her details have changed, her version no longer tells whether her phone has.
-    const edited = (await lookUp(left)).filter(
-      (it) => JSON.stringify(it.person) !== JSON.stringify(asTheyWere.get(it.uid)?.person),
-    );
-    for (const it of edited) asTheyWere.set(it.uid, it);
-    const doubt = ` The details of ${names(edited.map((it) => it.person))} were changed meanwhile. If a new phone was entered too, this would cut off that one.`;
     const title = `The old phone of ${names([moved])} still gets alerts for ${names(left)}`;
-    const text =
-      "If it is lost or has changed hands, cut it off, and invite them to a new one." +
-      (edited.length > 0 ? doubt : "");
+    const text = "If it is lost or has changed hands, cut it off, and invite them to a new one.";
     if (!(await asked(title, text, ["Cut it off"], "They still use it"))) continue;
-    const isDone = await cutsOff(left.flatMap(({ uid }) => asTheyWere.get(uid) ?? []));
+    const isDone = await cutsOff(left.map((it) => ({ uid: it.uid, version: it.phone_version })));
     const refusal = `Not cut off, since something changed meanwhile: ${names(left)}. Look at them under People.`;
     const who = left.map((it) => names([it]));
     result.append(isDone ? summary("Cut off", who) : make("p", { className: "warning" }, refusal));

@@ -81,7 +81,9 @@ impl<'a> Edit<'a> {
         if let Some((uid, seen)) = Uid::with_version(id) {
             let number = self.number(uid)?;
             let record = rows::record(self.store, number)?;
-            return match self.roster.version(self.store, number, &record) == seen {
+            let is_as_seen = self.roster.version(self.store, number, &record) == seen
+                || Roster::phone_version(self.store, number, &record) == seen;
+            return match is_as_seen {
                 true => Ok(number),
                 false => Err(Error::Conflict(format!(
                     "{:?} has been changed since you read their details; read them again",

@@ -10,7 +10,8 @@ use lantern_protocol::fresh;
 use super::cut_offs::LeaveCheck;
 use super::edit::Edit;
 use super::index::Roster;
-use super::person::{Enrolment, Invited, Named, Person, ReplyOutcome};
+use super::person::{Enrolment, Invited, LeftBehind, Named, Person, ReplyOutcome};
+use super::rows;
 use crate::error::Error;
 use crate::store::Store;
 
@@ -206,6 +207,13 @@ impl Taken {
             } => (number, named, phone, old_phone, is_repeat),
         };
         let shares_phone_with = roster.others_on(store, &phone, number)?;
+        let left_behind = |(number, named): (u32, Named)| {
+            Ok(LeftBehind {
+                uid: roster.uid(number).to_string(),
+                phone_version: Roster::phone_version(store, number, &rows::record(store, number)?),
+                named,
+            })
+        };
         Ok(match old_phone {
             None if is_repeat => ReplyOutcome::AlreadyEnrolled {
                 id,
@@ -224,8 +232,9 @@ impl Taken {
                 left_on_old_phone: match old == phone {
                     true => Vec::new(),
                     false => (roster.others_on(store, &old, number)?.into_iter())
-                        .filter_map(|it| roster.identified(it))
-                        .collect(),
+                        .filter_map(|it| Some((roster.number(&it.id).ok()?, it)))
+                        .map(left_behind)
+                        .collect::<Result<_, Error>>()?,
                 },
             },
         })

@@ -72,6 +72,16 @@ pub struct Identified {
     pub named: Named,
 }
 
+/// Someone who is still on a phone that another has replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftBehind {
+    pub uid: String,
+    /// Stands for her version for as long as her enrolment and her invitation stay as they are.
+    pub phone_version: String,
+    #[serde(flatten)]
+    pub named: Named,
+}
+
 /// One step of an import, once any change of name has been decided.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
@@ -192,7 +202,7 @@ pub enum ReplyOutcome {
         id: String,
         name: String,
         shares_phone_with: Vec<Named>,
-        left_on_old_phone: Vec<Identified>,
+        left_on_old_phone: Vec<LeftBehind>,
     },
     /// This code was taken before.
     AlreadyEnrolled {

@@ -67,6 +67,12 @@ pub(crate) fn check_distinct(upserts: &[Upsert], named: Vec<Option<Listed>>) -> 
     Ok(())
 }
 
+fn short_tag(store: &Store, purpose: &str, value: &impl serde::Serialize) -> String {
+    let bytes = postcard::to_stdvec(value).expect("a person is plain data");
+    let tag = store.tag(purpose, &bytes);
+    format!("{:016x}", u64::from_be_bytes(tag.as_chunks().0[0]))
+}
+
 impl Roster {
     /// Changes with her details, her phone and who shares it, her invitation and her opt-out, and is
     /// never another person's.
@@ -81,9 +87,16 @@ impl Roster {
             invitation,
             record.opted_out,
         );
-        let details = postcard::to_stdvec(&(number, record.salt, &record.person, phone));
-        let tag = store.tag("version", &details.expect("a person is plain data"));
-        format!("{:016x}", u64::from_be_bytes(tag.as_chunks().0[0]))
+        let details = (number, record.salt, &record.person, phone);
+        short_tag(store, "version", &details)
+    }
+
+    /// Like her version, but of only what a cut-off takes: her enrolment and her invitation.
+    pub(super) fn phone_version(store: &Store, number: u32, record: &Record) -> String {
+        let member = record.pair.as_ref().map(|pair| pair.member());
+        let invitation = record.invitation.as_ref().map(|it| it.id());
+        let phone = (number, record.salt, member, record.answered, invitation);
+        short_tag(store, "phone version", &phone)
     }
 
     /// Those who still need an answer are added to `undecided`, and make no change.
