@@ -15,7 +15,7 @@ use std::time::UNIX_EPOCH;
 use serde::{Deserialize, Serialize};
 
 use super::access::is_a_count;
-use super::{Row, Store, Table, unless_damaged, vault};
+use super::{Row, Store, Table, spares, unless_damaged, vault};
 use crate::error::Error;
 
 /// Row 0 of its table is the mark.
@@ -118,10 +118,12 @@ impl Store {
         }
     }
 
-    /// For a store that has never had a witness.
+    /// For a store that has never had a witness. A successor has the same tags, and another device key.
     fn first_origin(&self) -> Result<Origin, Error> {
+        let device = self.read(|db| Ok(spares::best(db, &self.vault, Table::Keys.place(0))?))?;
+        let tag = self.tag("witness", device.as_ref().map_or(&[], |it| &it.plain));
         Ok(Origin {
-            witness: u128::from_be_bytes(self.tag("witness", &[]).as_chunks().0[0]),
+            witness: u128::from_be_bytes(tag.as_chunks().0[0]),
             birth: self.birth()?,
         })
     }
@@ -261,5 +263,24 @@ mod tests {
             [here, there].map(|it| copy.ask_witness(&it.join("witnesses")).unwrap().is_some());
         assert!(is_caught_here);
         assert!(is_caught_there, "open bug: early-copy-elsewhere");
+    }
+
+    /// Release 0.4.0 restored a backup to a new device without giving it a witness.
+    #[test]
+    fn a_successor_from_before_the_first_witness_has_its_own() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let [old, new, witnesses] = ["old", "new", "witnesses"].map(|it| dir.path().join(it));
+        Store::create(&old, &lock, |_| Ok(())).unwrap();
+        std::fs::create_dir(&new).unwrap();
+        std::fs::copy(old.join("agent.db"), new.join("agent.db")).unwrap();
+        for (seed, folder) in [(1, old), (2, new)] {
+            let store = Store::open(&folder, &lock).unwrap();
+            let identity = lantern_protocol::Identity::from_seed(&[seed; 32]);
+            crate::device::save_identity(&store, &identity).unwrap();
+            assert!(store.ask_witness(&witnesses).unwrap().is_none());
+            store.keep_witness(&witnesses, false).unwrap();
+            store.delete::<Origin>(ORIGIN..=ORIGIN).unwrap();
+            assert!(store.ask_witness(&witnesses).unwrap().is_some());
+        }
     }
 }
