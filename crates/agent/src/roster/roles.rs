@@ -144,6 +144,18 @@ impl Roles {
         spellings.any(|it| it == hers || it == &hers & given)
     }
 
+    /// Whether she can do without `value` as a field. A group that the column never gave must stay
+    /// one, since nothing else tells it from the labels that she may be given later.
+    pub fn is_needless(&self, person: &Person, heading: &Heading, value: &str) -> bool {
+        let is_given = match &heading.meaning {
+            Meaning::Groups(given) => {
+                (person.groups.iter()).any(|it| given.contains(&group_key(it)))
+            }
+            _ => true,
+        };
+        is_given && self.is_copy(person, heading, value)
+    }
+
     fn is_remembered_part(&self, field: &str) -> bool {
         (self.find(field)).is_some_and(|it| it.meaning == Meaning::NamePart)
     }
@@ -218,7 +230,7 @@ impl Roles {
                 }
                 continue;
             };
-            let was_copy = self.is_copy(before, heading, old);
+            let was_copy = self.is_needless(before, heading, old);
             let is_copy = self.is_copy(after, heading, value);
             let is_own = !old.is_empty() && !was_copy;
             match heading.meaning {

@@ -42,8 +42,10 @@ impl List {
             (others, next) = self.others(agent, from).await?;
             for person in others {
                 let differing = open.extract_if(.., |(_, heading, is_strange)| {
-                    let own = own_value(&person, &heading.key).cloned();
-                    let value = own.or_else(|| earlier.shown(&person, &heading.key));
+                    if let Some(own) = own_value(&person, &heading.key) {
+                        return !self.roles.is_needless(&person, heading, own);
+                    }
+                    let value = earlier.shown(&person, &heading.key);
                     match value.filter(|it| !it.is_empty()) {
                         Some(value) => !self.roles.is_copy(&person, heading, &value),
                         None => *is_strange,

@@ -341,13 +341,51 @@ fn an_export_by_0_4_0_imports_after_the_upgrade() {
              9,Ana Vega,South,no,enrolled,1,Ana,Ruiz,{group},3B\n"
         )
     };
-    for (group, options, outcome) in [
-        ("North", "", "1 unchanged"),
-        ("South", "--skip Group", "1 unchanged"),
-        ("South", "", "1 updated"),
+    for (group, options, outcome, value) in [
+        ("North", "", "1 unchanged", "North"),
+        ("South", "--skip Group", "1 unchanged", "North"),
+        ("South", "", "1 updated", "South"),
     ] {
         let said = her.import(&export(group), options).unwrap();
         assert!(said.contains(outcome), "{said}");
+        assert_eq!(her.person("9").person.fields["Group"], value);
+        assert_eq!(her.groups_of("9"), "South");
+    }
+}
+
+#[test]
+fn true_copies_go_in_the_upgrade_and_an_export_may_not_contradict_them() {
+    let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/true-copies.backup");
+    let her = Organizer::restore(&backup);
+    assert_eq!(json!(her.person("5").person.fields), json!({"Flat": "4A"}));
+    let import = |group: &str, options| {
+        let headings = "id,name,groups,opted out,Lantern status,Member number,Group,Flat";
+        her.import(
+            &format!("{headings}\n5,Ed Fox,South,no,not invited,5,{group},4A\n"),
+            options,
+        )
+    };
+    assert!(import("South", "").unwrap().contains("1 unchanged"));
+    let complaint = import("North", "").unwrap_err();
+    assert!(complaint.contains("skip that column"), "{complaint}");
+    assert!(
+        import("North", "--skip Group")
+            .unwrap()
+            .contains("1 unchanged")
+    );
+    assert_eq!(her.groups_of("5"), "South");
+}
+
+#[test]
+fn a_list_that_lacks_her_group_does_not_make_a_label_her_group() {
+    let her = Organizer::start();
+    her.run("add 3 --name Cy --group South --field Group=South");
+    for label in ["Informers", "Late"] {
+        her.import("ID,Name,Group\n5,Ed,North\n", "--id ID")
+            .unwrap();
+        her.run(&format!("add 3 --group {label}"));
+        her.assert_merges("3", "{{Group}}", "South");
+        her.assert_merges("5", "{{Group}}", "North");
     }
 }
 
