@@ -16,12 +16,23 @@ pub(crate) const REDO: [&str; 5] = [
      since then can no longer be corrected, so send a new one.",
 ];
 
-pub(crate) const NO_PROXY: &str = "The backup has no proxy, so once you confirm, relays see this \
+/// The same where nothing says since when, as after a write that the disk lost.
+pub(crate) const CHECK: [&str; 5] = [
+    "Check that anyone whom you removed lately is gone, and that anyone who opted out still is.",
+    "Check that any phone that you cut off or replaced lately still is. If not, cut it off again, \
+     and invite its owner again.",
+    "Check that those who enrolled lately still are, and import your latest list.",
+    "Check that any login that you removed lately is gone.",
+    "Check the text of each open alert, and write again any that is missing or out of date. A sent \
+     alert that is missing can no longer be corrected, so send a new one.",
+];
+
+pub(crate) const NO_PROXY: &str = "No proxy is stored, so once you confirm, relays see this \
     computer's address. If you have used one since, start again with `--proxy` first.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Review {
-    /// `None` for a backup by release 0.1 or 0.2, which does not say.
+    /// `None` after a write that the disk lost, and for a backup or copy that does not say.
     pub backup_ms: Option<u64>,
     pub redo: Vec<String>,
     /// The first of the alerts that were open.

@@ -48,7 +48,7 @@ export const showReview = coalesced(form, async () => {
   const answers = [...new FormData(form)];
   $("p", "review-date").textContent = review.backup_ms
     ? `This backup or copy was made on ${time(review.backup_ms)}. Whatever you did after that is undone.`
-    : "This backup or copy does not say when it was made. Whatever you did after that is undone.";
+    : "Recent changes may be undone: the disk lost a write, or this is a backup or copy with no date.";
   $("ul", "review-redo").replaceChildren(...review.redo.map((it) => make("li", {}, it)));
   fill("alerts", await Promise.all(review.alerts.map(alertChoice)), review.alerts_total, ALERT_CHOICES);
   const invitations = review.invitations.map(({ uid, id, name }) =>

@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 
 use super::Worker;
 use crate::profile::Unreviewed;
-use crate::review::{NO_PROXY, REDO};
+use crate::review::{CHECK, NO_PROXY, REDO};
 use crate::roster::rows;
 use crate::sending::budget;
 use crate::store::unless_damaged;
@@ -114,9 +114,10 @@ impl Worker {
             invitations.extend(record.and_then(|it| self.roster.identified(it.person.named())));
         }
         let no_proxy = (!self.knows_route()).then_some(NO_PROXY);
+        let redo = unreviewed.backup_ms.map_or(CHECK, |_| REDO);
         Ok(Some(Review {
             backup_ms: unreviewed.backup_ms,
-            redo: Vec::from_iter(REDO.into_iter().chain(no_proxy).map(String::from)),
+            redo: Vec::from_iter(redo.into_iter().chain(no_proxy).map(String::from)),
             alerts: self.alerts(&query)?.alerts,
             alerts_total: self.open_alerts()?.len(),
             invitations,

@@ -314,7 +314,10 @@ impl Worker {
                 alerts.len()
             );
         }
-        text += " All else goes on. `lantern org repair` erases what is damaged, and ends this warning.";
+        if self.profile.unreviewed.is_none() {
+            text += " All else goes on.";
+        }
+        text += " `lantern org repair` erases what is damaged, and ends this warning.";
         (damaged > 0 || mended > 0 || self.profile.salvaged)
             .then(|| Finding::new(Concern::Damage, text))
     }

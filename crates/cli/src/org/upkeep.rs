@@ -167,7 +167,10 @@ fn describe_review(review: &Option<Review>) -> String {
     let Some(review) = review else {
         return "There is no restore to review.".into();
     };
-    let mut lines = vec![backup_date(review.backup_ms) + " It knows of nothing later, so:"];
+    let mut lines = vec![match review.backup_ms {
+        Some(_) => backup_date(review.backup_ms) + " It knows of nothing later, so:",
+        None => "Recent changes may be undone: the disk lost a write, or this is a backup or copy with no date.".into(),
+    }];
     lines.extend(review.redo.iter().map(|it| format!("- {it}")));
     lines.push(format!("\nOpen alerts: {}", review.alerts_total));
     lines.extend(review.alerts.iter().map(show::alert));
