@@ -222,7 +222,12 @@ impl Store {
                 None => spares::copy(db, "spare_rows", place)?,
                 first => first,
             };
-            sealed.map(|it| self.unseal(place, &it)).transpose()
+            let found = sealed.map(|it| self.unseal(place, &it)).transpose()?;
+            if matches!(found, Some(None)) && spares::is_misplaced(db, &self.vault, place)? {
+                self.damaged.borrow_mut().remove(&place);
+                return Ok(None);
+            }
+            Ok(found)
         })?;
         found.map(|row| row.ok_or(R::TABLE.damage())).transpose()
     }

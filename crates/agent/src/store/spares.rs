@@ -93,6 +93,19 @@ pub(super) fn best(db: &Connection, vault: &Vault, place: i64) -> rusqlite::Resu
     Ok(choose(vault, place, &[first?, second?]))
 }
 
+/// Whether all that is here is a row whose number was damaged, which the other copy has elsewhere.
+pub(super) fn is_misplaced(db: &Connection, vault: &Vault, place: i64) -> rusqlite::Result<bool> {
+    let [first, second] = ROW_TABLES.map(|table| copy(db, table, place));
+    let (sealed, other) = match (first?, second?) {
+        (Some(sealed), None) => (sealed, ROW_TABLES[1]),
+        (None, Some(sealed)) => (sealed, ROW_TABLES[0]),
+        _ => return Ok(false),
+    };
+    let sql = format!("SELECT place FROM {other} WHERE sealed = ?");
+    let home: Option<i64> = db.query_row(&sql, [&sealed], |row| row.get(0)).optional()?;
+    Ok(home.is_some_and(|it| it != place && vault.open(&it.to_be_bytes(), &sealed).is_some()))
+}
+
 impl Store {
     /// Whether both copies of the row open, and differ.
     pub(super) fn is_disputed(&self, place: i64) -> rusqlite::Result<bool> {

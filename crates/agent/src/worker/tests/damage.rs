@@ -278,6 +278,12 @@ impl Bench {
             assert!(self.status().needs_review);
             let warning = self.warning(Concern::Damage).unwrap();
             assert!(!warning.contains("nothing lost"), "{warning}");
+            assert!(!warning.contains("All else goes on"), "{warning}");
+            let redo = self.worker().review().unwrap().unwrap().redo.concat();
+            assert!(
+                redo.contains("Check the text") && !redo.contains("backup"),
+                "{redo}"
+            );
             self.restart();
         }
         let decisions = crate::Decisions {
@@ -378,4 +384,30 @@ fn an_alert_stays_unsent_though_both_copies_have_lost_its_cancelling() {
     bench.restart();
     (0..20).for_each(|_| bench.round(|_| true));
     assert_eq!(bench.phones_with("wrong"), 0, "open bug: write-lost-twice");
+}
+
+#[test]
+fn a_row_under_a_damaged_number_is_not_taken_for_the_one_that_belongs_there() {
+    for table in ["rows", "spare_rows"] {
+        // The lineage and the note of a lost write, which are read before the copies are compared.
+        for place in ["(1 << 32) + 1", "(20 << 32) + 3"] {
+            let mut bench = Bench::new(1);
+            bench.tamper(&format!(
+                "UPDATE {table} SET place = {place} WHERE place = 1 << 32"
+            ));
+            let store = crate::store::Store::open(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+            assert!(!store.has_lost_write().unwrap());
+            drop(store);
+            bench.restart();
+            assert!(
+                bench
+                    .warning(Concern::Damage)
+                    .unwrap()
+                    .contains("nothing lost")
+            );
+            bench.sent(to_all("right"));
+            bench.drain();
+            assert_eq!(bench.texts("0"), ["right"]);
+        }
+    }
 }

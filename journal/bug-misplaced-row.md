@@ -1,0 +1,11 @@
+# One flipped bit in a row's number stopped the agent
+
+**Found by** a model testing damaged stores.
+
+**How it showed.** In one copy, a row's number became that of the note of a lost write, and the agent asked for a review. Another became that of the keys' lineage, and the agent did not start.
+
+**Cause.** Most stores lack both rows, and both are read before the copies are compared. The stray row did not open there, so it was taken for a damaged one that belonged there.
+
+**Fix.** A look-up ignores a row that only one copy has, if the other holds the same bytes under a number where they open. The comparison then mends it.
+
+**Test.** `a_row_under_a_damaged_number_is_not_taken_for_the_one_that_belongs_there`, which fails without the fix.
