@@ -8,7 +8,7 @@ and `status` gave no warning for someone without a name who had moved off a shar
 **Fix.** The notice of an enrolment has a token: eight bytes of the store's keyed hash of her uid and the phone's key. It is in the field for the corrected alert, which earlier phones ignore in a notice.
 The agent stores nothing new. The phone has one more row, and reads a store without it as having no tokens. Whether an ended enrolment needs a warning is now decided once, in the library (`superseded`).
 
-Different tokens do not prove two people, since someone who is removed and added again has a new uid. They part a thread if each had a copy of its first alert, and bring a warning if the earlier was replaced or has no name.
+Different tokens do not prove two people, since someone who is removed and added again has a new uid. [A later fix](bug-tokens-overruled.md) has the rule for those.
 
 **What it shows.** A phone learns which of its own enrolments are one entry of the roster. Tokens on two phones cannot be matched. The uid itself would have shown her place in the roster.
 

@@ -8,4 +8,6 @@
 
 **Cost.** Apps have one more event to match.
 
-**Test.** `a_phone_that_erased_todays_key_says_so`.
+**Again.** A model testing the fix saw `run --once --json` say it in only 13 of 40 runs, since the others found no new page. The check, and that for `Revoked`, now also runs when the reader is level.
+
+**Tests.** `a_phone_that_erased_todays_key_says_so` and `a_run_that_finds_no_new_page_still_says_unreadable`.

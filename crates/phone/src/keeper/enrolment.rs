@@ -65,6 +65,13 @@ impl Enrolment {
         self.blocks.is_in_force()
     }
 
+    pub fn has_ended(&self) -> bool {
+        matches!(
+            self.state,
+            EnrolmentState::Removed | EnrolmentState::Replaced
+        )
+    }
+
     /// Whether the organizer has said that both are one person's.
     pub fn shares_token(&self, other: &Self) -> bool {
         self.token.is_some() && (self.organizer, self.token) == (other.organizer, other.token)
@@ -86,16 +93,12 @@ impl Enrolment {
         }
         self.token = self.token.or(content.corrects.map(|it| it.0));
         self.notice_ms = self.notice_ms.max(Some(content.sent_ms));
-        if matches!(
-            self.state,
-            EnrolmentState::Waiting | EnrolmentState::Enrolled
-        ) {
-            self.state = match notice {
-                Notice::Enrolled => EnrolmentState::Enrolled,
-                Notice::Removed => EnrolmentState::Removed,
-                Notice::Replaced => EnrolmentState::Replaced,
-            };
-        }
+        self.state = match notice {
+            Notice::Enrolled if self.has_ended() => self.state,
+            Notice::Enrolled => EnrolmentState::Enrolled,
+            Notice::Removed => EnrolmentState::Removed,
+            Notice::Replaced => EnrolmentState::Replaced,
+        };
         // A name is free text, by which a blocked organizer could go on talking.
         self.state != before.state || (self.person != before.person && !self.is_blocked())
     }

@@ -27,13 +27,13 @@ pub enum Event {
         enrolment: EnrolmentStatus,
     },
     /// The federation no longer lists this organizer, so none of her alerts can come. Each run repeats it
-    /// with its first recent page. If it lists her again, [`Event::Enrolment`] follows for each enrolment.
+    /// once it has a recent page. If it lists her again, [`Event::Enrolment`] follows for each enrolment.
     Revoked {
         organizer: OrganizerId,
         organizer_name: String,
     },
     /// Clocks that were ahead made the phone erase today's key for this organizer, so it cannot open her
-    /// alerts. Each run repeats it with its first recent page, and the status says when it is over.
+    /// alerts. Each run repeats it once it has a recent page, and the status says when it is over.
     Unreadable {
         organizer: OrganizerId,
         organizer_name: String,

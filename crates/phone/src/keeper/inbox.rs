@@ -200,8 +200,8 @@ impl Inbox {
         later
     }
 
-    /// She may have enrolled again between the two. Equal tokens show that. Different ones rule it out
-    /// if the later had a copy of its own: if not, she may have been removed and added again.
+    /// She may have enrolled again between the two. Equal tokens show that. Different ones rule it out,
+    /// unless she may have been added again under the same name, and the later had no copy of its own.
     ///
     /// Each other sign can mislead: names are missing, put right or shared, and the phone may not have
     /// heard that an enrolment has ended. So it takes two, and no third enrolment that fits better.
@@ -216,8 +216,13 @@ impl Inbox {
         if old.organizer != new.organizer {
             return false;
         } else if let [Some(earlier), Some(later)] = pair.map(|it| member.token(it.enrolment)) {
+            let names = |it: &Alert| [it.person.clone(), member.person(it.enrolment)].into_iter();
             let mut hers = (member.with(new.organizer)).filter(|it| it.token == Some(later));
-            if earlier == later || hers.any(|it| had_first(it.number)) {
+            if earlier == later
+                || hers.any(|it| had_first(it.number))
+                || !member.may_be_added_again(old.enrolment, new.enrolment)
+                || !names(old).any(|name| names(new).any(|it| it == name))
+            {
                 return earlier == later;
             }
         }

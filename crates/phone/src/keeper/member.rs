@@ -162,38 +162,55 @@ impl Member {
         latest.unwrap_or(enrolment)
     }
 
-    /// The enrolments that the organizer sends to, and that seem to be for the same person as `hers`.
-    pub(super) fn reaching<'a>(
+    /// Whether two enrolments may be one person's although their tokens differ: the first has ended,
+    /// and nothing shows that both were enrolled at once.
+    pub(super) fn may_be_added_again(&self, old: u32, new: u32) -> bool {
+        let (Some(old), Some(new)) = (self.numbered(old), self.numbered(new)) else {
+            return false;
+        };
+        let old = self.latest(old);
+        old.has_ended()
+            && old.notice_ms <= new.notice_ms
+            && !(self.enrolments.iter()).any(|it| it.shares_token(new) && it.number < old.number)
+    }
+
+    /// The enrolments from `hers` on that the organizer sends to, and that seem to be for the same person.
+    pub(crate) fn reaching<'a>(
         &'a self,
         hers: &'a Enrolment,
     ) -> impl Iterator<Item = &'a Enrolment> {
         let is_hers = |it: &Enrolment| match (hers.token, &hers.person) {
             _ if it.shares_token(hers) => true,
             (Some(_), None) => false,
-            // She has moved to another phone. If not, she may have been removed and added again.
+            // She has moved to another phone.
             (Some(_), _) if self.latest(hers).state == EnrolmentState::Replaced => false,
-            // It may have been replaced before its first notice.
-            (None, None) if hers.state != EnrolmentState::Removed && it.number > hers.number => {
-                true
+            (Some(_), _) => {
+                it.person == hers.person && self.may_be_added_again(hers.number, it.number)
             }
+            // It may have been replaced before its first notice.
+            (None, None) if hers.state != EnrolmentState::Removed => true,
             _ => it.person == hers.person,
         };
         (self.with(hers.organizer))
+            .filter(|it| it.number >= hers.number)
             .filter(move |it| it.state == EnrolmentState::Enrolled && is_hers(it))
     }
 
-    /// Under the person's present name, of which only her latest enrolment hears.
+    /// The person's present name, which her earlier enrolments are not told.
+    pub(super) fn person(&self, number: u32) -> Option<String> {
+        self.latest(self.numbered(number)?).person.clone()
+    }
+
     pub(super) fn status_of(&self, enrolment: &Enrolment) -> EnrolmentStatus {
         EnrolmentStatus {
-            person: self.latest(enrolment).person.clone(),
+            person: self.person(enrolment.number),
             ..enrolment.status()
         }
     }
 
     /// Whether the organizer or the member has ended the enrolment with this number.
     pub(super) fn has_ended(&self, number: u32) -> bool {
-        self.numbered(number)
-            .is_none_or(|it| matches!(it.state, EnrolmentState::Removed | EnrolmentState::Replaced))
+        self.numbered(number).is_none_or(Enrolment::has_ended)
     }
 
     /// Changes the blocks of each enrolment with the organizer.
@@ -234,7 +251,7 @@ impl Member {
         pass: Pass,
     ) -> Vec<Found> {
         let (mut found, number) = (Vec::new(), PageNumber(page.number()));
-        let mut renamed = Vec::new();
+        let mut notices = Vec::new();
         for enrolment in &mut self.enrolments {
             let organizer = enrolment.organizer;
             let Some((name, device)) = devices.get(organizer) else {
@@ -249,13 +266,11 @@ impl Member {
             };
             for verified in completed {
                 let content = verified.content();
-                let before = content.notice.map(|_| enrolment.person.clone());
-                if enrolment.heard(content) {
-                    renamed.extend(
-                        before
-                            .flatten()
-                            .map(|it| (organizer, it, enrolment.status())),
-                    );
+                let before = content.notice.map(|_| enrolment.status());
+                let is_news = enrolment.heard(content);
+                notices
+                    .extend(before.map(|it| (organizer, it, enrolment.status(), content.sent_ms)));
+                if is_news {
                     found.push(Found::Notice {
                         organizer,
                         organizer_name: name.into(),
@@ -270,10 +285,47 @@ impl Member {
                 }
             }
         }
-        for (organizer, before, now) in renamed {
-            self.rename_replaced(organizer, &before, &now);
+        for (organizer, before, now, sent_ms) in notices {
+            if let Some(name) = before.person.as_ref().filter(|_| before != now) {
+                self.rename_replaced(organizer, name, &now);
+            }
+            self.share_notice(organizer, &before, &now, sent_ms);
         }
         found
+    }
+
+    /// An organizer holds one pair for a person and tells only that one. After a restore, the phone may
+    /// have others with the same token that she has forgotten.
+    fn share_notice(
+        &mut self,
+        organizer: OrganizerId,
+        before: &EnrolmentStatus,
+        now: &EnrolmentStatus,
+        sent_ms: u64,
+    ) {
+        let Some(token) = self.token(now.number) else {
+            return;
+        };
+        // One pair ends twice only if a restore brought it back. A stamp alone shows nothing, since a
+        // first end may be stamped after the next enrolment.
+        let ended_again =
+            (before.state, now.state) == (EnrolmentState::Replaced, EnrolmentState::Removed);
+        let mut later_end = None;
+        let newest_first = self.enrolments.iter_mut().rev();
+        for it in newest_first.filter(|it| (it.organizer, it.token) == (organizer, Some(token))) {
+            if it.number > now.number && it.notice_ms < Some(sent_ms) {
+                if before.person != now.person {
+                    it.person.clone_from(&now.person);
+                }
+                if ended_again {
+                    it.state = now.state;
+                }
+            }
+            match it.has_ended() {
+                true => later_end = Some(it.state),
+                false => it.state = later_end.unwrap_or(it.state),
+            }
+        }
     }
 
     /// Without a token, only the name shows whose an earlier enrolment was.

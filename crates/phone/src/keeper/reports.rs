@@ -121,7 +121,10 @@ impl State {
         now: Moment,
         events: &mut Vec<Event>,
     ) -> Result<(), Error> {
-        let is_reading = matches!(report, Report::Pages(_) | Report::Columns { .. });
+        let is_reading = matches!(
+            report,
+            Report::Pages(_) | Report::Columns { .. } | Report::Level
+        );
         self.run.newest_ms = self.run.newest_ms.max(report.newest_ms());
         match report {
             Report::WentBack => self.run.gap = Some(Gap::Closing),

@@ -18,6 +18,7 @@ mod pool;
 mod proxies;
 mod relays;
 mod repaired_clocks;
+mod repeated_warnings;
 mod replaced;
 mod replicas;
 mod scenarios;
@@ -25,6 +26,7 @@ mod schedules;
 mod short_runs;
 mod statuses;
 mod storage;
+mod tokens;
 mod upgrade;
 mod world;
 

@@ -14,16 +14,16 @@ use crate::store::Store;
 use crate::{AlertId, Event, Kind, Light, Reads};
 
 /// In pages, which are a minute apart.
-const DAY: u64 = 24 * 60;
+pub(super) const DAY: u64 = 24 * 60;
 
-fn world() -> World {
+pub(super) fn world() -> World {
     let mut world = World::new(1, |settings| settings.round_ms = 60_000);
     world.publish(5);
     world
 }
 
 /// Goes on from page 5, so many rounds later.
-fn repair(world: &mut World, rounds: u64) {
+pub(super) fn repair(world: &mut World, rounds: u64) {
     let repair = Repair {
         shard: SHARD,
         page: PageNumber(5),

@@ -1,0 +1,220 @@
+//! Which enrolments are one person's, after a restore and among namesakes.
+
+use lantern_notification::Notice::{Removed, Replaced};
+use lantern_notification::{Content, Notice};
+
+use super::enrolments::enrolled_as;
+use super::world::{BEGINS_MS, ORGANIZER, World};
+use super::{Trial, at};
+use crate::keeper::State;
+use crate::{AlertId, Kind, OrganizerState, OrganizerStatus};
+
+fn ended(notice: Notice, sent_ms: u64) -> Content {
+    Content::notice(AlertId(sent_ms), notice, sent_ms, "")
+}
+
+/// A phone that has read each content under the enrolment with that number.
+fn after(history: &[(usize, Content)]) -> State {
+    let mut world = World::new(1, |_| {});
+    let mut pairs = vec![world.pair.clone()];
+    let count = history.iter().map(|(number, _)| *number).max().unwrap();
+    pairs.resize_with(count, || world.enrol_again());
+    for (number, content) in history {
+        world.pair = pairs[number - 1].clone();
+        world.send_content(content.clone());
+        world.publish(1);
+    }
+    let mut trial = Trial::new(&world, 0);
+    trial.run_through(&world);
+    trial.state
+}
+
+fn organizer(state: &State) -> OrganizerStatus {
+    state.status(at(BEGINS_MS)).organizers.remove(0)
+}
+
+#[test]
+fn an_enrolment_that_a_restore_forgot_ends_with_her_next() {
+    for end in [Removed, Replaced] {
+        let mut history = [
+            (1, enrolled_as(7, 1, "Ana")),
+            (2, enrolled_as(7, 2, "Obi")),
+            (2, ended(end, 3)),
+        ];
+        for _ in 0..history.len() {
+            let mut state = after(&history);
+            assert_eq!(organizer(&state).state, OrganizerState::Unenrolled);
+            assert!(organizer(&state).superseded.is_empty());
+            state.member.leave(ORGANIZER, Some(2)).unwrap();
+            assert_eq!(organizer(&state).state, OrganizerState::Unenrolled);
+            history.rotate_left(1);
+        }
+    }
+}
+
+/// Her second enrolment has replaced the first, which then gets `content`.
+fn back_at_the_first(content: Content) -> OrganizerStatus {
+    organizer(&after(&[
+        (1, enrolled_as(7, 1, "Ana")),
+        (2, enrolled_as(7, 2, "Ana")),
+        (1, ended(Replaced, 3)),
+        (1, content),
+    ]))
+}
+
+#[test]
+fn the_removal_of_an_enrolment_that_a_restore_brought_back_ends_her_next() {
+    assert_eq!(
+        back_at_the_first(ended(Removed, 4)).state,
+        OrganizerState::Unenrolled
+    );
+}
+
+#[test]
+fn a_new_name_for_an_enrolment_that_a_restore_brought_back_is_shown() {
+    let status = back_at_the_first(enrolled_as(7, 4, "Obi"));
+    assert_eq!(status.state, OrganizerState::Active);
+    assert_eq!(status.enrolments[1].person.as_deref(), Some("Obi"));
+}
+
+/// It looks like the first such notice, sent again after a repair.
+#[test]
+#[should_panic(expected = "open bug: ended-twice-alike")]
+fn a_move_from_an_enrolment_that_a_restore_brought_back_ends_her_next() {
+    let state = back_at_the_first(ended(Replaced, 4)).state;
+    assert_eq!(
+        state,
+        OrganizerState::Unenrolled,
+        "open bug: ended-twice-alike"
+    );
+}
+
+#[test]
+fn an_end_that_is_stamped_late_leaves_her_next_enrolment_alone() {
+    for end in [Removed, Replaced] {
+        let status = organizer(&after(&[
+            (1, enrolled_as(7, 1, "Ana")),
+            (2, enrolled_as(7, 2, "Ana")),
+            (1, ended(end, 3)),
+        ]));
+        assert_eq!(
+            (status.state, status.superseded),
+            (OrganizerState::Active, vec![1])
+        );
+    }
+}
+
+#[test]
+fn a_namesake_who_was_enrolled_beside_her_hides_no_warning() {
+    for number in [1, 2] {
+        let state = after(&[
+            (1, enrolled_as(7, 1, "Ada")),
+            (2, enrolled_as(8, 2, "Ada")),
+            (number, ended(Removed, 3)),
+        ]);
+        assert!(organizer(&state).superseded.is_empty(), "{number}");
+    }
+}
+
+/// That is what ends the standing `unreadable`.
+#[test]
+fn someone_who_is_still_enrolled_is_not_reached_through_a_namesake() {
+    let member = after(&[(1, enrolled_as(7, 1, "Ada")), (2, enrolled_as(8, 2, "Ada"))]).member;
+    assert!(
+        member
+            .reaching(&member.enrolments[0])
+            .map(|it| it.number)
+            .eq([1])
+    );
+}
+
+/// Whether there is a warning once someone is removed and another entry of that name enrols.
+fn warns_after_another_entry(name: &str) -> bool {
+    let state = after(&[
+        (1, enrolled_as(7, 1, name)),
+        (1, ended(Removed, 2)),
+        (2, enrolled_as(8, 3, name)),
+    ]);
+    organizer(&state).superseded.is_empty()
+}
+
+#[test]
+#[should_panic(expected = "open bug: added-again-or-namesake")]
+fn a_namesake_who_enrols_after_her_removal_hides_no_warning() {
+    assert!(
+        warns_after_another_entry("Ada"),
+        "open bug: added-again-or-namesake"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: added-again-or-namesake")]
+fn someone_without_a_name_who_is_added_again_has_no_warning() {
+    assert!(
+        !warns_after_another_entry(""),
+        "open bug: added-again-or-namesake"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: added-again-or-namesake")]
+fn someone_who_left_her_removed_enrolment_and_is_added_again_has_no_warning() {
+    let mut state = after(&[
+        (1, enrolled_as(7, 1, "Ana")),
+        (1, ended(Replaced, 2)),
+        (2, enrolled_as(7, 3, "Ana")),
+        (2, ended(Removed, 4)),
+        (3, enrolled_as(8, 5, "Ana")),
+    ]);
+    assert_eq!(organizer(&state).superseded, [1, 2]);
+    state.member.leave(ORGANIZER, Some(2)).unwrap();
+    assert_eq!(
+        organizer(&state).superseded,
+        [1],
+        "open bug: added-again-or-namesake"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: added-again-or-namesake")]
+fn someone_who_is_added_again_and_then_renamed_has_no_warning() {
+    let state = after(&[
+        (1, enrolled_as(7, 1, "Ana")),
+        (1, ended(Removed, 2)),
+        (2, enrolled_as(8, 3, "Ana")),
+        (2, enrolled_as(8, 4, "Obi")),
+    ]);
+    let superseded = organizer(&state).superseded;
+    assert_eq!(superseded, [1], "open bug: added-again-or-namesake");
+}
+
+#[test]
+fn a_correction_for_someone_else_neither_marks_nor_deletes_her_alert() {
+    let first = Content::new(AlertId(100), Kind::Vote, BEGINS_MS, "First");
+    let second = Content {
+        corrects: Some(first.id),
+        ..Content::new(AlertId(101), Kind::Vote, BEGINS_MS + 1, "Second")
+    };
+    for (name, enrolled_ms, end, third_token) in [
+        ("Bo", 2, Replaced, 7),
+        ("Bo", 5, Replaced, 9),
+        ("Bo", 5, Removed, 9),
+        ("Ana", 5, Replaced, 7),
+        ("Ana", 2, Removed, 9),
+    ] {
+        let mut state = after(&[
+            (1, enrolled_as(7, 1, "Ana")),
+            (2, enrolled_as(8, enrolled_ms, name)),
+            (1, first.clone()),
+            (1, ended(end, 3)),
+            (3, enrolled_as(third_token, 4, "Ana")),
+            (2, second.clone()),
+        ]);
+        let entries = state.entries(at(BEGINS_MS));
+        assert!(
+            entries.iter().map(|it| it.corrected_by).eq([None; 2]),
+            "{name} {end:?}"
+        );
+        assert_eq!(state.delete(&[second.id]).unwrap(), 1);
+    }
+}

@@ -1,0 +1,22 @@
+# A phone hid warnings and joined threads although its tokens said otherwise
+
+**Found by** a model testing the phone.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A restore forgot Ana's enrolment. She enrolled again and was cut off, and `status` had no warning and exit 0 | Nothing ever ended the forgotten one | An end also ends the earlier enrolments with that token. Only a later enrolment supersedes another |
+| The same if the restore brought back her first enrolment, and a new name was not shown | The phone ignored news of an enrolment that had ended | A removal or a new name for a replaced enrolment goes to the later ones with its token whose notices are older |
+| Bo's correction marked Ana's alert, and deleting it erased hers | Different tokens fell through to the guess for enrolments without any | They are joined only if the name is the same, the first has ended, and nothing shows that both were enrolled at once |
+| A namesake hid `NO LONGER ENROLLED` and `UNREADABLE` | An equal name was enough | The same rule |
+
+**Rejected, by reading.** "The newest notice of a token decides." The agent stamps notices by the batch, so the end of an old enrolment can be stamped after the start of the new one.
+A phone could then say that it is not enrolled after plain use.
+
+**Cost.** If someone is added again under another name, a correction does not mark her earlier alert. If her removal is stamped after her new enrolment, as behind a long queue of notices, it does not either, and she has a false warning.
+
+**Tests.** `crates/phone/src/simulation/tokens.rs`.
+
+**Still open,** each with expected failures there. No fix was tried.
+
+- `ended-twice-alike`: a restore brings back an enrolment, which then ends in the same way as before. That looks like the first notice sent again, so her later enrolment stays "enrolled".
+- `added-again-or-namesake`: the phone is told the same of someone who is added again as of a new namesake. So such a namesake hides the warning. Someone who has no name, is renamed later, or left the enrolment that was removed, keeps a false one.
