@@ -198,6 +198,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N38: on a full disk an alert was listed as cancelled, and went after a restart](bug-full-disk-cancel.md)
 - [K1: after a full disk and a crash, a correction missed people who had the original](bug-full-disk-correction.md)
 - [On a full disk a phone could not delete an alert or leave](bug-full-phone-cannot-erase.md)
+- [After a partial import, `{{Group}}` showed a member the organizer's label](bug-group-after-partial-import.md)
 - [K17 in growth: one replica becomes three, a newcomer is down, and the first reboots (forced)](bug-grow-restart.md)
 - [K23: a local guesser kept the organizer out of the console](bug-guessing-locks-her-out.md)
 - [`lantern check --minutes 60 collusion` watched for 30 minutes](bug-half-an-hour-of-twins.md)
@@ -259,6 +260,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N76: with over 16 fields in use, statuses and alerts waited or spun](bug-many-fields.md)
 - [A store that could be mended was told to restore a backup](bug-mendable-says-restore.md)
 - [N74: a merged alert with a long field crawled](bug-merged-long-field.md)
+- [One flipped bit in a row's number stopped the agent](bug-misplaced-row.md)
 - [The next tenant got the last one's phone under "Name (Block 2)"](bug-name-and-block.md)
 - [N23: under "Name" and "Surname" a new tenant inherited the phone](bug-name-and-surname.md)
 - [Two people of one name on one phone counted as one reader](bug-namesakes-share-corrections.md)
@@ -334,6 +336,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N87: one reboot during a replacement stopped the shard](bug-reboot-during-replacement.md)
 - [K35: a member's wait tells her that others were sent an alert (open)](bug-recipients-learn.md)
 - [After enrolling again, a correction said `[ORIGINAL MISSING]` beside its unmarked original](bug-reenrolled-correction.md)
+- [After a short sleep the status said that the relays refuse her offers](bug-refused-after-sleep.md)
 - [N109, a small one: a relay with a full disk ignored new directories](bug-relay-full-disk-directory.md)
 - [Four small faults of a relay and its status](bug-relay-small-faults.md)
 - [K6: off loopback a reload lost the draft's key, and any reload lost the refusals](bug-reload-loses-key.md)
@@ -356,6 +359,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Retiring relays could change to a rota without the reminder about lanes](bug-retire-omits-lanes.md)
 - [K24: phones that return in a crowd missed the 10 s](bug-returning-phones-late.md)
 - [Colleagues who waited for the review locked its owner out](bug-review-locks-owner-out.md)
+- [After a lost write, the review spoke of a backup that did not exist](bug-review-of-no-backup.md)
 - [One small list changed what every other list meant](bug-roles-cross-lists.md)
 - [Damage to the first copy's root gave "no directory yet", and no rebuild](bug-root-damage-no-directory.md)
 - [New: on a rota one replica could silence an organizer, and her status passed](bug-rota-dropped-columns.md)
@@ -405,7 +409,10 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Returning streams are late beside pollers behind two addresses (open)](bug-streams-beside-pollers.md)
 - [The next tenant got the last one's phone under a heading with "Street"](bug-street-in-heading.md)
 - [The console asked whom a correction was for, and hid the choices](bug-stuck-correction-draft.md)
+- [After a handover on one computer, the upgrade stopped the agent that started second](bug-successor-shares-witness.md)
 - [Saving one file could delete another that was being made](bug-swept-backup.md)
+- [A backup from an unwritable disk failed if another was saved in the same folder](bug-swept-fallback-copy.md)
+- [A phone hid warnings and joined threads although its tokens said otherwise](bug-tokens-overruled.md)
 - [New: a torn write made a phone announce several alerts again](bug-torn-note-repeats-alerts.md)
 - [A misplaced block emptied an agent's store, and it said "nothing lost"](bug-tree-cut-short.md)
 - [Two starts at once on a damaged store lost confirmed writes](bug-two-starts-lose-writes.md)

@@ -40,4 +40,17 @@ The rota's figures did not move, and the committee's rose by half a second. An i
 ## The last fixes
 
 A third comparison, against 7509f5e3, added a slice of standing groups with two relays silent, and gave no figures. Release 0.4.0 took 384, 392 and 387 s for the whole set, and all three runs with the fixes passed the limit of 420 s before they printed anything.
-A rota's longer waits would explain that, but a stall is not ruled out. So the last fixes' cost in time is not measured.
+A fourth left that slice out, and ran against f43642cf. All 18 replays were right.
+
+| Row | Figure, s | 0.4.0 | With the fixes |
+| --- | --- | --- | --- |
+| `lists` | p99 | 45.1, 45.1, 45.3 | 97.8, 96.0, 97.0 |
+| | The slowest | 54.3, 52.8, 54.3 | 154.3, 155.0, 153.0 |
+| | Lone p99 | 2.0, 2.0, 2.0 | 81.0, 57.0, 50.6 |
+| `one-cold` | p99 | 76.1, 76.1, 76.3 | 106.0, 105.8, 105.8 |
+| | Lone p99 | 2.1, 2.1, 2.1 | 51.6, 51.9, 53.6 |
+| `lists -- --selection committee` | p99 | 45.3, 45.1, 45.1 | 47.3, 47.3, 47.3 |
+| 600,000 rows as CSV | Import | 23.2, 25.3, 24.4 | 36.8, 41.4, 35.5 |
+| All four together | Processor time | 774, 797, 830 | 949, 1,029, 969 |
+
+The waits are as before, though one lone p99 of 81 s is the worst so far. An import now takes half as long again as in 0.4.0.
