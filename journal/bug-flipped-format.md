@@ -6,9 +6,8 @@
 
 **Cause.** Those releases kept one copy of the number, and it was taken at its word.
 
-**Fix.** They wrote only formats 1, 2 and 5. In a store with one copy, 4 and 7 are read as 5, 6 and 10 as 2, and 9 as 1. A 3 could be either of two, and is refused.
+**Fix.** They wrote only formats 1, 2 and 5. In a store with one copy, 4 and 7 are read as 5, 6 and 10 as 2, and 9 as 1. A 3 could be either of two, and is refused. A 5 is read as 1 if the store has `open_alerts`, a table that only format 1 had.
 
-**Limits.** A 5 that became a 1 fails at the first step, with the file untouched, and 13 or more is refused as a later format. Both need a backup. A 1 that became a 5, in a store by 0.1.0 or 0.2.0, is still taken at its word, and its alerts miss steps of the conversion. The expected failure is `format-1-read-as-5`.
-No fix was tried. Only format 1 has the table `open_alerts`, which could tell the two apart.
+**Limits.** A 5 that became a 1 fails at the first step, with the file untouched, and 13 or more is refused as a later format. Both need a backup.
 
-**Tests.** `a_flipped_bit_in_an_older_stores_format_changes_none_of_its_steps` and `one_that_cannot_be_put_right_is_refused`.
+**Tests.** `a_flipped_bit_in_an_older_stores_format_changes_none_of_its_steps`, `a_store_of_format_1_that_says_5_is_converted_rightly` and `one_that_cannot_be_put_right_is_refused`.

@@ -13,13 +13,12 @@ The store notes that in a row of its own before it makes the copies agree. The a
 | --- | --- |
 | A start, a reload or a change of passphrase | All |
 | Before the first link | The settings, which hold the proxy |
-| A rebuild, unless just one table is broken | Rows that both have |
+| A rebuild, unless just one table is broken | Rows that both have, and how many each has, so that a lost deletion shows too |
 | A running agent | Each row that it reads |
 
 A counter in each row would tell which is newer. We set that aside on paper, since it changes every row's format.
 
-**Limits.** A rebuild from two sound tables still trusts the fuller, so an erased alert whose deletion one copy lost comes back there, with no review (`lost-deletion`).
-A write that both copies lose leaves nothing to compare, so a cancelled alert is then sent (`write-lost-twice`). Each has a test that is expected to fail. No fix was tried.
+**Limits.** A write that both copies lose leaves nothing to compare, so a cancelled alert is then sent (`write-lost-twice`). Its test is expected to fail. No fix was tried: it needs a sum of all rows, which changes the format.
 
 **Cost.** A running agent looks each row up twice. A review is asked for even when the copy that was kept is the newer.
 

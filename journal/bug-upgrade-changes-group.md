@@ -15,6 +15,7 @@ The next import makes a kept field a heading for groups after all, which would h
 That much stays, so that `{{Group}}` follows a move to a new group. It also holds for someone whose cell is blank, as `docs/import.md` says.
 
 **Still open.** So a merge of `{{Group}}` shows someone whose cell is blank the groups that she was put in by hand. The expected failure is `blank-group-shows-labels`, on a real agent.
+No fix was tried. Her row is the same as that of someone who was moved to a new group, whose `{{Group}}` must follow the move. Telling them apart needs each person's groups to say where they came from.
 
 **Cost.** A roster with any group made by hand keeps `Group` as a plain field. As under 0.4.0, that follows no move until the next import, which counts those people as updated.
 

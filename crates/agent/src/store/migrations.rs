@@ -37,6 +37,7 @@ pub fn format(db: &Connection) -> Result<u32, Error> {
     match (stated_format(db)?, spares::exist(db)?) {
         (0, _) | (3, false) => Err(Error::Unreadable),
         (9, false) => Ok(1),
+        (5, false) if db.table_exists(None, "open_alerts")? => Ok(1),
         (6 | 10, false) => Ok(2),
         (4 | 7, false) => Ok(5),
         (known @ 1..=LATEST, _) => Ok(known),
@@ -188,10 +189,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "open bug: format-1-read-as-5")]
-    fn a_store_of_format_1_that_says_5_is_converted_rightly_or_refused() {
-        let right = converted(1, 1).unwrap();
-        let is_spoiled = converted(1, 5).is_ok_and(|it| it != right);
-        assert!(!is_spoiled, "open bug: format-1-read-as-5");
+    fn a_store_of_format_1_that_says_5_is_converted_rightly() {
+        assert_eq!(converted(1, 5).unwrap(), converted(1, 1).unwrap());
     }
 }

@@ -124,10 +124,14 @@ impl Store {
         Ok(File::open(dir)?.sync_all()?)
     }
 
-    /// Whether the copies of any row that `new` has disagree. One sound table outweighs a broken one.
+    /// Whether the tables differ in length, or in a row that `new` has. One sound table outweighs a broken one.
     fn has_dispute(&self, new: &Connection) -> Result<bool, Error> {
         if has_one_broken_table(&self.db) {
             return Ok(false);
+        }
+        let [first, second] = ROW_TABLES.map(|table| count_rows(&self.db, table));
+        if sound_table(&self.db).is_some() && first.zip(second).is_some_and(|it| it.0 != it.1) {
+            return Ok(true);
         }
         let mut places = new.prepare("SELECT place FROM rows")?;
         for place in places.query_map([], |row| row.get(0))? {
@@ -204,12 +208,13 @@ fn has_one_broken_table(db: &Connection) -> bool {
 
 /// A tree whose root has been overwritten can be sound and yet lack rows, so the fuller counts.
 fn sound_table(db: &Connection) -> Option<&'static str> {
-    let count = |table: &&str| {
-        let sql = format!("SELECT count(*) FROM {table}");
-        db.query_row(&sql, [], |row| row.get::<_, i64>(0)).ok()
-    };
     let sound = (ROW_TABLES.into_iter()).filter(|table| file::check_integrity(db, table).is_ok());
-    sound.min_by_key(|table| Reverse(count(table)))
+    sound.min_by_key(|table| Reverse(count_rows(db, table)))
+}
+
+fn count_rows(db: &Connection, table: &str) -> Option<i64> {
+    let sql = format!("SELECT count(*) FROM {table}");
+    db.query_row(&sql, [], |row| row.get(0)).ok()
 }
 
 /// The file as it is, or a copy with a new first page. A wrong header can make all others seem broken.

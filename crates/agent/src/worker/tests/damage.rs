@@ -355,7 +355,6 @@ fn a_running_agent_notices_a_lost_write_when_it_reads_the_row() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: lost-deletion")]
 fn a_rebuild_hides_no_deletion_that_one_copy_has_lost() {
     let is_back_unnoticed = |is_rebuilt: bool| {
         let mut bench = Bench::new(1);
@@ -373,7 +372,7 @@ fn a_rebuild_hides_no_deletion_that_one_copy_has_lost() {
         is_back && !bench.status().needs_review
     };
     assert!(!is_back_unnoticed(false));
-    assert!(!is_back_unnoticed(true), "open bug: lost-deletion");
+    assert!(!is_back_unnoticed(true));
 }
 
 #[test]
