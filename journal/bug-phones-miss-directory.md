@@ -12,6 +12,15 @@ The question has a connection of its own, since the existing one stops all readi
 
 **A first version** counted those 4 s as the tour of relays does. A recovering relay answers a poll's head and refuses its page, and each answer began the count again: real polling phones took 86 s or more.
 
+**A second version** asked only while the page still counted as late. A model testing it polled through a proxy with a round trip of 0.8 s, and six of six phones never got the version.
+Each answered head wins the page 2.5 s, and on that path the connection is idle only within them. Once a page has been late, a phone with no feed now asks on an idle connection in that time too.
+It does not while it has a feed, which would cost each phone a handshake just after all relays restart. That change exposed [another bug](bug-poll-kept-by-a-refusing-relay.md).
+
 **Cost.** In ten minutes of outage a phone asks at most 14 times, with at most one handshake each, and not at all if every relay refuses connections. A phone behind a cache does not ask.
 
 **Tests.** `a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages` and `an_outage_costs_a_question_a_minute_and_none_if_all_relays_are_down`.
+`so_slow_a_path_that_a_poll_never_seems_late_does_not_hide_the_successors` fails with the second version.
+
+**Still open** (`light-reader-slow-to-find-successors`). The same model found that a light reader takes minutes if the one old relay left was no replica: 35 to 265 s, and over 280 s through that proxy, where a whole reader with no proxy takes 10 s.
+It reads only from replicas, and asks one random relay after eight tours of them (`look_for_new_replicas`). No fix was tried. A light reader asks one thing at a time, so more questions to silent relays would delay its return from every ordinary outage.
+`a_light_reader_learns_of_the_successors_from_any_relay_in_a_minute` is expected to fail.

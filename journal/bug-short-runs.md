@@ -11,6 +11,10 @@ Taking turns on one connection was not tried: it would halve the recent pages th
 
 **Cost.** One more connection to the cache for those seconds. If the link is the limit, the two share it. A phone that is away for more pages than a run can read still falls behind.
 
+A model testing the fix found that it is a loss behind a cache that allows a client two requests at once, since the third draws 503s. A backlog took 18, 22, 24 and 29 s, against 12 to 14 s before. Behind a cache with no limit it takes 6 to 8 s.
+Short runs showed 25 of 99 alerts against 52, and 33 of 104 against 40, and the cursor hardly moved. Nothing was tried against that.
+The fix also does nothing for the cursor of short runs that are killed, since that is stored only at a stop or every 512 pages.
+
 **Tests.** `short_runs_read_a_backlog_through_a_cache`, and two beside it for repeated and pruned pages.
 
 **Still open** (`short-runs-on-a-thin-link`). In the simulation the same happens without a cache, if no run is long enough for the link to carry 160 pages, about 740 kB. One longer run reads everything. No fix was tried:

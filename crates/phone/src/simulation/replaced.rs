@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use lantern_protocol::{Identity, RelayId};
+use lantern_protocol::{Identity, RelayId, Settings};
 
 use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, ORDINARY, World};
-use crate::Reads;
+use crate::{AlertId, Light, Reads};
 
 const RELAYS: u16 = 6;
 
@@ -21,9 +21,9 @@ fn with_old_relays(world: &World, seed: u64, fault: Fault, from_ms: u64) -> Tria
     trial
 }
 
-#[test]
-fn a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages() {
-    let mut world = World::with_relays(RELAYS, 1, |_| {});
+/// With the time of the change, and an alert from after it.
+fn replaced(adjust: fn(&mut Settings)) -> (World, u64, AlertId) {
+    let mut world = World::with_relays(RELAYS, 1, adjust);
     world.publish(10);
     let replaced_ms = world.pages[9].saved_ms + 1;
     for id in 0..RELAYS {
@@ -39,6 +39,44 @@ fn a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages() {
     }
     let alert = world.send(ORDINARY);
     world.publish(100);
+    (world, replaced_ms, alert)
+}
+
+/// The seeds with which the one old relay that is left does not lead a phone to the alert in a minute.
+fn dead_ends(reads: Reads, detour_ms: u64, proxy_ms: Option<u64>) -> Vec<u16> {
+    let (world, replaced_ms, alert) = replaced(|settings| settings.replicas = 3);
+    let is_dead_end = |seed: &u16| {
+        let mut trial = with_old_relays(&world, (*seed).into(), Fault::Dead, replaced_ms);
+        trial.periods[usize::from(seed % RELAYS)].fault = Fault::CatchesUp;
+        trial.run(&world, BEGINS_MS..replaced_ms, 0);
+        (trial.reads, trial.link.detour_ms, trial.link.proxy_ms) = (reads, detour_ms, proxy_ms);
+        trial.run(&world, replaced_ms + 30_000..replaced_ms + 90_000, 0);
+        trial.shown_ids() != [alert]
+    };
+    (0..4 * RELAYS).filter(is_dead_end).collect()
+}
+
+#[test]
+fn so_slow_a_path_that_a_poll_never_seems_late_does_not_hide_the_successors() {
+    for detour_ms in [0, 400, 600, 800, 1000] {
+        let missed = dead_ends(Reads::Poll, detour_ms, Some(1500));
+        assert!(missed.is_empty(), "{detour_ms} ms: {missed:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-reader-slow-to-find-successors")]
+fn a_light_reader_learns_of_the_successors_from_any_relay_in_a_minute() {
+    let missed = dead_ends(Reads::Light(Light::default()), 0, None);
+    assert!(
+        missed.is_empty(),
+        "open bug: light-reader-slow-to-find-successors: {missed:?}"
+    );
+}
+
+#[test]
+fn a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages() {
+    let (world, replaced_ms, alert) = replaced(|_| {});
     let every = Duration::from_secs(10);
     let ways = [Reads::Stream, Reads::Poll, Reads::Doze { every }];
     for (fault, within_ms) in [
@@ -56,6 +94,26 @@ fn a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages() {
             assert!(trial.seemed_current(until_ms), "{fault:?} {seed}");
         }
     }
+}
+
+#[test]
+fn a_relay_that_answers_heads_and_refuses_pages_keeps_no_poll_from_the_others() {
+    let mut world = World::with_relays(RELAYS, 1, |_| {});
+    world.publish(10);
+    let down_ms = world.now_ms();
+    let alert = world.send(ORDINARY);
+    world.publish(100);
+    let back_ms = down_ms + 30_000;
+    let is_kept = |seed: &u64| {
+        let mut trial = with_old_relays(&world, *seed, Fault::Dead, down_ms);
+        trial.periods[0].fault = Fault::CatchesUp;
+        (trial.periods[1..].iter_mut()).for_each(|it| it.during.end = back_ms);
+        trial.reads = Reads::Poll;
+        trial.run(&world, BEGINS_MS..back_ms + 10_000, 0);
+        trial.shown_ids() != [alert]
+    };
+    let kept = Vec::from_iter((0..20).filter(is_kept));
+    assert!(kept.is_empty(), "{kept:?}");
 }
 
 #[test]

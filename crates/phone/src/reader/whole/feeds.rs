@@ -116,7 +116,9 @@ impl Feeds {
         {
             self.tour.note_try(reading);
         }
-        if !self.is_retry(&feed) {
+        // A poll is refused only after its head is answered.
+        let is_refused_again = self.retried.contains(&feed.source) && feed.is_new(reading);
+        if !self.is_retry(&feed) && !is_refused_again {
             self.failures.note_try(reading);
         }
         leave(reading, feed, trouble);

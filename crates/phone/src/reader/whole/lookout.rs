@@ -38,6 +38,11 @@ impl Lookout {
         (self.asked, self.late_ms) = (None, None);
     }
 
+    /// Whether the next page has been late, even if it has been given more time since.
+    pub fn is_on(&self) -> bool {
+        self.late_ms.is_some()
+    }
+
     /// Call it while the next page is late. After `wait_ms` it asks a relay to which it has a
     /// connection, and so none that is down.
     pub fn ask_if_due(&mut self, reading: &mut Reading, feeds: &Feeds, wait_ms: u64) {

@@ -386,7 +386,9 @@ impl Whole<'_> {
         };
         let must_tour = must_ask && reading.clock.has_come(late_ms + timeout_ms);
         self.feeds.dial_if_due(reading, self.held, must_tour);
-        if must_ask {
+        // On a slow path a relay that answers and then refuses is idle only within the grace that
+        // its answer won. Without a feed the question goes on a spare connection, or waits.
+        if must_ask || (!has_feed && self.lookout.is_on()) {
             self.lookout.ask_if_due(reading, &self.feeds, timeout_ms);
         }
     }
