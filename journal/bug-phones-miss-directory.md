@@ -14,7 +14,8 @@ The question has a connection of its own, since the existing one stops all readi
 
 **A second version** asked only while the page still counted as late. A model testing it polled through a proxy with a round trip of 0.8 s, and six of six phones never got the version.
 Each answered head wins the page 2.5 s, and on that path the connection is idle only within them. Once a page has been late, a phone with no feed now asks on an idle connection in that time too.
-It does not while it has a feed, which would cost each phone a handshake just after all relays restart. That change exposed [another bug](bug-poll-kept-by-a-refusing-relay.md).
+On real processes three of three then had the alert in 38 to 46 s, while one without the change had none in 90 s.
+A phone with a feed does not ask in that time, which would cost each phone a handshake just after all relays restart. That change exposed [another bug](bug-poll-kept-by-a-refusing-relay.md).
 
 **Cost.** In ten minutes of outage a phone asks at most 14 times, with at most one handshake each, and not at all if every relay refuses connections. A phone behind a cache does not ask.
 
