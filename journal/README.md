@@ -286,6 +286,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N47: `--opt-out` ignored yes under a heading that ends in "status"](bug-opt-out-status.md)
 - [Ordinary lists were refused, or asked needless questions](bug-ordinary-lists-refused.md)
 - [N30: an outdated correction went out after the last one](bug-outdated-correction.md)
+- [A replacement agent with no backup takes its own alerts for inherited ones (open)](bug-own-alerts-wait.md)
 - [No warning came when a scheduled alert's group was renamed for all but one](bug-partly-renamed-group.md)
 - [One pause in a swap of voters stopped a shard for good](bug-pause-in-a-swap.md)
 - [One follower's pause linked a replaced relay again](bug-pause-relinks-replaced.md)

@@ -9,3 +9,5 @@
 **Fix.** A look-up ignores a row that only one copy has, if the other holds the same bytes under a number where they open. The comparison then mends it.
 
 **Test.** `a_row_under_a_damaged_number_is_not_taken_for_the_one_that_belongs_there`, which fails without the fix.
+
+**Its tester** found that the directories, which are scanned before the copies are compared, still stopped a start. Damage among them now has the copies compared at once (`nor_does_a_damaged_number_in_one_copy_cost_the_directory`).

@@ -410,3 +410,22 @@ fn a_row_under_a_damaged_number_is_not_taken_for_the_one_that_belongs_there() {
         }
     }
 }
+
+#[test]
+fn nor_does_a_damaged_number_in_one_copy_cost_the_directory() {
+    let first = ((Table::Directories as i64) << 32) + 1;
+    for (from, to) in [
+        (first, first + 2),
+        (first, first + (64 << 32)),
+        (1_i64 << 32, first - 1),
+    ] {
+        let mut bench = Bench::new(1);
+        bench.tamper(&format!(
+            "UPDATE rows SET place = {to} WHERE place = {from}"
+        ));
+        bench.restart();
+        bench.sent(to_all("right"));
+        bench.drain();
+        assert_eq!(bench.texts("0"), ["right"]);
+    }
+}

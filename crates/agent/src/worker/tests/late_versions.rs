@@ -242,6 +242,28 @@ fn the_old_device_sends_unasked_after_a_handover_that_was_withdrawn_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: own-alerts-wait")]
+fn a_device_that_was_never_restored_sends_its_own_alert_once_it_is_listed() {
+    let mut it = Story::on_old_device();
+    it.sign(&[New], 80).publish();
+    (it.bench.worker, it.bench.dir) = (None, TempDir::new().unwrap());
+    Agent::create(
+        it.bench.dir.path(),
+        &it.device,
+        &it.signed,
+        &Lock::key(LOCK),
+    )
+    .unwrap();
+    it.bench.restart();
+    let enrolment = it.bench.pair("0".into());
+    it.bench.worker().enrol(vec![enrolment]).unwrap();
+    it.run_at(20);
+    it.bench.sent(later(to_all("Hers"), 40 * MINUTE_MS));
+    it.run_at(30).run_at(90);
+    assert_eq!(it.bench.texts("0"), ["Hers"], "open bug: own-alerts-wait");
+}
+
+#[test]
 #[should_panic(expected = "open bug: old-device-returns")]
 fn the_old_device_holds_what_fell_due_before_a_late_withdrawal() {
     let mut it = Story::on_old_device();
