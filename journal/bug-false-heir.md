@@ -2,6 +2,9 @@
 
 **Found by** a model testing the clients. An alert was scheduled for everyone but `stewards`. One import emptied that group and had `--add-to "paid 2027"`. Everyone in the file was then left out: 5 recipients became 2. The status warned that `stewards` was gone.
 
+A model testing the agent found a second form. One of three people moved from the left-out `away` to a new `annex`, which looks like the start of a renaming. An edit that adds `annex` does not reach her. One that [adds her by name](bug-edit-lets-heirs-in.md) does.
+Letting an added group overrule the inference too was not tried: she may add `owners` without knowing that they are the landlords. `a_new_group_that_an_edit_adds_*` is expected to fail.
+
 **Cause.** A group is only a name that people have, so the agent [infers a renaming](bug-renamed-exclusion.md) from the roster.
 
 **Why it stays.** A list that renames `landlords` to `owners` and names more owners leaves the same roster, before and after. There the new owners must stay out, and here the others must get the alert. No rule that reads the roster is right for both.

@@ -242,9 +242,16 @@ impl Checker<'_> {
         let kept = original.as_ref().filter(|it| it.1.to == alert.to);
         self.note_excepted(&mut alert, kept.map(|it| &it.1))?;
         if let Some((_, earlier)) = &original {
+            let mut exempt = earlier.former_groups.exempt();
             if kept.is_none() {
-                audience -= self.keep_heirs_out(&mut alert, earlier)?;
-                audience -= self.keep_blanked_out(&mut alert, earlier)?;
+                let heirs = self.keep_heirs_out(&mut alert, earlier)?;
+                let renamed = self.keep_blanked_out(&mut alert, earlier)? | &heirs;
+                // A renaming is only inferred, so it yields to a name that she adds afterwards.
+                let named = |it: &Stored| self.named(&[], it.to.mix().map_or(&[], |it| &it.people));
+                exempt |= (&audience & &renamed) - named(earlier);
+                exempt &= named(&alert);
+                audience -= renamed - &exempt;
+                alert.excepted = alert.excepted.map(|it| it | (heirs - &exempt));
             }
             // A later version may leave out again what this one does not.
             if left_out(&alert).is_empty() {
@@ -253,6 +260,7 @@ impl Checker<'_> {
             if alert.to.filters().is_empty() {
                 alert.former_fields = earlier.former_fields.clone();
             }
+            alert.former_groups.set_exempt(exempt);
         }
         if let Some(send_ms) = send_ms {
             (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(self.basis));
@@ -266,9 +274,9 @@ impl Checker<'_> {
     /// For a new audience: those whom a group that it still leaves out has under a later name.
     fn keep_heirs_out(&self, alert: &mut Stored, earlier: &Stored) -> Result<RoaringBitmap, Error> {
         let heirs_of = |groups: &[String]| earlier.former_groups.heirs(self.roster, groups);
-        let unnamed = heirs_of(left_out(alert)) - alert.excepted.clone().unwrap_or_default();
-        if unnamed.is_empty() {
-            return Ok(unnamed);
+        let heirs = heirs_of(left_out(alert));
+        if heirs.is_empty() {
+            return Ok(heirs);
         }
         // An alert knows the groups of only one moment, and a further one may have changed since.
         let known = BTreeSet::from_iter(left_out(earlier).iter().map(|it| group_key(it)));
@@ -281,8 +289,7 @@ impl Checker<'_> {
             return Err(Error::Invalid(reason.into()));
         }
         alert.former_groups = earlier.former_groups.clone();
-        *alert.excepted.get_or_insert_default() |= &unnamed;
-        Ok(unnamed)
+        Ok(heirs)
     }
 
     /// For a new audience: those who would pass as blank only because a field is being renamed.
@@ -354,7 +361,7 @@ impl Checker<'_> {
         alert.urgent |= old.urgent && old.corrects.is_some();
         if !draft.to.is_unset() && draft.to != self.worded(old) {
             (alert.place.line, alert.place.follows) = (None, false);
-            return self.audience(&draft.to);
+            return self.audience_after(&draft.to, old);
         }
         alert.to = old.to.clone();
         self.audience_now(old)

@@ -16,6 +16,8 @@ use crate::{Error, group_key, value_key};
 
 /// Each takes one of the roster's few indexes. With more, any of them is taken to be the old field.
 const MOST_NEW_FIELDS: usize = 8;
+/// Where the [exempt](FormerGroups::exempt) are kept among the members. No group can have this name.
+const EXEMPT: &str = "\0exempt";
 
 /// The groups as they were when the alert was accepted, by [`group_key`].
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,16 +43,30 @@ impl FormerGroups {
         former
     }
 
-    /// The members of the heirs of `left_out`.
+    /// Those whom she added by name while a renaming, of a group or a field, kept them out.
+    pub fn exempt(&self) -> RoaringBitmap {
+        self.members.get(EXEMPT).cloned().unwrap_or_default()
+    }
+
+    pub fn set_exempt(&mut self, people: RoaringBitmap) {
+        match people.is_empty() {
+            true => self.members.remove(EXEMPT),
+            false => self.members.insert(EXEMPT.into(), people),
+        };
+    }
+
+    /// The members of those heirs of `left_out` that are not themselves among them.
     pub fn heirs(&self, roster: &Roster, left_out: &[String]) -> RoaringBitmap {
         let left_out = BTreeSet::from_iter(left_out.iter().map(|it| group_key(it)));
-        let forebears = Vec::from_iter(self.members.iter().map(|(key, people)| {
+        let members = self.members.iter().filter(|it| it.0 != EXEMPT);
+        let forebears = Vec::from_iter(members.map(|(key, people)| {
             let (all, stayed) = (people & roster.present(), roster.group(key).ok());
             let left = stayed.map_or_else(|| all.clone(), |it| &all - it);
             (key, left, stayed.map(|_| all.len()))
         }));
         let mut heirs = RoaringBitmap::new();
-        for (_, people) in groups(roster).filter(|it| !self.names.contains(&it.0)) {
+        let is_unknown = |key: &String| !self.names.contains(key) && !left_out.contains(key);
+        for (_, people) in groups(roster).filter(|it| is_unknown(&it.0)) {
             let likeness = |it: &RoaringBitmap| {
                 (people.intersection_len(it) << 32) / people.union_len(it).max(1)
             };

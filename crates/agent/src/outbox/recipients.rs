@@ -38,6 +38,22 @@ impl Checker<'_> {
         }
     }
 
+    /// For a draft that takes the place of `earlier`. The same mix is for the same people, however it is
+    /// worded.
+    pub(super) fn audience_after(
+        &self,
+        to: &Audience,
+        earlier: &Stored,
+    ) -> Result<RoaringBitmap, Error> {
+        let audience = self.audience(to)?;
+        match to.mix() {
+            Some(mix) if to.renamed(|ids| self.roster.uids(ids)) == earlier.to => {
+                self.mixed(mix, Some(earlier))
+            }
+            _ => Ok(audience),
+        }
+    }
+
     /// Whom an open alert is for, enrolled or not. That is decided when it starts.
     pub fn audience_now(&self, alert: &Stored) -> Result<RoaringBitmap, Error> {
         if alert.state != State::Scheduled {
@@ -87,7 +103,7 @@ impl Checker<'_> {
                     earlier
                         .former_fields
                         .blanked(self.roster, self.store, field)?;
-                people -= blanked;
+                people -= blanked - earlier.former_groups.exempt();
                 if is_most || !self.roster.has_field(self.store, field)? {
                     people &= &earlier.recipients;
                 }
@@ -109,7 +125,8 @@ impl Checker<'_> {
     fn excepted(&self, mix: &Mix, earlier: Option<&Stored>) -> RoaringBitmap {
         let mut people = self.named(&mix.except_groups, &mix.except_people);
         if let Some(it) = earlier {
-            people |= it.former_groups.heirs(self.roster, &mix.except_groups);
+            let former = &it.former_groups;
+            people |= former.heirs(self.roster, &mix.except_groups) - former.exempt();
             if self.lacks_any(&mix.except_groups) {
                 people |= it.excepted.clone().unwrap_or_default();
             }
@@ -190,7 +207,7 @@ impl Checker<'_> {
         }
     }
 
-    fn named(&self, groups: &[String], people: &[String]) -> RoaringBitmap {
+    pub(super) fn named(&self, groups: &[String], people: &[String]) -> RoaringBitmap {
         let people = people.iter().filter_map(|it| self.roster.number(it).ok());
         let groups = groups.iter().filter_map(|it| self.roster.group(it).ok());
         groups.fold(people.collect(), |all, group| all | group)

@@ -228,3 +228,110 @@ fn a_partly_renamed_field_passes_nobody_as_blank_when_the_audience_changes() {
         .unwrap_err();
     assert!(refusal.to_string().contains("renamed"));
 }
+
+/// Two mixes that leave out the last four: by their group, and by their field.
+fn without_b(people: &[&str]) -> [Draft; 2] {
+    [to_all_but(&["B"], &[]), to_blocks(&["A", ""])].map(|it| {
+        to_mix(Mix {
+            people: people.iter().map(|&it| it.into()).collect(),
+            ..it.to.mix().unwrap().clone()
+        })
+    })
+}
+
+fn rename_group_and_field(bench: &mut Bench, id: &str) {
+    let mut her = Person::with_id(id.to_string());
+    her.groups = ["C".to_owned()].into();
+    her.fields.insert("House".into(), "B".into());
+    bench.worker().upsert(vec![her]).unwrap();
+}
+
+#[test]
+fn the_renamed_stay_out_when_the_same_audience_is_restated_to_go_now() {
+    for is_correction in [false, true] {
+        for draft in without_b(&["0"]) {
+            let (mut bench, id) = scheduled(draft.clone());
+            rename_group_and_field(&mut bench, "7");
+            let mut mix = draft.to.mix().unwrap().clone();
+            mix.people = bench.worker().roster.uids(&mix.people);
+            let draft = Draft {
+                send_in_ms: Some(0),
+                corrects: is_correction.then_some(id),
+                ..to_mix(mix)
+            };
+            match is_correction {
+                true => bench.sent(draft),
+                false => edit(&mut bench, id, draft),
+            };
+            bench.drain();
+            assert_eq!(bench.phones_with("Hall"), 4);
+        }
+    }
+}
+
+#[test]
+fn a_renaming_is_remembered_though_another_group_leaves_its_people_out_too() {
+    let mut bench = Bench::new(8);
+    post(&mut bench, ["A", "A", "A", "A", "B", "B", "B", "BD"]);
+    let id = bench.sent(later(to_all_but(&["B", "D"], &["0"]), 3_600_000));
+    post(&mut bench, ["A", "A", "A", "A", "B", "B", "B", "CD"]);
+    let id = edit(&mut bench, id, to_all_but(&["B", "D"], &[]));
+    post(&mut bench, ["A", "A", "A", "A", "B", "B", "C", "CD"]);
+    assert_eq!(bench.alert(id).recipients, 4);
+    assert_eq!(bench.alert(id).missing.len(), 1);
+}
+
+#[test]
+fn a_renamed_person_gets_it_only_if_she_was_named_after_the_renaming() {
+    for kind in 0..2 {
+        let naming = |people: &[&str]| without_b(people)[kind].clone();
+        let (mut bench, mut id) = scheduled(naming(&["5"]));
+        rename_group_and_field(&mut bench, "7");
+        for (people, recipients) in [
+            (&["5", "7"][..], 5),
+            (&["5"], 4),
+            (&["5", "7"], 5),
+            (&["5", "6", "7"], 5),
+        ] {
+            id = edit(&mut bench, id, naming(people));
+            assert_eq!(bench.alert(id).recipients, recipients);
+        }
+        rename_group_and_field(&mut bench, "6");
+        rename_group_and_field(&mut bench, "5");
+        let id = edit(&mut bench, id, later(naming(&["5", "6", "7"]), SOON_MS));
+        bench.restart();
+        bench.drain_after(id);
+        assert_eq!(bench.texts("7"), ["Hall"]);
+        assert_eq!(bench.phones_with("Hall"), 5);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: false-heir")]
+fn a_new_group_that_an_edit_adds_gets_it_though_its_people_were_left_out() {
+    let (mut bench, id) = scheduled(to_all_but(&["B"], &[]));
+    rename_group_and_field(&mut bench, "7");
+    let draft = to_mix(Mix {
+        groups: vec!["A".into(), "C".into()],
+        except_groups: vec!["B".into()],
+        ..Mix::default()
+    });
+    let id = edit(&mut bench, id, draft);
+    assert_eq!(bench.alert(id).recipients, 5, "open bug: false-heir");
+}
+
+#[test]
+#[should_panic(expected = "open bug: renaming-forgotten")]
+fn it_stays_out_of_a_correction_that_restates_the_mix_of_an_alert_that_has_gone() {
+    let (mut bench, id) = scheduled(to_all_but(&["B"], &[]));
+    post(&mut bench, RENAMED);
+    let id = edit(&mut bench, id, later(to_all_but(&["B"], &[]), SOON_MS));
+    bench.drain_after(id);
+    assert_eq!(bench.phones_with("Hall"), 4);
+    let id = bench.sent(Draft {
+        corrects: Some(id),
+        ..to_all_but(&["B"], &[])
+    });
+    let recipients = bench.alert(id).recipients;
+    assert_eq!(recipients, 4, "open bug: renaming-forgotten");
+}

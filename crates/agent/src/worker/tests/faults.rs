@@ -191,6 +191,44 @@ fn unnoted_backup(bench: &mut Bench) -> Vec<u8> {
     backup
 }
 
+fn restore_to_send(bench: &mut Bench, backup: &[u8]) {
+    (bench.worker, bench.dir) = (None, restore::restored(backup, None).unwrap());
+    bench.restart();
+    let decisions = crate::Decisions {
+        other_alerts: Some(crate::AlertDecision::Send),
+        ..Default::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug: unnoted-correction")]
+fn an_alert_that_a_restore_expired_can_be_corrected_at_once() {
+    let mut bench = Bench::new(20);
+    let wrong = bench.sent(to_all("wrong"));
+    let backup = unnoted_backup(&mut bench);
+    restore_to_send(&mut bench, &backup);
+    let draft = correction(wrong, "right");
+    if let Err(error) = bench.worker().accept(vec![draft]).remove(0) {
+        assert!(error.to_string().contains("would expire"), "{error}");
+        panic!("open bug: unnoted-correction");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: unnoted-correction")]
+fn a_queued_correction_goes_from_a_backup_that_its_store_could_not_note() {
+    let mut bench = Bench::new(20);
+    let wrong = bench.sent(to_all("wrong"));
+    bench.drain();
+    bench.sent(correction(wrong, "right"));
+    let backup = unnoted_backup(&mut bench);
+    restore_to_send(&mut bench, &backup);
+    bench.drain();
+    let phones = bench.phones_with("right");
+    assert_eq!(phones, 20, "open bug: unnoted-correction");
+}
+
 #[test]
 fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corrected() {
     let mut bench = Bench::new(20);
@@ -199,13 +237,7 @@ fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corre
     let backup = unnoted_backup(&mut bench);
     bench.sent(correction(wrong, "right"));
     bench.drain();
-    (bench.worker, bench.dir) = (None, restore::restored(&backup, None).unwrap());
-    bench.restart();
-    let decisions = crate::Decisions {
-        other_alerts: Some(crate::AlertDecision::Send),
-        ..Default::default()
-    };
-    bench.worker().confirm(decisions).unwrap();
+    restore_to_send(&mut bench, &backup);
     bench.drain();
     assert_eq!(bench.texts("0"), ["right"]);
     let states = [wrong, to_come].map(|it| bench.alert(it).state);
