@@ -124,8 +124,16 @@ pub enum Error {
          are gone, or run `lantern fed set --selection rota`"
     )]
     NoCommittee(Shard),
-    #[error("shard {0}'s replicas wait for relays {relays}, and would after a repair too; start one", relays = ids(.1))]
+    #[error(
+        "shard {0}'s replicas wait for relays {relays}, and would after a repair too; start one, or put a \
+         new relay in its place with `lantern fed replace-relay` and run this again", relays = ids(.1)
+    )]
     AwaitsRelays(Shard, Vec<RelayId>),
+    #[error(
+        "shard {0}'s replicas wait for their successor, relay {1}; start it, or if it is gone for good, \
+         run `lantern fed retire-relay {1}` and then `lantern fed rebalance`"
+    )]
+    AwaitsSuccessor(Shard, RelayId),
     #[error("a repair stops the shard until it takes effect, so --in is at most {most_s}")]
     SlowRepair { most_s: u32 },
     #[error("there is no such shard")]

@@ -18,10 +18,14 @@ use crate::sync;
 const EXIT_STOPPED: u8 = 3;
 const EXIT_CANNOT_SEND: u8 = 4;
 pub(crate) const NO_COMMITTEE: &str = "a committee needs live relays of four cooperatives";
+const NO_SUCCESSOR: &str = "its replicas have restarted, and wait for a successor that is down; start it, \
+    or if it is gone for good, run `lantern fed retire-relay` and then `lantern fed rebalance`";
 /// A shard has stopped once it has missed this many pages in a row, over at least this long. An
 /// election costs less.
 const STOPPED_PAGES: u64 = 5;
 const STOPPED_MS: u64 = 10_000;
+/// Replicas that lose power together end at most this many pages apart.
+const LEVEL_PAGES: u64 = 4;
 
 #[derive(Serialize)]
 pub struct Health {
@@ -225,7 +229,9 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let missing = Vec::from_iter(replicas.iter().copied().filter(|relay| !is_whole(relay)));
 
     let spare_helpers = spare_helpers(survey);
-    let stopped = if following.len() < majority {
+    let stopped = if awaited_successor(survey, shard).is_some() {
+        Some(NO_SUCCESSOR)
+    } else if following.len() < majority {
         Some("no majority of its replicas is current")
     } else if spare_helpers < 0 {
         Some(NO_COMMITTEE)
@@ -246,6 +252,27 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
         margin: stopped.map_or(margin.max(0), |_| margin.min(-1)),
         stopped,
     }
+}
+
+/// A silent replica without a vote, if two of three voters have restarted. For all that they can show,
+/// their disks are from before a swap that gave it the log. So they wait while the shard lists it.
+///
+/// `None` beside a disk that looks lost: a step would not end that wait, and might list only that replica.
+pub(crate) fn awaited_successor(survey: &Survey, shard: Shard) -> Option<RelayId> {
+    let report = |relay: &RelayId| survey.replica(*relay, shard);
+    let reports = Vec::from_iter(survey.answers.keys().filter_map(report));
+    let voters = (reports.iter()).flat_map(|it| it.voters.iter().chain(&it.outgoing));
+    let voters: HashSet<RelayId> = voters.copied().collect();
+    let restarted = voters.iter().filter_map(report).filter(|it| !it.is_sound());
+    let newest = reports.iter().map(|it| it.next_page).max()?;
+    let is_level =
+        |it: &ReplicaReport| !it.voters.is_empty() && newest - it.next_page <= LEVEL_PAGES;
+    let waits = voters.len() == 3
+        && restarted.clone().all(is_level)
+        && restarted.count() >= 2
+        && !voters.iter().any(|it| survey.is_silent(*it));
+    let mut listed = survey.in_force().replicas(shard).iter().copied();
+    listed.find(|it| waits && survey.is_silent(*it) && !voters.contains(it))
 }
 
 /// Live cooperatives beyond those that a round needs. A rota needs only the leader.
@@ -390,6 +417,30 @@ pub(crate) mod tests {
             *last = last.map(|round| Round(round.0 + 1800));
         }
         assert_eq!(verdict(&survey), (3, -1));
+    }
+
+    #[test]
+    fn a_step_ends_the_wait_for_a_successor_only_after_mere_reboots() {
+        let awaited = |role: &str, next_page: u64, voters: &[u16]| {
+            let mut survey = sound_with(5, 5);
+            let down = Err(Unheard("down".into()));
+            survey.answers.insert(RelayId(4), down);
+            let old: &[u16] = &[0, 1, 2];
+            let others = ["recovering", "follower", "learner"].map(|role| (role, 9, old));
+            let all = [(role, next_page, voters)].into_iter().chain(others);
+            for (relay, (role, next_page, voters)) in (0..).zip(all) {
+                let report = json!({
+                    "shard": 0, "current": false, "role": role, "next_page": next_page, "voters": voters,
+                });
+                *replica(&mut survey, relay) = serde_json::from_value(report).unwrap();
+            }
+            awaited_successor(&survey, Shard(0))
+        };
+        assert_eq!(awaited("recovering", 8, &[0, 1, 2]), Some(RelayId(4)));
+        assert_eq!(awaited("follower", 9, &[0, 1, 2]), None);
+        assert_eq!(awaited("recovering", 9, &[]), None);
+        assert_eq!(awaited("recovering", 2, &[0, 1, 2]), None);
+        assert_eq!(awaited("recovering", 9, &[0, 1, 2, 3, 4]), None);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use lantern_protocol::founding::placement;
 use lantern_protocol::{Directory, RelayId, Shard};
 
-use crate::health::{Health, NO_COMMITTEE};
+use crate::health::{Health, NO_COMMITTEE, awaited_successor};
 use crate::survey::Survey;
 
 /// Shards wait for a change of relays that is this near. One that is planned for later does not hold them up.
@@ -68,12 +68,13 @@ fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
     let is_stuck = |shard: Shard| {
         let replicas = directory.replicas(shard);
         let mut reports = replicas.iter().filter_map(|it| survey.replica(*it, shard));
-        reports.any(|report| {
-            report.current
-                && replicas
-                    .iter()
-                    .any(|it| is_gone(*it) && !report.voters.contains(it))
-        })
+        awaited_successor(survey, shard).is_some_and(is_gone)
+            || reports.any(|report| {
+                report.current
+                    && replicas
+                        .iter()
+                        .any(|it| is_gone(*it) && !report.voters.contains(it))
+            })
     };
     let mut health = Health::of(survey);
     (health.relays).retain(|it| directory.relay(it.relay).is_some());

@@ -149,7 +149,10 @@ fn examine_shard(
         .iter()
         .filter(|it| is_up(it) && is_sound(survey, **it, shard));
     if !differ && !silent.is_empty() && sound.count() < directory.settings.majority() {
-        return Err(Error::AwaitsRelays(shard, silent));
+        return Err(match health::awaited_successor(survey, shard) {
+            Some(successor) => Error::AwaitsSuccessor(shard, successor),
+            None => Error::AwaitsRelays(shard, silent),
+        });
     } else if !differ && health::spare_helpers(survey) < 0 {
         return Err(Error::NoCommittee(shard));
     }

@@ -1,6 +1,7 @@
 //! The administrator's commands.
 
 mod clocks;
+mod dead_successors;
 mod repairs;
 mod steps;
 
