@@ -189,8 +189,9 @@ impl<S: Store> Node<S> {
         let must_go = !votes
             || self.watch.failures_of(me) > 0
             || self.lacks_an_agent() && has_served && held_ms >= 4 * gap_ms;
-        // A majority would ignore the candidacy of one that is passed over.
-        let is_free = |id| !votes || self.watch.passed_over().all(|it| it != id);
+        // A majority may ignore the candidacy of one that is passed over, so the others are asked first.
+        let has_no_choice = !votes || self.watch.failures_of(me) > 1;
+        let is_free = |id| has_no_choice || self.watch.passed_over().all(|it| it != id);
         let is_better = |id| match preferred.contains(&id) {
             true => self.is_fit(id) || !is_listed,
             false => self.is_fit(id) && self.is_reluctant(),

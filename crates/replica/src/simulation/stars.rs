@@ -102,3 +102,21 @@ fn four_of_six_publish_while_a_follower_reaches_only_the_leader() {
         bare_majority(6, &[2, 3], 1).publish(8, 60_000),
     );
 }
+
+/// Twice the leader reaches only two, of which replica 1 reaches nobody else. The second time, the other is the first leader.
+#[test]
+fn a_stuck_leader_gives_way_to_one_that_it_passed_over_earlier() {
+    assert_each_passes(0..4, |seed| {
+        let mut world = running_among(5, seed);
+        for leader in [0, 2] {
+            assert_eq!(world.leader(), Some(leader));
+            (3..5).for_each(|it| cut(&mut world, leader, it));
+            let others = (0..5).filter(|it| ![1, leader].contains(it));
+            others.for_each(|it| cut(&mut world, 1, it));
+            world.publish(8, 90_000)?;
+            world.network.heal();
+            world.run_for(8_000)?;
+        }
+        world.settle()
+    });
+}
