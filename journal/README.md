@@ -323,6 +323,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N1, N2: after a crash a phone lost an alert of several columns](bug-pieces-out-of-order.md)
 - [K19: a plan takes effect whoever has died since (open)](bug-plan-after-deaths.md)
 - [N94: a relay that restarted while a move was planned listened on the future ports](bug-planned-move.md)
+- [A relay that refused pages kept a polling phone from the others](bug-poll-kept-by-a-refusing-relay.md)
 - [Many pollers behind few addresses fell behind when a third of the phones returned](bug-pollers-behind-few-addresses.md)
 - [New: after a power cut a phone announced its last alerts again](bug-power-cut-repeats-alerts.md)
 - [K3, again: a copy that lacked only the proxy dialled relays directly](bug-proxy-not-witnessed.md)
@@ -424,6 +425,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N69: the service undid a later proxy](bug-unit-forgets-proxy.md)
 - [No alert was saved while a lone replica's successor copied the archive](bug-unlisted-leader-publishes-filler.md)
 - [After a backup from a full disk, a corrected text came back as the last word](bug-unnoted-backup.md)
+- [Corrections after restoring a backup from an unwritable disk (open)](bug-unnoted-correction.md)
 - [N34: a correction, cancel or edit replaced a colleague's version unseen](bug-unseen-version.md)
 - [The upgrade erased a `Group` value, and showed a member the organizer's own groups](bug-upgrade-changes-group.md)
 - [The upgrade erased a real column, and scheduled alerts went to the wrong people](bug-upgrade-erases-column.md)

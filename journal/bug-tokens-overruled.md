@@ -12,7 +12,10 @@
 **Rejected, by reading.** "The newest notice of a token decides." The agent stamps notices by the batch, so the end of an old enrolment can be stamped after the start of the new one.
 A phone could then say that it is not enrolled after plain use.
 
-**Cost.** If someone is added again under another name, a correction does not mark her earlier alert. If her removal is stamped after her new enrolment, as behind a long queue of notices, it does not either, and she has a false warning.
+**Cost.** If someone is added again under another name, a correction does not mark her earlier alert.
+
+**Its tester** showed that behind 300 to 1,200 other notices her removal was stamped after her new enrolment, which gave a false warning, and after a restore ended the live enrolment.
+The agent now tells former phones first (`an_end_is_stamped_no_later_than_her_next_enrolment_however_many_notices_wait`).
 
 **Tests.** `crates/phone/src/simulation/tokens.rs`.
 

@@ -443,9 +443,12 @@ impl<'a> Edit<'a> {
         Ok(self.changes)
     }
 
-    /// Takes the next people and former phones that are owed a notice.
+    /// Takes the next that are owed a notice. Former phones come first, since a phone would take an end
+    /// that is stamped after her next enrolment for the end of that too.
     pub fn take_untold(&mut self, count: usize) -> RoaringBitmap {
-        let taken: RoaringBitmap = self.summary.untold.iter().take(count).collect();
+        let untold = &self.summary.untold;
+        let in_turn = (untold.range(FIRST_FORMER..)).chain(untold.range(..FIRST_FORMER));
+        let taken: RoaringBitmap = in_turn.take(count).collect();
         self.summary.untold -= &taken;
         &taken - self.roster.unreachable(&taken)
     }
