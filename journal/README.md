@@ -133,6 +133,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N93: a change before the launch left a federation that never started](bug-change-before-launch.md)
 - [Words for one person went to other people, after a colleague's change](bug-change-follows-replacement.md)
 - [On six cores, `lantern check` starved its own clusters and called promises broken](bug-check-starves-itself.md)
+- [`lantern check` fails promise 5 when a backlog meets a budget's floor (open)](bug-check-stops-waiting.md)
 - [N36: a correction kept an expiry that she had cleared](bug-cleared-expiry.md)
 - [N89: a follower whose clock was behind stopped the shard once it restarted](bug-clock-behind-after-restart.md)
 - [Clocks that were ahead together erase keys that a repair needs again (partly open)](bug-clocks-ahead-erase-keys.md)
@@ -288,6 +289,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N30: an outdated correction went out after the last one](bug-outdated-correction.md)
 - [A replacement agent with no backup takes its own alerts for inherited ones (open)](bug-own-alerts-wait.md)
 - [No warning came when a scheduled alert's group was renamed for all but one](bug-partly-renamed-group.md)
+- [A stuck leader did not hand over to one that it had passed over](bug-passed-over-successor.md)
 - [One pause in a swap of voters stopped a shard for good](bug-pause-in-a-swap.md)
 - [One follower's pause linked a replaced relay again](bug-pause-relinks-replaced.md)
 - [A replica that resumed from a pause called its old head current](bug-paused-says-current.md)
@@ -336,6 +338,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N106: the Python reader refused every log after a change of keys](bug-reader-rotated-key.md)
 - [N92: `fed rebalance` waited for a far plan, an undone step or a passed-over replica](bug-rebalance-waits.md)
 - [N87: one reboot during a replacement stopped the shard](bug-reboot-during-replacement.md)
+- [After reboots a shard waited for a dead successor, and the advice went in a circle (mended in part)](bug-reboots-await-successor.md)
 - [K35: a member's wait tells her that others were sent an alert (open)](bug-recipients-learn.md)
 - [After enrolling again, a correction said `[ORIGINAL MISSING]` beside its unmarked original](bug-reenrolled-correction.md)
 - [After a short sleep the status said that the relays refuse her offers](bug-refused-after-sleep.md)
