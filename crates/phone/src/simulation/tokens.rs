@@ -7,14 +7,14 @@ use super::enrolments::enrolled_as;
 use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
 use crate::keeper::State;
-use crate::{AlertId, Kind, OrganizerState, OrganizerStatus};
+use crate::{AlertId, Event, Kind, OrganizerState, OrganizerStatus};
 
 fn ended(notice: Notice, sent_ms: u64) -> Content {
     Content::notice(AlertId(sent_ms), notice, sent_ms, "")
 }
 
 /// A phone that has read each content under the enrolment with that number.
-fn after(history: &[(usize, Content)]) -> State {
+fn read(history: &[(usize, Content)]) -> Trial {
     let mut world = World::new(1, |_| {});
     let mut pairs = vec![world.pair.clone()];
     let count = history.iter().map(|(number, _)| *number).max().unwrap();
@@ -26,7 +26,11 @@ fn after(history: &[(usize, Content)]) -> State {
     }
     let mut trial = Trial::new(&world, 0);
     trial.run_through(&world);
-    trial.state
+    trial
+}
+
+fn after(history: &[(usize, Content)]) -> State {
+    read(history).state
 }
 
 fn organizer(state: &State) -> OrganizerStatus {
@@ -217,4 +221,94 @@ fn a_correction_for_someone_else_neither_marks_nor_deletes_her_alert() {
         );
         assert_eq!(state.delete(&[second.id]).unwrap(), 1);
     }
+}
+
+/// The notices are those of `a_namesake_who_was_enrolled_beside_her_hides_no_warning`.
+#[test]
+#[should_panic(expected = "open bug: added-again-or-namesake")]
+fn someone_whose_duplicate_entry_is_removed_has_no_warning() {
+    let status = organizer(&after(&[
+        (1, enrolled_as(7, 1, "Ana")),
+        (2, enrolled_as(8, 2, "Ana")),
+        (1, ended(Removed, 3)),
+    ]));
+    assert_eq!(status.state, OrganizerState::Active);
+    assert_eq!(status.superseded, [1], "open bug: added-again-or-namesake");
+}
+
+#[test]
+#[should_panic(expected = "open bug: repair-restamps-notices")]
+fn notices_that_a_repair_sends_again_hide_no_warning() {
+    let mut history = vec![
+        (1, enrolled_as(7, 1, "Ada")),
+        (2, enrolled_as(8, 2, "Ada")),
+        (1, ended(Removed, 3)),
+    ];
+    assert!(organizer(&after(&history)).superseded.is_empty());
+    history.extend([(1, ended(Removed, 4)), (2, enrolled_as(8, 4, "Ada"))]);
+    let superseded = organizer(&after(&history)).superseded;
+    assert!(superseded.is_empty(), "open bug: repair-restamps-notices");
+}
+
+/// As [`back_at_the_first`], on a phone that catches up and so reads the newest page first.
+fn back_at_the_first_read_ahead(content: Content) -> OrganizerStatus {
+    organizer(&after(&[
+        (1, content),
+        (1, enrolled_as(7, 1, "Ana")),
+        (2, enrolled_as(7, 2, "Ana")),
+        (1, ended(Replaced, 3)),
+    ]))
+}
+
+#[test]
+#[should_panic(expected = "open bug: notices-out-of-order")]
+fn a_removal_after_a_restore_ends_her_next_enrolment_if_it_is_read_first() {
+    assert_eq!(
+        back_at_the_first_read_ahead(ended(Removed, 4)).state,
+        OrganizerState::Unenrolled,
+        "open bug: notices-out-of-order"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: notices-out-of-order")]
+fn a_new_name_after_a_restore_is_shown_if_it_is_read_first() {
+    let status = back_at_the_first_read_ahead(enrolled_as(7, 4, "Obi"));
+    let name = status.enrolments[1].person.as_deref();
+    assert_eq!(name, Some("Obi"), "open bug: notices-out-of-order");
+}
+
+/// A restore forgot that she was cut off, and she enrolled again.
+#[test]
+#[should_panic(expected = "open bug: ends-announced-again")]
+fn two_ends_of_one_enrolment_are_no_news_when_they_are_read_again() {
+    let ends = [(1, ended(Removed, 2)), (1, ended(Replaced, 3))];
+    let announced = |history: &[(usize, Content)]| {
+        let events = read(history).events.into_iter();
+        (events.filter(|(_, it)| matches!(it, Event::Enrolment { .. }))).count()
+    };
+    let mut history = vec![(1, enrolled_as(7, 1, "Ana"))];
+    history.extend(ends.clone());
+    history.push((2, enrolled_as(7, 3, "Ana")));
+    assert_eq!(announced(&history), 4);
+    history.extend(ends);
+    assert_eq!(announced(&history), 4, "open bug: ends-announced-again");
+}
+
+#[test]
+#[should_panic(expected = "open bug: repair-repeats-for-reenrolled")]
+fn an_alert_that_a_repair_sends_to_her_next_enrolment_is_shown_once() {
+    let alert = Content::new(AlertId(100), Kind::Vote, BEGINS_MS, "First");
+    let shown = |second_token: u64| {
+        let trial = read(&[
+            (1, enrolled_as(7, 1, "Ana")),
+            (1, alert.clone()),
+            (1, ended(Replaced, 2)),
+            (2, enrolled_as(second_token, 3, "Ana")),
+            (2, alert.clone()),
+        ]);
+        trial.shown_ids().len()
+    };
+    assert_eq!(shown(8), 2, "a namesake gets her own copy");
+    assert_eq!(shown(7), 1, "open bug: repair-repeats-for-reenrolled");
 }
