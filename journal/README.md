@@ -350,6 +350,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K4: a left-out group that was renamed let its new members in](bug-renamed-exclusion.md)
 - [N56: a renamed language value sent the main text with no warning](bug-renamed-language.md)
 - [A repair did not resend a phone's notice (fixed for a week)](bug-repair-drops-notices.md)
+- [A repair shows an alert twice to someone who enrolled again (open)](bug-repair-repeats-for-reenrolled.md)
 - [A repair never resent an alert that had any correction](bug-repair-skips-corrected.md)
 - [N91: after a longer retention and a repair, an empty disk never recovered](bug-repair-strands-replica.md)
 - [N3, N4: `fed repair` voided a whole log, and said that it voided nothing](bug-repair-takes-silence-for-nothing.md)
