@@ -13,7 +13,7 @@ The store notes that in a row of its own before it makes the copies agree. The a
 | --- | --- |
 | A start, a reload or a change of passphrase | All |
 | Before the first link | The settings, which hold the proxy |
-| A rebuild, unless just one table is broken | Rows that both have, and how many each has, so that a lost deletion shows too |
+| A rebuild, unless just one table is broken | All if both tables are sound, and then it keeps the rows of both. Otherwise those that both have. Comparing only their counts missed a block that moved one row in and another out |
 | A running agent | Each row that it reads |
 
 A counter in each row would tell which is newer. We set that aside on paper, since it changes every row's format.

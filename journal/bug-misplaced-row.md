@@ -11,3 +11,4 @@
 **Test.** `a_row_under_a_damaged_number_is_not_taken_for_the_one_that_belongs_there`, which fails without the fix.
 
 **Its tester** found that the directories, which are scanned before the copies are compared, still stopped a start. Damage among them now has the copies compared at once (`nor_does_a_damaged_number_in_one_copy_cost_the_directory`).
+At first it did so in a broken tree too, which asked for a needless review (`copies_are_not_compared_for_the_directorys_sake_while_a_tree_is_broken`).

@@ -28,3 +28,5 @@ The agent now tells former phones first (`an_end_is_stamped_no_later_than_her_ne
 - `repair-restamps-notices`: a repair sends notices again with new stamps. `may_be_added_again` then no longer sees that two namesakes were enrolled at once, and the warning for the one who was cut off is hidden (2 of 2 runs).
 - `notices-out-of-order`: `share_notice` passes news on only as it is read, and only to enrolments whose token is known by then. A phone that catches up reads new pages first. So if a restore brought back her first enrolment, the later one can miss her removal (2 of 2 runs with light reads) or her new name (3 of 3 with whole pages, 1 of 2 with light reads).
 - `ends-announced-again`: a restore forgets a removal and she enrols again, so one enrolment gets both ends. Each overwrites the other, so pages that are read again announce both again. Her new enrolment stays "enrolled".
+
+Telling former phones first has its own price, as the next tester showed: a removal can overtake a namesake's queued enrolment, which then hides the warning. We kept it, since that needs two people of one name.

@@ -63,7 +63,9 @@ pub(crate) fn save_directories_from(
 /// They are needed before the store's two copies are compared, so damage brings that forward.
 pub(crate) fn directories(store: &Store) -> Result<Directories, Error> {
     match scan_directories(store) {
-        Err(Error::Damaged(_) | Error::NoDirectory) if matches!(store.reconcile(), Ok(true)) => {
+        Err(Error::Damaged(_) | Error::NoDirectory)
+            if store.check_structure().is_ok() && matches!(store.reconcile(), Ok(true)) =>
+        {
             scan_directories(store)
         }
         scanned => scanned,

@@ -130,7 +130,8 @@ pub enum Error {
     )]
     AwaitsRelays(Shard, Vec<RelayId>),
     #[error(
-        "shard {0}'s replicas wait for their successor, relay {1}; start it, or if it is gone for good, \
+        "shard {0}'s replicas wait for their successor, relay {1}; start it, or replace it with \
+         `lantern fed replace-relay`; failing that, and only if no disk was restored or damaged, \
          run `lantern fed retire-relay {1}` and then `lantern fed rebalance`"
     )]
     AwaitsSuccessor(Shard, RelayId),

@@ -19,7 +19,8 @@ const EXIT_STOPPED: u8 = 3;
 const EXIT_CANNOT_SEND: u8 = 4;
 pub(crate) const NO_COMMITTEE: &str = "a committee needs live relays of four cooperatives";
 const NO_SUCCESSOR: &str = "its replicas have restarted, and wait for a successor that is down; start it, \
-    or if it is gone for good, run `lantern fed retire-relay` and then `lantern fed rebalance`";
+    or replace it with `lantern fed replace-relay`; failing that, and only if no disk was restored or damaged, \
+    run `lantern fed retire-relay` and then `lantern fed rebalance`";
 /// A shard has stopped once it has missed this many pages in a row, over at least this long. An
 /// election costs less.
 const STOPPED_PAGES: u64 = 5;

@@ -109,8 +109,12 @@ impl Store {
         new.set_commits(self.commits()?)?;
         new.transaction(|| {
             self.copy_rows_of(sound, &new.db)?;
+            let copies_differ = self.sound_copies_differ();
+            if copies_differ {
+                self.copy_rows_of(None, &new.db)?;
+            }
             (TAG_TABLES.iter()).try_for_each(|it| copy_tags(&self.db, &new.db, it))?;
-            if self.has_dispute(&new.db)? {
+            if copies_differ || self.has_dispute(&new.db)? {
                 new.note_lost_write()?;
             }
             new.reconcile_index()
@@ -124,14 +128,16 @@ impl Store {
         Ok(File::open(dir)?.sync_all()?)
     }
 
-    /// Whether the tables differ in length, or in a row that `new` has. One sound table outweighs a broken one.
+    fn sound_copies_differ(&self) -> bool {
+        let show_it = |it: Vec<_>| matches!(self.show_lost_write(&it), Ok(true));
+        (ROW_TABLES.iter()).all(|it| file::check_integrity(&self.db, it).is_ok())
+            && self.differing().is_ok_and(show_it)
+    }
+
+    /// Whether the copies of any row that `new` has disagree. One sound table outweighs a broken one.
     fn has_dispute(&self, new: &Connection) -> Result<bool, Error> {
         if has_one_broken_table(&self.db) {
             return Ok(false);
-        }
-        let [first, second] = ROW_TABLES.map(|table| count_rows(&self.db, table));
-        if sound_table(&self.db).is_some() && first.zip(second).is_some_and(|it| it.0 != it.1) {
-            return Ok(true);
         }
         let mut places = new.prepare("SELECT place FROM rows")?;
         for place in places.query_map([], |row| row.get(0))? {

@@ -148,9 +148,22 @@ impl Store {
         self.delete::<LostWrite>(LOST_WRITE..=LOST_WRITE)
     }
 
-    /// Each place comes with whether only one copy has a row there. One that opens was either added
+    /// Each place comes with whether only one copy has a row there.
+    pub(super) fn differing(&self) -> Result<Vec<(i64, bool)>, Error> {
+        let sql = "
+            SELECT place, other.place IS NULL FROM rows LEFT JOIN spare_rows AS other USING (place)
+                WHERE rows.sealed IS NOT other.sealed
+            UNION ALL SELECT place, true FROM spare_rows WHERE place NOT IN (SELECT place FROM rows)";
+        self.read(|db| {
+            let mut statement = db.prepare(sql)?;
+            let rows = statement.query_map([], |row| row.try_into())?;
+            Ok(rows.collect::<Result<_, _>>()?)
+        })
+    }
+
+    /// A row that only one copy has, and that opens, was either added
     /// or deleted by a lost write, unless the other copy has it under a damaged place.
-    fn show_lost_write(&self, differing: &[(i64, bool)]) -> rusqlite::Result<bool> {
+    pub(super) fn show_lost_write(&self, differing: &[(i64, bool)]) -> rusqlite::Result<bool> {
         let mut unexplained = 0;
         for &(place, is_alone) in differing {
             if is_alone {
@@ -165,15 +178,7 @@ impl Store {
     /// Makes the two copies agree, and says whether that changed anything. It reads the whole file.
     /// A lost write is noted first, since this leaves no sign of it.
     pub fn reconcile(&self) -> Result<bool, Error> {
-        let sql = "
-            SELECT place, other.place IS NULL FROM rows LEFT JOIN spare_rows AS other USING (place)
-                WHERE rows.sealed IS NOT other.sealed
-            UNION ALL SELECT place, true FROM spare_rows WHERE place NOT IN (SELECT place FROM rows)";
-        let differing: Vec<(i64, bool)> = self.read(|db| {
-            let mut statement = db.prepare(sql)?;
-            let rows = statement.query_map([], |row| row.try_into())?;
-            Ok(rows.collect::<Result<_, _>>()?)
-        })?;
+        let differing = self.differing()?;
         let is_lost = self.read(|_| Ok(self.show_lost_write(&differing)?))?;
         if is_lost {
             self.note_lost_write()?;

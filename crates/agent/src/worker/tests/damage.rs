@@ -429,3 +429,54 @@ fn nor_does_a_damaged_number_in_one_copy_cost_the_directory() {
         assert_eq!(bench.texts("0"), ["right"]);
     }
 }
+
+#[test]
+fn a_rebuild_keeps_the_rows_of_two_sound_copies_that_each_lack_one() {
+    let mut bench = Bench::new(1);
+    let alerts =
+        ["first", "second"].map(|text| bench.sent(super::steps::later(to_all(text), 3_600_000)));
+    bench.tamper("DELETE FROM rows WHERE place = 5 << 32; DELETE FROM spare_rows WHERE place = (5 << 32) + 1");
+    crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+    bench.restart();
+    assert!(bench.status().needs_review);
+    for alert in alerts {
+        assert_eq!(bench.alert(alert).state, crate::State::Scheduled);
+    }
+}
+
+#[test]
+fn copies_are_not_compared_for_the_directorys_sake_while_a_tree_is_broken() {
+    let mut bench = Bench::new(1);
+    let mut all = bench.worker().directories();
+    for _ in 0..2 {
+        let next = all.latest().taking_effect(all.latest().activation.next());
+        let next = all
+            .latest()
+            .successor_with(next)
+            .sign(&bench.local.federation);
+        all.add(next.unwrap()).unwrap();
+    }
+    bench.worker = None;
+    Agent::join(bench.dir.path(), &all, &Lock::key(LOCK)).unwrap();
+    let path = bench.dir.path().join("agent.db");
+    let whole = std::fs::read(&path).unwrap();
+    // The first directory's place, as SQLite writes it. A flip there leaves its page out of order.
+    let is_place = |at: &usize| whole[*at..].starts_with(&[0xa0, 0x80, 0x80, 0x80, 1]);
+    let mut broken = 0;
+    for at in (0..whole.len()).filter(is_place) {
+        for bit in 0..40 {
+            let mut bytes = whole.clone();
+            bytes[at + bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, bytes).unwrap();
+            if let Ok(store) = crate::store::Store::open(bench.dir.path(), &Lock::key(LOCK))
+                && store.check_structure().is_err()
+            {
+                store.clear_fault();
+                drop(device::directories(&store));
+                assert!(!matches!(store.has_lost_write(), Ok(true)), "{at} {bit}");
+                broken += 1;
+            }
+        }
+    }
+    assert!(broken > 0);
+}
