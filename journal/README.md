@@ -125,6 +125,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N70: a crash left a hidden backup that nothing erased](bug-backup-left-behind.md)
 - [A running agent makes no backup while its disk is full or read-only (open)](bug-backup-needs-room.md)
 - [N16: an agent that started with no network made no backups](bug-backup-offline.md)
+- [A bad sector in one copy of an older phone's store read as a full disk](bug-bad-sector-seems-full.md)
 - [N104 in part, and two new ones: a block hid the wrong alerts](bug-block-by-page.md)
 - [A blocked organizer delayed a light reader's other alerts](bug-blocked-organizer-delays.md)
 - [A column that was skipped in one list was skipped in another](bug-borrowed-skip.md)

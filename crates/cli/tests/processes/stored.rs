@@ -425,3 +425,14 @@ fn an_organizer_carries_on_from_a_backup_by_0_5_0() {
     stores.run("org --dir spare restore ana.backup");
     the_federation_carries_on(stores, "spare");
 }
+
+#[test]
+fn an_older_phone_opens_whole_although_a_bad_sector_makes_one_copy_seem_huge() {
+    let stores = Stores::of("0.4.0");
+    let alerts = || Phone::open(&stores.path("current")).unwrap().inbox().len();
+    let (before, path) = (alerts(), stores.path("current/phone.db"));
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[76 * 512..77 * 512].fill(0xff);
+    fs::write(path, bytes).unwrap();
+    assert!(before > 0 && alerts() == before);
+}

@@ -89,7 +89,11 @@ impl Database {
             return Ok(());
         } else if format < FORMAT.into() {
             // The file is left to the next write: the disk may be full, or an older release running.
-            connection = in_memory(&connection)?;
+            connection = in_memory(&connection).map_err(|error| match error.into() {
+                // Only damage makes a file outgrow the room that it has there.
+                error if is_full(&error) => Error::Damaged,
+                error => error,
+            })?;
             migrate(&mut connection)?;
         }
         Ok(table::read(&connection, false, &mut contents.rows)?)
