@@ -20,6 +20,6 @@ A counter in each row would tell which is newer. We set that aside on paper, sin
 
 **Limits.** A write that both copies lose leaves nothing to compare, so a cancelled alert is then sent (`write-lost-twice`). Its test is expected to fail. No fix was tried: it needs a sum of all rows, which changes the format.
 
-**Cost.** A running agent looks each row up twice. A review is asked for even when the copy that was kept is the newer.
+**Cost.** A running agent looks each row up twice. A review is asked for even when the copy that was kept is the newer. A start keeps the first of two that differ and a rebuild the second, so either can undo a change that the review must then redo.
 
 **Tests.** The last three in `worker/tests/damage.rs`, which fail without the fix, and `a_proxy_whose_write_was_lost_is_not_dialled_round`.

@@ -12,3 +12,6 @@
 
 **Its tester** found that the directories, which are scanned before the copies are compared, still stopped a start. Damage among them now has the copies compared at once (`nor_does_a_damaged_number_in_one_copy_cost_the_directory`).
 At first it did so in a broken tree too, which asked for a needless review (`copies_are_not_compared_for_the_directorys_sake_while_a_tree_is_broken`).
+
+**Still open: `misplaced-row-in-a-rebuild`,** which has an expected failure. If other damage forces a rebuild, that copies the first table alone and loses the misplaced row, although the second has it.
+No fix was tried. It could copy both tables whenever they differ, and drop the misplaced row.

@@ -480,3 +480,20 @@ fn copies_are_not_compared_for_the_directorys_sake_while_a_tree_is_broken() {
     }
     assert!(broken > 0);
 }
+
+#[test]
+#[should_panic(expected = "open bug: misplaced-row-in-a-rebuild")]
+fn a_rebuild_keeps_a_row_whose_number_is_damaged_in_one_copy() {
+    let is_kept = |table: &str| {
+        let mut bench = Bench::new(1);
+        let alert = bench.sent(super::steps::later(to_all("kept"), 3_600_000));
+        bench.tamper(&format!(
+            "UPDATE {table} SET place = place + 2 WHERE place = 5 << 32"
+        ));
+        crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+        bench.restart();
+        bench.worker().alert(alert).is_ok()
+    };
+    assert!(is_kept("spare_rows"));
+    assert!(is_kept("rows"), "open bug: misplaced-row-in-a-rebuild");
+}
