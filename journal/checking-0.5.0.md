@@ -5,6 +5,7 @@ Fixes went on after most of these, so each names its commit. Models that wrote n
 | Check | On | Result |
 | --- | --- | --- |
 | `lantern check --seed 9101`, six cores | 090e8b48 | The privacy scenarios held. Others [starved each other](bug-check-starves-itself.md), and held three at a time |
+| `lantern check`, seed 1506476561, eight cores | a8b5eaf3 | Promises 1 to 5 held, and all controls were caught. **`collusion` [failed promise 6](bug-counters-read-late.md)** |
 | `lantern check faults`, seed 888135871 | 8cf03852 | Held. All 69,538 saved were shown, and none of 12,183 timed was late |
 | The same with a committee, and with `--lossy` | 2b498fec, 62abc766 | All 56,131 and 95,415 saved were shown. **Both [failed promise 5](bug-check-stops-waiting.md)** |
 | Four faults with `--epsilon 32` | 6d896b4f | Held |

@@ -23,6 +23,9 @@ impl Viewer {
             u64::from(settings.shards),
         );
         let clock = |at_us| tick(at_us, round_us, shards);
+        // Metrics have no times, and the agents' writes below take longer to read after an alert.
+        let mut view = View::new();
+        self.add_logs_and_metrics(testbed, &mut view)?;
         let mut events = std::mem::take(&mut self.later);
         for crossing in testbed.proxy.take_crossings() {
             let (at_us, bytes) = (crossing.at_us, crossing.bytes as u64);
@@ -57,7 +60,6 @@ impl Viewer {
                 .or_default()
                 .push(clock(at_us).1);
         }
-        let mut view = View::new();
         for ((channel, bytes), mut phases) in phases {
             phases.sort_unstable();
             let events = Events {
@@ -66,7 +68,6 @@ impl Viewer {
             };
             view.entry(channel).or_default().insert(bytes, events);
         }
-        self.add_logs_and_metrics(testbed, &mut view)?;
         Ok(view)
     }
 
