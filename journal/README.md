@@ -151,7 +151,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N37: a correction was silenced and its original announced](bug-correction-silenced.md)
 - [N33: someone who was shown an alert, cut off and enrolled again got no correction](bug-correction-skips-reenrolled.md)
 - [A correction went beyond the audience of the version that it corrected](bug-correction-widens.md)
-- [`collusion` told an alert from silence by the relays' counters (cause not proved)](bug-counters-read-late.md)
+- [`collusion` told an alert from silence by the relays' counters (open)](bug-counters-read-late.md)
 - [N90: a kill during a compaction made a replica wait at the gate](bug-crash-in-compaction.md)
 - [A crash between the two copies, on a full disk, left an erased text in `mirror.db`](bug-crash-leaves-erased-text.md)
 - [K12: a crash left an alert in the inbox unannounced](bug-crash-unannounced.md)
