@@ -3,6 +3,7 @@
 //! A step works on bytes and not on today's types, so that it stays right as they change.
 
 mod alerts;
+mod from_0_5;
 mod people;
 mod roles;
 mod rows;
@@ -19,7 +20,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-pub(super) const LATEST: u32 = 11;
+pub(super) const LATEST: u32 = 12;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -74,6 +75,7 @@ pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Re
         M::up(FORMAT_9),
         M::up_with_hook("", hook(to_format_10)),
         M::up_with_hook("", hook(to_format_11)),
+        M::up_with_hook("", hook(from_0_5::convert)),
     ];
     let outcome = Migrations::new(steps).to_version(db, format as usize);
     outcome.map_err(|error| match error {
