@@ -1,24 +1,8 @@
 //! The phone's two clocks. Its wall clock may be wrong and may be set at any time, so lengths of time
 //! come from the time since boot, which nobody sets and which runs on while the phone is suspended.
 
-use std::sync::LazyLock;
-
 use lantern_protocol::Hash;
-use lantern_protocol::clock::now_ms;
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-
-#[cfg(any(target_os = "linux", target_os = "android"))]
-const UPTIME: ClockId = ClockId::Boottime;
-/// Apple's monotonic clock counts sleep.
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
-const UPTIME: ClockId = ClockId::Monotonic;
-
-/// Where the system gives a boot no name, each process counts as a boot of its own.
-static BOOT: LazyLock<Hash> = LazyLock::new(|| {
-    let name = std::fs::read("/proc/sys/kernel/random/boot_id");
-    name.map_or_else(|_| Hash(rand::random()), |name| Hash::of(&[&name]))
-});
 
 /// A reading of both clocks. The default is from no known boot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,22 +12,36 @@ pub(crate) struct Moment {
     pub wall_ms: u64,
 }
 
-impl Moment {
-    pub fn now() -> Self {
-        Self {
-            boot: *BOOT,
-            uptime_ms: uptime_ms(),
-            wall_ms: now_ms(),
-        }
-    }
+/// The phone's time zone: how many seconds it is ahead of UTC at a Unix time in milliseconds.
+#[derive(Clone, Copy)]
+pub(crate) struct Zone(pub fn(u64) -> i32);
 
+impl Moment {
     /// `None` if the phone has been restarted in between, so that nothing tells.
     pub fn since(self, earlier: Self) -> Option<u64> {
         (self.boot == earlier.boot).then(|| self.uptime_ms.saturating_sub(earlier.uptime_ms))
     }
 }
 
-pub(crate) fn uptime_ms() -> u64 {
-    let time = clock_gettime(UPTIME);
-    time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
+impl Zone {
+    pub fn minute_of_day(self, unix_ms: u64) -> u16 {
+        let local_s = (unix_ms / 1000) as i64 + i64::from(self.0(unix_ms));
+        (local_s.rem_euclid(86_400) / 60) as u16
+    }
+}
+
+impl Default for Zone {
+    fn default() -> Self {
+        Self(|_| 0)
+    }
+}
+
+#[test]
+fn a_zone_behind_utc_is_still_in_the_day_before() {
+    let half_past_one_ms = 86_400_000 + 90 * 60_000;
+    assert_eq!(Zone::default().minute_of_day(half_past_one_ms), 90);
+    assert_eq!(
+        Zone(|_| -2 * 3600).minute_of_day(half_past_one_ms),
+        23 * 60 + 30
+    );
 }

@@ -4,7 +4,6 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lantern_link::dial::BadProxy;
 use lantern_notification::AlertId;
 use lantern_protocol::light::Refused;
 use lantern_protocol::{DirectoryError, NamingError, OrganizerId, PageError};
@@ -25,6 +24,7 @@ pub enum Error {
          organizer for a new invitation"
     )]
     Damaged,
+    #[cfg(unix)]
     #[error("the phone's storage failed")]
     Database(#[from] rusqlite::Error),
     #[error(transparent)]
@@ -45,8 +45,9 @@ pub enum Error {
     NoSuchAlert(AlertId),
     #[error("a cache is given as http://HOST[:PORT][/PATH], or the same with https")]
     BadCache,
+    #[cfg(unix)]
     #[error(transparent)]
-    BadProxy(#[from] BadProxy),
+    BadProxy(#[from] lantern_link::dial::BadProxy),
     #[error("quiet hours are two different times of day, as in 22:00-07:00")]
     BadQuietHours,
     #[error("light reads need two replicas of different cooperatives, and cannot use a cache")]

@@ -5,17 +5,21 @@
 //! fills the inbox. Nothing flows back but a light reader's choice of columns, which its queries
 //! hide, so nothing that a replica sees can depend on what was found.
 //!
-//! There is no async runtime. Only `net` opens sockets and only `store` touches the disk. Both halves
-//! are free of I/O, so a [`SimulatedPhone`] runs them with neither thread.
+//! Both halves are free of I/O, and build for WebAssembly. [`Phone`] is their native shell, which exists
+//! only on Unix: `net` opens sockets, `store` touches the disk and `system_clock` reads the time. There is no
+//! async runtime. A [`SimulatedPhone`] runs both halves with none of those.
 
 mod buffered;
 mod chain;
 mod clock;
 mod error;
+#[cfg(unix)]
 mod handover;
 mod keeper;
+#[cfg(unix)]
 mod net;
 mod options;
+#[cfg(unix)]
 mod phone;
 mod pool;
 mod reader;
@@ -23,7 +27,11 @@ mod report;
 mod simulated;
 #[cfg(test)]
 mod simulation;
+#[cfg(unix)]
 mod store;
+#[cfg(unix)]
+mod system_clock;
+#[cfg(unix)]
 mod telling;
 mod transport;
 mod verdict;
@@ -35,8 +43,10 @@ pub use keeper::{
     OrganizerState, OrganizerStatus, Preferences, QuietHours, Status, Window,
 };
 pub use lantern_notification::{AlertId, Kind};
+#[cfg(unix)]
 pub use net::{Client, ClientError, Control, EventLoop, Sockets, Waker};
 pub use options::{Light, Options, Reads};
+#[cfg(unix)]
 pub use phone::Phone;
 pub use pool::Pool;
 pub use simulated::SimulatedPhone;

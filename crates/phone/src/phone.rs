@@ -7,11 +7,12 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
+use lantern_link::dial::Proxy;
 use lantern_notification::{AlertId, Invitation};
 use lantern_protocol::{Directories, OrganizerId, PageNumber};
 
 use crate::chain::Cursor;
-use crate::clock::{Moment, uptime_ms};
+use crate::clock::{Moment, Zone};
 use crate::error::Error;
 use crate::handover::{ReportReceiver, ReportSender, Stamped, handover};
 use crate::keeper::{
@@ -23,6 +24,7 @@ use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
 use crate::report::{Report, Start};
 use crate::store::{RunLock, Store};
+use crate::system_clock::uptime_ms;
 use crate::telling::{Heard, Teller, telling};
 use crate::verdict::Verdict;
 
@@ -119,7 +121,7 @@ impl Phone {
         self.change(|state| {
             let mut preferences = state.preferences.clone();
             set(&mut preferences);
-            preferences.parsed_proxy()?;
+            proxy(&preferences)?;
             state.preferences = preferences;
             Ok(())
         })
@@ -169,8 +171,10 @@ impl Phone {
         let bookmark = self.store.as_ref().map(Store::bookmark).unwrap_or_default();
         let start = self.update(true, |state| {
             (bookmark.get()).for_each(|it| state.announcements.heard(it));
-            control.set_proxy(state.preferences.parsed_proxy()?);
-            Ok(state.begin_run(options.reads, Moment::now()))
+            control.set_proxy(proxy(&state.preferences)?);
+            let start = state.begin_run(options.reads, Moment::now());
+            state.set_zone(Zone::SYSTEM);
+            Ok(start)
         })?;
         let ((sender, reports), (teller, mut heard, listener)) = (handover(), telling());
         let (go_back, starts) = mpsc::channel();
@@ -240,7 +244,7 @@ impl Phone {
 
     fn apply(&mut self, batch: Vec<Stamped>, control: &Control) -> Result<Vec<Event>, Error> {
         self.update(true, |state| {
-            control.set_proxy(state.preferences.parsed_proxy()?);
+            control.set_proxy(proxy(&state.preferences)?);
             control.offer_directories(&state.directories);
             let mut events = Vec::new();
             state.announce(Moment::now(), &mut events);
@@ -300,6 +304,10 @@ impl Phone {
             None => change(&mut self.state),
         }
     }
+}
+
+fn proxy(preferences: &Preferences) -> Result<Option<Proxy>, Error> {
+    Ok(preferences.proxy.as_deref().map(str::parse).transpose()?)
 }
 
 /// The reader's thread.

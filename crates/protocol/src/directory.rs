@@ -434,11 +434,6 @@ impl SignedDirectory {
         })
     }
 
-    pub fn read(path: &std::path::Path) -> Result<Self, DirectoryError> {
-        let file = std::fs::read(path).map_err(|error| DirectoryError::Io(path.into(), error))?;
-        Self::parse(file.into())
-    }
-
     /// The file, for storing or passing on.
     pub fn bytes(&self) -> &Bytes {
         &self.file

@@ -5,22 +5,16 @@
 //! of it disagree about what is in force, so nothing about a certified page may depend on that: the
 //! version that the page names decides.
 
-use std::path::{Path, PathBuf};
-
 use bytes::Bytes;
 
 use crate::{
     Directory, DirectoryError, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
-    SignedDirectory, files,
+    SignedDirectory,
 };
 
 /// Versions 1 to the latest, without gaps. Cloning copies no directory.
 #[derive(Clone, Debug)]
 pub struct Directories(Vec<SignedDirectory>);
-
-/// A folder with one file for each version.
-#[derive(Clone, Debug)]
-pub struct DirectoryStore(PathBuf);
 
 /// Why a page cannot be checked against the version that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -206,26 +200,4 @@ fn is_one_step(was: &[RelayId], is: &[RelayId]) -> bool {
     let joined = is.iter().filter(|relay| !was.contains(relay)).count();
     let left = was.iter().filter(|relay| !is.contains(relay)).count();
     matches!((joined, left), (1, 1) | (0..=2, 0) | (0, 0..=2))
-}
-
-impl DirectoryStore {
-    pub fn new(folder: impl AsRef<Path>) -> Self {
-        Self(folder.as_ref().into())
-    }
-
-    pub fn load(&self) -> Result<Directories, DirectoryError> {
-        let later = (2..).take_while(|version| self.path(*version).exists());
-        let read = |version| SignedDirectory::read(&self.path(version));
-        Directories::from_versions([1].into_iter().chain(later).map(read))
-    }
-
-    /// Writes one version durably. Add it to [`Directories`] first, which checks it.
-    pub fn save(&self, directory: &SignedDirectory) -> Result<(), DirectoryError> {
-        let path = self.path(directory.version);
-        files::replace(&path, directory.bytes()).map_err(|error| DirectoryError::Io(path, error))
-    }
-
-    pub fn path(&self, version: u32) -> PathBuf {
-        self.0.join(format!("{version}.directory"))
-    }
 }

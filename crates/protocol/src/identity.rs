@@ -1,16 +1,13 @@
 //! The long-term keys of the federation, a relay or an organizer's device.
 
-use std::path::Path;
-use std::{fmt, io};
+use std::fmt;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{files, fixed_bytes};
-
-const FILE_PREFIX: &str = "lantern-identity-1 ";
+use crate::fixed_bytes;
 
 /// An Ed25519 public key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -102,23 +99,6 @@ impl Identity {
     /// Signs `purpose`, a zero byte and `message`, so that no signature serves two purposes.
     pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
         Signature(self.signing.sign(&statement(purpose, message)).to_bytes())
-    }
-
-    /// Writes a new key file. Fails if one is there.
-    pub fn save(&self, path: &Path) -> io::Result<()> {
-        let seed = Zeroizing::new(hex::encode(self.seed()));
-        let text = Zeroizing::new([FILE_PREFIX, &seed, "\n"].concat());
-        files::create(path, text.as_bytes())
-    }
-
-    pub fn load(path: &Path) -> io::Result<Self> {
-        let text = Zeroizing::new(std::fs::read_to_string(path)?);
-        let mut seed = Zeroizing::new([0; 32]);
-        text.trim()
-            .strip_prefix(FILE_PREFIX)
-            .and_then(|digits| hex::decode_to_slice(digits, &mut *seed).ok())
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "not a Lantern key file"))?;
-        Ok(Self::from_seed(&seed))
     }
 }
 

@@ -1,21 +1,27 @@
 //! Public formats: the signed directory, pages and receipts.
 //!
 //! Every role links this crate, so it holds nothing that can tell real bytes from cover. It opens
-//! no socket. Only [`files`] and [`DirectoryStore`] touch the disk, and only [`clock`] reads the time.
+//! no socket. The modules that touch the disk or read the time exist only on Unix, so a build for
+//! WebAssembly shows that nothing else needs them.
 
 mod abridged;
 mod budget;
 mod certificate;
+#[cfg(unix)]
 pub mod clock;
 pub mod committee;
 mod contact;
 mod directory;
+#[cfg(unix)]
+mod directory_store;
 mod duty;
 pub mod egress;
 pub mod feed;
+#[cfg(unix)]
 pub mod files;
 pub mod fixed_bytes;
 pub mod founding;
+#[cfg(unix)]
 pub mod fresh;
 mod half_aggregate;
 mod hash;
@@ -23,6 +29,8 @@ mod history;
 mod identity;
 mod ids;
 mod index;
+#[cfg(unix)]
+mod key_file;
 mod lanes;
 pub mod light;
 mod lookups;
@@ -42,8 +50,10 @@ pub use budget::Budget;
 pub use certificate::{Certificate, CertificateError};
 pub use contact::{LastContact, Pass};
 pub use directory::{Directory, DirectoryError, Keys, OrganizerEntry, RelayEntry, SignedDirectory};
+#[cfg(unix)]
+pub use directory_store::DirectoryStore;
 pub use hash::Hash;
-pub use history::{Directories, DirectoryStore, NamingError};
+pub use history::{Directories, NamingError};
 pub use identity::{Card, Identity, PublicKey, Signature};
 pub use ids::{Bucket, OrganizerId, PageNumber, RelayId, Round, Shard};
 pub use page::{CertifiedPage, Header, Page, PageError};

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 
-use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use super::event::Event;
@@ -71,7 +70,7 @@ impl State {
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
         // Silence is for good, so while these differ it takes both.
         let times_ms = [self.announcing_time_ms(now), self.time_ms(now)];
-        let silences_at = |it, ms| (self.preferences).silences(it, ms, TimeZone::system);
+        let silences_at = |it, ms| (self.preferences).silences(it, ms, self.run.zone);
         let silences = |it| times_ms.iter().all(|ms| silences_at(it, *ms));
         let silent = silences(&alert) && self.inbox.corrected(&self.member, &alert).all(silences);
         let (identity, announcements) = (alert.identity(), &mut self.announcements);

@@ -3,13 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
-use jiff::tz::TimeZone;
-use jiff::{Timestamp, civil};
-use lantern_link::dial::Proxy;
+use jiff::civil;
 use lantern_notification::Kind;
 use serde::{Deserialize, Serialize};
 
 use super::inbox::Alert;
+use crate::clock::Zone;
 use crate::error::Error;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,25 +31,18 @@ pub struct QuietHours {
 }
 
 impl Preferences {
-    pub(crate) fn silences(&self, alert: &Alert, now_ms: u64, zone: impl Fn() -> TimeZone) -> bool {
-        let is_quiet = |hours: QuietHours| {
-            let now = Timestamp::from_millisecond(now_ms as i64).unwrap_or_default();
-            hours.contains(now.to_zoned(zone()).time())
-        };
+    pub(crate) fn silences(&self, alert: &Alert, now_ms: u64, zone: Zone) -> bool {
+        let is_quiet = |hours: QuietHours| hours.contains(zone.minute_of_day(now_ms));
         !alert.urgent
             && (self.muted.contains(&alert.kind) || self.quiet_hours.is_some_and(is_quiet))
-    }
-
-    pub(crate) fn parsed_proxy(&self) -> Result<Option<Proxy>, Error> {
-        Ok(self.proxy.as_deref().map(str::parse).transpose()?)
     }
 }
 
 impl QuietHours {
-    fn contains(self, time: civil::Time) -> bool {
+    fn contains(self, minute: u16) -> bool {
         const DAY: u16 = 24 * 60;
         let after_start = |minute: u16| (minute + DAY - self.from_minute) % DAY;
-        after_start(minute_of(time)) < after_start(self.to_minute)
+        after_start(minute) < after_start(self.to_minute)
     }
 }
 
@@ -89,7 +81,7 @@ mod tests {
     fn quiet_hours_may_pass_midnight_and_end_before_their_last_minute() {
         let quiet_at = |hours: &str| {
             let hours: QuietHours = hours.parse().unwrap();
-            [0, 6, 7, 21, 22].map(|hour| hours.contains(civil::time(hour, 0, 0, 0)))
+            [0, 6, 7, 21, 22].map(|hour| hours.contains(hour * 60))
         };
         assert_eq!(quiet_at("22:00-7:00"), [true, true, false, false, true]);
         assert_eq!(quiet_at("07:00 - 22:00"), [false, false, true, true, false]);

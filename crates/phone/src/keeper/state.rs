@@ -20,7 +20,7 @@ use super::time::CLOCK_TOLERANCE_MS;
 use super::unsearched::Unsearched;
 use super::window::{Preview, Window};
 use crate::chain::Cursor;
-use crate::clock::Moment;
+use crate::clock::{Moment, Zone};
 use crate::error::Error;
 use crate::report::Wanted;
 
@@ -57,6 +57,8 @@ pub(super) struct Run {
     pub wanted: Wanted,
     /// Whether it reads lightly, and only when it is woken.
     pub dozes: bool,
+    /// For quiet hours.
+    pub zone: Zone,
     pub level: bool,
     pub is_whole: bool,
     pub gap: Option<Gap>,
@@ -222,6 +224,11 @@ impl State {
         let is_news = std::mem::replace(&mut self.run.told_unstored, fails) != fails;
         let failure = |cause| Event::CannotStore { cause };
         is_news.then(|| self.unstored.clone().map_or(Event::Stored, failure))
+    }
+
+    /// For the run that has begun, which otherwise goes by UTC.
+    pub fn set_zone(&mut self, zone: Zone) {
+        self.run.zone = zone;
     }
 
     pub fn bucket(&self) -> Bucket {

@@ -12,7 +12,7 @@ use mio::net::TcpStream;
 use parking_lot::{Condvar, Mutex};
 
 use super::event_loop::Waker;
-use crate::clock::uptime_ms;
+use crate::system_clock::uptime_ms;
 
 /// A thread's sleep does not count the time for which the phone is suspended, so it looks at the
 /// clock this often.

@@ -29,7 +29,7 @@ fn every_way() -> [Reads; 4] {
 /// The time of day so long after the world began.
 fn local(ms: i64) -> String {
     let time = Timestamp::from_millisecond(BEGINS_MS as i64 + ms).unwrap();
-    let zoned = time.to_zoned(TimeZone::system());
+    let zoned = time.to_zoned(TimeZone::UTC);
     zoned.strftime("%H:%M").to_string()
 }
 

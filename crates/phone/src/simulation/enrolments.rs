@@ -162,7 +162,7 @@ fn urgent_alerts_pass_a_mute_and_quiet_hours() {
         world.publish(1);
     }
     let now = jiff::Timestamp::from_millisecond(BEGINS_MS as i64).unwrap();
-    let hour = now.to_zoned(jiff::tz::TimeZone::system()).hour();
+    let hour = now.to_zoned(jiff::tz::TimeZone::UTC).hour();
     let quiet = format!("{hour}:00-{}:00", (hour + 2) % 24).parse().ok();
     for (muted, quiet_hours, announced) in
         [(vec![Kind::Vote], None, &[2, 3][..]), (vec![], quiet, &[3])]
