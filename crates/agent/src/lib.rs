@@ -34,8 +34,8 @@ pub use interface::{Agent, EXPORT_HEADINGS, Import, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
 pub use options::Options;
 pub use outbox::alert::{
-    Accepted, AlertStatus, AlertsPage, AlertsQuery, Draft, Event, Preview, State, TextPreview,
-    Unmatched,
+    Accepted, AlertStatus, AlertsPage, AlertsQuery, Draft, Event, Preview, Shown, State,
+    TextPreview, Unmatched,
 };
 pub use outbox::audience::{Audience, Filter, Mix, any_of};
 pub use outbox::texts::{Texts, Variant};
@@ -59,3 +59,4 @@ pub use status::{
 };
 pub use store::Lock;
 pub use store::staging::save as save_file;
+pub use worker::{Print, TakenBack};

@@ -9,7 +9,9 @@ use super::{Agent, take};
 use crate::outbox::submission::Submission;
 use crate::roster::person::check_limit;
 use crate::worker::{Job, Worker};
-use crate::{Accepted, AlertId, AlertStatus, AlertsPage, AlertsQuery, Draft, Error, Preview};
+use crate::{
+    Accepted, AlertId, AlertStatus, AlertsPage, AlertsQuery, Draft, Error, Preview, Shown,
+};
 
 /// A draft costs far less in a long transaction, so slices grow as far as their time allows.
 const DRAFT_SLICE: RangeInclusive<usize> = 250..=4_000;
@@ -67,17 +69,23 @@ impl Agent {
     }
 
     pub async fn preview(&self, draft: Draft) -> Result<Preview, Error> {
-        self.foresee(draft.into()).await
+        self.foresee(draft.into(), Shown::default()).await
     }
 
     pub async fn preview_edit(&self, id: AlertId, draft: Draft) -> Result<Preview, Error> {
-        self.foresee(Submission::edit(id, draft)).await
+        self.foresee(Submission::edit(id, draft), Shown::default())
+            .await
     }
 
-    async fn foresee(&self, submission: Submission) -> Result<Preview, Error> {
+    pub(super) async fn foresee(
+        &self,
+        submission: Submission,
+        shown: Shown,
+    ) -> Result<Preview, Error> {
+        check_limit(shown.people.max(shown.values))?;
         let ready = self.try_merges(submission).await?;
         let traffic = self.links.traffic.lock().clone();
-        self.consult(ready, move |worker, it| worker.preview(it, &traffic))
+        self.consult(ready, move |worker, it| worker.preview(it, shown, &traffic))
             .await
     }
 

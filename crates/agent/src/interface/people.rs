@@ -11,7 +11,8 @@ use crate::roster::upsert::check_distinct;
 use crate::worker::Worker;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, ReplyOutcome, Roles, Tally, Upsert, Upserted,
+    PeoplePage, PeopleQuery, Person, Print, ReplyOutcome, Roles, TakenBack, Tally, Upsert,
+    Upserted,
 };
 
 /// Each is about twenty milliseconds' work, which a starved machine makes thirty times as long.
@@ -116,6 +117,11 @@ impl Agent {
         self.call(move |worker| worker.person(&id)).await
     }
 
+    /// Everyone else on her phone, where [`Listed`] has only the first few.
+    pub async fn sharers(&self, id: String) -> Result<Vec<Named>, Error> {
+        self.call(move |worker| worker.sharers(&id)).await
+    }
+
     /// The details of each id, or `None` for one that is not on the roster.
     pub async fn details(&self, ids: Vec<String>) -> Result<Vec<Option<Listed>>, Error> {
         let mut details = Vec::with_capacity(ids.len());
@@ -187,9 +193,26 @@ impl Agent {
         }
         let mut invited = Vec::new();
         for slice in slices(ids, CURVE_SLICE) {
-            invited.extend(self.call(move |worker| worker.invite(slice, renew)).await?);
+            invited.extend(
+                self.call(move |worker| worker.hand_out(slice, renew))
+                    .await?,
+            );
         }
         Ok(invited)
+    }
+
+    /// As [`Self::invite`], for slips that may fail to print.
+    pub async fn print(&self, ids: Vec<String>, renew: bool) -> Result<Print, Error> {
+        if ids.len() > CURVE_SLICE {
+            let limit = format!("a print can have at most {CURVE_SLICE} invitations");
+            return Err(Error::Invalid(limit));
+        }
+        self.call(move |worker| worker.print(ids, renew)).await
+    }
+
+    /// Withdraws those of a print's invitations of which nobody else has a copy.
+    pub async fn take_back(&self, print: u32) -> Result<TakenBack, Error> {
+        self.call(move |worker| worker.take_back(print)).await
     }
 
     /// Takes or rejects each reply code and leave code in `texts` by itself, in order. A text that

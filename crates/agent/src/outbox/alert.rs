@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::audience::Audience;
 use super::texts::Texts;
 use crate::error::Affected;
+use crate::roster::person::Named;
 use crate::roster::values::Tally;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,9 @@ pub struct Draft {
     /// The newest version of that alert that its author has seen. A later one refuses it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seen: Option<AlertId>,
+    /// A preview's `plan`. If it would now go to others, or give someone another text, it is refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub confirm: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,10 +138,27 @@ pub struct AlertsPage {
     pub next: Option<u32>,
 }
 
+/// How much a preview is to list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Shown {
+    /// How many recipients to name.
+    pub people: usize,
+    /// The `next` of the page before.
+    pub from: u32,
+    /// How many of a field's commonest values to count.
+    pub values: usize,
+}
+
 /// What sending a draft would do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
     pub recipients: u64,
+    /// Changes with who would get which text.
+    pub plan: String,
+    /// The page of recipients that was asked for.
+    pub people: Vec<Named>,
+    pub next: Option<u32>,
     /// People in the audience who cannot get it.
     pub not_enrolled: u64,
     /// Enrolled people whom a mix takes in, and then filters or leaves out.
@@ -221,6 +242,17 @@ impl Default for Draft {
             never_expires: false,
             corrects: None,
             seen: None,
+            confirm: None,
+        }
+    }
+}
+
+impl Default for Shown {
+    fn default() -> Self {
+        Self {
+            people: 0,
+            from: 0,
+            values: 20,
         }
     }
 }

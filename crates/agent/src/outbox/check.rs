@@ -145,6 +145,11 @@ impl Checker<'_> {
             return Err(Error::Invalid(reason));
         }
         alert.readers = self.readers(alert.texts.as_ref(), &alert.recipients)?;
+        if (submission.draft.confirm).is_some_and(|it| it != alert.readers.plan(&alert.recipients))
+        {
+            let reason = "whom it would go to has changed since the preview; look at that again";
+            return Err(Error::Conflict(reason.into()));
+        }
         if alert.send_ms > self.now_ms {
             alert.bearers = self.bearers(&alert, original.as_ref().map(|it| &it.1))?;
         }

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use lantern_notification::MAX_TEXT_BYTES;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use super::audience::{any_of, check_values};
 use crate::error::Error;
@@ -78,6 +79,16 @@ impl Readers {
     /// The number of her text.
     pub fn text_of(&self, person: u32) -> usize {
         (self.0.iter().position(|it| it.contains(person))).unwrap_or(self.0.len())
+    }
+
+    /// Differs for any other `people`, and if one of them gets another text.
+    pub fn plan(&self, people: &RoaringBitmap) -> String {
+        let mut hash = Sha256::new();
+        for part in self.split(people) {
+            hash.update(part.len().to_be_bytes());
+            part.iter().for_each(|it| hash.update(it.to_be_bytes()));
+        }
+        hex::encode(&hash.finalize()[..16])
     }
 
     /// Those of `people` who get each text.

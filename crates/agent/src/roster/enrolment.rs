@@ -231,10 +231,12 @@ impl Taken {
                 shares_phone_with,
                 left_on_old_phone: match old == phone {
                     true => Vec::new(),
-                    false => (roster.others_on(store, &old, number)?.into_iter())
-                        .filter_map(|it| Some((roster.number(&it.id).ok()?, it)))
-                        .map(left_behind)
-                        .collect::<Result<_, Error>>()?,
+                    false => (roster
+                        .first_on(store, &old, number, usize::MAX)?
+                        .into_iter())
+                    .filter_map(|it| Some((roster.number(&it.id).ok()?, it)))
+                    .map(left_behind)
+                    .collect::<Result<_, Error>>()?,
                 },
             },
         })

@@ -22,6 +22,14 @@ impl Roster {
         self.listed(store, number, rows::record(store, number)?)
     }
 
+    pub fn sharers(&self, store: &Store, id: &str) -> Result<Vec<Named>, Error> {
+        let number = self.number(id)?;
+        match rows::record(store, number)?.pair {
+            Some(pair) => self.first_on(store, pair.member(), number, usize::MAX),
+            None => Ok(Vec::new()),
+        }
+    }
+
     pub fn arrival(&self, store: &Store, person: &Person) -> Result<Arrival, Error> {
         self.opt_outs.arrival(store, person)
     }
@@ -136,9 +144,19 @@ impl Roster {
         member: &[u8; 32],
         number: u32,
     ) -> Result<Vec<Named>, Error> {
+        self.first_on(store, member, number, NAMED_SHARERS)
+    }
+
+    pub(super) fn first_on(
+        &self,
+        store: &Store,
+        member: &[u8; 32],
+        number: u32,
+        most: usize,
+    ) -> Result<Vec<Named>, Error> {
         let mut others = Vec::new();
         let candidates = self.candidates(member).filter(|other| *other != number);
-        for other in candidates.take(NAMED_SHARERS) {
+        for other in candidates.take(most) {
             let record = unless_damaged(rows::record(store, other))?;
             others.extend(
                 record

@@ -12,6 +12,7 @@ pub mod headings;
 pub mod import;
 mod index;
 mod listing;
+mod name_parts;
 pub mod names;
 mod opt_outs;
 pub mod person;

@@ -17,6 +17,7 @@ mod listing;
 mod people;
 mod permission;
 mod preview;
+mod prints;
 mod progress;
 mod reload;
 mod repair;
@@ -54,6 +55,8 @@ use handover::Reviewed;
 use health::Health;
 use keys::Keys;
 use listing::Listing;
+use prints::Prints;
+pub use prints::{Print, TakenBack};
 pub use schedule::{Job, Queues, queues};
 
 /// How long the worker signs before it looks for new jobs.
@@ -81,6 +84,7 @@ pub struct Worker {
     reviewed: Reviewed,
     roster: Roster,
     ratchet: Ratchet,
+    prints: Prints,
     import_waiter: Option<ImportWaiter>,
     /// Jobs that wait for the roster to be whole.
     waiting: Vec<Job>,
@@ -106,6 +110,7 @@ impl Worker {
             reviewed: Reviewed::default(),
             roster: Roster::load(&store, &listing.directories.latest().settings)?,
             ratchet: Ratchet::load(&store)?,
+            prints: Prints::default(),
             import_waiter: None,
             waiting: Vec::new(),
             keys: Keys::load(&store, clock.instant())?,

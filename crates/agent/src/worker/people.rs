@@ -23,6 +23,10 @@ impl Worker {
         self.roster.person(&self.store, id)
     }
 
+    pub fn sharers(&self, id: &str) -> Result<Vec<Named>, Error> {
+        self.roster.sharers(&self.store, id)
+    }
+
     pub fn people(&self, query: &PeopleQuery) -> Result<PeoplePage, Error> {
         self.roster.page(&self.store, query)
     }

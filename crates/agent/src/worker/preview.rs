@@ -10,15 +10,15 @@ use super::timetables::opening;
 use crate::outbox::Stored;
 use crate::outbox::check::Checked;
 use crate::outbox::submission::{Example, Submission};
-use crate::{Concern, Error, Preview, State, Tally, TextPreview, Traffic, Unmatched};
-
-/// How many of a field's other values a preview names.
-const NAMED_VALUES: usize = 20;
+use crate::roster::rows;
+use crate::store::unless_damaged;
+use crate::{Concern, Error, Named, Preview, Shown, State, TextPreview, Traffic, Unmatched};
 
 impl Worker {
     pub fn preview(
         &self,
         draft: impl Into<Submission>,
+        shown: Shown,
         traffic: &Traffic,
     ) -> Result<Preview, Error> {
         let submission = draft.into();
@@ -63,13 +63,16 @@ impl Worker {
         let lengths = examples.iter().map(|it| it.longest.len());
         Ok(Preview {
             recipients: alert.recipients.len(),
+            plan: alert.readers.plan(&alert.recipients),
+            people: self.names(alert.recipients.range(shown.from..).take(shown.people))?,
+            next: alert.recipients.range(shown.from..).nth(shown.people),
             not_enrolled: checked.not_enrolled.len(),
             left_out: left_out.len(),
             text_bytes: lengths.max().unwrap_or(0),
             estimated_ms: Some(self.estimate_ms(alert, replaces)?).filter(|_| is_going),
             sample: examples[alert.readers.text_of(first)].first.clone(),
-            texts: self.texts(alert, &parts, examples)?,
-            unmatched: self.unmatched(alert, left_out)?,
+            texts: self.texts(alert, &parts, examples, shown.values)?,
+            unmatched: self.unmatched(alert, left_out, shown.values)?,
             send_ms: alert.send_ms,
             expires_ms: alert.expires_ms,
             in_place,
@@ -79,11 +82,23 @@ impl Worker {
         })
     }
 
+    fn names(&self, people: impl Iterator<Item = u32>) -> Result<Vec<Named>, Error> {
+        let named = |number: u32| {
+            let record = unless_damaged(rows::record(&self.store, number))?;
+            Ok(Named {
+                id: self.roster.id(number).unwrap_or_default().into(),
+                name: record.map(|it| it.person.name).unwrap_or_default(),
+            })
+        };
+        people.map(named).collect()
+    }
+
     fn texts(
         &self,
         alert: &Stored,
         parts: &[RoaringBitmap],
         examples: &[Example],
+        most: usize,
     ) -> Result<Vec<TextPreview>, Error> {
         let Some(texts) = &alert.texts else {
             return Ok(Vec::new());
@@ -91,7 +106,7 @@ impl Worker {
         let preview = |(people, example): (&RoaringBitmap, &Example)| {
             Ok(TextPreview {
                 recipients: people.len(),
-                values: self.tally(&texts.field, people)?,
+                values: self.roster.tally(&self.store, &texts.field, people, most)?,
                 sample: example.first.clone(),
                 text_bytes: example.longest.len(),
             })
@@ -100,20 +115,21 @@ impl Worker {
     }
 
     /// What those whom each filter drops have instead, so that `Espanol` beside `Spanish` is seen.
-    fn unmatched(&self, alert: &Stored, left_out: RoaringBitmap) -> Result<Vec<Unmatched>, Error> {
+    fn unmatched(
+        &self,
+        alert: &Stored,
+        left_out: RoaringBitmap,
+        most: usize,
+    ) -> Result<Vec<Unmatched>, Error> {
         let unnamed = left_out - alert.excepted.clone().unwrap_or_default();
         let unmatched = |it: &crate::Filter| {
             let dropped = &unnamed - self.roster.holders(&self.store, &it.field, &it.values)?;
             Ok(Unmatched {
                 field: it.field.clone(),
-                values: self.tally(&it.field, &dropped)?,
+                values: self.roster.tally(&self.store, &it.field, &dropped, most)?,
             })
         };
         alert.to.filters().iter().map(unmatched).collect()
-    }
-
-    fn tally(&self, field: &str, people: &RoaringBitmap) -> Result<Vec<Tally>, Error> {
-        self.roster.tally(&self.store, field, people, NAMED_VALUES)
     }
 
     /// From the send time. What is left of the alert that it `replaces` is not ahead of it.

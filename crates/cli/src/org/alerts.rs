@@ -265,6 +265,7 @@ impl Send {
             never_expires: self.never_expires,
             corrects,
             seen: self.seen,
+            confirm: None,
         })
     }
 }

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware;
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -19,10 +19,11 @@ use serde_json::{Value, json};
 
 use super::problem::{self, Problem};
 use super::{bodies, downloads};
-use crate::roster::person::check_batch;
+use crate::outbox::submission::Submission;
+use crate::roster::person::{check_batch, check_limit};
 use crate::{
     Agent, AlertId, AlertsQuery, Decisions, Draft, Error, Lock, Login, Others, PeopleQuery,
-    Preferences, Upsert,
+    Preferences, Shown, Upsert,
 };
 
 /// The worker answers between any two pieces of work, so one that takes longer is stuck.
@@ -80,10 +81,14 @@ pub fn routes(agent: Agent) -> Router {
         .route("/status", get(status))
         .route("/people", get(people).post(upsert).delete(remove))
         .route("/people/{id}", get(person))
+        .route("/people/{id}/sharers", get(sharers))
+        .route("/lookups", post(look_up))
         .route("/groups", get(groups))
         .route("/fields", get(fields))
         .route("/fields/{name}", get(values))
         .route("/invitations", post(invite).delete(withdraw))
+        .route("/prints", post(print))
+        .route("/prints/{print}", delete(take_back))
         .route("/cut-offs", post(cut_off))
         .route("/opt-outs", post(opt_out))
         .route("/replies", post(accept))
@@ -134,6 +139,15 @@ async fn person(agent: Agent, Path(id): Path<String>) -> impl IntoResponse {
     agent.person(id).await.map(Json)
 }
 
+async fn sharers(agent: Agent, Path(id): Path<String>) -> impl IntoResponse {
+    agent.sharers(id).await.map(Json)
+}
+
+async fn look_up(agent: Agent, Json(ids): Json<Vec<String>>) -> impl IntoResponse {
+    check_limit(ids.len())?;
+    agent.details(ids).await.map(Json)
+}
+
 async fn groups(agent: Agent) -> impl IntoResponse {
     agent.groups().await.map(Json)
 }
@@ -142,12 +156,24 @@ async fn invite(agent: Agent, Json(wanted): Json<Invitations>) -> impl IntoRespo
     agent.invite(wanted.ids, wanted.renew).await.map(Json)
 }
 
+async fn print(agent: Agent, Json(wanted): Json<Invitations>) -> impl IntoResponse {
+    agent.print(wanted.ids, wanted.renew).await.map(Json)
+}
+
+async fn take_back(agent: Agent, Path(print): Path<u32>) -> impl IntoResponse {
+    agent.take_back(print).await.map(Json)
+}
+
 async fn accept(agent: Agent, Json(codes): Json<Vec<String>>) -> impl IntoResponse {
     agent.accept(codes).await.map(Json)
 }
 
-async fn preview(agent: Agent, Json(draft): Json<Draft>) -> impl IntoResponse {
-    agent.preview(draft).await.map(Json)
+async fn preview(
+    agent: Agent,
+    Query(shown): Query<Shown>,
+    Json(draft): Json<Draft>,
+) -> impl IntoResponse {
+    agent.foresee(draft.into(), shown).await.map(Json)
 }
 
 async fn alerts(agent: Agent, Query(query): Query<AlertsQuery>) -> impl IntoResponse {
@@ -217,9 +243,13 @@ async fn edit(
 async fn preview_edit(
     agent: Agent,
     Path(id): Path<AlertId>,
+    Query(shown): Query<Shown>,
     Json(Edited(draft)): Json<Edited>,
 ) -> impl IntoResponse {
-    agent.preview_edit(id, draft).await.map(Json)
+    agent
+        .foresee(Submission::edit(id, draft), shown)
+        .await
+        .map(Json)
 }
 
 async fn fields(agent: Agent) -> impl IntoResponse {

@@ -252,7 +252,7 @@ fn a_stalled_shard_delays_only_its_own_people() {
     for id in 0..40 {
         let preview = bench
             .worker()
-            .preview(to(&id.to_string(), "hall"), &traffic)
+            .preview(to(&id.to_string(), "hall"), Default::default(), &traffic)
             .unwrap();
         let is_stalled = bench.worker().roster.bucket(id).unwrap().0 >= 2;
         assert_eq!(
@@ -265,7 +265,7 @@ fn a_stalled_shard_delays_only_its_own_people() {
     assert_eq!(
         bench
             .worker()
-            .preview(to_all("hall"), &traffic)
+            .preview(to_all("hall"), Default::default(), &traffic)
             .unwrap()
             .delayed,
         delayed

@@ -21,6 +21,7 @@ mod slices;
 mod steps;
 mod timetables;
 mod turns;
+mod unseen;
 mod upkeep;
 mod whole;
 
@@ -232,7 +233,7 @@ impl Bench {
     /// As while every shard runs.
     fn preview(&mut self, draft: impl Into<Submission>) -> Result<Preview, Error> {
         let traffic = Traffic::new(0, 10_000, now_ms());
-        self.worker().preview(draft, &traffic)
+        self.worker().preview(draft, Default::default(), &traffic)
     }
 
     fn send(&mut self, draft: Draft) -> Result<Accepted, Error> {
