@@ -27,6 +27,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, &[u8])| {
         kind,
         urgent: false,
         notice: None,
+        standing: None,
         sent_ms: 0,
         expires_ms: None,
         corrects: None,

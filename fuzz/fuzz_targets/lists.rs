@@ -29,6 +29,7 @@ fn pack(layout: Layout, (count, words, merges): List, reader: usize) -> (Vec<Vec
         kind: Kind::Vote,
         urgent: false,
         notice: None,
+        standing: None,
         sent_ms: 0,
         expires_ms: None,
         corrects: None,

@@ -19,6 +19,7 @@ class Pair:
     member_secret: bytes
     first_day: int
     chain: bytes
+    person: bytes | None = None
 
     @property
     def member(self) -> bytes:
@@ -39,15 +40,17 @@ def accept(invitation: str, member_secret: bytes, one_time_secret: bytes) -> tup
     code = base64.b32decode(symbols + "=" * (-len(symbols) % 8), casefold=True)
     body = code[:-4]
     fields = Fields(body)
-    if h("checksum", body, 4) != code[-4:] or fields.number(1) != 1:
+    if h("checksum", body, 4) != code[-4:] or (version := fields.number(1)) not in (1, 2):
         raise Invalid("this is not an invitation, or it is mistyped")
     federation, organizer, first_day = fields.take(32), fields.leb128(), fields.leb128()
     theirs = fields.take(32)
+    terms = b"\1" + body[1 : len(body) - len(fields.rest)]
+    person = fields.take(8) if version == 2 else None
     secrets = (member_secret, one_time_secret)
     member, one_time = map(sodium.crypto_scalarmult_base, secrets)
     lasting, fleeting = (sodium.crypto_scalarmult(secret, theirs) for secret in secrets)
-    root = h("enrol", fleeting + lasting + member + one_time + body)
+    root = h("enrol", fleeting + lasting + member + one_time + terms)
     reply = b"\1" + h("invitation id", theirs, 8) + member + one_time + h("confirm", root, 16)
     encoded = base64.b32encode(reply + h("checksum", reply, 4)).rstrip(b"=")
-    pair = Pair(federation, organizer, member_secret, first_day, h("chain", root))
+    pair = Pair(federation, organizer, member_secret, first_day, h("chain", root), person)
     return pair, "lantern:reply:" + encoded.decode()

@@ -20,7 +20,7 @@ PRIMER = files(__package__).joinpath("primer.txt").read_bytes()
 MORE = files(__package__).joinpath("more.txt").read_bytes()
 WORDS = files(__package__).joinpath("words.txt").read_bytes()
 FIRST_PLACEHOLDER = 0xF5
-NOTICES = [None, "enrolled", "removed", "replaced"]
+NOTICES = [None, "enrolled", "removed", "replaced", "renewed"]
 KINDS = ("vote", "eviction", "safety")
 
 Context = bytes | int
@@ -28,10 +28,17 @@ Contexts = Callable[[bytes], list[Context]]
 
 
 @dataclass(frozen=True)
+class Standing:
+    person: list[int]
+    serial: int
+
+
+@dataclass(frozen=True)
 class Alert:
     kind: str
     urgent: bool
     notice: str | None
+    standing: Standing | None
     id: str
     sent_ms: int
     expires_ms: int | None
@@ -42,9 +49,11 @@ class Alert:
 def parse(message: bytes, padded_values: bytes) -> Alert:
     fields = Fields(message)
     flags = fields.number(1)
-    notice, kind = divmod(fields.number(1) if flags & 3 == 3 else flags & 3, 4)
+    more = fields.number(1) if flags & 3 == 3 else flags & 3
+    notice, kind = divmod(more & 127, 4)
     if kind >= len(KINDS) or notice >= len(NOTICES):
         raise Invalid("the message has unknown flags")
+    standing = Standing(list(fields.take(8)), fields.number(8)) if more >> 7 else None
     alert_id, sent_ms = fields.take(8).hex(), fields.number(6)
     expires_ms = fields.number(6) if flags & 4 else None
     corrects = fields.take(8).hex() if flags & 8 else None
@@ -57,7 +66,7 @@ def parse(message: bytes, padded_values: bytes) -> Alert:
         rest = alert_id, sent_ms, expires_ms, corrects, text.decode()
     except UnicodeDecodeError as error:
         raise Invalid("the text is malformed") from error
-    return Alert(KINDS[kind], bool(flags >> 7), NOTICES[notice], *rest)
+    return Alert(KINDS[kind], bool(flags >> 7), NOTICES[notice], standing, *rest)
 
 
 def merge(template: bytes, coded: Fields) -> bytes:

@@ -12,12 +12,14 @@ use crate::fields;
 use crate::layout::Layout;
 use crate::room::Packing;
 use crate::spacing::Spacing;
+use crate::standing::{Notice, Standing};
 use crate::text::{self, MAX_TEXT_BYTES};
 
 /// Times travel as 48 bits of milliseconds, which lasts until the year 10889.
 const TIME_BYTES: usize = 6;
 const ID_BYTES: usize = 8;
-pub(crate) const MAX_MESSAGE_BYTES: usize = 2 + 2 * (ID_BYTES + TIME_BYTES) + MAX_TEXT_BYTES;
+pub(crate) const MAX_MESSAGE_BYTES: usize =
+    2 + Standing::BYTES + 2 * (ID_BYTES + TIME_BYTES) + MAX_TEXT_BYTES;
 
 const KIND_BITS: u8 = 0b11;
 const EXPIRES: u8 = 1 << 2;
@@ -26,6 +28,8 @@ const CODING_SHIFT: u32 = 4;
 const URGENT: u8 = 1 << 7;
 /// A notice has all of [`KIND_BITS`], and then a byte with its number above its kind.
 const NOTICE_SHIFT: u32 = 2;
+/// In that byte.
+const HAS_STANDING: u8 = 1 << 7;
 
 /// Names an alert among one organizer's. Members see it, so it must not be a running count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,18 +72,6 @@ pub enum Kind {
     Safety = 2,
 }
 
-/// What an organizer tells a phone about its own enrolment. It travels like any other notification.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Notice {
-    /// The reply was accepted. The text is the person's name, and a later notice updates it.
-    Enrolled = 1,
-    /// The person was removed, opted out or had this phone cut off.
-    Removed = 2,
-    /// Another phone took this one's place.
-    Replaced = 3,
-}
-
 /// Everything that the organizer's proof vouches for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Content {
@@ -88,11 +80,13 @@ pub struct Content {
     pub urgent: bool,
     /// If set, this is no alert, and its kind means nothing.
     pub notice: Option<Notice>,
+    /// Of a notice about a pair that was on the roster in release 0.6.0 or later.
+    pub standing: Option<Standing>,
     /// When the agent began to send it, which for a late alert is after it was due.
     pub sent_ms: u64,
     pub expires_ms: Option<u64>,
-    /// The earlier alert that this one corrects. In a notice it is the person's token, which is the
-    /// same for all her enrolments on this phone.
+    /// The earlier alert that this one corrects. In a notice from release 0.5.0 it is a token, which
+    /// is the same for all of one person's enrolments on this phone.
     pub corrects: Option<AlertId>,
     pub text: String,
 }
@@ -133,7 +127,9 @@ impl Alert {
         let mut message = vec![urgent | content.kind as u8];
         if let Some(notice) = content.notice {
             message[0] |= KIND_BITS;
-            message.push((notice as u8) << NOTICE_SHIFT | content.kind as u8);
+            let has_standing = u8::from(content.standing.is_some()) * HAS_STANDING;
+            message.push(has_standing | (notice as u8) << NOTICE_SHIFT | content.kind as u8);
+            message.extend(content.standing.into_iter().flat_map(Standing::encode));
         }
         message.extend(content.id.0.to_be_bytes());
         put_time(&mut message, content.sent_ms)?;
@@ -216,6 +212,7 @@ impl Content {
             kind,
             urgent: false,
             notice: None,
+            standing: None,
             sent_ms,
             expires_ms: None,
             corrects: None,
@@ -240,13 +237,14 @@ impl Content {
         };
         let kind = [Kind::Vote, Kind::Eviction, Kind::Safety];
         let kind = *kind.get(usize::from(more & KIND_BITS))?;
-        let notices = [
-            None,
-            Some(Notice::Enrolled),
-            Some(Notice::Removed),
-            Some(Notice::Replaced),
-        ];
-        let notice = *notices.get(usize::from(more >> NOTICE_SHIFT))?;
+        let notice = match (more & !HAS_STANDING) >> NOTICE_SHIFT {
+            0 => None,
+            number => Some(*Notice::ALL.get(usize::from(number) - 1)?),
+        };
+        let standing = match more & HAS_STANDING {
+            0 => None,
+            _ => Some(Standing::take(&mut rest)?),
+        };
         let mut number = |present: bool, bytes: usize| match present {
             true => Some(Some(big_endian(rest.split_off(..bytes)?))),
             false => Some(None),
@@ -264,6 +262,7 @@ impl Content {
             kind,
             urgent: flags & URGENT != 0,
             notice,
+            standing,
             sent_ms,
             expires_ms,
             corrects,

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use data_encoding::{BASE32_NOPAD, BASE64URL_NOPAD, Encoding};
 use serde::de::DeserializeOwned;
 
-use crate::code_body::{VERSION, body};
+use crate::code_body::{VERSION, WITH_PERSON, body, body_of_version};
 use crate::symmetric::hash;
 use crate::{Error, Invitation, Leave, Reply};
 
@@ -76,6 +76,10 @@ fn read(prefix: &str, rest: &str) -> Result<Code, Error> {
             REPLY_PREFIX => parse(fields).map(Code::Reply),
             _ => parse(fields).map(Code::Leave),
         },
+        Some((&WITH_PERSON, fields)) if prefix == INVITATION_PREFIX => {
+            let (terms, person): (Invitation, _) = parse(fields)?;
+            Ok(Code::Invitation(terms.for_person(person)))
+        }
         Some((&version, _)) => Err(Error::UnknownVersion(version)),
         None => Err(Error::DamagedCode),
     }
@@ -117,11 +121,18 @@ fn only(prefix: &'static str, text: &str) -> Result<Code, Error> {
     first.unwrap_or(Err(Error::WrongKindOfCode(prefix)))
 }
 
+fn invitation_body(invitation: &Invitation) -> Vec<u8> {
+    match invitation.person() {
+        Some(person) => body_of_version(WITH_PERSON, &(invitation, person)),
+        None => body(invitation),
+    }
+}
+
 macro_rules! codes {
-    ($($kind:ident: $prefix:ident),+) => {
+    ($($kind:ident: $prefix:ident, $body:ident);+) => {
         $(impl fmt::Display for $kind {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                let mut bytes = body(self);
+                let mut bytes = $body(self);
                 bytes.extend(checksum(&bytes));
                 write!(f, "{}{}", $prefix, BASE32_NOPAD.encode(&bytes))
             }
@@ -148,4 +159,8 @@ macro_rules! codes {
     };
 }
 
-codes!(Invitation: INVITATION_PREFIX, Reply: REPLY_PREFIX, Leave: LEAVE_PREFIX);
+codes!(
+    Invitation: INVITATION_PREFIX, invitation_body;
+    Reply: REPLY_PREFIX, body;
+    Leave: LEAVE_PREFIX, body
+);

@@ -15,15 +15,20 @@ use crate::code_body::body;
 use crate::member::{agree, public_key};
 use crate::pair::Day;
 use crate::symmetric::{Secret, hash};
-use crate::{Error, MemberKey, Pair};
+use crate::{Error, MemberKey, Pair, PersonId};
 
 /// What an organizer hands to one member.
+///
+/// Its serialized fields are the *terms*, which the handshake hashes and the organizer stores. The
+/// rest is only in its code, so an invitation that is printed again with more is still the same one.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation {
     federation: [u8; 32],
     organizer: OrganizerId,
     day: Day,
     one_time: [u8; 32],
+    #[serde(skip)]
+    person: Option<PersonId>,
 }
 
 /// What the organizer keeps until the reply comes. Deleting it then makes the invitation
@@ -57,6 +62,7 @@ impl InvitationSecret {
             organizer,
             day: Day::of_enrolment(now_ms),
             one_time: public_key(&one_time),
+            person: None,
         };
         Self {
             invitation,
@@ -88,6 +94,23 @@ impl InvitationSecret {
 }
 
 impl Invitation {
+    /// The same invitation, saying whom it is for.
+    pub fn for_person(&self, person: PersonId) -> Self {
+        let person = Some(person);
+        Self { person, ..*self }
+    }
+
+    /// `None` if a release before 0.6.0 printed it. Only a notice vouches for it.
+    pub fn person(&self) -> Option<PersonId> {
+        self.person
+    }
+
+    /// The terms alone, which are the same in every printing.
+    pub fn terms(&self) -> Self {
+        let person = None;
+        Self { person, ..*self }
+    }
+
     pub fn organizer(&self) -> OrganizerId {
         self.organizer
     }

@@ -38,6 +38,7 @@ mod room;
 mod seal;
 mod segment;
 mod spacing;
+mod standing;
 mod symmetric;
 mod tags;
 #[cfg(test)]
@@ -47,7 +48,7 @@ mod unvouched;
 mod verified;
 mod want;
 
-pub use alert::{Alert, AlertId, Content, Kind, Notice};
+pub use alert::{Alert, AlertId, Content, Kind};
 pub use code::{Code, Found, find_codes};
 pub use cohort::{CohortKey, KEY_DAYS, MAX_HELD_KEYS};
 pub use contact::Contact;
@@ -66,6 +67,7 @@ pub use pair::{Pair, RATCHET_MS};
 pub use pending::LOOKBACK_PAGES;
 pub use proof::COHORT_MEMBERS;
 pub use spacing::Spacing;
+pub use standing::{Notice, PersonId, Standing};
 pub use tags::{Columns, Starts};
 pub use text::MAX_TEXT_BYTES;
 pub use verified::Verified;

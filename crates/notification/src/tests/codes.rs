@@ -1,7 +1,7 @@
 //! Codes as people pass them on, and the leave code.
 
 use super::*;
-use crate::{Code, Leave, find_codes};
+use crate::{Code, Leave, PersonId, find_codes};
 
 /// As release 0.2.0 printed them.
 const OLD_INVITATION: &str = "lantern:invitation:AQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBAQEBrAKfnAGF0zBZaPVxmRCk_QepPdYvfnZmZusUDiyZ0ubZxbX4GMCsGsc";
@@ -10,7 +10,7 @@ const OLD_REPLY: &str = "lantern:reply:AUB8bxwAaCTiC1nNB_NAaNKzHr0NZJpxFkcDzS5Sr
 fn enrol(world: &mut World, key: &MemberKey) -> (Invitation, Reply, Pair) {
     let rng = &mut world.rng;
     let secret = InvitationSecret::generate(OrganizerId(7), [9; 32], NOW_MS, rng);
-    let invitation = secret.invitation().clone();
+    let invitation = secret.invitation().for_person(PersonId(rng.random()));
     let device = world.device.verifying_key();
     let (pair, reply) = invitation.accept(key, &device, rng).unwrap();
     (invitation, reply, pair)
@@ -71,12 +71,34 @@ fn a_code_is_read_however_it_was_passed_on() {
 fn codes_of_earlier_releases_are_read_in_the_same_ways() {
     let invitation: Invitation = OLD_INVITATION.parse().unwrap();
     assert_eq!(invitation.organizer(), OrganizerId(300));
+    assert_eq!(invitation.person(), None);
     let reply: Reply = OLD_REPLY.parse().unwrap();
     for form in passed_on(OLD_INVITATION) {
         assert_eq!(form.parse(), Ok(invitation.clone()), "{form}");
     }
     for form in passed_on(OLD_REPLY) {
         assert_eq!(form.parse(), Ok(reply.clone()), "{form}");
+    }
+}
+
+#[test]
+fn every_printing_of_an_invitation_enrols() {
+    let mut world = World::new(5, 0, default_width());
+    let (rng, person) = (&mut world.rng, PersonId([3; 8]));
+    let secret = InvitationSecret::generate(OrganizerId(7), [9; 32], NOW_MS, rng);
+    let printings = [
+        secret.invitation().clone(),
+        secret.invitation().for_person(person),
+    ];
+    for (printed, person) in printings.into_iter().zip([None, Some(person)]) {
+        let read: Invitation = printed.to_string().parse().unwrap();
+        assert_eq!(
+            (read.person(), &read.terms()),
+            (person, secret.invitation())
+        );
+        let (key, device) = (MemberKey::generate(rng), world.device.verifying_key());
+        let (pair, reply) = read.accept(&key, &device, rng).unwrap();
+        assert_eq!(secret.accept(&reply, &world.device), Ok(pair));
     }
 }
 

@@ -371,9 +371,15 @@ fn a_text_for_several_is_not_split_to_fill_a_gap() {
 #[test]
 fn urgency_and_notices_arrive_as_they_were_sent() {
     let mut world = World::new(1, 1, default_width());
-    let notices = [Notice::Enrolled, Notice::Removed, Notice::Replaced];
     let notice = |it| Content::notice(AlertId(it as u64), it, NOW_MS, "Rosa Parks");
-    let mut sent = notices.map(notice).to_vec();
+    let mut sent = Notice::ALL.map(notice).to_vec();
+    sent.extend(Notice::ALL.map(|it| Content {
+        standing: Some(Standing {
+            person: PersonId([7; 8]),
+            serial: u64::MAX - it as u64,
+        }),
+        ..notice(it)
+    }));
     sent.push(Content {
         urgent: true,
         ..content(9, "Leave now.")

@@ -5,6 +5,8 @@ use serde_json::{Value, json};
 use super::*;
 use crate::pair::Day;
 
+const PERSON: PersonId = PersonId(*b"Ana's id");
+
 /// A seed that the generator is about to give out.
 fn upcoming(rng: &ChaCha8Rng) -> [u8; 32] {
     symmetric::Secret::generate(&mut rng.clone()).0
@@ -20,7 +22,7 @@ fn enrolled(layout: Layout) -> (World, Value) {
     let one_time = upcoming(rng);
     let (pair, reply) = secret.invitation().accept(&key, &device_key, rng).unwrap();
     let enrolment = json!({
-        "invitation": secret.invitation().to_string(),
+        "invitation": secret.invitation().for_person(PERSON).to_string(),
         "member_secret": hex::encode(key.secret.0),
         "member_one_time_secret": hex::encode(one_time),
         "reply": reply.to_string(),
@@ -107,10 +109,23 @@ fn example(layout: Layout) -> Value {
             crowd,
         );
     }
+    let standing = Some(Standing {
+        person: PERSON,
+        serial: 258,
+    });
+    let renewed = Content::notice(AlertId(12), Notice::Renewed, NOW_MS, "");
+    world.push(
+        &Content {
+            standing,
+            ..renewed
+        },
+        Priority::Bulk,
+        [1],
+    );
     let packed_columns = world.pack_all();
     world.publish(joined(&packed_columns));
     columns.extend(packed_columns.into_iter().map(|packed| packed.column));
-    assert_eq!(world.members[1].inbox.len(), 8 + bundles.count());
+    assert_eq!(world.members[1].inbox.len(), 9 + bundles.count());
     json!({
         "enrolment": enrolment,
         "page_time_ms": NOW_MS,

@@ -97,7 +97,7 @@ impl Enrolment {
             Notice::Enrolled if self.has_ended() => self.state,
             Notice::Enrolled => EnrolmentState::Enrolled,
             Notice::Removed => EnrolmentState::Removed,
-            Notice::Replaced => EnrolmentState::Replaced,
+            Notice::Replaced | Notice::Renewed => EnrolmentState::Replaced,
         };
         // A name is free text, by which a blocked organizer could go on talking.
         self.state != before.state || (self.person != before.person && !self.is_blocked())

@@ -239,6 +239,7 @@ fn the_inbox_marks_corrections_and_expiry_and_drops_a_resent_alert() {
         kind: Kind::Vote,
         urgent: false,
         notice: None,
+        standing: None,
         sent_ms,
         expires_ms,
         corrects,

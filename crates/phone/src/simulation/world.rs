@@ -141,6 +141,7 @@ impl World {
             kind: Kind::Safety,
             urgent: false,
             notice: None,
+            standing: None,
             sent_ms: self.now_ms(),
             expires_ms: None,
             corrects: None,

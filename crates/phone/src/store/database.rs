@@ -14,10 +14,10 @@ use rusqlite_migration::{M, Migrations};
 use rustix::io::Errno;
 
 use super::rows::Rows;
-use super::{format_1, format_2, table};
+use super::{format_1, format_2, format_3, table};
 use crate::error::Error;
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// The journal holds the secrets as they were before each commit. One that persists is overwritten in
 /// place, where every other mode would leave copies in the file system's free blocks.
 const JOURNAL_ON_DISK: &str = "PERSIST";
@@ -199,6 +199,7 @@ fn migrate(connection: &mut Connection) -> Result<(), Error> {
         M::up(format_1::SCHEMA),
         M::up_with_hook(table::SCHEMA, format_1::migrate),
         M::up_with_hook("", format_2::migrate),
+        M::up_with_hook("", format_3::migrate),
     ];
     (Migrations::new(steps).to_latest(connection)).map_err(|error| match error {
         rusqlite_migration::Error::RusqliteError { err, .. } => err.into(),

@@ -4,14 +4,14 @@ use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
 use super::rows::Rows;
-use super::table;
+use super::{format_3, table};
 
 /// A copy that is not whole is left to be mended.
 pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
     let mut old = Rows::default();
     table::read(transaction, false, &mut old)?;
     if let Some(generation) = old.generation().filter(|_| old.is_whole())
-        && let Ok(mut state) = old.state()
+        && let Ok(mut state) = format_3::convert(old).state()
     {
         state.note_upgrade();
         table::write_afresh(transaction, &Rows::of(&state, generation))?;

@@ -12,6 +12,7 @@ mod bookmark;
 mod database;
 mod format_1;
 mod format_2;
+mod format_3;
 mod rows;
 mod run_lock;
 mod table;

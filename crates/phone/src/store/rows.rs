@@ -95,10 +95,14 @@ impl Rows {
                 .map(|(number, fork)| ((FORK, number), encode(fork))),
         );
         let mut rows = Self(rows);
-        let sum = rows.sum();
-        rows.0
-            .insert(MANIFEST, encode(&Manifest { generation, sum }));
+        rows.seal(generation);
         rows
+    }
+
+    /// Writes the manifest that makes these rows whole.
+    pub fn seal(&mut self, generation: u64) {
+        let sum = self.sum();
+        (self.0).insert(MANIFEST, encode(&Manifest { generation, sum }));
     }
 
     /// What is missing is left at its default. Directories stop at the first that is.
@@ -157,11 +161,11 @@ impl Rows {
             .sum()
     }
 
-    fn get<T: DeserializeOwned>(&self, key: Key) -> Option<T> {
+    pub fn get<T: DeserializeOwned>(&self, key: Key) -> Option<T> {
         postcard::from_bytes(self.0.get(&key)?).ok()
     }
 
-    fn all<T: DeserializeOwned>(&self, kind: i64) -> impl Iterator<Item = T> {
+    pub fn all<T: DeserializeOwned>(&self, kind: i64) -> impl Iterator<Item = T> {
         let rows = self.0.range((kind, i64::MIN)..=(kind, i64::MAX));
         rows.filter_map(|(_, value)| postcard::from_bytes(value).ok())
     }
@@ -175,6 +179,6 @@ pub(super) fn checksum((kind, number): Key, value: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-fn encode(value: &impl Serialize) -> Value {
+pub(super) fn encode(value: &impl Serialize) -> Value {
     Zeroizing::new(postcard::to_stdvec(value).expect("stored types have a known length"))
 }

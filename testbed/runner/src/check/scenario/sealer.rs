@@ -42,6 +42,7 @@ impl Sealer<'_> {
             kind: Kind::Safety,
             urgent: false,
             notice: None,
+            standing: None,
             sent_ms: now_ms(),
             expires_ms: None,
             corrects: None,
