@@ -8,7 +8,7 @@ use crate::error::Error;
 use crate::outline::Outline;
 use crate::survey::Survey;
 use crate::timeline::Timeline;
-use crate::{harm, releases, request};
+use crate::{harm, releases, request, uplinks};
 
 pub struct Amendment {
     /// The first makes the change. The others are the plans that still follow it.
@@ -56,6 +56,10 @@ impl Amendment {
             let from = versions[0].activation;
             (outline.doubts).extend(harm::returning_key(&after, from, |it| before.shut_out(it)));
         }
+        let pairs = versions
+            .iter()
+            .map(|it| (Some(before.at(it.activation)), it));
+        (outline.doubts).extend(uplinks::overfull(pairs));
         let first = &versions[0];
         let selections = [before.at(first.activation), first].map(|it| it.selection());
         if selections == [Selection::Committee, Selection::Rota] {

@@ -51,10 +51,29 @@ pub enum Doubt {
     )]
     LocksOut(Release),
     #[error(
-        "shards would get a sixth replica, after which one lying relay cannot fork them. Phones, \
-         agents and relays of releases before 0.5.0 would stop, so upgrade them all first"
+        "shards would get {0} replicas, after which one lying relay cannot fork them. Phones, agents and \
+         relays of earlier releases may not read that version, so upgrade them all first"
     )]
-    SixthReplica,
+    NewSize(u8),
+    #[error(
+        "shards would go from {} replicas to {}, and then survive {} failures, where they now survive {}",
+        .replicas[0], .replicas[1], .failures[1], .failures[0]
+    )]
+    FewerFailures {
+        replicas: [u8; 2],
+        failures: [usize; 2],
+    },
+    #[error(
+        "each shard would get a second replica, so that a lost or old disk loses nothing. It would then \
+         stop while either of the two is down, and each relay would store twice as much"
+    )]
+    NeedsBoth,
+    #[error(
+        "pages would fill {percent}% of the relays' uplinks, so alerts would be late{}; that needs a \
+         lower pace, faster links or more relays",
+        if *.percent > 100 { "" } else { " once a relay fails" }
+    )]
+    Overfull { percent: u64 },
     #[error(
         "shards {} would stop, for lack of a majority or of helpers{}", ids(.shards),
         if .silent.is_empty() { String::new() } else { format!(", while relays {} are down", ids(.silent)) }
@@ -90,8 +109,10 @@ pub enum Doubt {
 pub enum Remark {
     /// The relay's volunteer may have to restart it at its new addresses.
     RestartRelay(RelayId),
-    /// It has the only copy of a shard, until a rebalance has moved that.
+    /// Its shards have no majority without it, until a rebalance has moved them.
     KeepRunning(RelayId),
+    /// The same, but it does not answer, so only a repair can give its place to another.
+    RepairWithout(RelayId),
     /// The directory does not say how many phones there are, so the pace was fitted to this many.
     AssumedMembers(u32),
     /// A rota has lanes that do not follow rosters, whose sizes the directory does not hold.

@@ -57,7 +57,7 @@ pub enum Error {
         other: (RelayId, String),
     },
 
-    #[error("a federation needs at least two relays (six for six replicas) and one organizer")]
+    #[error("a federation needs at least two relays and one organizer")]
     TooFewFounders,
     #[error("a federation needs at least two relays, also once its plans have taken effect")]
     TooFewRelays,

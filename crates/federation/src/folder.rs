@@ -86,11 +86,6 @@ impl Folder {
         files::replace(&self.pass_path(), line.as_bytes()).map_err(self.failed())
     }
 
-    /// Whether the federation was founded by a release that can have six replicas.
-    pub(crate) fn knows_six(&self) -> bool {
-        self.0.join(FOUNDED_BY).exists()
-    }
-
     pub(crate) fn note_founding(&self) -> Result<(), Error> {
         let line = format!("{}\n", Release::this());
         files::replace(&self.0.join(FOUNDED_BY), line.as_bytes()).map_err(self.failed())

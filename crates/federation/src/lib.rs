@@ -28,6 +28,7 @@ mod session;
 mod survey;
 pub mod sync;
 mod timeline;
+mod uplinks;
 
 pub use amendment::Amendment;
 pub use change::Change;
@@ -37,3 +38,4 @@ pub use folder::Folder;
 pub use network::Network;
 pub use session::Session;
 pub use survey::{Answer, Survey};
+pub use uplinks::TOO_FULL;

@@ -60,15 +60,14 @@ fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
     if let Some(planned) = coming.find(|it| placement(it) != placement(directory)) {
         return Some(format!("version {} is not yet in force", planned.version));
     }
-    // A relay may be retired because it is gone.
-    let is_gone = |relay: RelayId| {
-        survey.answer(relay).is_none() && directory.relay(relay).is_some_and(|it| it.retiring)
-    };
+    let is_gone = |relay: RelayId| survey.is_gone(relay);
     // A handover to a relay that died before it could vote never ends. The next step takes another.
     let is_stuck = |shard: Shard| {
         let replicas = directory.replicas(shard);
         let mut reports = replicas.iter().filter_map(|it| survey.replica(*it, shard));
         awaited_successor(survey, shard).is_some_and(is_gone)
+            // So does a shard that can go on only by a repair, once it lists others.
+            || survey.is_stranded(shard) && replicas.iter().copied().any(is_gone)
             || reports.any(|report| {
                 report.current
                     && replicas

@@ -1,6 +1,6 @@
 //! Whether everyone can read what this release signs.
 
-use lantern_protocol::{Directory, RecordFormat, RelayId, Release};
+use lantern_protocol::{Directory, RecordFormat, RelayId, Release, sizing};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
@@ -57,10 +57,14 @@ pub fn check(
     Ok(doubts)
 }
 
-/// No survey sees the phones, so the first version with six replicas is always a question.
-pub fn sixth_replica(survey: &Survey, versions: &[Directory]) -> Option<Doubt> {
-    let is_first = versions.iter().any(has_six) && !survey.directories.iter().any(|it| has_six(it));
-    is_first.then_some(Doubt::SixthReplica)
+/// Earlier releases know fewer even sizes, and no survey sees the phones. Those that read the current
+/// records know them all.
+pub fn new_size(survey: &Survey, next: &Directory) -> Option<Doubt> {
+    let (settings, mut earlier) = (&next.settings, survey.directories.iter());
+    let is_new = settings.replicas.is_multiple_of(2)
+        && settings.record_format < sizing::FORMAT
+        && earlier.all(|it| it.settings.replicas != settings.replicas);
+    is_new.then_some(Doubt::NewSize(settings.replicas))
 }
 
 #[cfg(test)]
@@ -76,6 +80,18 @@ mod tests {
             answer.report.release = if n < old { "0.4.0" } else { "0.5.0" }.into();
         }
         Amendment::new(&survey, Change::Step, 10)
+    }
+
+    #[test]
+    fn a_new_even_size_is_a_question_until_the_phones_have_the_current_records() {
+        let survey = crate::health::tests::sound_with(6, 5);
+        for replicas in [2, 4, 6] {
+            let mut next = Directory::clone(survey.in_force());
+            next.settings.replicas = replicas;
+            assert_eq!(new_size(&survey, &next), None);
+            next.settings.record_format = RecordFormat::Short;
+            assert_eq!(new_size(&survey, &next), Some(Doubt::NewSize(replicas)));
+        }
     }
 
     #[test]

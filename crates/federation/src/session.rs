@@ -12,7 +12,7 @@ use crate::error::Error;
 use crate::folder::{Folder, new_key};
 use crate::network::Network;
 use crate::survey::Survey;
-use crate::{releases, sync};
+use crate::sync;
 
 /// The folder, locked and level with the relays that answer.
 pub struct Session<'a> {
@@ -69,11 +69,7 @@ impl<'a> Session<'a> {
     ) -> Result<Amendment, E> {
         let mut consent = Consent::default();
         loop {
-            let mut amendment = Amendment::new(&self.survey, change, delay_s)?;
-            if !self.folder.knows_six() {
-                let doubt = releases::sixth_replica(&self.survey, &amendment.versions);
-                amendment.doubts.extend(doubt);
-            }
+            let amendment = Amendment::new(&self.survey, change, delay_s)?;
             if !consent.obtain(&amendment.doubts, self.network, &mut ask)? {
                 return Ok(amendment);
             }

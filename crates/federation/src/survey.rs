@@ -103,6 +103,30 @@ impl Survey {
         replicas.iter().find(|replica| replica.shard == shard)
     }
 
+    /// Whether the relay has left the directory, or is silent and on its way out.
+    pub fn is_gone(&self, relay: RelayId) -> bool {
+        self.answer(relay).is_none() && self.in_force().relay(relay).is_none_or(|it| it.retiring)
+    }
+
+    /// Whether the shard's voters have no majority without those that are gone, so that they can vote
+    /// no successor in.
+    pub fn is_stranded(&self, shard: Shard) -> bool {
+        let reports = self
+            .answers
+            .keys()
+            .filter_map(|it| self.replica(*it, shard));
+        let newest = reports
+            .filter(|it| !it.voters.is_empty())
+            .max_by_key(|it| it.last_round);
+        let lacks_a_majority = |voters: &[RelayId]| {
+            let gone = voters.iter().filter(|it| self.is_gone(**it)).count();
+            gone > 0 && 2 * gone >= voters.len()
+        };
+        newest.is_some_and(|it| {
+            !it.current && (lacks_a_majority(&it.voters) || lacks_a_majority(&it.outgoing))
+        })
+    }
+
     /// How far the relays' time is ahead of this machine's: the median of their clocks. Between two
     /// in the middle it is the one nearer to the newest round, or with no pages, to this machine's.
     fn offset_ms(&self) -> i64 {

@@ -376,7 +376,10 @@ impl Directory {
     fn check_shard(&self, shard: Shard) -> Result<(), &'static str> {
         let wanted = usize::from(self.settings.replicas);
         let cooperatives: HashSet<&str> = self.cooperatives_holding(shard).collect();
-        if self.replicas(shard).len() != wanted || cooperatives.len() != wanted {
+        // A federation of one cooperative needs a second copy too.
+        let is_pair = matches!(*self.replicas(shard), [one, other] if one != other)
+            && self.cooperatives_holding(shard).count() == 2;
+        if self.replicas(shard).len() != wanted || cooperatives.len() != wanted && !is_pair {
             return Err("a shard's replicas must be listed relays of different cooperatives");
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lantern_budget::Terms;
+use lantern_federation::TOO_FULL;
 use lantern_federation::change::fitted;
 use lantern_phone::Light;
 use lantern_protocol::committee::MIN_COLUMNS;
@@ -17,8 +18,6 @@ use lantern_protocol::{
 const ROUND_RECORD_BYTES: usize = 64;
 const DOZE: Duration = Duration::from_secs(60);
 pub const DAY_S: f64 = 86_400.0;
-/// A few new members take a fitted uplink past its part, and that needs no warning.
-const TOO_FULL: f64 = 0.87;
 const COMMITTEE_NOTICE: &str = "With this committee alerts need not wait for a turn, but any organizer \
     can tell a citywide alert, and two relays together can name a round's senders. A rota shows \
     neither: `lantern fed set --selection rota` changes to one.";

@@ -71,6 +71,11 @@ fn print_remark(remark: &Remark, survey: &Survey) {
         Remark::KeepRunning(relay) => {
             println!("Keep relay {relay} running until `lantern fed rebalance` has finished.")
         }
+        Remark::RepairWithout(relay) => println!(
+            "Relay {relay} does not answer, and its shards have no majority without it. If it is gone for good, \
+             start its successor, wait until this version is in force, and run `lantern fed repair --without {relay}`. \
+             Then run `lantern fed rebalance`."
+        ),
         Remark::PlanDropped(version) => {
             println!(
                 "Version {version} is dropped. If it was yours, make again what is not signed above:"

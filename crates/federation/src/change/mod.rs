@@ -7,7 +7,7 @@ mod tuning;
 
 use std::path::PathBuf;
 
-use lantern_protocol::founding::{Request, placement};
+use lantern_protocol::founding::Request;
 use lantern_protocol::{Directories, Directory, OrganizerId, RelayId};
 pub use recovery::Recovery;
 pub use tuning::{Chosen, Fit, Kbit, Tuning, fitted};
@@ -110,15 +110,7 @@ impl Change {
             }
             Self::Set(tuning) => tuning.retune(&mut next, outline)?,
             Self::Upgrade(fit) => fit.upgrade(&mut next, outline)?,
-            Self::Step => {
-                relays::relieve(&mut next, outline.survey);
-                let majority = next.settings.majority();
-                next = placement::step(&next).unwrap_or(next);
-                // A fourth signature on each page may be more than the uplinks have room for.
-                if (majority, next.settings.majority()) == (3, 4) {
-                    tuning::refit(&mut next)?;
-                }
-            }
+            Self::Step => relays::step(&mut next, outline)?,
             Self::Repair(_, mendings) => repair::mend(&mut next, mendings, outline),
             Self::RotateKey | Self::NameRecoveryKey { .. } => {}
             Self::Withdraw(version) => {

@@ -1,6 +1,6 @@
-//! Listing, retiring and replacing relays.
+//! Listing, retiring and replacing relays, and moving shards among them.
 
-use lantern_protocol::founding::Request;
+use lantern_protocol::founding::{Request, placement};
 use lantern_protocol::{Directory, RelayEntry, RelayId};
 
 use super::tuning::{self, Kbit};
@@ -8,7 +8,7 @@ use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::outline::Outline;
 use crate::survey::Survey;
-use crate::{health, request};
+use crate::{health, releases, request};
 
 pub fn add(
     next: &mut Directory,
@@ -34,9 +34,39 @@ pub fn retire(next: &mut Directory, relays: &[RelayId], outline: &Outline) -> Re
     tuning::refit(next)
 }
 
+/// One step of a rebalance.
+pub fn step(next: &mut Directory, outline: &mut Outline) -> Result<(), Error> {
+    relieve(next, outline.survey);
+    let Some(stepped) = placement::step(next) else {
+        return Ok(());
+    };
+    let was = std::mem::replace(next, stepped);
+    let replicas = [&was, next].map(|it| it.settings.replicas);
+    if replicas[0] == replicas[1] {
+        return Ok(());
+    }
+    let failures = [&was, next].map(failures_survived);
+    if failures[1] < failures[0] {
+        (outline.doubts).push(Doubt::FewerFailures { replicas, failures });
+    } else if replicas == [1, 2] && placement::wanted_replicas(next) == 2 {
+        outline.doubts.push(Doubt::NeedsBoth);
+    }
+    (outline.doubts).extend(releases::new_size(outline.survey, next));
+    // Pages may now have another signature, or come from fewer relays.
+    tuning::refit(next)
+}
+
+/// How many more relays can fail before some shard stops. One that was retired for dead has failed already.
+fn failures_survived(directory: &Directory) -> usize {
+    let is_dead =
+        |id: &&RelayId| (directory.relay(**id)).is_none_or(|it| it.retiring && it.joining);
+    let alive = (directory.shards.iter()).map(|it| it.len() - it.iter().filter(is_dead).count());
+    (alive.min().unwrap_or(0)).saturating_sub(directory.settings.majority())
+}
+
 /// Takes all duties from the relays that are retiring and silent. Rounds then stop waiting for a
 /// committee that needs them, and their shards move first.
-pub fn relieve(next: &mut Directory, survey: &Survey) {
+fn relieve(next: &mut Directory, survey: &Survey) {
     for relay in &mut next.relays {
         relay.joining |= relay.retiring && survey.is_silent(relay.id);
     }
@@ -76,10 +106,14 @@ pub fn replace(
     replicas
         .filter(|replica| **replica == old)
         .for_each(|replica| *replica = new);
-    // A shard's only replica must stay in reach until its successor has every page.
-    if next.settings.replicas == 1 {
+    // Where a majority is all, the old one must stay in reach to vote its successor in.
+    if next.settings.replicas <= 2 {
         entry(next, old)?.retiring = true;
-        outline.remarks.push(Remark::KeepRunning(old));
+        let is_stranded = next.settings.replicas == 2 && outline.survey.is_silent(old);
+        outline.remarks.push(match is_stranded {
+            true => Remark::RepairWithout(old),
+            false => Remark::KeepRunning(old),
+        });
     } else {
         next.relays.retain(|relay| relay.id != old);
     }

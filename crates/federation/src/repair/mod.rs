@@ -23,7 +23,7 @@ use crate::survey::Survey;
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Scope {
     /// The shard to repair even if it only makes no pages [default: every shard whose replicas differ,
-    /// or whose pages are from the future].
+    /// whose pages are from the future, or whose majority is gone].
     pub shard: Option<Shard>,
     /// Relays that are gone for good, or lie. Pages that only they hold become void.
     #[arg(long, value_name = "ID", num_args = 1..)]
@@ -129,7 +129,7 @@ fn examine_shard(
     let differ =
         finding.fork.is_some() || ahead.is_some() || accounts.iter().any(|it| it.dispute.is_some());
     let is_stopped = health::shard_health(survey, shard).stopped.is_some();
-    if !(differ || scope.shard.is_some() && is_stopped) {
+    if !(differ || is_stopped && (scope.shard.is_some() || survey.is_stranded(shard))) {
         let mut alarmed = accounts.iter().map(|it| it.relay);
         return match alarmed.find(|it| !sources.replicas.contains_key(it)) {
             Some(follower) => Err(Error::ForkUnshown(shard, follower)),

@@ -48,10 +48,13 @@ impl Administrator {
         let mut settings = Settings {
             buckets: 16,
             shards: rng.random_range(1..4),
-            // As earlier releases founded it: with a committee if one can sit.
+            // As earlier releases founded it: with a committee if one can sit, and for half with their sizes.
             selection: None,
             ..Settings::sized_for(relays, 40_000)
         };
+        if seed.is_multiple_of(2) {
+            settings.replicas = [1, 3, 3, 5, 6][usize::from(relays.min(6)) - 2];
+        }
         if is_old {
             settings.set_columns(RecordFormat::Long, settings.column_bytes);
             settings.parcel_buckets = Some(1);
@@ -112,7 +115,8 @@ impl Administrator {
         let is_upgraded = !self.cluster().is_old;
         let is_harmless = |doubt: &Doubt| match doubt {
             Doubt::Namesake { .. } | Doubt::OtherName { .. } => true,
-            Doubt::RepairIsFinal | Doubt::SilentReplicas(_) | Doubt::SixthReplica => true,
+            Doubt::RepairIsFinal | Doubt::SilentReplicas(_) | Doubt::NewSize(_) => true,
+            Doubt::FewerFailures { .. } | Doubt::NeedsBoth => true,
             Doubt::LocksOut(_) => is_upgraded,
             _ => false,
         };

@@ -31,11 +31,15 @@ pub(super) fn first(settings: &Settings, relays: &[RelayEntry]) -> Vec<Vec<Relay
 /// from a full one to an empty one, and one takes retiring relays off the list. A sixth replica comes
 /// after that, since it makes a majority harder to reach while relays are gone.
 pub fn step(directory: &Directory) -> Option<Directory> {
-    let staying = directory.relays.iter().filter(|relay| !relay.retiring);
-    let cooperatives = HashSet::<&String>::from_iter(staying.map(|relay| &relay.cooperative));
-    let wanted = sizing::replicas(cooperatives.len());
+    let wanted = wanted_replicas(directory);
     let at_first = wanted.min(directory.settings.replicas.max(5));
     step_towards(directory, at_first).or_else(|| step_towards(directory, wanted))
+}
+
+/// How many replicas each shard has after the last [`step`].
+pub fn wanted_replicas(directory: &Directory) -> u8 {
+    let staying = directory.relays.iter().filter(|relay| !relay.retiring);
+    sizing::replicas(HashSet::<&String>::from_iter(staying.map(|it| &it.cooperative)).len())
 }
 
 fn step_towards(directory: &Directory, wanted: u8) -> Option<Directory> {

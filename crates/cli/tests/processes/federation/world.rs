@@ -178,7 +178,7 @@ impl World {
     }
 
     pub fn rebalance(&mut self) {
-        self.start("rebalance", "fed rebalance --in 1");
+        self.start("rebalance", "fed rebalance --in 1 --yes");
         let log = self.path("rebalance.log");
         self.wait_for("the last step", || {
             fs::read_to_string(&log).unwrap().contains("Done.")

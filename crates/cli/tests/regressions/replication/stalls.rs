@@ -207,22 +207,3 @@ fn with_six_cooperatives_a_shard_goes_on_when_one_reboots_while_two_are_down() {
     world.start_relay(2);
     world.deliver("ana", "after");
 }
-
-#[test]
-fn a_federation_of_an_earlier_release_is_asked_before_it_gets_a_sixth_replica() {
-    let mut world = World::founded_with(5, "--buckets 1");
-    fs::remove_file(world.path("federation/founded-by")).unwrap();
-    world.deliver("ana", "five");
-    world.init_relay(5);
-    world.change("add-relay r5/request.json");
-    world.hand_directories_to(5);
-    world.start_relay(5);
-    world.refused("fed rebalance --in 1", "sixth replica");
-    assert_eq!(world.newest().settings.replicas, 5);
-    assert!(
-        world
-            .ok("fed rebalance --in 1 --yes")
-            .contains("6 replicas")
-    );
-    world.deliver("ana", "six");
-}
