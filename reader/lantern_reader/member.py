@@ -12,7 +12,7 @@ from .primitives import h
 
 LOOKBACK_PAGES = 128
 KEY_DAYS = 32
-SHORT_FORMATS = {2: format_2.Column, 3: Column}
+SHORT_FORMATS = {2: format_2.Column, 3: Column, 4: Column}
 
 
 @dataclass(frozen=True)

@@ -103,7 +103,7 @@ fn problem(
         Some("her agent is off, or cannot reach the relays")
     } else if contact.release < needed && relays.max() >= needed {
         Some("her agent's release is too old for the relays")
-    } else if directory.settings.record_format == lantern_protocol::RecordFormat::Long {
+    } else if directory.settings.record_format < lantern_protocol::sizing::FORMAT {
         Some("her agent holds its alerts until you run `lantern fed upgrade`")
     } else if are_rounds_held && !offers {
         Some("her agent is linked, but makes no offers; `lantern org status` tells her why")

@@ -39,9 +39,6 @@ pub struct Founding {
     /// The length of a round. Permanent.
     #[arg(long, value_parser = clap::value_parser!(u32).range(200..=60_000))]
     pub round_ms: Option<u32>,
-    /// 3 shortens a surge's wait. A federation can go from 2 to 3, and never back [default: 3].
-    #[arg(long, value_parser = clap::value_parser!(u8).range(2..=3))]
-    pub record_format: Option<u8>,
     /// Make a second key in this file, which can replace the first if that is lost or stolen. Keep
     /// it somewhere else.
     #[arg(long, value_name = "FILE")]
@@ -121,9 +118,6 @@ impl Founding {
         let count = relays.len() as u16;
         let cooperatives = HashSet::<&String>::from_iter(relays.iter().map(|it| &it.cooperative));
         let mut settings = Settings::sized_for(count, peak);
-        if let Some(Ok(format)) = self.record_format.map(TryInto::try_into) {
-            settings.set_columns(format, sizing::column_bytes(format));
-        }
         settings.buckets = self.buckets.unwrap_or(crowds as u16);
         settings.shards = LEAST_SHARDS.next_multiple_of(count).min(settings.buckets);
         settings.replicas = sizing::replicas(cooperatives.len());

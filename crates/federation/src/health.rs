@@ -101,7 +101,7 @@ impl Health {
         health.organizers = folder.pass().and_then(ask);
         let directory = survey.in_force();
         health.has_old_records =
-            directory.settings.record_format == lantern_protocol::RecordFormat::Long;
+            directory.settings.record_format < lantern_protocol::sizing::FORMAT;
         health.cannot_send = match &health.organizers {
             Some(organizers) => organizers.iter().filter(|it| it.problem.is_some()).count(),
             None => {

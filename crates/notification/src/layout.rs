@@ -55,13 +55,13 @@ impl Layout {
     }
 
     pub(crate) fn has_bundles(self) -> bool {
-        self.format == RecordFormat::Bundled
+        self.format >= RecordFormat::Bundled
     }
 
     /// Whether the segment with slot 0 *leads*: the salt is half of its proof's commitment, and that
     /// slot has no record.
     pub(crate) fn has_leading_segment(self) -> bool {
-        self.format == RecordFormat::Bundled
+        self.format >= RecordFormat::Bundled
     }
 
     /// What the records of the first so many slots take.

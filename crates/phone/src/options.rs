@@ -33,7 +33,9 @@ const FOLLOW_BYTES: usize = 22 + 6;
 /// many enrolments.
 pub(crate) fn least_fetches(settings: &Settings, columns: usize) -> u8 {
     match settings.record_format {
-        RecordFormat::Bundled => columns.div_ceil(COLUMNS_PER_FETCH).min(MAX_TICK_COLUMNS) as u8,
+        RecordFormat::Bundled | RecordFormat::Revised => {
+            columns.div_ceil(COLUMNS_PER_FETCH).min(MAX_TICK_COLUMNS) as u8
+        }
         RecordFormat::Long | RecordFormat::Short => 0,
     }
 }

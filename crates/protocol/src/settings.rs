@@ -66,6 +66,8 @@ pub enum RecordFormat {
     Short = 2,
     /// As `Short`, but many records can share one record's place in a proof, and texts are shorter.
     Bundled = 3,
+    /// The columns of `Bundled`, with the messages and keys of release 0.6.0. Agents write no other.
+    Revised = 4,
 }
 
 impl RecordFormat {
@@ -78,9 +80,9 @@ impl TryFrom<u8> for RecordFormat {
     type Error = &'static str;
 
     fn try_from(number: u8) -> Result<Self, Self::Error> {
-        let mut known = [Self::Long, Self::Short, Self::Bundled].into_iter();
+        let mut known = [Self::Long, Self::Short, Self::Bundled, Self::Revised].into_iter();
         let format = known.find(|format| *format as u8 == number);
-        format.ok_or("this release knows record formats 1 to 3")
+        format.ok_or("this release knows record formats 1 to 4")
     }
 }
 
@@ -252,6 +254,8 @@ pub fn digest_bytes_of(format: RecordFormat, column_bytes: u16) -> u16 {
         RecordFormat::Long => digest_bytes(column_bytes.into()) as u16,
         RecordFormat::Short => 8 + 2 * (column_bytes.saturating_sub(59) / 18).min(31),
         // A bundle's nonce, and three bytes for every two of its records.
-        RecordFormat::Bundled => 6 + 3 * (column_bytes.saturating_add(16) / 33).min(16),
+        RecordFormat::Bundled | RecordFormat::Revised => {
+            6 + 3 * (column_bytes.saturating_add(16) / 33).min(16)
+        }
     }
 }

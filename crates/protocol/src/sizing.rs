@@ -8,7 +8,7 @@ pub use crate::settings::{digest_bytes, digest_bytes_of};
 use crate::{CertifiedPage, Directory, RecordFormat, Selection, Settings, egress};
 
 /// The record of new federations, and of those that upgrade.
-pub const FORMAT: RecordFormat = RecordFormat::Bundled;
+pub const FORMAT: RecordFormat = RecordFormat::Revised;
 /// The senders that a surge is sized for.
 const PEAK_SENDERS: f64 = 300.0;
 /// What pages may take of an uplink. The rest carries rounds, phones that catch up, and those of a
@@ -48,7 +48,7 @@ const fn costs(format: RecordFormat) -> Costs {
             lone_alert_bytes: 402,
             peak_ms: 75_000.0,
         },
-        RecordFormat::Bundled => Costs {
+        RecordFormat::Bundled | RecordFormat::Revised => Costs {
             column_bytes: 204,
             recipient_bytes: 20.0,
             alert_bytes: 420.0,

@@ -16,7 +16,7 @@ pub enum Concern {
     NeedsReview,
     NotListed,
     WrongEntry,
-    LongRecords,
+    OldFormat,
     SecondCopy,
     Clock,
     NoRelays,

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_protocol::{
-    Directories, Identity, OrganizerEntry, PublicKey, RecordFormat, SignedDirectory,
-};
+use lantern_protocol::{Directories, Identity, OrganizerEntry, PublicKey, SignedDirectory, sizing};
 
 use crate::store::Store;
 use crate::{Error, device};
@@ -172,15 +170,14 @@ impl Listing {
         Some(next.settings.round_start_ms(next.activation))
     }
 
-    /// Agents no longer write long records, so alerts wait until the federation has changed to short ones.
-    pub fn has_long_records(&self, now_ms: u64) -> bool {
-        self.directories.at_time(now_ms).settings.record_format == RecordFormat::Long
+    /// Agents write only the current format, so alerts wait until the federation has changed to it.
+    pub fn has_old_format(&self, now_ms: u64) -> bool {
+        self.directories.at_time(now_ms).settings.record_format < sizing::FORMAT
     }
 
-    /// When it changed to them.
-    pub fn short_records_ms(&self) -> Option<u64> {
-        let mut versions = self.not_void();
-        let first = versions.find(|it| it.settings.record_format != RecordFormat::Long)?;
+    /// When it did.
+    pub fn upgraded_ms(&self) -> Option<u64> {
+        let first = (self.not_void()).find(|it| it.settings.record_format == sizing::FORMAT)?;
         Some(first.settings.round_start_ms(first.activation))
     }
 }

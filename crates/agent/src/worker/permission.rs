@@ -38,7 +38,7 @@ impl Worker {
     /// Whether only cover is to be offered. A device that is not listed offers nothing anyway.
     pub(super) fn must_pause(&self) -> bool {
         let refusal = self.check_may_send(self.clock.wall_ms()).err();
-        self.listing.has_long_records(self.clock.wall_ms())
+        self.listing.has_old_format(self.clock.wall_ms())
             || self.store.is_in_doubt()
             || refusal.is_some_and(|it| !matches!(it, Error::Refused(Refusal::NotInDirectory)))
     }

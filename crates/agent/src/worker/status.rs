@@ -18,6 +18,19 @@ const DESCRIBED: usize = 5;
 const UNSENT_MS: u64 = 24 * 3600 * 1000;
 
 impl Worker {
+    fn old_format(&self) -> Option<Finding> {
+        let (listing, now_ms) = (&self.listing, self.clock.wall_ms());
+        let planned_ms = listing.upgraded_ms().filter(|ms| *ms > now_ms);
+        let text = match planned_ms {
+            Some(_) => "Alerts wait here until the federation's upgrade takes effect, at",
+            None => {
+                "The federation still has the format of an earlier release, so alerts are accepted and wait here. Its administrator must run `lantern fed upgrade` and `lantern fed publish`, once phones, relays and agents are upgraded."
+            }
+        };
+        (listing.has_old_format(now_ms))
+            .then(|| Finding::new(Concern::OldFormat, text).at(planned_ms))
+    }
+
     pub fn status(&self, traffic: Traffic) -> Result<Status, Error> {
         let directory = self.dispatch.sender.directory();
         let reached_ms = self.clock.certified().map(|it| it.reached_ms());
@@ -82,10 +95,7 @@ impl Worker {
             }
             _ => {}
         }
-        problems.extend(self.listing.has_long_records(self.clock.wall_ms()).then(|| {
-            let text = "The federation still has the records of release 0.2.0, so alerts wait here. Ask the administrator to change to short records.";
-            Finding::new(Concern::LongRecords, text)
-        }));
+        problems.extend(self.old_format());
         problems.extend(self.health.store_error.as_ref().map(|error| {
             let text = format!(
                 "The store is failing, so alerts may wait or go twice. {}",

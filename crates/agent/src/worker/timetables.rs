@@ -232,8 +232,8 @@ impl Worker {
         let Some(lanes) = self.listing.entry(now_ms).map(|entry| entry.lanes) else {
             return Ok(Bookings::default().book(directory, 1, (now_ms, Opening::Prompt), needs));
         };
-        // No agent could send before the federation had short records.
-        let usable_ms = self.listing.short_records_ms().unwrap_or(0);
+        // Nothing could be sent before the federation was upgraded.
+        let usable_ms = self.listing.upgraded_ms().unwrap_or(0);
         // Once a slow clock is set, the alert must not seem to have waited all that time.
         let lag_ms = self.clock.lag_ms();
         let times = (

@@ -2,17 +2,14 @@
 
 use anyhow::Result;
 use lantern_federation::{Folder, Network, Survey, ids, sync};
-use lantern_phone::Light;
-use lantern_protocol::{Directory, RelayId, Settings, sizing};
+use lantern_protocol::{Directory, RelayId, sizing};
 
 use super::http::Http;
 use super::{cost, describe};
 use crate::terminal::{plain, time};
 
-pub const UPGRADE_NOTICE: &str = "Careful: this federation has the old records, so upgraded agents hold \
-    their alerts. Once phones and relays are upgraded, run `lantern fed upgrade`.";
-const UPGRADE_OFFER: &str = "Newer records would shorten the wait in a surge. Once phones, agents and \
-    relays are upgraded, run `lantern fed upgrade`.";
+pub const UPGRADE_NOTICE: &str = "Careful: this federation has an earlier release's format, so upgraded \
+    agents hold their alerts. Once phones, relays and agents are upgraded, run `lantern fed upgrade`.";
 
 pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     let held = folder.directories()?;
@@ -42,10 +39,8 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
         );
         describe::print_version(directories, signed.version);
     }
-    match timeline[0].settings.record_format {
-        lantern_protocol::RecordFormat::Long => println!("\n{UPGRADE_NOTICE}"),
-        format if format < sizing::FORMAT => offer_upgrade(&timeline[0].settings),
-        _ => {}
+    if timeline[timeline.len() - 1].settings.record_format < sizing::FORMAT {
+        println!("\n{UPGRADE_NOTICE}");
     }
     if let Some(stale) = sync::staleness(&held, directories) {
         println!("\nThis is what the relays hold. Careful: {stale}.");
@@ -53,17 +48,6 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
         println!("\nNo relay was heard. This is what the folder holds, published or not.");
     }
     Ok(())
-}
-
-/// Whole reads cost the same afterwards, but digests change.
-fn offer_upgrade(settings: &Settings) {
-    let mut next = settings.clone();
-    next.shorten_records();
-    let bytes_per_s = Light::default().wire_bytes_per_s(&next, next.pace, next.round_ms.into());
-    let day_mb = bytes_per_s * cost::DAY_S / 1e6;
-    println!(
-        "\n{UPGRADE_OFFER} Light reads would then take {day_mb:.1} MB a day at the full pace."
-    );
 }
 
 /// With each key, for comparing with what its owner reads out.
@@ -126,6 +110,8 @@ pub fn print_waves(directory: &Directory) {
 mod tests {
     use lantern_local_federation::founding;
     use lantern_protocol::{Selection, fresh};
+
+    use lantern_protocol::Settings;
 
     use super::*;
 

@@ -23,10 +23,8 @@ const SCHEDULED: &str = "Scheduled before the upgrade";
 
 /// A release's files, and today's processes on them.
 struct Stores {
-    /// The release is older than 0.3.0, so its agents hold their alerts until `fed upgrade`.
+    /// The release is older than 0.3.0, and its archive holds less.
     has_long_records: bool,
-    /// The release is 0.4.0 or later, so there is nothing for `fed upgrade` to do.
-    has_newest_records: bool,
     /// The release is 0.5.0 or later, so its agents notice that their folders were unpacked.
     notices_copies: bool,
     family: Family,
@@ -48,7 +46,6 @@ impl Stores {
         }
         Self {
             has_long_records: ["0.1.0", "0.2.0"].contains(&release),
-            has_newest_records: release >= "0.4.0",
             notices_copies: release >= "0.5.0",
             family: Family::new().unwrap(),
             ports: Vec::new(),
@@ -296,69 +293,49 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     }
     let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
     let saved = || org("--json sent").lines().any(is_saved).then_some(());
-    if stores.has_newest_records && !stores.needs_review(agent) {
-        // With a committee, an alert that fell due long ago is tried once in four minutes.
-        let is_queued = |line: &&str| line.contains(SCHEDULED) && !line.contains(r#""scheduled""#);
-        let started = || Some(org("--json sent").lines().find(is_queued)?.to_owned());
-        let alert: Value = serde_json::from_str(&within(TIMEOUT, started).unwrap()).unwrap();
-        // It fails if the alert has just had its try.
-        let renew = format!(
-            "org --dir {agent} renew {}",
-            alert["alert"].as_str().unwrap()
-        );
-        command(&stores.root, &renew).output().unwrap();
-    }
-    if !stores.has_long_records {
-        // Nothing holds the scheduled alert back, so it would race with the reply.
-        within(TIMEOUT, saved).expect(SCHEDULED);
-    }
     org("accept --file unaccepted.reply");
     let again = format!("org --dir {agent} send --json --all --kind vote --key vote");
     let again = command(&stores.root, &again).arg("Vote on Friday").output();
     assert!(printed(again.unwrap()).contains(r#""repeat":true"#));
-    let shown = stores.run("fed show");
-    assert_ne!(
-        shown.contains("lantern fed upgrade"),
-        stores.has_newest_records
-    );
-    assert_eq!(shown.contains("agents hold"), stores.has_long_records);
+    // Until the upgrade, agents take alerts and hold them.
+    org("send --all Held");
+    let problems = stores.status(agent)["problems"].to_string();
+    assert!(problems.contains("old_format") && problems.contains("lantern fed upgrade"));
+    assert!(stores.run("fed show").contains("agents hold"));
     if !stores.has_long_records {
         stores.run("fed recover recovery.key --in 2");
     }
-    if !stores.has_newest_records {
-        let changes = stores.run("fed upgrade --in 2");
-        assert!(
-            changes.contains("record_format") && !changes.contains("is now"),
-            "{changes}"
-        );
-    }
+    assert!(!org("--json sent").lines().any(is_saved));
+    let changes = stores.run("fed upgrade --in 2");
+    assert!(
+        changes.contains("record_format") && !changes.contains("is now"),
+        "{changes}"
+    );
     stores.run("fed publish");
     stores.run("org --dir ben send --wait --all Blocked");
     within(TIMEOUT, saved).expect(SCHEDULED);
+    let has_queue = || org("--json sent").contains(r#""state":"queued""#);
+    within(TIMEOUT, || (!has_queue()).then_some(())).expect("Held");
     org("send --wait --all Upgraded");
 
-    let sent: Value = serde_json::from_str(org("--json sent").lines().nth(1).unwrap()).unwrap();
-    // A scheduled alert that waited for short records had the late phone in its audience by then.
-    let (first, late): (&[&str], &[&str]) = match stores.has_long_records {
-        true => (&[], &[SCHEDULED, "Upgraded"]),
-        false => (
-            &["Fire on the stairs", "Motion 1", "Motion 2", "Motion 3"],
-            &["Upgraded"],
-        ),
+    let sent = org("--json sent");
+    let long = sent.lines().find(|it| it.contains(r#""text":"Long "#));
+    let long: Value = serde_json::from_str(long.unwrap()).unwrap();
+    let first: &[&str] = match stores.has_long_records {
+        true => &[],
+        false => &["Fire on the stairs", "Motion 1", "Motion 2", "Motion 3"],
     };
+    // The scheduled alert starts only at the upgrade, when the late phone is in its audience.
+    let new = ["Held", SCHEDULED, "Upgraded"];
     for (phone, own) in [
         ("current", "Flat 3B: bailiffs at six"),
         ("asleep", "Flat 4C: bailiffs at six"),
-        ("light", sent["text"].as_str().unwrap()),
+        ("light", long["text"].as_str().unwrap()),
     ] {
         let old = ["Vote on Friday", "Vote on Saturday", own];
-        assert_eq!(
-            stores.texts(phone),
-            [first, &old, &[SCHEDULED, "Upgraded"]].concat(),
-            "{phone}"
-        );
+        assert_eq!(stores.texts(phone), [first, &old, &new].concat(), "{phone}");
     }
-    assert_eq!(stores.texts("unaccepted"), late);
+    assert_eq!(stores.texts("unaccepted"), new);
     if !stores.has_long_records {
         let invite = command(&stores.root, &format!("org --dir {agent} invite opted-out")).output();
         assert_fails(invite.unwrap(), "opted out");

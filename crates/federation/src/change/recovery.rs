@@ -116,7 +116,7 @@ impl Recovery {
             (outline.doubts).push(Doubt::RelaysGoBack(differing.into_iter().collect()));
         }
         match next.settings.record_format < current.settings.record_format {
-            true => Fit::default().shorten(next),
+            true => Fit::default().move_to_current_format(next),
             false => Ok(()),
         }
     }

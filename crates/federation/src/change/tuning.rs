@@ -3,7 +3,9 @@
 use std::str::FromStr;
 
 use lantern_protocol::committee::MIN_COLUMNS;
-use lantern_protocol::{Budget, Directory, RelayEntry, RelayId, Selection, Settings, sizing};
+use lantern_protocol::{
+    Budget, Directory, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
+};
 
 use crate::doubt::Remark;
 use crate::error::Error;
@@ -136,16 +138,23 @@ impl Fit {
         if directory.settings.record_format >= sizing::FORMAT {
             return Err(Error::Upgraded);
         }
-        self.shorten(directory)?;
+        self.move_to_current_format(directory)?;
         outline.remarks.extend(assumed_members(&directory.settings));
         Ok(())
     }
 
-    pub(super) fn shorten(&self, directory: &mut Directory) -> Result<(), Error> {
+    /// Columns that have the current shape already keep their width, pace and budget.
+    pub(super) fn move_to_current_format(&self, directory: &mut Directory) -> Result<(), Error> {
         keeping_proportions(directory, |settings, relays| {
-            settings.shorten_records();
-            self.apply(settings, relays, settings.pace);
-            settings.budget = settings.budget.map(|it| Budget::new(it.epsilon_milli));
+            let is_reshaped = settings.record_format < RecordFormat::Bundled;
+            if is_reshaped {
+                settings.shorten_records();
+                settings.budget = settings.budget.map(|it| Budget::new(it.epsilon_milli));
+            }
+            settings.record_format = sizing::FORMAT;
+            if is_reshaped || self.fit_mbit.is_some() || self.members.is_some() {
+                self.apply(settings, relays, settings.pace);
+            }
             Ok(())
         })
     }

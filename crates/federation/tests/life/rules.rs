@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_federation::Change;
-use lantern_protocol::{Directories, Directory, PublicKey, RecordFormat, Round, Selection};
+use lantern_protocol::{Directories, Directory, PublicKey, Round, Selection};
 
 use crate::cluster::Cluster;
 
@@ -70,8 +70,7 @@ pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directo
         )?;
     }
     let (was, is) = (before.at(Round(u64::MAX)), after.at(Round(u64::MAX)));
-    let stays_upgraded = before.at(now).settings.record_format == RecordFormat::Long
-        || is.settings.record_format != RecordFormat::Long;
+    let stays_upgraded = before.at(now).settings.record_format <= is.settings.record_format;
     require(stays_upgraded, "a change goes back to the old records")?;
     let stays_closed = is.oldest_named >= before.at(now).oldest_named;
     require(

@@ -23,7 +23,7 @@ const BY_CHARACTER: u8 = 4;
 /// The shortest coding of `text` that every reader of `format` has, and its number.
 pub(crate) fn compress(text: &[u8], format: RecordFormat) -> (u8, Vec<u8>) {
     let (coding, primed) = match format {
-        RecordFormat::Bundled => (BY_CHARACTER, &model::BY_CHARACTER),
+        RecordFormat::Bundled | RecordFormat::Revised => (BY_CHARACTER, &model::BY_CHARACTER),
         _ => (PRIMED, &model::WIDER),
     };
     let codings = [

@@ -47,9 +47,6 @@ pub struct Setup {
     pub pace: Option<u16>,
     #[arg(long, help_heading = "Settings")]
     pub round_ms: Option<u32>,
-    /// [default: as `fed found` would]
-    #[arg(long, help_heading = "Settings", value_parser = clap::value_parser!(u8).range(2..=3))]
-    pub record_format: Option<u8>,
     #[arg(long, help_heading = "Settings")]
     pub column_bytes: Option<u16>,
     #[arg(long, help_heading = "Settings")]
@@ -207,9 +204,7 @@ impl Setup {
         );
         let usual = Settings::sized_for(self.relays, self.peak);
         let buckets = self.buckets.unwrap_or(usual.buckets);
-        let format = self.record_format.and_then(|it| it.try_into().ok());
-        let format = format.unwrap_or(usual.record_format);
-        let column_bytes = self.column_bytes.unwrap_or(sizing::column_bytes(format));
+        let column_bytes = self.column_bytes.unwrap_or(usual.column_bytes);
         let epsilon_milli = (self.epsilon * 1000.0).round() as u32;
         let mut settings = Settings {
             buckets,
@@ -226,7 +221,7 @@ impl Setup {
             .or(usual.selection),
             ..usual
         };
-        settings.set_columns(format, column_bytes);
+        settings.set_columns(sizing::FORMAT, column_bytes);
         let fitting =
             || sizing::fitting_pace(&settings, self.relays.into(), sizing::pace(&settings));
         settings.pace = self.pace.unwrap_or_else(fitting);

@@ -1,7 +1,7 @@
 //! Audience keys show an alert sooner, to exactly its recipients, and merged texts share a template.
 
 use lantern_committee::Class;
-use lantern_protocol::RecordFormat;
+use lantern_protocol::{RecordFormat, sizing};
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::*;
@@ -293,36 +293,36 @@ fn a_merged_text_shares_its_template_and_never_goes_by_a_cohort() {
 }
 
 #[test]
-fn alerts_wait_while_the_federation_has_long_records() {
-    let mut bench = Bench::new(3);
-    let short = bench.local.directory.settings.clone();
-    let mut long = short.clone();
-    long.set_columns(RecordFormat::Long, 402);
-    bench.change_settings(1, long);
-    bench.send(to_all("held")).unwrap();
-    bench.work();
-    assert!(
-        !bench.worker().wants_signers()
-            && bench
-                .worker()
-                .dispatch
-                .handoff
-                .take((lantern_protocol::Shard(0), Round(1), None), 3, 402)
-                .is_none()
-    );
-    assert_eq!(bench.status().problems[0].kind, Concern::LongRecords);
-    bench.change_settings(0, short);
-    bench.drain();
-    assert_eq!(bench.phones_with("held"), 3);
+fn alerts_wait_and_only_cover_is_offered_while_the_federation_has_an_old_format() {
+    for format in [
+        RecordFormat::Long,
+        RecordFormat::Short,
+        RecordFormat::Bundled,
+    ] {
+        let mut bench = Bench::new(3);
+        let current = bench.local.directory.settings.clone();
+        let (mut old, width) = (current.clone(), sizing::column_bytes(format));
+        old.set_columns(format, width);
+        bench.change_settings(1, old);
+        bench.send(to_all("held")).unwrap();
+        bench.work();
+        let (worker, turn) = (bench.worker(), (lantern_protocol::Shard(0), Round(1), None));
+        assert!(!worker.wants_signers() && worker.dispatch.handoff.take(turn, 3, width).is_none());
+        let problem = &bench.status().problems[0];
+        assert_eq!(problem.kind, Concern::OldFormat);
+        assert!(problem.text.contains("lantern fed upgrade"));
+        bench.change_settings(0, current);
+        bench.drain();
+        assert_eq!(bench.phones_with("held"), 3);
+    }
 }
 
 #[test]
-fn an_upgrade_from_format_2_loses_no_queued_alert_and_no_audience_key() {
+fn a_wait_for_the_upgrade_loses_no_half_sent_alert_and_no_audience_key() {
     let mut bench = with_groups();
     let current = bench.local.directory.settings.clone();
     let mut old = current.clone();
     old.set_columns(RecordFormat::Short, 224);
-    bench.change_settings(1, old);
     bench.settle_keys();
     let most = Draft {
         to: Audience::People((0..PEOPLE).step_by(2).map(|it| it.to_string()).collect()),
@@ -331,6 +331,7 @@ fn an_upgrade_from_format_2_loses_no_queued_alert_and_no_audience_key() {
     let alert = bench.send(most).unwrap().alert;
     bench.round(|_| true);
     assert!((1..PEOPLE / 2).contains(&bench.phones_with("under way")));
+    bench.change_settings(1, old);
     bench.change_settings(0, current);
     bench.drain();
     assert_eq!(bench.phones_with("under way"), PEOPLE / 2);

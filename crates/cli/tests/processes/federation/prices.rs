@@ -9,17 +9,16 @@ fn figure(text: &str, words: &str) -> f64 {
 }
 
 #[test]
-fn light_reads_are_under_40_mb_in_record_format_2_and_after_its_upgrade() {
+fn light_reads_are_under_40_mb() {
     let mut world = World::new();
     (0..5).for_each(|relay| world.init_relay(relay));
     world.ok("org --dir ana init --name Ana --roster 500");
     world.ok("fed init");
     let relays: String = (0..5).map(|n| format!("r{n}/request.json ")).collect();
     world.ok(&format!(
-        "fed found --name Mutual --record-format 2 --pace 20 {relays} ana/request.json"
+        "fed found --name Mutual --pace 21 {relays} ana/request.json"
     ));
     let shown = world.ok("fed show --offline");
-    assert!(shown.contains("20 columns of 224 bytes"), "{shown}");
+    assert!(shown.contains("21 columns of 204 bytes"), "{shown}");
     assert!((38.0..40.0).contains(&figure(&shown, "A phone with light reads")));
-    assert!((38.0..40.0).contains(&figure(&shown, "Light reads would then take")));
 }
