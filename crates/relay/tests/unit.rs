@@ -20,3 +20,24 @@ fn the_systemd_unit_runs_a_command_that_exists() {
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(message.contains("lantern relay init"), "{message}");
 }
+
+#[test]
+fn the_receive_buffer_is_raised_and_never_lowered() {
+    let script = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../packaging/raise-receive-buffer"
+    );
+    let dir = TempDir::new().unwrap();
+    let setting = dir.path().join("rmem_max");
+    for (before, after) in [("212992\n", "4194304\n"), ("7500000\n", "7500000\n")] {
+        std::fs::write(&setting, before).unwrap();
+        assert!(
+            Command::new(script)
+                .arg(&setting)
+                .status()
+                .unwrap()
+                .success()
+        );
+        assert_eq!(std::fs::read_to_string(&setting).unwrap(), after);
+    }
+}
