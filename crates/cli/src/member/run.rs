@@ -14,6 +14,8 @@ use super::show;
 
 /// The exit code when silence cannot be trusted. Errors exit with 1, bad usage with 2.
 pub const NOT_CURRENT: u8 = 3;
+/// After a signal, a run waits no longer for an output that nothing reads. The next prints what it could not.
+const LONGEST_STOP: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -68,6 +70,7 @@ impl Run {
         if self.proxy.is_some() && self.proxy != phone.preferences().proxy {
             phone.set_preferences(|preferences| preferences.proxy = self.proxy)?;
         }
+        lantern_process::run_as_service();
         let control = Control::default();
         stop_at_a_signal(control.clone())?;
         let (mut outcome, mut printer) = (Ok(ExitCode::SUCCESS), show::Events::new(json));
@@ -135,10 +138,15 @@ fn stop_at_a_signal(control: Control) -> io::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     thread::spawn(move || {
         for signal in &mut signals {
+            let exit = move || std::process::exit(128 + signal);
             if control.is_stopped() {
-                std::process::exit(128 + signal);
+                exit();
             }
             control.stop();
+            thread::spawn(move || {
+                thread::sleep(LONGEST_STOP);
+                exit()
+            });
         }
     });
     Ok(())

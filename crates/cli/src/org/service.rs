@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lantern_agent::http::{Client, ClientError, Server};
 use lantern_agent::{Agent, Options, Route};
+use lantern_process::announce;
 use lantern_protocol::files;
 use serde_json::{Value, json};
 use tokio::signal::unix::{SignalKind, signal};
@@ -113,6 +114,7 @@ async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>
     };
     check_stopped(dir)?;
     let lock = (!locked).then(passphrase::lock).transpose()?;
+    lantern_process::run_as_service();
     let mut agent = None;
     let serving = async {
         if let Some(lock) = lock {
@@ -127,12 +129,12 @@ async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>
         let agent = match &mut agent {
             Some(agent) => agent,
             waiting => {
-                println!("The agent is waiting for its passphrase. Run `lantern org unlock`.");
+                announce("The agent is waiting for its passphrase. Run `lantern org unlock`.");
                 waiting.insert(server.wait_for_passphrase(dir, options).await?)
             }
         };
         let url = &server.endpoint().url;
-        println!("The agent is running. Its console is at {url}");
+        announce(&format!("The agent is running. Its console is at {url}"));
         let console = lantern_console::router(agent, &server);
         tokio::select! {
             outcome = server.serve(agent.clone(), console) => Ok(outcome?),
