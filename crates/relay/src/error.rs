@@ -16,6 +16,16 @@ pub enum Error {
          the relay's user its owner"
     )]
     DirectoriesReadOnly(PathBuf, io::Error),
+    #[error(
+        "{0} belongs to user {1}, who could not use files that root made there; run this as that \
+         user, as in `sudo -u lantern lantern relay ...`"
+    )]
+    NotForRoot(PathBuf, u32),
+    #[error(
+        "this user may not use {0}; run this as the relay's user, or if another made those files, \
+         give them to the relay's with `chown -R`"
+    )]
+    Forbidden(PathBuf),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
     #[error("the directory does not list this relay; ask the administrator for one that does")]

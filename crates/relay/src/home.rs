@@ -1,6 +1,7 @@
 //! The folder in which a relay keeps its key, the directory's versions and its logs.
 
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use lantern_protocol::clock::now_ms;
@@ -110,7 +111,10 @@ impl Home {
 
     pub(crate) fn identity(&self) -> Result<Identity, Error> {
         let path = self.identity_path();
-        Identity::load(&path).map_err(|error| Error::NoIdentity(path, error))
+        Identity::load(&path).map_err(|error| match error.kind() {
+            ErrorKind::PermissionDenied => Error::Forbidden(path),
+            _ => Error::NoIdentity(path, error),
+        })
     }
 
     pub(crate) fn directories(&self) -> Result<Directories, Error> {
@@ -126,7 +130,11 @@ impl Home {
     }
 
     pub(crate) fn shard(&self, shard: Shard) -> PathBuf {
-        self.0.join(format!("data/shard-{shard}"))
+        self.data().join(format!("shard-{shard}"))
+    }
+
+    pub(crate) fn data(&self) -> PathBuf {
+        self.0.join("data")
     }
 
     /// Two processes on one log would each vote.
@@ -154,7 +162,7 @@ impl Home {
         self.0.join("directories")
     }
 
-    fn identity_path(&self) -> PathBuf {
+    pub(crate) fn identity_path(&self) -> PathBuf {
         self.0.join("identity.key")
     }
 }

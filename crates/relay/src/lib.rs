@@ -22,6 +22,7 @@ mod mesh;
 mod message;
 mod naps;
 pub mod operate;
+mod ownership;
 mod peers;
 mod process;
 mod public;

@@ -3,18 +3,19 @@
 mod inspect;
 mod probe;
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::{eprintln, println};
+use anstream::println;
 use anyhow::Context;
 use lantern_protocol::RelayId;
 use lantern_protocol::founding::{Role, address};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 
-use crate::{Error, Home, Options};
+use crate::{Error, Home, Options, ownership};
 
 /// `EX_IOERR`. The packaged unit does not restart a relay that ends with it.
 const EXIT_DISK_FAILED: u8 = 74;
@@ -99,6 +100,14 @@ struct Run {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let home = Home::new(args.dir);
     match args.command {
+        Command::Init { .. } | Command::Found | Command::Run(_) | Command::Restore { .. } => {
+            ownership::check_not_root_for_another(&home)?;
+            ownership::check_logs_usable(&home)?;
+        }
+        Command::Preflight { .. } => ownership::check_logs_usable(&home)?,
+        Command::Status { .. } | Command::Backup { .. } => {}
+    }
+    match args.command {
         Command::Init {
             cooperative,
             mesh_address,
@@ -153,13 +162,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn serve(home: Home, options: Options) -> anyhow::Result<ExitCode> {
     // The limit on a core dump's size does not stop one that the system pipes to a program.
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    lantern_process::run_as_service();
     match crate::run(home, options) {
+        Err(Error::Replica(_, lantern_replica::Error::Disk(path, error)))
+            if error.kind() == ErrorKind::PermissionDenied =>
+        {
+            Err(Error::Forbidden(path).into())
+        }
         Err(error @ Error::Replica(_, lantern_replica::Error::Disk(..))) => {
-            eprintln!("lantern: {error}");
+            lantern_process::report(&error.into());
             Ok(EXIT_DISK_FAILED.into())
         }
         Err(Error::Moved) => {
             tracing::info!("the directory has given this relay other ports; starting again");
+            lantern_process::flush_log();
             let mut line = std::env::args_os();
             let program = line.next().context("the program has no name")?;
             Err(std::process::Command::new(program).args(line).exec().into())

@@ -89,7 +89,7 @@ impl Status {
         let lengths = held.values().map(|held| held.replica.archive().pages());
         let pages_held = lengths.map(|pages| pages.end - pages.start).min();
         let vitals = Vitals::measure(
-            monitor.home.path(),
+            &monitor.home,
             in_force,
             monitor.me,
             monitor.peers.clock_offsets_ms(),

@@ -1,12 +1,15 @@
 //! The four things that a relay needs of its machine, judged alike before it starts and while it runs.
 
-use std::io;
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 
 use lantern_protocol::{CertifiedPage, Directory, PageHashes, RelayId};
 use lantern_round::Schedule;
+use rustix::fs::statvfs;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
+
+use crate::Home;
 
 const DAY_MS: u64 = 86_400_000;
 /// Time for a volunteer to notice and get a larger disk.
@@ -19,7 +22,7 @@ pub struct Vitals {
     /// How far this clock is ahead of the median of the other relays that answered.
     pub clock_ahead_ms: Option<i64>,
     pub open_file_limit: u64,
-    /// `None` if the disk cannot be asked.
+    /// Of the disk that the logs will fill first. `None` if it cannot be asked.
     pub disk_free_bytes: Option<u64>,
     /// At the full pace. `None` if retention stops the logs from growing first.
     pub disk_days: Option<u64>,
@@ -39,7 +42,7 @@ impl Vitals {
     /// `offsets_ms` has, for each relay reached, how far its clock is ahead of this one. `pages_held`
     /// is the length of the shortest log.
     pub fn measure(
-        folder: &Path,
+        home: &Home,
         directory: &Directory,
         me: RelayId,
         mut offsets_ms: Vec<i64>,
@@ -47,12 +50,14 @@ impl Vitals {
     ) -> Self {
         offsets_ms.sort_unstable();
         let median_ms = offsets_ms.get(offsets_ms.len() / 2);
-        let disk_free_bytes = free_bytes(folder).ok();
+        let days = |disk: &Disk| disk_days(directory, disk, pages_held);
+        let disks = disks(home, directory, me).into_values();
+        let fullest = disks.min_by_key(|it| (days(it).unwrap_or(u64::MAX), it.free_bytes));
         Self {
             clock_ahead_ms: median_ms.map(|offset_ms| offset_ms.saturating_neg()),
             open_file_limit: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
-            disk_free_bytes,
-            disk_days: disk_days(directory, me, disk_free_bytes.unwrap_or(0), pages_held),
+            disk_free_bytes: fullest.as_ref().and_then(|it| it.free_bytes),
+            disk_days: fullest.as_ref().and_then(days),
             relays_reached: offsets_ms.len(),
             other_relays: directory.relays.iter().filter(|r| r.id != me).count(),
         }
@@ -107,18 +112,38 @@ fn finding(check: &'static str, ok: bool, found: String, remedy: &str) -> Findin
     Finding { check, ok, detail }
 }
 
-fn free_bytes(folder: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(folder)?;
-    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+struct Disk {
+    free_bytes: Option<u64>,
+    /// Those whose pages go there.
+    buckets: usize,
 }
 
-fn disk_days(directory: &Directory, me: RelayId, free_bytes: u64, pages_held: u64) -> Option<u64> {
+/// Where the logs are or will be, by device. Any folder on the way may be a mount or a link.
+fn disks(home: &Home, directory: &Directory, me: RelayId) -> BTreeMap<Option<u64>, Disk> {
+    let buckets = |shard| directory.settings.buckets_of(shard).len();
+    let logs = (directory.shards_held_by(me)).map(|it| (home.shard(it), buckets(it)));
+    let mut logs = Vec::from_iter(logs);
+    if logs.is_empty() {
+        logs.push((home.data(), 0));
+    }
+    let mut disks = BTreeMap::new();
+    for (log, buckets) in logs {
+        let folder = log.ancestors().find(|it| it.exists()).unwrap_or(&log);
+        let device = folder.metadata().ok().map(|it| it.dev());
+        let disk = disks.entry(device).or_insert_with(|| Disk {
+            free_bytes: (statvfs(folder).ok()).map(|it| it.f_bavail.saturating_mul(it.f_frsize)),
+            buckets: 0,
+        });
+        disk.buckets += buckets;
+    }
+    disks
+}
+
+fn disk_days(directory: &Directory, disk: &Disk, pages_held: u64) -> Option<u64> {
     let settings = &directory.settings;
     let receipt_bytes = PageHashes::wire_bytes(settings, directory.selection(), settings.pace);
     let page_bytes = CertifiedPage::wire_bytes(settings, settings.pace) + receipt_bytes;
-    let shards = directory.shards_held_by(me);
-    let buckets: usize = shards.map(|shard| settings.buckets_of(shard).len()).sum();
-    let rounds = free_bytes.checked_div((buckets * page_bytes) as u64)?;
+    let rounds = (disk.free_bytes.unwrap_or(0)).checked_div((disk.buckets * page_bytes) as u64)?;
     let fits = |kept: u64| kept.saturating_sub(pages_held) < rounds;
     let grows = !settings.retention_rounds.is_some_and(fits);
     grows.then_some(rounds.saturating_mul(settings.round_ms.into()) / DAY_MS)
