@@ -18,6 +18,22 @@ pub fn answer<T: serde::Serialize>(
     Ok(writeln!(stdout(), "{line}")?)
 }
 
+/// A text of several lines, each after `margin`. It keeps its tabs.
+pub fn quoted(text: &str, margin: &str) -> String {
+    let line = |line: &str| {
+        let cells = Vec::from_iter(line.split('\t').map(plain));
+        format!("{margin}{}", cells.join("\t"))
+    };
+    let text = text.replace("\r\n", "\n");
+    Vec::from_iter(text.split_terminator(is_line_break).map(line)).join("\n")
+}
+
+fn is_line_break(character: char) -> bool {
+    matches!(character, '\n'..='\r' | '\u{85}' | '\u{2028}' | '\u{2029}')
+}
+
+/// A text that stays in its line and its column: tabs and line breaks become spaces.
+///
 /// Escapes what a terminal would act on, and the override that shows text backwards. Other marks of
 /// direction pass, and are closed at the end so that they reorder nothing but their own text.
 pub fn plain(text: &str) -> String {
@@ -31,9 +47,12 @@ pub fn plain(text: &str) -> String {
             END_EMBEDDING | END_ISOLATE => _ = open.pop_if(|end| *end == character),
             _ => {}
         }
-        match character.is_control() || matches!(character, '\u{2028}' | '\u{2029}' | '\u{202e}') {
-            true => plain.extend(character.escape_default()),
-            false => plain.push(character),
+        if character == '\t' || is_line_break(character) {
+            plain.push(' ');
+        } else if character.is_control() || character == '\u{202e}' {
+            plain.extend(character.escape_default());
+        } else {
+            plain.push(character);
         }
     }
     plain.extend(open.into_iter().rev());
@@ -53,7 +72,15 @@ mod tests {
     #[test]
     fn text_cannot_drive_the_terminal() {
         let shown = super::plain("a\x1b[2J\r\u{9b}\u{202e}b, مرحبا");
-        assert_eq!(shown, "a\\u{1b}[2J\\r\\u{9b}\\u{202e}b, مرحبا");
+        assert_eq!(shown, "a\\u{1b}[2J \\u{9b}\\u{202e}b, مرحبا");
+    }
+
+    #[test]
+    fn pasted_white_space_is_shown_as_white_space_and_cannot_leave_the_margin() {
+        let pasted = "Flat 3B\t09:00\r\nb\rc\u{b}d\u{c}e\u{85}f\u{2028}g\u{2029}\nh\n";
+        let lines = "|Flat 3B\t09:00\n|b\n|c\n|d\n|e\n|f\n|g\n|\n|h";
+        assert_eq!(super::quoted(pasted, "|"), lines);
+        assert_eq!(super::plain(pasted), "Flat 3B 09:00  b c d e f g  h ");
     }
 
     #[test]

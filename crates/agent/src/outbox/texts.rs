@@ -5,6 +5,8 @@
 
 use std::collections::HashSet;
 
+use icu_properties::CodePointSetData;
+use icu_properties::props::DefaultIgnorableCodePoint;
 use lantern_notification::MAX_TEXT_BYTES;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -66,9 +68,17 @@ impl Texts {
 pub(super) fn check_text(what: &str, text: &str) -> Result<(), Error> {
     Err(Error::Invalid(match text.len() {
         _ if text.trim().is_empty() => format!("{what} is empty"),
+        _ if !text.chars().any(is_visible) => format!("{what} has nothing that a phone can show"),
         ..=MAX_TEXT_BYTES => return Ok(()),
         bytes => format!("{what} has {bytes} bytes, and the limit is {MAX_TEXT_BYTES}"),
     }))
+}
+
+fn is_visible(character: char) -> bool {
+    const BLANK_BRAILLE: char = '\u{2800}';
+    let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
+    let is_blank = character.is_whitespace() || character == BLANK_BRAILLE;
+    !(is_blank || character.is_control() || ignorable.contains(character))
 }
 
 /// For each variant, who gets it. They have nobody in common.

@@ -9,7 +9,7 @@ use lantern_phone::{
 };
 use serde_json::{Value, json};
 
-use crate::terminal::{plain, time};
+use crate::terminal::{plain, quoted, time};
 
 const CUT_OFF: &str = "CUT OFF: there may be alerts that this phone has not got";
 
@@ -489,10 +489,7 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
             "This corrects an alert that this phone does not have. It is about no other alert here."
         )?;
     }
-    alert
-        .text
-        .lines()
-        .try_for_each(|line| writeln!(out, "  | {}", plain(line)))
+    writeln!(out, "{}", quoted(&alert.text, "  | "))
 }
 
 #[test]

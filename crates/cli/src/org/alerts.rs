@@ -47,6 +47,8 @@ pub enum Command {
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("aim").args(["to", "group", "all", "corrects"]).required(true).multiple(true))]
 pub struct Send {
+    /// The text, or - to read it from standard input.
+    #[arg(value_parser = super::text::read)]
     text: String,
     /// The alert that this corrects. Those who may have it get this one, and so do those still due it, in its place.
     #[arg(long, value_name = "ALERT")]
@@ -91,6 +93,8 @@ pub struct Send {
 #[derive(clap::Args)]
 pub struct Edit {
     alert: AlertId,
+    /// The new text, or - to read it from standard input.
+    #[arg(value_parser = super::text::read)]
     text: Option<String>,
     /// Drop its other texts, before adding any that --text-for gives.
     #[arg(long)]

@@ -9,6 +9,7 @@ mod service;
 mod setup;
 mod show;
 mod status;
+mod text;
 mod time;
 mod upkeep;
 mod word;

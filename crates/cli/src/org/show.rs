@@ -21,9 +21,7 @@ pub fn people(people: &[Named]) -> String {
 }
 
 fn quoted(text: &str) -> String {
-    text.lines()
-        .map(|line| format!("\n  | {}", plain(line)))
-        .collect()
+    format!("\n{}", crate::terminal::quoted(text, "  | "))
 }
 
 /// The times that were set, each with its zone.

@@ -71,11 +71,9 @@ fn describe(status: &Status) -> String {
             "Privacy budget: ε = {spent:.2} spent of {cap} in these 30 days, {lifetime:.2} in all"
         )
     }));
-    for (reason, count) in traffic
-        .offers_refused
-        .iter()
-        .chain(&traffic.receipts_refused)
-    {
+    // They may explain a problem. Without one, they are over.
+    let refusals = (traffic.offers_refused.iter()).chain(&traffic.receipts_refused);
+    for (reason, count) in refusals.filter(|_| !status.problems.is_empty()) {
         lines.push(format!(
             "Refused by a relay since the start, and tried again ({count}): {reason}"
         ));

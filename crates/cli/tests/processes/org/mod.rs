@@ -6,4 +6,5 @@ mod restore;
 mod sending;
 mod service;
 mod status;
+mod streams;
 mod world;

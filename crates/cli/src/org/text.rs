@@ -1,0 +1,30 @@
+//! An alert's text on the command line, where `-` stands for standard input.
+
+use std::io::{Read, stdin};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use lantern_agent::MAX_TEXT_BYTES;
+
+/// Leaves room for a byte order mark and a last line break, so that the agent judges the length.
+const MOST_READ: usize = 2 * MAX_TEXT_BYTES;
+
+pub fn read(argument: &str) -> Result<String> {
+    static IS_READ: AtomicBool = AtomicBool::new(false);
+    if argument != "-" {
+        return Ok(argument.into());
+    }
+    ensure!(
+        !IS_READ.swap(true, Relaxed),
+        "only one text can come from standard input"
+    );
+    let mut bytes = Vec::new();
+    stdin().take(MOST_READ as u64).read_to_end(&mut bytes)?;
+    ensure!(
+        bytes.len() < MOST_READ,
+        "standard input has over {MAX_TEXT_BYTES} bytes, which is the limit for a text"
+    );
+    let text = str::from_utf8(&bytes).context("standard input is not UTF-8 text")?;
+    let text = text.trim_start_matches('\u{feff}');
+    Ok(text.trim_end_matches(['\r', '\n']).into())
+}
