@@ -36,7 +36,7 @@ pub fn routes() -> Router {
     let files = files! {
         "text/css": "console.css";
         "image/svg+xml": "icon.svg";
-        "text/javascript": "api.js", "dom.js", "drafts.js", "enrol.js", "import.js",
+        "text/javascript": "api.js", "decide.js", "dom.js", "drafts.js", "enrol.js", "import.js",
             "import-report.js", "main.js", "mix.js", "people.js", "person.js", "review.js", "send.js",
             "sent.js", "settings.js", "status.js", "texts.js", "time.js", "values.js",
             "versions.js";

@@ -34,8 +34,11 @@ const TOKEN = "lantern-session";
 
 export class Problem extends Error {
   /** @param {{status: number, error: string, refusal?: object | null, people?: Affected}} answer */
-  constructor({ status, error, refusal, people }) {
+  constructor(answer) {
+    const { status, error, refusal, people } = answer;
     super(error);
+    /** The agent's whole answer. @type {Record<string, any>} */
+    this.body = answer;
     this.status = status;
     this.refused = Boolean(refusal);
     this.people = people ?? null;

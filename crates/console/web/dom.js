@@ -48,7 +48,7 @@ export function act(element, work) {
     if (element.ariaBusy) return;
     element.ariaBusy = "true";
     // Polling may take the element off the page before the work fails.
-    const place = element.closest("form, dialog, section") ?? element;
+    const place = element.closest("form, dialog, section, .answering") ?? element;
     complain(place, "");
     try {
       await work();
@@ -78,33 +78,6 @@ export function coalesced(place, work) {
   };
 }
 
-/** The answer that she chose, or "" if she went back.
- * @param {string} title @param {string} text @param {string[]} answers @returns {Promise<string>} */
-export function asked(title, text, answers, back = "Go back") {
-  const dialog = $("dialog", "confirm");
-  $("h2", "confirm-title").textContent = title;
-  $("p", "confirm-text").textContent = text;
-  const button = (/** @type {string} */ label, /** @type {string} */ answer) =>
-    make(
-      "button",
-      { type: "button", className: answer && "primary", onclick: () => dialog.close(answer) },
-      label,
-    );
-  $("div", "confirm-answers").replaceChildren(button(back, ""), ...answers.map((it) => button(it, it)));
-  dialog.returnValue = "";
-  dialog.showModal();
-  return new Promise((resolve) => {
-    dialog.onclose = () => {
-      // A question may quote what is about to be erased. The next may be open already.
-      if (!dialog.open) for (const it of dialog.querySelectorAll("h2, #confirm-text")) it.replaceChildren();
-      resolve(dialog.returnValue);
-    };
-  });
-}
-
-/** @param {string} title @param {string} text @param {string} yes */
-export const confirmed = async (title, text, yes) => (await asked(title, text, [yes])) === yes;
-
 /** Replaces a menu's choices, keeping the chosen one if it is still there.
  * @param {HTMLSelectElement} menu @param {string[][]} choices values and labels */
 export function offer(menu, choices) {
@@ -122,6 +95,9 @@ export const people = (count) => `${number(count)} ${count === 1 ? "person" : "p
 
 /** @param {{id: string, name: string}[]} some */
 export const names = (some) => new Intl.ListFormat("en").format(some.map((it) => isolated(it.name || it.id)));
+
+/** Tells namesakes apart. @param {{id: string, name: string}} person */
+export const nameAndId = ({ id, name }) => (name ? `${isolated(name)} (${isolated(id)})` : isolated(id));
 
 /** The start of a text, in quotes. @param {string} text */
 export function excerpt(text) {

@@ -2,7 +2,8 @@
 
 /** @import {Identified, Listed, Named, PeoplePage} from "./api.js" */
 import { asSeen, findPerson, get, Problem, post } from "./api.js";
-import { $, act, asked, complain, confirmed, make, names, number, own, people } from "./dom.js";
+import { asked, confirmed } from "./decide.js";
+import { $, act, complain, make, names, number, own, people } from "./dom.js";
 
 /** Twenty sheets of paper. */
 const BATCH = 120;

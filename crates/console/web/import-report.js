@@ -1,6 +1,7 @@
 // What an import would do, in words and tables.
 
 /** @import {Named, Person} from "./api.js" */
+import { table } from "./decide.js";
 import { isolated, make, number, own, people, radioGroup } from "./dom.js";
 
 /** @template T @typedef {{count: number, first: T[]}} Counted */
@@ -24,20 +25,6 @@ const CAUSES = {
   new_person: "the id is someone else's now",
   removed: "no longer in the file",
 };
-
-/** @param {string} title @param {string[]} headings @param {(Node | string)[][]} rows */
-function table(title, headings, rows) {
-  if (rows.length === 0) return [];
-  const line = (/** @type {"th" | "td"} */ tag, /** @type {(Node | string)[]} */ cells) =>
-    make("tr", {}, ...cells.map((cell) => make(tag, {}, typeof cell === "string" ? own(cell) : cell)));
-  const element = make("table", {}, line("th", headings), ...rows.map((row) => line("td", row)));
-  const box = make(
-    "div",
-    { className: "scrolling tall", tabIndex: 0, role: "group", ariaLabel: title },
-    element,
-  );
-  return [make("h3", {}, title), box];
-}
 
 /** @param {string} title @param {Counted<unknown>} counted */
 const counting = (title, { count, first }) =>

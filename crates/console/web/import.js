@@ -2,7 +2,8 @@
 
 /** @import {Column, Report} from "./import-report.js" */
 import { Problem, request } from "./api.js";
-import { $, act, coalesced, complain, confirmed, make, names, number, offer, own, people } from "./dom.js";
+import { confirmed } from "./decide.js";
+import { $, act, coalesced, complain, make, names, number, offer, own, people } from "./dom.js";
 import { describe, describeRenamed, describeStops } from "./import-report.js";
 
 const MAX_FILE_MIB = 128;

@@ -1,7 +1,8 @@
 // Logging in and out, and moving between the screens.
 
 import { get, hasSession, logIn, logOut, session } from "./api.js";
-import { $, act, asked, complain, excerpt } from "./dom.js";
+import { asked, resumeDialogs, suspendDialogs } from "./decide.js";
+import { $, act, complain, excerpt } from "./dom.js";
 import * as drafts from "./drafts.js";
 import { showPeople } from "./people.js";
 import { showReview } from "./review.js";
@@ -55,11 +56,12 @@ async function enter() {
   [login.hidden, screens.hidden] = [true, false];
   showStatus();
   navigate();
+  resumeDialogs();
 }
 
-/** A half-written alert stays in its form, to be there if the same person logs in again. */
+/** Forms and questions stay as they are, to be there if the same person logs in again. */
 function askPassphrase() {
-  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  suspendDialogs();
   [login.hidden, screens.hidden] = [false, true];
   passphrase.focus();
 }

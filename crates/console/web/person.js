@@ -2,7 +2,8 @@
 
 /** @import {Listed, Person} from "./api.js" */
 import { asSeen, findPerson, get, Problem, post } from "./api.js";
-import { $, act, asked, complain, confirmed, isolated, make, names, own } from "./dom.js";
+import { asked, confirmed } from "./decide.js";
+import { $, act, complain, isolated, make, names, own } from "./dom.js";
 
 const [editor, fields, newField] = [
   $("dialog", "person"),

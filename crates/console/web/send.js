@@ -3,13 +3,12 @@
 /** @import {Alert, Audience, Draft, Group, Listed, PeoplePage, Tally} from "./api.js" */
 /** @import {Written} from "./drafts.js" */
 import { findAlert, get, Problem, post } from "./api.js";
+import { asked, confirmed } from "./decide.js";
 import {
   $,
   act,
-  asked,
   coalesced,
   complain,
-  confirmed,
   excerpt,
   isolated,
   make,

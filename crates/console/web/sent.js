@@ -2,19 +2,8 @@
 
 /** @import {Alert} from "./api.js" */
 import { findAlert, get, post, session } from "./api.js";
-import {
-  $,
-  act,
-  coalesced,
-  confirmed,
-  excerpt,
-  isolated,
-  make,
-  number,
-  own,
-  people,
-  smallButton,
-} from "./dom.js";
+import { confirmed } from "./decide.js";
+import { $, act, coalesced, excerpt, isolated, make, number, own, people, smallButton } from "./dom.js";
 import { forgetRefusals, refusals } from "./drafts.js";
 import { dropErased, rewrite } from "./send.js";
 import { labelled } from "./texts.js";

@@ -2,7 +2,8 @@
 
 /** @import {Status} from "./api.js" */
 import { download, get, post, session } from "./api.js";
-import { $, act, coalesced, confirmed, isolated, make, number, own, smallButton } from "./dom.js";
+import { confirmed } from "./decide.js";
+import { $, act, coalesced, isolated, make, number, own, smallButton } from "./dom.js";
 import { forgetRefusals } from "./drafts.js";
 import { showStatus } from "./status.js";
 import { time } from "./time.js";

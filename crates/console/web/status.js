@@ -2,7 +2,8 @@
 
 /** @import {Status, Trouble} from "./api.js" */
 import { post, request } from "./api.js";
-import { $, act, coalesced, confirmed, make } from "./dom.js";
+import { confirmed } from "./decide.js";
+import { $, act, coalesced, make } from "./dom.js";
 import { duration, time } from "./time.js";
 
 /** The agent gives up on its own worker after 8 s, so longer than that is a hung process. */
