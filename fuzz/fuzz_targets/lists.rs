@@ -30,6 +30,7 @@ fn pack(layout: Layout, (count, words, merges): List, reader: usize) -> (Vec<Vec
         urgent: false,
         notice: None,
         standing: None,
+        revision_ms: None,
         sent_ms: 0,
         expires_ms: None,
         corrects: None,

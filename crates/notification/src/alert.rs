@@ -19,21 +19,35 @@ use crate::text::{self, MAX_TEXT_BYTES};
 const TIME_BYTES: usize = 6;
 const ID_BYTES: usize = 8;
 pub(crate) const MAX_MESSAGE_BYTES: usize =
-    2 + Standing::BYTES + 2 * (ID_BYTES + TIME_BYTES) + MAX_TEXT_BYTES;
+    2 + Standing::BYTES + 2 * ID_BYTES + 3 * TIME_BYTES + MAX_TEXT_BYTES;
 
 const KIND_BITS: u8 = 0b11;
 const EXPIRES: u8 = 1 << 2;
 const CORRECTS: u8 = 1 << 3;
 const CODING_SHIFT: u32 = 4;
 const URGENT: u8 = 1 << 7;
-/// A notice has all of [`KIND_BITS`], and then a byte with its number above its kind.
+/// With all of [`KIND_BITS`], a second byte follows. It has a notice's number, if any, above the kind.
 const NOTICE_SHIFT: u32 = 2;
 /// In that byte.
 const HAS_STANDING: u8 = 1 << 7;
+const HAS_REVISION: u8 = 1 << 6;
+const STEM_BITS: u32 = 48;
 
-/// Names an alert among one organizer's. Members see it, so it must not be a running count.
+/// Names a version of an alert among one organizer's. Members see it, so no part of it may be a running count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AlertId(pub u64);
+
+impl AlertId {
+    /// The alert's own id, which all its edits and corrections keep.
+    pub fn stem(self) -> u64 {
+        self.0 & ((1 << STEM_BITS) - 1)
+    }
+
+    /// The id of another version of the same alert.
+    pub fn version(self, tag: u16) -> Self {
+        Self(u64::from(tag) << STEM_BITS | self.stem())
+    }
+}
 
 impl fmt::Display for AlertId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -84,6 +98,10 @@ pub struct Content {
     pub standing: Option<Standing>,
     /// When the agent began to send it, which for a late alert is after it was due.
     pub sent_ms: u64,
+    /// When this version was written, if that was not `sent_ms`. Of the versions whose ids have one
+    /// [stem](AlertId::stem), the last written is right. A count would tell of versions that she never got.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision_ms: Option<u64>,
     pub expires_ms: Option<u64>,
     /// The earlier alert that this one corrects. In a notice from release 0.5.0 it is a token, which
     /// is the same for all of one person's enrolments on this phone.
@@ -125,14 +143,19 @@ impl Alert {
         }
         let urgent = u8::from(content.urgent) * URGENT;
         let mut message = vec![urgent | content.kind as u8];
-        if let Some(notice) = content.notice {
+        let more = u8::from(content.standing.is_some()) * HAS_STANDING
+            + u8::from(content.revision_ms.is_some()) * HAS_REVISION
+            + content.notice.map_or(0, |it| (it as u8) << NOTICE_SHIFT);
+        if more != 0 {
             message[0] |= KIND_BITS;
-            let has_standing = u8::from(content.standing.is_some()) * HAS_STANDING;
-            message.push(has_standing | (notice as u8) << NOTICE_SHIFT | content.kind as u8);
-            message.extend(content.standing.into_iter().flat_map(Standing::encode));
+            message.push(more | content.kind as u8);
         }
+        message.extend(content.standing.into_iter().flat_map(Standing::encode));
         message.extend(content.id.0.to_be_bytes());
         put_time(&mut message, content.sent_ms)?;
+        if let Some(revision_ms) = content.revision_ms {
+            put_time(&mut message, revision_ms)?;
+        }
         if let Some(expires_ms) = content.expires_ms {
             message[0] |= EXPIRES;
             put_time(&mut message, expires_ms)?;
@@ -214,6 +237,7 @@ impl Content {
             notice: None,
             standing: None,
             sent_ms,
+            revision_ms: None,
             expires_ms: None,
             corrects: None,
             text: text.into(),
@@ -237,7 +261,7 @@ impl Content {
         };
         let kind = [Kind::Vote, Kind::Eviction, Kind::Safety];
         let kind = *kind.get(usize::from(more & KIND_BITS))?;
-        let notice = match (more & !HAS_STANDING) >> NOTICE_SHIFT {
+        let notice = match (more & !(HAS_STANDING | HAS_REVISION)) >> NOTICE_SHIFT {
             0 => None,
             number => Some(*Notice::ALL.get(usize::from(number) - 1)?),
         };
@@ -251,6 +275,7 @@ impl Content {
         };
         let id = AlertId(number(true, ID_BYTES)??);
         let sent_ms = number(true, TIME_BYTES)??;
+        let revision_ms = number(more & HAS_REVISION != 0, TIME_BYTES)?;
         let expires_ms = number(flags & EXPIRES != 0, TIME_BYTES)?;
         let corrects = number(flags & CORRECTS != 0, ID_BYTES)?.map(AlertId);
         let mut text = text::decompress((flags & !URGENT) >> CODING_SHIFT, rest)?;
@@ -264,6 +289,7 @@ impl Content {
             notice,
             standing,
             sent_ms,
+            revision_ms,
             expires_ms,
             corrects,
             text: String::from_utf8(text).ok()?,

@@ -26,7 +26,7 @@ pub(crate) struct Announcements {
     sent: usize,
     /// Silent corrections that came ahead of unread pages, in which a version may be that is not silent.
     held: Vec<Identity>,
-    /// Corrections that have been silent so far.
+    /// Alerts that have been silent so far. Any may turn out to correct one that is not.
     silenced: BTreeSet<Identity>,
 }
 
@@ -68,15 +68,18 @@ impl Announcements {
 impl State {
     /// A correction is announced if anything that it corrects would be, whichever of them comes first.
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
+        if self.inbox.is_outdated(&alert) {
+            return;
+        }
         // Silence is for good, so while these differ it takes both.
         let times_ms = [self.announcing_time_ms(now), self.time_ms(now)];
         let silences_at = |it, ms| (self.preferences).silences(it, ms, self.run.zone);
         let silences = |it| times_ms.iter().all(|ms| silences_at(it, *ms));
         let silent = silences(&alert) && self.inbox.corrected(&self.member, &alert).all(silences);
         let (identity, announcements) = (alert.identity(), &mut self.announcements);
+        announcements.silenced.extend(silent.then_some(identity));
         if silent && alert.corrects.is_some() {
             announcements.held.push(identity);
-            announcements.silenced.insert(identity);
         } else {
             announcements.add(identity, silent);
         }

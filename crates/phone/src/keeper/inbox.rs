@@ -1,7 +1,8 @@
 //! The alerts that a phone holds, and what it remembers of those that were deleted.
 //!
-//! An alert and its corrections are a *thread*, in which each is corrected by all the later ones. How
-//! an alert stands follows from what is held, and not from the order in which it came.
+//! The versions of one alert are a *thread*: those whose ids have one stem, and those that name another
+//! as corrected. Each is corrected by all with a higher revision. How an alert stands follows from
+//! what is held, and not from the order in which it came.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,8 @@ const REMEMBER_DELETED_MS: u64 = 30 * 86_400_000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Alert {
+    /// Of two versions of one alert, that with the higher is right.
+    pub revision_ms: u64,
     pub organizer: OrganizerId,
     /// From the signed directory.
     pub organizer_name: String,
@@ -66,10 +69,17 @@ pub struct InboxEntry {
 pub(crate) struct Inbox {
     /// Each with when the phone got it, on the federation's clock.
     alerts: BTreeMap<Identity, (Alert, u64)>,
-    /// Each alert under its own id, and under the one that it corrects.
-    mentions: BTreeSet<(AlertId, Identity)>,
+    /// Each alert under the stem of its own id, and of the one that it corrects.
+    mentions: BTreeSet<(u64, Identity)>,
     /// So that pages which are read again bring nothing back.
-    pub deleted: Vec<(Identity, u64)>,
+    pub deleted: Vec<(Identity, Deleted)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Deleted {
+    pub got_ms: u64,
+    /// Zero if it never came.
+    pub revision_ms: u64,
 }
 
 pub(super) type Identity = (OrganizerId, u32, AlertId);
@@ -79,6 +89,7 @@ impl Alert {
         let published_ms = Some(verified.published_ms());
         let content = verified.into_content();
         Self {
+            revision_ms: content.revision_ms.unwrap_or(content.sent_ms),
             organizer: to.organizer,
             organizer_name: name.into(),
             enrolment: to.number,
@@ -99,17 +110,33 @@ impl Alert {
         (self.organizer, self.enrolment, self.id)
     }
 
-    fn mentions(&self) -> impl Iterator<Item = (AlertId, Identity)> + use<> {
+    fn mentions(&self) -> impl Iterator<Item = (u64, Identity)> + use<> {
         let identity = self.identity();
-        (self.corrects.into_iter().chain([self.id])).map(move |id| (id, identity))
+        (self.corrects.into_iter().chain([self.id])).map(move |id| (id.stem(), identity))
     }
 
-    /// For two alerts of one thread. What either says of the other outweighs the organizer's clock.
-    fn is_before(&self, other: &Self) -> bool {
-        let place = |it: &Self| (it.corrects.is_some(), it.sent_ms, it.id);
-        self.id != other.id
-            && self.corrects != Some(other.id)
-            && (other.corrects == Some(self.id) || place(self) < place(other))
+    fn place(&self) -> (u64, u64, AlertId) {
+        (self.revision_ms, self.sent_ms, self.id)
+    }
+}
+
+/// The versions of one alert that a phone has.
+struct Thread<'a> {
+    /// In the order of their revisions.
+    versions: Vec<&'a Alert>,
+    /// The ids that any of them names as corrected.
+    named: BTreeSet<AlertId>,
+}
+
+impl Thread<'_> {
+    /// Releases before 0.6.0 sent no revision, and a restored agent may have sent an original late. So
+    /// what one version says of another outweighs the time.
+    fn is_before(&self, one: &Alert, other: &Alert) -> bool {
+        let is_original = |it: &Alert| it.corrects.is_none() && self.named.contains(&it.id);
+        let place = |it: &Alert| (!is_original(it), it.place());
+        one.id != other.id
+            && one.corrects != Some(other.id)
+            && (other.corrects == Some(one.id) || place(one) < place(other))
     }
 }
 
@@ -158,22 +185,41 @@ impl Inbox {
                     .corrects
                     .map(|id| (alert.organizer, alert.enrolment, id));
                 let to_come = original.filter(|it| !self.alerts.contains_key(it));
-                (self.deleted).extend(to_come.into_iter().chain([identity]).map(|it| (it, got_ms)));
+                let note = |revision_ms| Deleted {
+                    got_ms,
+                    revision_ms,
+                };
+                self.deleted.extend(to_come.map(|it| (it, note(0))));
+                self.deleted.push((identity, note(alert.revision_ms)));
             }
         }
         before - self.alerts.len()
     }
 
+    /// Whether she has deleted a later version, without which this one would pass for right.
+    pub fn is_outdated(&self, alert: &Alert) -> bool {
+        self.deleted.iter().any(|((organizer, enrolment, id), it)| {
+            (*organizer, *enrolment, id.stem())
+                == (alert.organizer, alert.enrolment, alert.id.stem())
+                && it.revision_ms > alert.revision_ms
+        })
+    }
+
     pub fn forget_deleted(&mut self, cursor_ms: u64) {
-        (self.deleted).retain(|(_, got_ms)| cursor_ms < got_ms + REMEMBER_DELETED_MS);
+        (self.deleted).retain(|(_, it)| cursor_ms < it.got_ms + REMEMBER_DELETED_MS);
     }
 
     /// `is_ahead` is whether any page before the alert's is still to be read.
     pub fn entry(&self, member: &Member, alert: &Alert, is_ahead: bool, now_ms: u64) -> InboxEntry {
-        let original_sent_ms = self.corrected(member, alert).map(|it| it.sent_ms).max();
+        let earlier = Vec::from_iter(self.corrected(member, alert));
+        let original_sent_ms = earlier.iter().map(|it| it.sent_ms).max();
         let lacks_original = alert.corrects.is_some() && original_sent_ms.is_none();
         InboxEntry {
-            alert: alert.clone(),
+            alert: Alert {
+                // Its agent may not have known that another had sent her an earlier version.
+                corrects: alert.corrects.or(earlier.first().map(|it| it.id)),
+                ..alert.clone()
+            },
             expired: alert.expires_ms.is_some_and(|ms| ms <= now_ms),
             corrected_by: self.corrections(member, alert).last().map(|it| it.id),
             original_sent_ms,
@@ -189,15 +235,15 @@ impl Inbox {
         member: &Member,
         alert: &'a Alert,
     ) -> impl Iterator<Item = &'a Alert> + use<'a> {
-        (self.thread(member, alert).into_iter()).filter(|it| it.is_before(alert))
+        let thread = self.thread(member, alert);
+        (thread.versions.clone().into_iter()).filter(move |it| thread.is_before(it, alert))
     }
 
     /// The alerts in the inbox that correct `alert`, the latest last.
     pub fn corrections(&self, member: &Member, alert: &Alert) -> Vec<&Alert> {
-        let mut later = self.thread(member, alert);
-        later.retain(|it| alert.is_before(it));
-        later.sort_by_key(|it| (it.sent_ms, it.id));
-        later
+        let thread = self.thread(member, alert);
+        let versions = thread.versions.iter().copied();
+        versions.filter(|it| thread.is_before(alert, it)).collect()
     }
 
     /// She may have enrolled again between the two. Equal tokens show that. Different ones rule it out,
@@ -247,7 +293,7 @@ impl Inbox {
     }
 
     /// A correction may name the thread's first alert or any later one.
-    fn thread(&self, member: &Member, alert: &Alert) -> Vec<&Alert> {
+    fn thread(&self, member: &Member, alert: &Alert) -> Thread<'_> {
         let mut ids = Vec::from_iter(alert.mentions().map(|(id, _)| id));
         let (mut seen, mut thread) = (BTreeSet::new(), BTreeMap::new());
         while let Some(id) = ids.pop() {
@@ -264,6 +310,12 @@ impl Inbox {
                 }
             }
         }
-        thread.into_values().collect()
+        let mut versions = Vec::from_iter(thread.into_values());
+        versions.sort_by_key(|it| it.place());
+        let named = versions.iter().filter_map(|it| it.corrects);
+        Thread {
+            named: named.chain(alert.corrects).collect(),
+            versions,
+        }
     }
 }

@@ -21,7 +21,7 @@ pub(crate) use announcements::{Announcement, Announcements};
 pub use enrolment::{EnrolmentState, EnrolmentStatus};
 pub use event::{Event, Fork};
 pub use inbox::{Alert, InboxEntry};
-pub(crate) use inbox::{Inbox, NO_ENROLMENT};
+pub(crate) use inbox::{Deleted, Inbox, NO_ENROLMENT};
 pub use member::{Joined, Left, Member};
 pub use preferences::{Preferences, QuietHours};
 pub(crate) use state::{Progress, Record, RunStatus, State};

@@ -76,6 +76,77 @@ fn all_but_the_latest_are_marked_and_a_correction_of_nothing_held_says_so() {
     }
 }
 
+/// A version of one alert, from an agent that takes it for her first, or that knows of version 0.
+fn revised(nth: u64, sent: u64, is_plain: bool) -> Content {
+    let id = |nth| AlertId(7).version(100 - nth as u16);
+    Content {
+        revision_ms: Some(BEGINS_MS - 100 + nth),
+        corrects: (nth > 0 && !is_plain).then(|| id(0)),
+        ..Content::new(id(nth), Kind::Vote, BEGINS_MS + sent, nth.to_string())
+    }
+}
+
+#[test]
+fn in_any_life_of_an_inbox_the_highest_revision_alone_stands_whoever_sent_what_when() {
+    for seed in 0..60 {
+        let (phone, rng) = (&mut phone(), &mut StdRng::seed_from_u64(seed));
+        let (mut held, mut deleted) = (std::collections::BTreeSet::new(), None);
+        deliver(phone, nth(50, None));
+        let is_plain: [bool; 6] = rng.random();
+        for sent in 0..10 {
+            let next = rng.random_range(0..6);
+            let told = deliver(phone, revised(next, sent, is_plain[next as usize]));
+            let is_new = Some(next) > deleted && held.insert(next);
+            assert_eq!(told.is_some(), is_new, "seed {seed}");
+            if is_new && rng.random_bool(0.15) {
+                phone.1.delete(&[revised(next, 0, true).id]).unwrap();
+                held.retain(|it| *it > next);
+                deleted = Some(next);
+            }
+            let mut entries = phone.1.entries(at(BEGINS_MS));
+            entries.retain(|it| it.alert.id != id(50) || it.corrected_by.is_some());
+            assert_eq!(entries.len(), held.len(), "seed {seed}");
+            for entry in entries {
+                let it: u64 = entry.alert.text.parse().unwrap();
+                let last = held.last().filter(|last| **last > it);
+                let is_first = held.first() == Some(&it);
+                let names_one = it > 0 && !is_plain[it as usize];
+                assert_eq!(
+                    (
+                        entry.corrected_by,
+                        entry.alert.corrects.is_some(),
+                        entry.lacks_original
+                    ),
+                    (
+                        last.map(|it| revised(*it, 0, true).id),
+                        names_one || !is_first,
+                        names_one && is_first
+                    ),
+                    "seed {seed}: {it} of {held:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_muted_edit_is_announced_after_all_if_its_urgent_first_text_comes_later() {
+    let phone = &mut phone();
+    phone.1.preferences.muted = vec![Kind::Vote];
+    let (first, edit) = (revised(0, 9, true), revised(1, 1, true));
+    assert_eq!(told(deliver(phone, edit.clone())), [(edit.id, false)]);
+    let (world, state) = phone;
+    world.send_content(Content {
+        urgent: true,
+        ..first.clone()
+    });
+    world.publish(1);
+    let (page, mut events) = (&world.pages[1], Vec::new());
+    let report = Report::Pages(vec![verified(world, &page.bytes)]);
+    state.apply(report, at(page.saved_ms), &mut events).unwrap();
+    assert_eq!(told(events), [(first.id, true), (edit.id, true)]);
+}
+
 #[test]
 fn a_correction_is_announced_if_anything_that_it_corrects_would_be() {
     let urgent = Content {

@@ -6,8 +6,12 @@
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use super::rows::Rows;
+use super::rows::{ALERT, DELETED, Key, Rows, encode};
 use super::table;
+use crate::keeper::Deleted;
+
+const OLD_DELETED: Key = (3, 0);
+const OLD_ALERT: i64 = 5;
 
 pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
     let mut old = Rows::default();
@@ -23,8 +27,76 @@ pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
 pub(super) fn convert(mut rows: Rows) -> Rows {
     let generation = rows.generation().filter(|_| rows.is_whole());
     // Each change of shape is one call here, which takes out old rows and puts in new ones.
+    give_revisions(&mut rows);
     if let Some(generation) = generation {
         rows.seal(generation);
     }
     rows
+}
+
+/// Versions were ordered by when they were sent, so that is each one's revision.
+fn give_revisions(rows: &mut Rows) {
+    type UpToSent = (u32, String, u32, Option<String>, String, u32, bool, u64);
+    type Identity = (u32, u32, String);
+    for key in Vec::from_iter(rows.0.keys().copied().filter(|it| it.0 == OLD_ALERT)) {
+        if let Some((.., sent_ms)) = rows.get::<UpToSent>(key)
+            && let Some(old) = rows.0.remove(&key)
+        {
+            let new = [&encode(&sent_ms)[..], &old].concat();
+            rows.0.insert((ALERT, key.1), new.into());
+        }
+    }
+    if let Some(old) = rows.get::<Vec<(Identity, u64)>>(OLD_DELETED) {
+        let revision_ms = 0;
+        let new = old.into_iter().map(|(it, got_ms)| {
+            (
+                it,
+                Deleted {
+                    got_ms,
+                    revision_ms,
+                },
+            )
+        });
+        rows.0.insert(DELETED, encode(&Vec::from_iter(new)));
+    }
+    rows.0.remove(&OLD_DELETED);
+}
+
+#[test]
+fn an_alert_of_release_0_5_has_its_time_for_its_revision_and_a_deleted_one_stays_so() {
+    let start = (
+        3u32,
+        "Ana",
+        1u32,
+        Some("Bo"),
+        "00000000000000aa",
+        2u32,
+        true,
+        5_000u64,
+    );
+    let end = (
+        Some(6_000u64),
+        None::<u64>,
+        Some("00000000000000bb"),
+        "Hall",
+        9u64,
+        7_000u64,
+    );
+    let deleted = vec![((3u32, 1u32, "00000000000000bb"), 4_000u64)];
+    let old = [
+        ((OLD_ALERT, 8), encode(&(start, end))),
+        (OLD_DELETED, encode(&deleted)),
+    ];
+    let new = convert(Rows(old.into()));
+    let (alert, got_ms): (crate::Alert, u64) = new.get((ALERT, 8)).unwrap();
+    assert_eq!(
+        (alert.revision_ms, &*alert.text, got_ms),
+        (5_000, "Hall", 7_000)
+    );
+    let deleted: Vec<((u32, u32, crate::AlertId), Deleted)> = new.get(DELETED).unwrap();
+    assert_eq!(
+        (Some(deleted[0].0.2), deleted[0].1.got_ms),
+        (alert.corrects, 4_000)
+    );
+    assert!(new.0.len() == 2 && convert(new.clone()) == new);
 }

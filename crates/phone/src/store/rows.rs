@@ -18,9 +18,9 @@ pub(super) const MANIFEST: Key = (0, 0);
 /// The member and her preferences. Nothing can stand in for a lost key, or a lost proxy.
 pub(super) const MEMBER: Key = (1, 0);
 const RECORD: Key = (2, 0);
-const DELETED: Key = (3, 0);
+pub(super) const DELETED: Key = (20, 0);
 pub(super) const DIRECTORY: i64 = 4;
-const ALERT: i64 = 5;
+pub(super) const ALERT: i64 = 21;
 const FORK: i64 = 6;
 const ANNOUNCEMENTS: Key = (7, 0);
 /// What each enrolment has opened. Within the member's row, every alert would make that look like an erasure.

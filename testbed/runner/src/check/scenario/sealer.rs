@@ -43,6 +43,7 @@ impl Sealer<'_> {
             urgent: false,
             notice: None,
             standing: None,
+            revision_ms: None,
             sent_ms: now_ms(),
             expires_ms: None,
             corrects: None,
