@@ -8,6 +8,8 @@ use rusqlite::ErrorCode;
 use rusqlite::ffi::SQLITE_IOERR_SHORT_READ;
 use serde::{Deserialize, Serialize};
 
+use crate::Departure;
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The alert is sound, but the outbox cannot take it now. Nothing of it will be sent.
@@ -27,6 +29,8 @@ pub enum Error {
         "nothing was changed, because a name is new for {0}; say whether that is the same person or someone new"
     )]
     Renamed(Affected),
+    #[error("nothing was changed, because {}; say whether they have left it, or it has been renamed", departures(.0))]
+    Departures(Vec<Departure>),
     #[error("only the agent's own passphrase allows that")]
     Forbidden,
     #[error("log in first")]
@@ -123,6 +127,14 @@ fn unknown_person(id: &str) -> String {
     match id.starts_with("uid:") {
         true => "the person whom you chose is no longer on the roster".into(),
         false => format!("nobody on the roster has the id {id:?}"),
+    }
+}
+
+fn departures(all: &[Departure]) -> String {
+    let first = all.first().map_or("", |it| &it.text);
+    match all.len() {
+        ..=1 => first.into(),
+        count => format!("{first} (the first of {count} such questions)"),
     }
 }
 

@@ -43,12 +43,14 @@ pub use profile::Login;
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
 pub use roster::choices::{Choice, Role};
+pub use roster::departures::{Departure, Naming, Regrouping};
 pub use roster::headings;
 pub use roster::names::{group_key, id_key, is_within, search_key, value_key};
 pub use roster::person::{
     Answered, Arrival, Change, Enrolment, Group, Identified, Invited, LeftBehind, Listed,
     MAX_PEOPLE, Named, Others, PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,
 };
+pub use roster::renamings::{Answer, Answers, Label};
 pub use roster::roles::{Heading, Meaning, Roles};
 pub use roster::upsert::{NO_VERSION, Renamed, Upsert};
 pub use roster::values::Tally;

@@ -1,5 +1,6 @@
 //! A long list of changes to the roster, made whole or not at all.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::sync::OwnedMutexGuard;
@@ -7,7 +8,7 @@ use tokio::sync::OwnedMutexGuard;
 use super::people::ROW_SLICE;
 use super::{Agent, job, slices};
 use crate::worker::Worker;
-use crate::{Change, Error, Upserted};
+use crate::{Answer, Change, Error, Regrouping, Upserted};
 
 /// Nothing changes until it is committed. From then on it finishes, even after a crash.
 pub struct Import {
@@ -33,6 +34,27 @@ impl Agent {
             failure: None,
             _only_one: only_one,
         })
+    }
+
+    /// For working out ahead what an import with these answers would rename, and what it would be asked.
+    pub async fn regrouping(&self, answers: Vec<Answer>) -> Result<Regrouping, Error> {
+        self.index_fields(&answers).await?;
+        self.call(move |worker| worker.regrouping(&answers)).await
+    }
+
+    /// Fails where that import's commit would.
+    pub async fn check_regrouping(&self, regrouping: Regrouping) -> Result<(), Error> {
+        self.call(move |worker| worker.check_regrouping(&regrouping))
+            .await
+    }
+
+    /// A slice at a time, so that the look-up that follows holds up no alert.
+    async fn index_fields(&self, answers: &[Answer]) -> Result<(), Error> {
+        let renamed = answers.iter().filter(|it| it.renamed_to.is_some());
+        for field in BTreeSet::from_iter(renamed.filter_map(|it| it.field.clone())) {
+            self.values(field).await?;
+        }
+        Ok(())
     }
 }
 
@@ -61,8 +83,18 @@ impl Import {
     }
 
     /// Returns once every change has been made. A [`Change::Replace`] counts as an update.
-    pub async fn commit(mut self) -> Result<Upserted, Error> {
+    pub async fn commit(self) -> Result<Upserted, Error> {
+        self.commit_answering(Vec::new()).await
+    }
+
+    /// The same, with what has been renamed and what people have left.
+    pub async fn commit_answering(mut self, answers: Vec<Answer>) -> Result<Upserted, Error> {
         self.failure.take().map_or(Ok(()), Err)?;
+        self.agent.index_fields(&answers).await?;
+        self.agent
+            .call(move |worker| worker.answer_import(&answers))
+            .await?;
+        while !self.agent.call(Worker::vet_import).await? {}
         let applied = self.agent.call(Worker::commit_import).await?;
         applied.await.or(Err(Error::Stopped))?
     }

@@ -10,8 +10,8 @@ use crate::roster::uid::Uid;
 use crate::roster::upsert::check_distinct;
 use crate::worker::Worker;
 use crate::{
-    Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
-    PeoplePage, PeopleQuery, Person, Print, ReplyOutcome, Roles, TakenBack, Tally, Upsert,
+    Affected, Answer, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named,
+    Others, PeoplePage, PeopleQuery, Person, Print, ReplyOutcome, Roles, TakenBack, Tally, Upsert,
     Upserted,
 };
 
@@ -23,11 +23,20 @@ impl Agent {
     /// Adds people, and replaces the details of those whose ids are known, all or none. Enrolments
     /// and opt-outs are kept. Each change of name needs an answer.
     pub async fn upsert(&self, people: Vec<impl Into<Upsert>>) -> Result<Upserted, Error> {
+        self.upsert_answering(people, Vec::new()).await
+    }
+
+    /// The same, with what has been renamed and what people have left. With no people it only renames.
+    pub async fn upsert_answering(
+        &self,
+        people: Vec<impl Into<Upsert>>,
+        answers: Vec<Answer>,
+    ) -> Result<Upserted, Error> {
         let people = Vec::<Upsert>::from_iter(people.into_iter().map(Into::into));
         people.iter().try_for_each(|it| it.person.check())?;
         let mut import = self.begin_import().await?;
         self.check_distinct(&people).await?;
-        if people.len() <= ROW_SLICE {
+        if people.len() <= ROW_SLICE && answers.is_empty() {
             return self.call(|worker| worker.upsert(people)).await;
         }
         let (mut changes, mut undecided);
@@ -38,7 +47,7 @@ impl Agent {
             import.push(changes).await?;
         }
         match undecided.count {
-            0 => import.commit().await,
+            0 => import.commit_answering(answers).await,
             _ => Err(Error::Renamed(undecided)),
         }
     }

@@ -98,7 +98,7 @@ pub struct AlertStatus {
     pub texts: Option<Texts>,
     /// With `texts`, how many get each of them, and last how many get `text`.
     pub readers: Vec<u64>,
-    /// The groups, fields and values that it names and that are wholly or partly gone, or were when it started.
+    /// The groups, fields and values that it names and that nobody has, or had when it started.
     pub missing: Vec<String>,
     pub merge: bool,
     pub send_ms: u64,

@@ -1,14 +1,11 @@
 //! From a draft to an alert: whom it is for, when it goes, and whether it breaks a rule.
 
-use std::collections::BTreeSet;
-
 use lantern_notification::AlertId;
 use lantern_protocol::fresh;
 use rand::RngExt;
 use roaring::RoaringBitmap;
 
 use super::alert::{Draft, State};
-use super::audience::Filter;
 use super::stored::Stored;
 use super::submission::{Example, Submission};
 use super::table::Outbox;
@@ -18,7 +15,6 @@ use crate::error::Error;
 use crate::roster::Roster;
 use crate::roster::person::check_label;
 use crate::store::Store;
-use crate::{group_key, value_key};
 
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
@@ -150,8 +146,8 @@ impl Checker<'_> {
             let reason = "whom it would go to has changed since the preview; look at that again";
             return Err(Error::Conflict(reason.into()));
         }
-        if alert.send_ms > self.now_ms {
-            alert.bearers = self.bearers(&alert, original.as_ref().map(|it| &it.1))?;
+        if self.is_due(&alert) {
+            self.note_left_out(&mut alert)?;
         }
         let mut merges = submission.merges;
         if alert.merge {
@@ -180,6 +176,7 @@ impl Checker<'_> {
     /// trying: [`check`](Self::check) meets it again, and reports it unless the draft is a repeat.
     pub fn try_ahead(&self, submission: &mut Submission) {
         if let Some(field) = submission.unindexed.last() {
+            let field = self.roster.renamings.field(field).unwrap_or(field);
             if self.roster.index_ahead(self.store, field).unwrap_or(true) {
                 submission.unindexed.pop();
             }
@@ -193,15 +190,16 @@ impl Checker<'_> {
         let merges = MERGE_SLICE * USUAL_FIELDS / fields.fold(USUAL_FIELDS, usize::max);
         let slice: RoaringBitmap = ahead.iter().take(merges.max(1)).collect();
         let recipients = &slice & self.roster.enrolled();
-        let tried = (self.readers(draft.texts.as_ref(), &recipients)).and_then(|readers| {
-            let texts = texts::all(draft.texts.as_ref(), &draft.text);
-            (submission.merges).try_on(
-                (self.store, &self.roster.roles),
-                texts,
-                &readers,
-                &recipients,
-            )
-        });
+        let tried =
+            (self.readers(self.texts_of(draft).as_ref(), &recipients)).and_then(|readers| {
+                let texts = texts::all(draft.texts.as_ref(), &draft.text);
+                (submission.merges).try_on(
+                    (self.store, &self.roster.roles),
+                    texts,
+                    &readers,
+                    &recipients,
+                )
+            });
         submission.ahead = Some(tried.map(|()| ahead - slice).unwrap_or_default());
     }
 
@@ -218,8 +216,8 @@ impl Checker<'_> {
         let inherited = original.as_ref().filter(|_| draft.kind.is_none());
         let mut alert = Stored {
             // An id may become another's.
-            to: draft.to.renamed(|ids| self.roster.uids(ids)),
-            texts: draft.texts.clone().filter(|it| !it.variants.is_empty()),
+            to: (self.by_todays_names(&draft.to)).renamed(|ids| self.roster.uids(ids)),
+            texts: self.texts_of(draft),
             kind: inherited.map_or(draft.own_kind(), |it| it.1.kind),
             urgent: draft.urgent,
             merge: draft.merge,
@@ -237,36 +235,16 @@ impl Checker<'_> {
             alert.id = AlertId(u64::from_be_bytes(alert.fingerprint.as_chunks().0[0]));
             alert.aliases.push(self.key_id(key));
         }
-        let mut audience = match &original {
+        if let Some((_, earlier)) = &original {
+            self.inherit_left_out(&mut alert, earlier);
+        }
+        let audience = match &original {
             Some((_, earlier)) if submission.edits.is_some() => {
                 self.edit(&mut alert, earlier, draft)?
             }
             Some((number, it)) => self.correct(&mut alert, (*number, it), submission)?,
-            None => self.audience(&draft.to)?,
+            None => self.audience(&draft.to, &alert.left_out)?,
         };
-        let kept = original.as_ref().filter(|it| it.1.to == alert.to);
-        self.note_excepted(&mut alert, kept.map(|it| &it.1))?;
-        if let Some((_, earlier)) = &original {
-            let mut exempt = earlier.former_groups.exempt();
-            if kept.is_none() {
-                let heirs = self.keep_heirs_out(&mut alert, earlier)?;
-                let renamed = self.keep_blanked_out(&mut alert, earlier)? | &heirs;
-                // A renaming is only inferred, so it yields to a name that she adds afterwards.
-                let named = |it: &Stored| self.named(&[], it.to.mix().map_or(&[], |it| &it.people));
-                exempt |= (&audience & &renamed) - named(earlier);
-                exempt &= named(&alert);
-                audience -= renamed - &exempt;
-                alert.excepted = alert.excepted.map(|it| it | (heirs - &exempt));
-            }
-            // A later version may leave out again what this one does not.
-            if left_out(&alert).is_empty() {
-                alert.former_groups = earlier.former_groups.clone();
-            }
-            if alert.to.filters().is_empty() {
-                alert.former_fields = earlier.former_fields.clone();
-            }
-            alert.former_groups.set_exempt(exempt);
-        }
         if let Some(send_ms) = send_ms {
             (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(self.basis));
         }
@@ -274,54 +252,6 @@ impl Checker<'_> {
             (alert.send_ms, alert.waits.send) = (self.now_ms, self.basis);
         }
         Ok((alert, original, audience))
-    }
-
-    /// For a new audience: those whom a group that it still leaves out has under a later name.
-    fn keep_heirs_out(&self, alert: &mut Stored, earlier: &Stored) -> Result<RoaringBitmap, Error> {
-        let heirs_of = |groups: &[String]| earlier.former_groups.heirs(self.roster, groups);
-        let heirs = heirs_of(left_out(alert));
-        if heirs.is_empty() {
-            return Ok(heirs);
-        }
-        // An alert knows the groups of only one moment, and a further one may have changed since.
-        let known = BTreeSet::from_iter(left_out(earlier).iter().map(|it| group_key(it)));
-        let is_further = |name: &String| {
-            !known.contains(&group_key(name)) && heirs_of(std::slice::from_ref(name)).is_empty()
-        };
-        if left_out(alert).iter().any(is_further) {
-            let reason = "a group that it leaves out seems to be renamed for some; leave out the \
-                          new name too, or cancel it and write a new alert";
-            return Err(Error::Invalid(reason.into()));
-        }
-        alert.former_groups = earlier.former_groups.clone();
-        Ok(heirs)
-    }
-
-    /// For a new audience: those who would pass as blank only because a field is being renamed.
-    fn keep_blanked_out(
-        &self,
-        alert: &mut Stored,
-        earlier: &Stored,
-    ) -> Result<RoaringBitmap, Error> {
-        let passes_blanks = |it: &&Filter| it.values.iter().any(|it| value_key(it).is_empty());
-        let (former, mut all, mut is_unclear) =
-            (&earlier.former_fields, RoaringBitmap::new(), false);
-        for filter in alert.to.filters().iter().filter(passes_blanks) {
-            let (blanked, is_gone) = former.blanked(self.roster, self.store, &filter.field)?;
-            let is_further = blanked.is_empty() && !earlier.to.filters().contains(filter);
-            is_unclear |= is_gone || is_further;
-            all |= blanked;
-        }
-        if all.is_empty() {
-            return Ok(all);
-        }
-        if is_unclear {
-            let reason = "a field that it is narrowed by seems to be renamed for some; narrow it \
-                          by the new name instead, or cancel it and write a new alert";
-            return Err(Error::Invalid(reason.into()));
-        }
-        alert.former_fields = former.clone();
-        Ok(all)
     }
 
     /// A wait is over by any clock, but only receipts can say that a time has come.
@@ -364,9 +294,9 @@ impl Checker<'_> {
         (alert.corrects, alert.after_ms) = (old.corrects, old.after_ms);
         alert.place = old.place.clone();
         alert.urgent |= old.urgent && old.corrects.is_some();
-        if !draft.to.is_unset() && draft.to != self.worded(old) {
+        if !draft.to.is_unset() && self.by_todays_names(&draft.to) != self.worded(old) {
             (alert.place.line, alert.place.follows) = (None, false);
-            return self.audience_after(&draft.to, old);
+            return self.audience(&draft.to, &alert.left_out);
         }
         alert.to = old.to.clone();
         self.audience_now(old)
@@ -374,10 +304,6 @@ impl Checker<'_> {
 }
 
 type Plan = (Stored, Option<(u32, Stored)>, RoaringBitmap);
-
-fn left_out(alert: &Stored) -> &[String] {
-    alert.to.mix().map_or(&[], |it| &it.except_groups)
-}
 
 fn check_limits(alert: &Stored) -> Result<(), Error> {
     let invalid = |reason: &str| Err(Error::Invalid(reason.into()));

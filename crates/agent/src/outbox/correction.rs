@@ -60,7 +60,7 @@ impl Checker<'_> {
         if follows {
             return self.audience_now(original);
         }
-        let audience = self.audience_after(&draft.to, original)?;
+        let audience = self.audience(&draft.to, &alert.left_out)?;
         if original.state.is_open() && !self.covers(&audience, original)? {
             return Err(Error::Conflict(
                 "that alert is still to go to others; correct it for all of its recipients, or \

@@ -5,19 +5,20 @@ use roaring::RoaringBitmap;
 use super::alert::State;
 use super::audience::{Audience, Filter, Mix};
 use super::check::Checker;
-use super::heirs::{FormerFields, FormerGroups};
+use super::left_out::LeftOut;
 use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
 use crate::error::Error;
 
-/// How many of the groups that an alert leaves out are looked at one by one.
-const NAMED_GROUPS: usize = 8;
-
 impl Checker<'_> {
     /// For a draft, in which a name that leads to nobody is a mistake.
-    pub(super) fn audience(&self, to: &Audience) -> Result<RoaringBitmap, Error> {
+    pub(super) fn audience(
+        &self,
+        to: &Audience,
+        left_out: &LeftOut,
+    ) -> Result<RoaringBitmap, Error> {
         let roster = self.roster;
-        match to {
+        match &self.by_todays_names(to) {
             Audience::Everyone => Ok(roster.present().clone()),
             Audience::Group(name) => roster.group(name).cloned(),
             Audience::People(ids) => ids.iter().map(|id| roster.enrolled_number(id)).collect(),
@@ -32,25 +33,9 @@ impl Checker<'_> {
                 (mix.except_people.iter()).try_for_each(|it| roster.number(it).map(drop))?;
                 match self.unheld_values(mix)?.first() {
                     Some(it) => Err(Error::Invalid(format!("nobody on the roster has {it}"))),
-                    None => self.mixed(mix, None),
+                    None => self.mixed(mix, left_out),
                 }
             }
-        }
-    }
-
-    /// For a draft that takes the place of `earlier`. The same mix is for the same people, however it is
-    /// worded.
-    pub(super) fn audience_after(
-        &self,
-        to: &Audience,
-        earlier: &Stored,
-    ) -> Result<RoaringBitmap, Error> {
-        let audience = self.audience(to)?;
-        match to.mix() {
-            Some(mix) if to.renamed(|ids| self.roster.uids(ids)) == earlier.to => {
-                self.mixed(mix, Some(earlier))
-            }
-            _ => Ok(audience),
         }
     }
 
@@ -66,8 +51,8 @@ impl Checker<'_> {
             Audience::People(_) => Ok(alert.recipients.clone()),
             // It was looked up before the list began.
             _ if self.roster.summary.importing => Ok(alert.recipients.clone()),
-            Audience::Mix(mix) => self.mixed(mix, Some(alert)),
-            to => self.audience(to),
+            Audience::Mix(mix) => self.mixed(mix, &alert.left_out),
+            to => self.audience(to, &alert.left_out),
         };
         let audience = match audience {
             Err(Error::UnknownGroup(_)) => RoaringBitmap::new(),
@@ -86,27 +71,19 @@ impl Checker<'_> {
         now.address(self.audience_now(alert)? & self.roster.enrolled());
         if !self.roster.summary.importing {
             now.readers = self.readers(alert.texts.as_ref(), &now.recipients)?;
-            now.missing = self.missing(alert)?;
         }
+        now.missing = self.missing(alert)?;
+        self.note_left_out(&mut now)?;
         self.outbox.series_of(self.store, alert)?.thread(&mut now);
         Ok(now)
     }
 
-    /// `earlier` is the alert, if it has been accepted.
-    fn mixed(&self, mix: &Mix, earlier: Option<&Stored>) -> Result<RoaringBitmap, Error> {
-        let mut people = self.taken_in(mix) - self.excepted(mix, earlier);
+    fn mixed(&self, mix: &Mix, left_out: &LeftOut) -> Result<RoaringBitmap, Error> {
+        let mut people = self.taken_in(mix) - self.excepted(mix, left_out);
         for Filter { field, values } in &mix.only {
             people &= self.roster.holders(self.store, field, values)?;
-            // Everyone is blank under a field that has been renamed.
-            if let Some(earlier) = earlier {
-                let (blanked, is_most) =
-                    earlier
-                        .former_fields
-                        .blanked(self.roster, self.store, field)?;
-                people -= blanked - earlier.former_groups.exempt();
-                if is_most || !self.roster.has_field(self.store, field)? {
-                    people &= &earlier.recipients;
-                }
+            if let Some(failed) = left_out.by_field(field) {
+                people -= failed & self.roster.blank(self.store, field)?;
             }
         }
         Ok(people)
@@ -120,66 +97,14 @@ impl Checker<'_> {
         }
     }
 
-    /// Renaming a group must not let its members in. So its heirs stay out, and if it is gone, all who
-    /// were left out when the `earlier` alert was accepted.
-    fn excepted(&self, mix: &Mix, earlier: Option<&Stored>) -> RoaringBitmap {
-        let mut people = self.named(&mix.except_groups, &mix.except_people);
-        if let Some(it) = earlier {
-            let former = &it.former_groups;
-            people |= former.heirs(self.roster, &mix.except_groups) - former.exempt();
-            if self.lacks_any(&mix.except_groups) {
-                people |= it.excepted.clone().unwrap_or_default();
-            }
-        }
-        people
-    }
-
-    /// Notes whom its mix leaves out. `earlier` is the alert that it has the mix from.
-    pub(super) fn note_excepted(
-        &self,
-        alert: &mut Stored,
-        earlier: Option<&Stored>,
-    ) -> Result<(), Error> {
-        let Some(mix) = alert.to.mix() else {
-            return Ok(());
-        };
-        let is_half = self.roster.summary.importing;
-        let is_renamed = |it: &Stored| {
-            self.lacks_any(&mix.except_groups)
-                || !it
-                    .former_groups
-                    .heirs(self.roster, &mix.except_groups)
-                    .is_empty()
-        };
-        alert.former_groups = match earlier {
-            Some(it) if is_half || is_renamed(it) => it.former_groups.clone(),
-            _ => FormerGroups::new(self.roster, &mix.except_groups),
-        };
-        let kept = earlier
-            .filter(|_| is_half)
-            .and_then(|it| it.excepted.clone());
-        alert.excepted = Some(kept.unwrap_or_else(|| self.excepted(mix, earlier)));
-        let mut is_kept = is_half;
-        for (it, filter) in earlier
+    /// Those whom it leaves out by name or by group.
+    pub fn excepted(&self, mix: &Mix, left_out: &LeftOut) -> RoaringBitmap {
+        let earlier = mix
+            .except_groups
             .iter()
-            .flat_map(|it| mix.only.iter().map(move |filter| (it, filter)))
-        {
-            is_kept = is_kept
-                || !it
-                    .former_fields
-                    .blanked(self.roster, self.store, &filter.field)?
-                    .0
-                    .is_empty();
-        }
-        alert.former_fields = match earlier.filter(|_| is_kept) {
-            Some(it) => it.former_fields.clone(),
-            None => FormerFields::new(self.roster, self.store, &mix.only)?,
-        };
-        Ok(())
-    }
-
-    fn lacks_any(&self, groups: &[String]) -> bool {
-        groups.iter().any(|it| self.roster.group(it).is_err())
+            .filter_map(|it| left_out.by_group(it));
+        let now = self.named(&mix.except_groups, &mix.except_people);
+        earlier.fold(now, |all, it| all | it)
     }
 
     /// Its audience as a draft would give it, with today's ids.
@@ -215,51 +140,20 @@ impl Checker<'_> {
 
     /// What an alert names that nobody on the roster has any more, in words.
     pub fn missing(&self, alert: &Stored) -> Result<Vec<String>, Error> {
+        if self.roster.summary.importing {
+            return Ok(alert.missing.clone());
+        }
         let mut missing = Vec::new();
         if let Some(mix) = alert.to.mix() {
             let groups = mix.groups.iter().chain(&mix.except_groups);
             let gone = groups.filter(|it| self.roster.group(it).is_err());
             missing.extend(gone.map(|name| format!("the group {name:?}")));
             missing.extend(self.unheld_values(mix)?);
-            if missing.is_empty() {
-                missing = self.partly_renamed(mix, alert)?;
-            }
         }
         if let Some(Texts { field, variants }) = &alert.texts {
             missing.extend(self.unheld(field, variants.iter().flat_map(|it| &it.values))?);
         }
-        missing.extend(self.dwindled(alert)?);
         Ok(missing)
-    }
-
-    /// What still has its name, but keeps people out under what is taken for a later one.
-    fn partly_renamed(&self, mix: &Mix, alert: &Stored) -> Result<Vec<String>, Error> {
-        let has_heirs = |name: &&String| {
-            let heirs = (alert.former_groups).heirs(self.roster, std::slice::from_ref(name));
-            !heirs.is_empty()
-        };
-        // Each look goes through all groups, so a long list is not searched for the one.
-        let any = !alert
-            .former_groups
-            .heirs(self.roster, &mix.except_groups)
-            .is_empty();
-        let group = mix
-            .except_groups
-            .iter()
-            .take(NAMED_GROUPS)
-            .filter(|_| any)
-            .find(has_heirs);
-        let mut renamed = Vec::from_iter(any.then(|| match group {
-            Some(name) => format!("the group {name:?} as it was"),
-            None => "a group as it was".into(),
-        }));
-        for Filter { field, .. } in &mix.only {
-            let (blanked, _) = alert
-                .former_fields
-                .blanked(self.roster, self.store, field)?;
-            renamed.extend((!blanked.is_empty()).then(|| format!("the field {field:?} as it was")));
-        }
-        Ok(renamed)
     }
 
     fn unheld_values(&self, mix: &Mix) -> Result<Vec<String>, Error> {

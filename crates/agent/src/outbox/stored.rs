@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::{AlertStatus, State};
 use super::audience::Audience;
-use super::dwindled::Bearers;
-use super::heirs::{FormerFields, FormerGroups};
+use super::left_out::LeftOut;
 use super::series::Place;
 use super::texts::{self, Readers, Texts};
 use super::threads::Threads;
@@ -55,22 +54,16 @@ pub struct Stored {
     pub texts: Option<Texts>,
     /// While it is scheduled, only a forecast.
     pub readers: Readers,
-    /// Those whom its mix left out when it was accepted.
-    pub excepted: Option<RoaringBitmap>,
-    /// What it names that was wholly or partly gone when it started.
+    /// While it is scheduled, only what it has from earlier versions.
+    pub left_out: LeftOut,
+    /// What it names that was gone when it started.
     pub missing: Vec<String>,
     pub waits: Waits,
-    /// Only while it is scheduled.
-    pub former_groups: FormerGroups,
     pub place: Place,
     /// While it is scheduled, only a forecast.
     pub threads: Threads,
     /// Those who are no longer among its recipients, and may have it.
     pub former: RoaringBitmap,
-    /// Only while it is scheduled.
-    pub former_fields: FormerFields,
-    /// As they were when it was accepted, and only while it is scheduled.
-    pub bearers: Bearers,
 }
 
 impl Row for Stored {
@@ -107,15 +100,12 @@ impl Stored {
             after_ms: 0,
             texts: None,
             readers: Readers::default(),
-            excepted: None,
+            left_out: LeftOut::default(),
             missing: Vec::new(),
             waits: Waits::default(),
-            former_groups: FormerGroups::default(),
             place: Place::default(),
             threads: Threads::default(),
             former: RoaringBitmap::new(),
-            former_fields: FormerFields::default(),
-            bearers: Bearers::default(),
         }
     }
 
@@ -127,7 +117,6 @@ impl Stored {
 
     pub fn start(&mut self, now_ms: u64) {
         (self.state, self.started_ms) = (State::Queued, Some(now_ms.max(self.after_ms + 1)));
-        (self.former_groups, self.former_fields, self.bearers) = Default::default();
         if self.recipients.len() <= FEW_PEOPLE {
             self.unsure = self.recipients.clone();
         }

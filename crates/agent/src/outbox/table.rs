@@ -64,6 +64,8 @@ pub struct Outbox {
     pub counts: Counts,
     /// The queued alerts that have merge fields.
     pub merging: RoaringBitmap,
+    /// The scheduled alerts that name a group or a field.
+    pub(super) watching: RoaringBitmap,
     /// For each queued alert, those whose text cannot be made. They are tried again when the
     /// outbox is next queued.
     pub held: BTreeMap<u32, RoaringBitmap>,
@@ -176,6 +178,9 @@ impl Outbox {
         if alert.merge && alert.state == State::Queued {
             self.merging.insert(number);
         }
+        if alert.is_watching() {
+            self.watching.insert(number);
+        }
         if !alert.waits.is_empty() {
             self.with_waits.insert(number);
         }
@@ -188,6 +193,7 @@ impl Outbox {
         }
         self.undecided.remove(&(alert.send_ms, number));
         self.merging.remove(number);
+        self.watching.remove(number);
         self.with_waits.remove(number);
     }
 
@@ -210,6 +216,7 @@ impl Outbox {
         self.undecided.clear();
         self.expiries.clear();
         self.merging.clear();
+        self.watching.clear();
         self.with_waits.clear();
         self.followed = None;
         self.held.clear();

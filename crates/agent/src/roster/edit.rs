@@ -392,7 +392,14 @@ impl<'a> Edit<'a> {
         summary.former_phones += former_phones.len() as u32;
         summary.edits += u64::from(!self.entries.is_empty());
         summary.removals += u64::from(self.changes.is_removal);
+        let people = self.entries.values().filter_map(|(_, after)| match after {
+            Entry::Present(record) => Some(&record.person),
+            _ => None,
+        });
+        let roles = self.roles.as_ref().unwrap_or(&self.roster.roles);
+        let renamings = self.roster.renamings.without_reused(roles, people);
         store.transaction(|| {
+            renamings.iter().try_for_each(|it| store.put(0, it))?;
             let mut entries = self.entries.iter();
             entries.try_for_each(|(number, (_, after))| store.put(*number, after))?;
             let mut phones = former_phones.iter();
@@ -417,6 +424,9 @@ impl<'a> Edit<'a> {
             also()
         })?;
         self.roster.summary = self.summary;
+        if let Some(renamings) = renamings {
+            self.roster.renamings = renamings;
+        }
         let lost = self.changes.lost_phone.iter();
         self.changes.former_buckets = lost
             .filter_map(|it| Some((it, self.roster.bucket(it)?)))

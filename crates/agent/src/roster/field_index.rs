@@ -69,7 +69,7 @@ impl Values {
 
 /// Her values' keys and spellings, under any spelling of the field's name. Only a heading that
 /// stands for groups has several.
-fn values<'a>(roles: &Roles, person: &'a Person, field: &str) -> Vec<(String, &'a str)> {
+pub(super) fn values<'a>(roles: &Roles, person: &'a Person, field: &str) -> Vec<(String, &'a str)> {
     let keyed =
         |value: &'a str| Some((value_key(value), value.trim())).filter(|it| !it.0.is_empty());
     let mut spellings = person.fields.iter().filter(|it| group_key(it.0) == field);

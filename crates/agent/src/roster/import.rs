@@ -5,13 +5,20 @@
 
 use std::ops::ControlFlow;
 
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::departures::{Regrouping, Watched};
 use super::edit::{Changes, Edit, roster_full};
 use super::index::Roster;
-use super::person::{Change, Upserted};
+use super::person::{Change, Person, Upserted};
+use super::roles::Roles;
+use super::rows;
 use crate::error::Error;
-use crate::store::{Row, Store, Table};
+use crate::store::{Row, Store, Table, unless_damaged};
+
+/// People whom one step reads: about ten milliseconds' work.
+const OTHERS_SLICE: usize = 2_000;
 
 #[derive(Serialize, Deserialize)]
 struct Slice(Vec<Change>);
@@ -46,10 +53,129 @@ pub fn stage(roster: &Roster, store: &Store, slice: Vec<Change>, added: u64) -> 
     Ok(added)
 }
 
-pub fn commit(roster: &mut Roster, store: &Store) -> Result<(), Error> {
+/// Takes the staged slices through a [`Regrouping`], and then anyone else on whom that bears.
+pub struct Vetting {
+    pub regrouping: Regrouping,
+    /// As the slices have them, if they change any.
+    roles: Option<Roles>,
+    next_slice: u32,
+    /// Those whose details the slices replace, or whom they remove.
+    listed: RoaringBitmap,
+    next_other: Option<u32>,
+}
+
+impl Vetting {
+    pub fn new(regrouping: Regrouping) -> Self {
+        Self {
+            regrouping,
+            roles: None,
+            next_slice: 0,
+            listed: RoaringBitmap::new(),
+            next_other: Some(0),
+        }
+    }
+
+    /// It starts again if alerts name more than they did.
+    pub fn watch(&mut self, watched: Watched) {
+        if !self.regrouping.watched.covers(&watched) {
+            self.regrouping.watched = watched;
+            self.restart();
+        }
+    }
+
+    fn restart(&mut self) {
+        self.regrouping.restart();
+        (self.next_slice, self.next_other) = (0, Some(0));
+    }
+
+    /// Does one slice, and returns whether nothing is left.
+    pub fn step(&mut self, roster: &Roster, store: &Store) -> Result<bool, Error> {
+        if self.regrouping.is_idle() {
+            return Ok(true);
+        }
+        let number = self.next_slice;
+        if let Some(Slice(mut changes)) = store.find(number)? {
+            self.next_slice += 1;
+            if self.follow(roster, store, &mut changes)? {
+                store.put(number, &Slice(changes))?;
+            }
+            return Ok(false);
+        }
+        let Some(from) = self
+            .next_other
+            .filter(|_| self.regrouping.reaches_everyone())
+        else {
+            return Ok(true);
+        };
+        let (mut others, mut changes) = (roster.present().range(from..), Vec::new());
+        for other in (others.by_ref().take(OTHERS_SLICE)).filter(|it| !self.listed.contains(*it)) {
+            if let Some(record) = unless_damaged(rows::record(store, other))? {
+                let mut after = record.person.clone();
+                self.regrouping.follow(&record.person, &mut after)?;
+                changes.extend((after != record.person).then_some(Change::Put(after)));
+            }
+        }
+        self.next_other = others.next();
+        if from == 0 && self.regrouping.after != *self.roles.as_ref().unwrap_or(&roster.roles) {
+            changes.push(Change::Roles(self.regrouping.after.clone()));
+        }
+        if !changes.is_empty() {
+            store.put(number, &Slice(changes))?;
+            self.next_slice += 1;
+        }
+        Ok(false)
+    }
+
+    /// Returns whether a renaming has altered any of them.
+    pub fn follow(
+        &mut self,
+        roster: &Roster,
+        store: &Store,
+        changes: &mut [Change],
+    ) -> Result<bool, Error> {
+        if self.regrouping.is_idle() {
+            return Ok(false);
+        }
+        let mut is_altered = false;
+        for change in changes {
+            let (holder, is_same, after) = match change {
+                Change::Put(person) => (roster.number(&person.id), true, Some(person)),
+                Change::Move { from, person } => (roster.number(from), true, Some(person)),
+                Change::Replace(person) => (roster.number(&person.id), false, Some(person)),
+                Change::Remove(id) => (roster.number(id), false, None),
+                Change::Roles(roles) if self.roles.is_none() => {
+                    self.regrouping.set_roles(roles.clone());
+                    self.roles = Some(roles.clone());
+                    self.restart();
+                    return Ok(is_altered);
+                }
+                Change::Roles(_) | Change::OptOut(_) => continue,
+            };
+            let holder = holder.ok();
+            self.listed.extend(holder);
+            let Some(after) = after else {
+                continue;
+            };
+            let record = holder.filter(|_| is_same);
+            let record = record.map(|it| unless_damaged(rows::record(store, it)));
+            let before = record.transpose()?.flatten().map(|it| it.person);
+            let given = Person::clone(after);
+            self.regrouping.follow(&before.unwrap_or_default(), after)?;
+            is_altered |= *after != given;
+        }
+        Ok(is_altered)
+    }
+}
+
+/// `also` writes in the same transaction.
+pub fn commit(
+    roster: &mut Roster,
+    store: &Store,
+    also: impl FnOnce() -> Result<(), Error>,
+) -> Result<(), Error> {
     let mut edit = Edit::new(roster, store);
     edit.summary.importing = true;
-    edit.commit().map(drop)
+    edit.commit_with(also).map(drop)
 }
 
 /// Applies the next slice of the committed import, or ends it if there is none.

@@ -11,6 +11,7 @@ use super::field_index::Values;
 use super::names::group_key;
 use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
+use super::renamings::Renamings;
 use super::roles::Roles;
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
 use super::told::Told;
@@ -38,6 +39,8 @@ pub struct Roster {
     fields: BTreeMap<String, u32>,
     pub(super) values: Values,
     pub roles: Roles,
+    /// What drafts may still call by an earlier name.
+    pub renamings: Renamings,
     invitations: HashMap<u64, u32>,
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
@@ -60,6 +63,7 @@ impl Roster {
             fields: BTreeMap::new(),
             values: Values::default(),
             roles: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
+            renamings: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             invitations: HashMap::new(),
             phones: BTreeSet::new(),
             former_phones: BTreeMap::new(),

@@ -5,6 +5,7 @@
 
 pub mod choices;
 mod cut_offs;
+pub mod departures;
 mod edit;
 mod enrolment;
 mod field_index;
@@ -17,6 +18,7 @@ pub mod names;
 mod opt_outs;
 pub mod person;
 mod ratchet;
+pub mod renamings;
 pub mod roles;
 pub mod rows;
 mod spellings;

@@ -85,6 +85,21 @@ impl Roles {
         (self.find(key)).is_some_and(|it| !it.is_field && matches!(it.meaning, Meaning::Groups(_)))
     }
 
+    /// Whether the heading has given anyone a group.
+    pub(super) fn gives_groups(&self, heading: &str) -> bool {
+        (self.find(heading)).is_some_and(|it| matches!(it.meaning, Meaning::Groups(_)))
+    }
+
+    /// A heading that has given a group gives it under its `new` name too.
+    pub(super) fn give_too<'a>(&mut self, new: impl Fn(&str) -> Option<&'a String>) {
+        for heading in &mut self.headings {
+            if let Meaning::Groups(given) = &mut heading.meaning {
+                let names = given.iter().filter_map(|it| new(it));
+                given.extend(Vec::from_iter(names.map(|it| group_key(it))));
+            }
+        }
+    }
+
     /// Her values under the heading with this key, if it stands for the id, the name or groups.
     pub(super) fn view<'a>(&self, person: &'a Person, key: &str) -> Option<Vec<&'a str>> {
         let gave = |it: &Heading, group: &str| matches!(&it.meaning, Meaning::Groups(given) if given.contains(group));
@@ -326,7 +341,7 @@ pub(super) fn check_new_id(before: &Person, after: &Person) -> Result<(), Error>
 }
 
 /// Her value under any spelling of the field with this key, or a blank.
-fn field<'a>(person: &'a Person, key: &str) -> &'a str {
+pub(super) fn field<'a>(person: &'a Person, key: &str) -> &'a str {
     let spellings = person.fields.iter().filter(|it| group_key(it.0) == key);
     let mut values = spellings.map(|(_, value)| value.trim());
     values.find(|it| !it.is_empty()).unwrap_or_default()

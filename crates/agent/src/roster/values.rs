@@ -102,6 +102,11 @@ impl Roster {
         })
     }
 
+    /// Those who have no value for the field.
+    pub fn blank(&self, store: &Store, field: &str) -> Result<RoaringBitmap, Error> {
+        self.holders(store, field, &[String::new()])
+    }
+
     /// The `most` commonest values among `people`.
     pub fn tally(
         &self,

@@ -62,6 +62,7 @@ pub(crate) enum Table {
     Lately = 39,
     Roles = 40,
     FormerIds = 41,
+    Renamings = 42,
     CutOffs = 50,
     LeaveChecks = 51,
     Told = 52,
@@ -85,6 +86,7 @@ impl Table {
             Self::Import => "an import",
             Self::CutOffs | Self::LeaveChecks | Self::Told => "a phone that was cut off",
             Self::Roles => "the roles of columns",
+            Self::Renamings => "the earlier names of groups",
             Self::FormerIds => "a person's earlier ids",
             Self::Timetables | Self::Bookings => "a timetable",
         })

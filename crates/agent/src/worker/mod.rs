@@ -19,6 +19,7 @@ mod permission;
 mod preview;
 mod prints;
 mod progress;
+mod regroup;
 mod reload;
 mod repair;
 mod restarts;
@@ -85,6 +86,8 @@ pub struct Worker {
     roster: Roster,
     ratchet: Ratchet,
     prints: Prints,
+    /// Of the import that is staged.
+    vetting: Option<import::Vetting>,
     import_waiter: Option<ImportWaiter>,
     /// Jobs that wait for the roster to be whole.
     waiting: Vec<Job>,
@@ -111,6 +114,7 @@ impl Worker {
             roster: Roster::load(&store, &listing.directories.latest().settings)?,
             ratchet: Ratchet::load(&store)?,
             prints: Prints::default(),
+            vetting: None,
             import_waiter: None,
             waiting: Vec::new(),
             keys: Keys::load(&store, clock.instant())?,
@@ -134,13 +138,11 @@ impl Worker {
         self.outbox = Outbox::load(&self.store, self.clock.wall_ms())?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
-        let mut without_bearers = Vec::new();
         for number in &self.outbox.open.numbers {
             let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))? else {
                 continue;
             };
             self.outbox.doubts.handle_forgotten(number, &alert);
-            without_bearers.extend(alert.lacks_bearers().then_some(number));
             for id in alert.ids().filter(|_| !alert.is_notice) {
                 if self.store.alert_numbers(id.0)? != [number] {
                     let _unwritten = self.store.index_alert(id.0, number);
@@ -152,17 +154,7 @@ impl Worker {
         self.follow_lost_write()?;
         self.requeue()?;
         self.assume_review();
-        for number in without_bearers {
-            // They only serve a warning, and the next start tries again.
-            let _unnoted = self.note_bearers(number);
-        }
         Ok(())
-    }
-
-    fn note_bearers(&mut self, number: u32) -> Result<(), Error> {
-        let alert = self.outbox.read(&self.store, number)?;
-        let bearers = self.checker().bearers(&alert, None)?;
-        (self.outbox).change(&self.store, number, |it| it.bearers = bearers)
     }
 
     /// Most notices are about cover, and end here without a change of thread.

@@ -110,10 +110,11 @@ impl Worker {
     }
 
     pub fn upsert(&mut self, people: Vec<impl Into<Upsert>>) -> Result<Upserted, Error> {
-        let (changes, undecided) = self.plan_upserts(people, Affected::default())?;
+        let (mut changes, undecided) = self.plan_upserts(people, Affected::default())?;
         if undecided.count > 0 {
             return Err(Error::Renamed(undecided));
         }
+        self.check_departures(&mut changes)?;
         self.edit(|edit| {
             let mut counts = Upserted::default();
             for change in changes {
@@ -205,6 +206,7 @@ impl Worker {
         {
             return Err(error);
         }
+        self.vetting = None;
         import::discard(&self.roster, &self.store)?;
         Ok(!self.roster.summary.importing)
     }
@@ -215,8 +217,7 @@ impl Worker {
 
     /// The answer comes once it has all been applied.
     pub fn commit_import(&mut self) -> Result<oneshot::Receiver<Result<Upserted, Error>>, Error> {
-        self.look_up_scheduled()?;
-        import::commit(&mut self.roster, &self.store)?;
+        self.commit_vetted()?;
         let (sender, answer) = oneshot::channel();
         self.import_waiter = Some((sender, Upserted::default()));
         Ok(answer)

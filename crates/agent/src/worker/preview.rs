@@ -121,7 +121,8 @@ impl Worker {
         left_out: RoaringBitmap,
         most: usize,
     ) -> Result<Vec<Unmatched>, Error> {
-        let unnamed = left_out - alert.excepted.clone().unwrap_or_default();
+        let excepted = |it| self.checker().excepted(it, &alert.left_out);
+        let unnamed = left_out - alert.to.mix().map(excepted).unwrap_or_default();
         let unmatched = |it: &crate::Filter| {
             let dropped = &unnamed - self.roster.holders(&self.store, &it.field, &it.values)?;
             Ok(Unmatched {

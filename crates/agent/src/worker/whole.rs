@@ -43,6 +43,8 @@ impl Worker {
                 continue;
             }
             let mut now = self.checker().looked_up(&alert)?;
+            // It has yet to start.
+            now.left_out = alert.left_out;
             if is_named {
                 now.address(alert.recipients);
             }

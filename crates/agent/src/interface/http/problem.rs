@@ -5,7 +5,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 
-use crate::{Affected, Error, Refusal};
+use crate::{Affected, Departure, Error, Refusal};
 
 /// The body of every answer that is not a success.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct Problem {
     /// Those whom it concerns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people: Option<Affected>,
+    /// What a change to the roster must say before it is made.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departures: Vec<Departure>,
 }
 
 /// Puts axum's own refusals in the form of a [`Problem`], and keeps answers out of caches.
@@ -46,6 +49,7 @@ impl Problem {
             error,
             refusal: None,
             people: None,
+            departures: Vec::new(),
         }
     }
 }
@@ -64,9 +68,11 @@ impl From<Error> for Problem {
             }
             Error::Locked => StatusCode::LOCKED,
             Error::WrongPassphrase | Error::LoggedOut => StatusCode::UNAUTHORIZED,
-            Error::KeyReused | Error::Conflict(_) | Error::SharedPhone(_) | Error::Renamed(_) => {
-                StatusCode::CONFLICT
-            }
+            Error::KeyReused
+            | Error::Conflict(_)
+            | Error::SharedPhone(_)
+            | Error::Renamed(_)
+            | Error::Departures(_) => StatusCode::CONFLICT,
             Error::Stopped | Error::Unresponsive => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
@@ -76,6 +82,7 @@ impl From<Error> for Problem {
             Error::Unmergeable(people) | Error::SharedPhone(people) | Error::Renamed(people) => {
                 problem.people = Some(people)
             }
+            Error::Departures(all) => problem.departures = all,
             _ => {}
         }
         problem

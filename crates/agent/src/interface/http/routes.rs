@@ -22,8 +22,8 @@ use super::{bodies, downloads};
 use crate::outbox::submission::Submission;
 use crate::roster::person::{check_batch, check_limit};
 use crate::{
-    Agent, AlertId, AlertsQuery, Decisions, Draft, Error, Lock, Login, Others, PeopleQuery,
-    Preferences, Shown, Upsert,
+    Agent, AlertId, AlertsQuery, Answers, Decisions, Draft, Error, Lock, Login, Others,
+    PeopleQuery, Preferences, Shown, Upsert,
 };
 
 /// The worker answers between any two pieces of work, so one that takes longer is stuck.
@@ -127,8 +127,18 @@ async fn people(agent: Agent, Query(query): Query<PeopleQuery>) -> impl IntoResp
     agent.people(query).await.map(Json)
 }
 
-async fn upsert(agent: Agent, Json(people): Json<Vec<Upsert>>) -> impl IntoResponse {
-    agent.upsert(people).await.map(Json)
+#[derive(Deserialize)]
+struct Answering {
+    #[serde(default)]
+    answers: Answers,
+}
+
+async fn upsert(
+    agent: Agent,
+    Query(Answering { answers }): Query<Answering>,
+    Json(people): Json<Vec<Upsert>>,
+) -> impl IntoResponse {
+    agent.upsert_answering(people, answers.0).await.map(Json)
 }
 
 async fn remove(agent: Agent, Json(ids): Json<Vec<String>>) -> impl IntoResponse {

@@ -4,7 +4,7 @@ use rand::distr::{Alphanumeric, SampleString};
 
 use super::steps::*;
 use super::*;
-use crate::{Concern, Filter, Mix, Person, State, Tally, Texts, Variant};
+use crate::{Change, Concern, Filter, Mix, Person, State, Tally, Texts, Variant};
 
 const PEOPLE: usize = 300;
 const LANGUAGES: [&str; 6] = ["Spanish", "English", " spanish. ", "English", "", "Tagalog"];
@@ -48,8 +48,8 @@ impl Bench {
     fn change(&mut self, ids: impl Iterator<Item = usize>, change: impl Fn(&mut Person)) {
         let mut people = Vec::from_iter(ids.map(person));
         people.iter_mut().for_each(change);
-        self.worker()
-            .upsert(people.into_iter().map(same).collect())
+        let changes = people.into_iter().map(Change::Put).collect();
+        self.import(changes, serde_json::json!([{"left": true}]))
             .unwrap();
     }
 
@@ -182,7 +182,7 @@ fn narrowing_says_what_it_leaves_out() {
 }
 
 #[test]
-fn renaming_a_group_that_is_left_out_lets_none_of_it_in() {
+fn emptying_a_group_that_is_left_out_gives_a_warning() {
     let mut bench = bench(false);
     let draft = mixed(serde_json::json!({"everyone": true, "except_groups": ["Stewards"]}));
     let alert = bench.sent(later(draft, SOON_MS));
@@ -191,12 +191,12 @@ fn renaming_a_group_that_is_left_out_lets_none_of_it_in() {
     assert!(warning.contains("Stewards"), "{warning}");
     bench.restart();
     bench.drain_after(alert);
-    assert_eq!(bench.phones_with("mixed"), PEOPLE - 3);
+    assert_eq!(bench.phones_with("mixed"), PEOPLE);
     assert_eq!(bench.alert(alert).missing, ["the group \"Stewards\""]);
 }
 
 #[test]
-fn renaming_the_value_that_a_scheduled_text_is_for_gives_a_warning() {
+fn emptying_the_value_that_a_scheduled_text_is_for_gives_a_warning() {
     let mut bench = bench(false);
     let draft = translated(to_all("Come at six"), &[("Spanish", "Venga a las seis")]);
     let alert = bench.sent(later(draft, SOON_MS));
@@ -294,23 +294,4 @@ fn an_edit_keeps_someone_who_was_named_and_is_between_phones() {
     }
     bench.drain_after(alert);
     assert_eq!(bench.texts("new"), ["due"]);
-}
-
-#[test]
-fn renaming_a_group_or_a_value_for_all_but_a_few_gives_a_warning() {
-    let mut bench = bench(false);
-    let draft = translated(to_group("North", "Come"), &[("Spanish", "Venga")]);
-    let alert = bench.sent(later(draft, SOON_MS));
-    let rename = |it: &mut Person| {
-        it.groups = ["North Side".into()].into();
-        it.fields = [("Language".into(), "Castellano".into())].into();
-    };
-    bench.change(1..40, rename);
-    assert_eq!(bench.warning(Concern::NoRecipients), None);
-    bench.change(40..PEOPLE, rename);
-    bench.restart();
-    let warning = bench.warning(Concern::NoRecipients).unwrap();
-    assert!(warning.contains("North") && warning.contains("Spanish"));
-    bench.drain_after(alert);
-    assert_eq!(bench.alert(alert).missing.len(), 2);
 }

@@ -8,13 +8,21 @@ use crate::{AlertId, AlertStatus, Person, Renamed, Upsert};
 pub const SOON_MS: u64 = 120_000;
 
 impl Bench {
+    /// She has left any other group.
     pub fn put(&mut self, id: &str, name: &str, groups: &[&str]) {
         let person = Person {
             name: name.into(),
             groups: groups.iter().map(|it| it.to_string()).collect(),
             ..Person::with_id(id.into())
         };
-        self.worker().upsert(vec![same(person)]).unwrap();
+        match self.worker().upsert(vec![same(person.clone())]) {
+            Err(Error::Departures(_)) => {
+                let left = serde_json::json!([{"left": true}]);
+                self.import(vec![crate::Change::Put(person)], left)
+            }
+            outcome => outcome.map(drop),
+        }
+        .unwrap();
     }
 
     /// As when the agent is told to stop, and is not killed.

@@ -3,7 +3,7 @@
 use super::steps::*;
 use super::*;
 use crate::store::bad_disk::BadDisk;
-use crate::{Change, Filter, Mix, Person, State};
+use crate::{Answer, Change, Mix, Person, State};
 
 fn person(id: usize, groups: &[&str]) -> Person {
     Person {
@@ -45,6 +45,13 @@ fn half_renamed(before: impl FnOnce(&mut Bench), rest: Vec<Change>) -> Bench {
     for slice in [vec![owner(0)], second] {
         worker.stage_import(slice, 0).unwrap();
     }
+    let renaming = Answer {
+        group: Some("Landlords".into()),
+        renamed_to: Some("Owners".into()),
+        ..Answer::default()
+    };
+    let answers = Vec::from_iter((worker.outbox.counts.scheduled > 0).then_some(renaming));
+    worker.answer_import(&answers).unwrap();
     worker.commit_import().unwrap();
     worker.apply_import().unwrap();
     bench
@@ -92,160 +99,6 @@ fn a_list_that_a_full_disk_stops_holds_no_scheduled_alert_and_shows_none_its_hal
     assert_eq!(holders(&bench, "Rent"), ["0", "1", "2"]);
     assert_eq!(holders(&bench, "Strike"), ["3"]);
     assert!(bench.preview(to_group("Landlords", "Rent")).is_err());
-}
-
-#[test]
-fn a_group_is_left_out_under_a_later_name_and_no_other_is_taken_for_it() {
-    let cases: [(&[&[&str]], u64); 4] = [
-        (
-            &[&["Owners", "North"], &["North"], &["North"], &["Owners"]],
-            2,
-        ),
-        (&[&["Owners", "Nord"], &["Nord"], &["Nord"], &["Owners"]], 2),
-        (&[&["Nord"], &["Nord"], &["Nord"], &[]], 3),
-        (&[&["South"], &["North"], &["North"], &["South"]], 3),
-    ];
-    for (groups, recipients) in cases {
-        let mut bench = Bench::new(4);
-        let before: [&[&str]; 4] = [&["Landlords", "North"], &["North"], &["North"], &["South"]];
-        regroup(&mut bench, &before);
-        let id = bench.sent(later(except("Landlords", "Strike"), 3_600_000));
-        regroup(&mut bench, groups);
-        assert_eq!(bench.alert(id).recipients, recipients, "{groups:?}");
-        let edit = Draft {
-            to: bench.alert(id).to,
-            ..to_all("Rent strike")
-        };
-        let edited = bench.worker().accept(vec![Submission::edit(id, edit)]);
-        let edited = edited[0].as_ref().unwrap().alert;
-        bench.restart();
-        assert_eq!(bench.alert(edited).recipients, recipients, "{groups:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug: false-heir")]
-fn a_new_group_for_everyone_is_not_taken_for_one_that_was_left_out_and_emptied() {
-    let mut bench = Bench::new(4);
-    regroup(&mut bench, &[&["Stewards"], &[], &[], &[]]);
-    let id = bench.sent(later(except("Stewards", "Strike"), 3_600_000));
-    assert_eq!(bench.alert(id).recipients, 3);
-    regroup(&mut bench, &[&["Paid"], &["Paid"], &["Paid"], &[]]);
-    assert_eq!(bench.alert(id).recipients, 3, "open bug: false-heir");
-}
-
-/// But for the names, the same calls as in the test above, which wants the opposite.
-#[test]
-fn a_group_that_is_renamed_and_grows_is_left_out_whole() {
-    let mut bench = Bench::new(4);
-    regroup(&mut bench, &[&["Landlords"], &[], &[], &[]]);
-    let id = bench.sent(later(except("Landlords", "Strike"), 3_600_000));
-    regroup(&mut bench, &[&["Owners"], &["Owners"], &["Owners"], &[]]);
-    assert_eq!(bench.alert(id).recipients, 1);
-}
-
-#[test]
-fn a_group_is_left_out_under_a_later_name_while_some_keep_the_old_one() {
-    let (old, new, none): (&[&str], &[&str], &[&str]) = (&["Landlords"], &["Owners"], &[]);
-    let both: &[&str] = &["Landlords", "Owners"];
-    let cases = [
-        ([old, new, new, none, none, none], 3),
-        ([old, old, new, none, none, none], 3),
-        ([old, new, new, new, none, none], 2),
-        // One who leaves it, or a new group of others, is no renaming.
-        ([old, old, none, none, none, none], 4),
-        ([old, old, new, new, new, new], 4),
-        ([old, old, new, new, none, none], 4),
-        ([old, new, new, new, new, new], 5),
-        ([both, both, both, new, new, new], 3),
-    ];
-    for (groups, recipients) in cases {
-        let mut bench = Bench::new(6);
-        regroup(&mut bench, &[old, old, old, none, none, none]);
-        let id = bench.sent(later(except("Landlords", "Strike"), 3_600_000));
-        regroup(&mut bench, &groups);
-        assert_eq!(bench.alert(id).recipients, recipients, "{groups:?}");
-        assert_eq!(
-            bench.alert(id).missing.is_empty(),
-            recipients > 3 || groups[0] == both
-        );
-        let edit = Draft {
-            to: bench.alert(id).to,
-            ..to_all("Rent strike")
-        };
-        let edited = bench.worker().accept(vec![Submission::edit(id, edit)]);
-        let edited = edited[0].as_ref().unwrap().alert;
-        assert_eq!(bench.alert(edited).recipients, recipients, "{groups:?}");
-    }
-}
-
-#[test]
-fn a_field_that_is_renamed_for_some_makes_nobody_blank() {
-    let cases: [([&str; 5], &[&str]); 4] = [
-        (["Paid", "Paid", "Paid on", "", ""], &["3", "4"]),
-        (["Paid", "Paid on", "Paid on", "", ""], &["3", "4"]),
-        (["Paid", "Paid", "", "Language", ""], &["2", "3", "4"]),
-        (["Paid", "", "", "", ""], &["1", "2", "3", "4"]),
-    ];
-    for (fields, unpaid) in cases {
-        let mut bench = Bench::new(5);
-        let post = |bench: &mut Bench, fields: [&str; 5]| {
-            let people = fields.iter().enumerate().map(|(id, field)| {
-                let mut her = person(id, &[]);
-                her.fields
-                    .extend((!field.is_empty()).then(|| (field.to_string(), "May".into())));
-                her
-            });
-            bench.worker().upsert(people.collect()).unwrap();
-        };
-        post(&mut bench, ["Paid", "Paid", "Paid", "", ""]);
-        let (field, values) = ("Paid".into(), vec![String::new()]);
-        let mix = Mix {
-            everyone: true,
-            only: vec![Filter { field, values }],
-            ..Mix::default()
-        };
-        let draft = Draft {
-            to: Audience::Mix(mix.into()),
-            ..to_all("Pay")
-        };
-        let id = bench.sent(later(draft.clone(), 3_600_000));
-        post(&mut bench, fields);
-        let edited = bench
-            .worker()
-            .accept(vec![Submission::edit(id, draft)])
-            .remove(0);
-        bench.restart();
-        bench.bring_forward(edited.unwrap().alert);
-        bench.round(|_| true);
-        bench.drain();
-        assert_eq!(holders(&bench, "Pay"), unpaid);
-    }
-}
-
-#[test]
-fn renaming_a_field_makes_nobody_blank() {
-    let mut bench = Bench::new(2);
-    let pay = |bench: &mut Bench, field: &str| {
-        let mut paid = person(0, &[]);
-        paid.fields.insert(field.into(), "May".into());
-        bench.worker().upsert(vec![paid]).unwrap();
-    };
-    pay(&mut bench, "Paid");
-    let (field, values) = ("Paid".into(), vec![String::new()]);
-    let mix = Mix {
-        everyone: true,
-        only: vec![Filter { field, values }],
-        ..Mix::default()
-    };
-    let draft = Draft {
-        to: Audience::Mix(mix.into()),
-        ..to_all("You have not paid")
-    };
-    let id = bench.sent(later(draft, SOON_MS));
-    pay(&mut bench, "Paid on");
-    bench.drain_after(id);
-    assert_eq!(holders(&bench, "You have not paid"), ["1"]);
 }
 
 #[test]

@@ -1,10 +1,136 @@
-//! Groups and fields, from release 0.5.0.
+//! Release 0.5.0 guessed which groups and fields had been renamed. Each alert keeps out whom the last
+//! guess kept out, and loses what the guessing needed.
 
+mod heirs;
+mod roster;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roaring::RoaringBitmap;
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
+use serde::{Deserialize, Serialize};
 
+use crate::roster::names::{group_key, value_key};
+use crate::store::migrations::rows::{ALERTS, rewrite};
 use crate::store::vault::Vault;
+use heirs::{FormerFields, FormerGroups};
+use roster::Roster;
 
-pub(super) fn convert(_db: &Transaction, _vault: &Vault) -> HookResult {
-    Ok(())
+const SCHEDULED: u32 = 0;
+
+type Id = String;
+type People = RoaringBitmap;
+type ByName = BTreeMap<String, People>;
+type Filter = (String, Vec<String>);
+type Texts = (String, Vec<(Vec<String>, String)>);
+type Wait = Option<(lantern_protocol::Hash, u64, u64)>;
+type Place = (Option<u32>, Option<u32>, bool, People);
+type Threads = (Option<Id>, Vec<(Option<Id>, People)>);
+
+#[derive(Serialize, Deserialize)]
+enum To {
+    Everyone,
+    Group(String),
+    People(Vec<String>),
+    RecipientsOf(Id),
+    Mix(Mix),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Mix {
+    taken_in: (bool, [Vec<String>; 2]),
+    only: Vec<Filter>,
+    except_groups: Vec<String>,
+    except_people: Vec<String>,
+}
+
+/// An alert's row, as far as the first field that changes.
+#[derive(Serialize, Deserialize)]
+struct Head {
+    id: (Id, [u8; 16]),
+    to: To,
+    words: (u32, bool, String, bool, u64, Option<u64>, Option<Id>),
+    state: u32,
+    end: (bool, Option<u64>),
+    recipients: People,
+    links: (People, Vec<Id>, bool, Option<Id>),
+    progress: ([Option<u64>; 2], u64),
+    sending: (People, Option<String>, u64, Option<Texts>, Vec<People>),
+}
+
+#[derive(Deserialize)]
+struct Old {
+    head: Head,
+    /// Those whom its mix left out when it was accepted.
+    excepted: Option<People>,
+    missing_and_waits: (Vec<String>, [Wait; 2]),
+    former_groups: FormerGroups,
+    series: (Place, Threads, People),
+    former_fields: FormerFields,
+    _bearers: ByName,
+}
+
+pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
+    let mut is_needed = false;
+    rewrite(db, vault, ALERTS, |_, plain| {
+        let (head, _) = postcard::take_from_bytes::<Head>(plain).ok()?;
+        is_needed |= matches!(head.to, To::Mix(_));
+        None
+    })?;
+    let roster = match is_needed {
+        true => Roster::read(db, vault)?,
+        false => Roster::default(),
+    };
+    rewrite(db, vault, ALERTS, |_, plain| {
+        let (old, rest) = postcard::take_from_bytes::<Old>(plain).ok()?;
+        let left_out = match &old.head.to {
+            To::Mix(mix) => [by_groups(&old, mix, &roster), by_fields(&old, mix, &roster)],
+            _ => Default::default(),
+        };
+        let new = (old.head, left_out, old.missing_and_waits, old.series);
+        Some([&postcard::to_stdvec(&new).ok()?, rest].concat())
+    })
+}
+
+fn by_groups(old: &Old, mix: &Mix, roster: &Roster) -> ByName {
+    let keys = BTreeSet::from_iter(mix.except_groups.iter().map(|it| group_key(it)));
+    let mut left_out = old.former_groups.heirs(roster, &keys);
+    let excepted = old.excepted.clone().unwrap_or_default();
+    let named = People::from_iter(mix.except_people.iter().filter_map(|it| number(it)));
+    // The row does not say which of its groups these were in.
+    let lasting = keys.iter().filter_map(|it| roster.groups.get(it));
+    let unexplained = lasting.fold(&excepted - named, |rest, it| rest - it);
+    for key in &keys {
+        let theirs = left_out.entry(key.clone()).or_default();
+        let members = roster.groups.get(key);
+        if old.head.state != SCHEDULED {
+            let members = members.map(|it| it & &excepted).unwrap_or_default();
+            *theirs = (members | &unexplained) - &old.head.recipients;
+        } else if members.is_none() || roster.may_be_half {
+            *theirs |= &unexplained;
+        }
+    }
+    left_out.retain(|_, people| !people.is_empty());
+    left_out
+}
+
+fn by_fields(old: &Old, mix: &Mix, roster: &Roster) -> ByName {
+    let passes_blanks = |it: &&Filter| it.1.iter().any(|it| value_key(it).is_empty());
+    let mut left_out = ByName::new();
+    for (field, _) in mix.only.iter().filter(passes_blanks) {
+        let key = group_key(field);
+        let (blanked, is_most) = old.former_fields.blanked(roster, &key);
+        let is_gone = is_most || roster.may_be_half || roster.blank(&key) == roster.present;
+        let mut theirs = blanked - old.former_groups.exempt();
+        if is_gone || old.head.state != SCHEDULED {
+            theirs |= &roster.present - &old.head.recipients;
+        }
+        left_out.extend((!theirs.is_empty()).then_some((key, theirs)));
+    }
+    left_out
+}
+
+fn number(uid: &str) -> Option<u32> {
+    u32::from_str_radix(uid.strip_prefix("uid:")?.get(..8)?, 16).ok()
 }

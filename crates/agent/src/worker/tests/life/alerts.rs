@@ -58,7 +58,8 @@ impl Life {
             0 => (Audience::Everyone, Aim::Everyone),
             1 => {
                 let name = GROUPS[self.rng.random_range(0..3)];
-                (Audience::Group(name.into()), Aim::Group(name.into()))
+                let today = self.model.renamed.get(name).map_or(name, |it| it);
+                (Audience::Group(name.into()), Aim::Group(today.into()))
             }
             _ => {
                 let humans = self
@@ -272,8 +273,7 @@ impl Life {
         match (current, outcome) {
             (Some(alert), Ok(accepted)) => {
                 self.model.alerts.remove(&old);
-                let aim = self.model.accept(alert.aim);
-                self.note_alert(&text, accepted.alert, aim, false, languages);
+                self.note_alert(&text, accepted.alert, alert.aim, false, languages);
             }
             (Some(alert), Err(_)) => self.require(
                 self.model.enrolled(&alert.aim).is_empty(),

@@ -2,7 +2,7 @@
 
 use super::model::{LANGUAGES, Mixed};
 use super::*;
-use crate::{Filter, Mix, Person, Texts, Variant};
+use crate::{Change, Filter, Mix, Person, Texts, Variant};
 
 /// Comes between an alert's own text and a language's number.
 const TRANSLATED: &str = " in language ";
@@ -76,12 +76,8 @@ impl Life {
             only,
             except_groups: mix.except_groups.clone(),
             except_people: excepted.0,
-            once_excepted: Humans::new(),
-            heirs: Vec::new(),
-            ever_excepted: Humans::new(),
         };
-        let aim = self.model.accept(Aim::Mixed(mixed));
-        (Audience::Mix(Box::new(mix)), aim)
+        (Audience::Mix(Box::new(mix)), Aim::Mixed(mixed))
     }
 
     /// Often none. Returns the languages that have a text, and those texts.
@@ -100,7 +96,7 @@ impl Life {
     }
 
     pub(super) fn change_languages(&mut self) {
-        let mut changed = Vec::new();
+        let (before, mut changed) = (self.model.clone(), Vec::new());
         for (human, mut tenant) in (self.model.tenants.clone().into_iter()).sample(&mut self.rng, 3)
         {
             self.facts
@@ -114,7 +110,12 @@ impl Life {
             self.model.tenants.insert(human, tenant);
         }
         self.tell(format!("languages change: {changed:?}"));
-        self.bench.worker().upsert(changed).unwrap();
+        let is_asked = self.model.has_departures_since(&before);
+        let outcome = self.bench.worker().upsert(changed.clone());
+        self.judge_question(outcome.is_err(), is_asked);
+        if outcome.is_err() {
+            self.apply(changed.into_iter().map(Change::Put).collect(), &before);
+        }
     }
 
     /// A correction may wait for its original's receipts, and so start after a change.

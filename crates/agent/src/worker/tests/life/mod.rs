@@ -65,7 +65,7 @@ const ACTS: [(Act, usize); 23] = [
     (Life::round, 6),
     (Life::deliver_keys, 1),
     (Life::import, 2),
-    (Life::rename_group, 1),
+    (Life::regroup, 1),
     (Life::change_languages, 2),
     (Life::type_a_name, 2),
     (Life::open_person_form, 2),
@@ -110,6 +110,7 @@ impl Life {
         for _ in 0..STEPS {
             let acts = ACTS.iter().flat_map(|(act, often)| vec![act; *often]);
             acts.choose(&mut life.rng).unwrap()(&mut life);
+            life.model.forget_reused_names();
         }
         life.finish();
         life

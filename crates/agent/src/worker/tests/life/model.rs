@@ -42,12 +42,6 @@ pub struct Mixed {
     pub only: Option<usize>,
     pub except_groups: Vec<String>,
     pub except_people: Humans,
-    /// They stay out if their group is renamed.
-    pub once_excepted: Humans,
-    /// The later names of the groups that it leaves out.
-    pub heirs: Vec<String>,
-    /// Left out at any edit. A group of only these may be a renaming that has just begun.
-    pub ever_excepted: Humans,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,6 +76,8 @@ pub struct Model {
     pub tenants: BTreeMap<Human, Tenant>,
     /// By text, since no two have the same.
     pub alerts: BTreeMap<String, Alert>,
+    /// The new name of each group whose old one nobody has had since.
+    pub renamed: BTreeMap<String, String>,
 }
 
 /// What has happened, whatever the organizer's computer remembers.
@@ -113,26 +109,49 @@ impl Tenant {
 }
 
 impl Model {
-    /// An aim as it stands once it is sent or edited.
-    pub fn accept(&self, mut aim: Aim) -> Aim {
-        if let Aim::Mixed(mixed) = &mut aim {
-            let excepted = self
-                .tenants
-                .iter()
-                .filter(|it| self.is_excepted(mixed, it.0));
-            mixed.once_excepted = excepted.map(|it| *it.0).collect();
-            mixed.ever_excepted.extend(&mixed.once_excepted);
+    pub fn rename_group(&mut self, old: &str, new: &str) {
+        for Tenant { person, .. } in self.tenants.values_mut() {
+            if person.groups.remove(old) {
+                person.groups.insert(new.into());
+            }
         }
-        aim
+        let aims = self.alerts.values_mut().map(|it| &mut it.aim);
+        let named = aims.flat_map(|aim| match aim {
+            Aim::Group(name) => vec![name],
+            Aim::Mixed(it) => it.groups.iter_mut().chain(&mut it.except_groups).collect(),
+            _ => Vec::new(),
+        });
+        (named
+            .chain(self.renamed.values_mut())
+            .filter(|it| *it == old))
+        .for_each(|it| *it = new.into());
+        self.renamed.insert(old.into(), new.into());
     }
 
-    fn is_excepted(&self, mixed: &Mixed, human: &Human) -> bool {
-        let groups = &mixed.except_groups;
-        mixed.except_people.contains(human)
-            || self.tenants[human].is_in(groups)
-            || self.tenants[human].is_in(&mixed.heirs)
-            || (mixed.once_excepted.contains(human)
-                && !self.tenants.values().any(|it| it.is_in(groups)))
+    pub fn forget_reused_names(&mut self) {
+        let is_had = |name| (self.tenants.values()).any(|it| it.person.groups.contains(name));
+        let unused = self.renamed.iter().filter(|it| !is_had(it.0));
+        self.renamed = unused.map(|it| (it.0.clone(), it.1.clone())).collect();
+    }
+
+    /// Whether anyone who stays has lost a group or a language that a scheduled alert names.
+    pub fn has_departures_since(&self, before: &Self) -> bool {
+        let mut alerts = before.alerts.values();
+        alerts.any(|alert| {
+            let (groups, only) = match &alert.aim {
+                Aim::Group(name) => (vec![name.clone()], None),
+                Aim::Mixed(it) => ([&it.groups[..], &it.except_groups].concat(), it.only),
+                _ => (Vec::new(), None),
+            };
+            let has_left = |(human, was): (&Human, &Tenant)| {
+                self.tenants.get(human).is_some_and(|is| {
+                    let lost = was.language().filter(|it| is.language() != Some(*it));
+                    lost.is_some_and(|it| only == Some(it) || alert.languages.contains(&it))
+                        || (groups.chunks(1)).any(|it| was.is_in(it) && !is.is_in(it))
+                })
+            };
+            alert.phase == Phase::Scheduled && before.tenants.iter().any(has_left)
+        })
     }
 
     pub fn enrolled(&self, aim: &Aim) -> Humans {
@@ -143,7 +162,8 @@ impl Model {
             Aim::Mixed(it) => {
                 (it.groups.is_empty() || tenant.is_in(&it.groups) || it.people.contains(human))
                     && it.only.is_none_or(|only| tenant.language() == Some(only))
-                    && !self.is_excepted(it, human)
+                    && !tenant.is_in(&it.except_groups)
+                    && !it.except_people.contains(human)
             }
             Aim::Holders(_) => unreachable!("facts decide that"),
         };
@@ -158,17 +178,6 @@ impl Model {
                 let owed = holders.into_iter().flatten().copied().collect();
                 let owed = &self.enrolled(&Aim::These(owed)) & &original.owed;
                 (original.allowed.clone(), owed)
-            }
-            aim @ Aim::Mixed(mixed) => {
-                let others = || {
-                    self.tenants
-                        .iter()
-                        .filter(|it| !mixed.ever_excepted.contains(it.0))
-                };
-                let has_others = |group| others().any(|it| it.1.person.groups.contains(group));
-                let mut owed = self.enrolled(aim);
-                owed.retain(|it| self.tenants[it].person.groups.iter().all(has_others));
-                (self.enrolled(aim), owed)
             }
             aim => (self.enrolled(aim), self.enrolled(aim)),
         };

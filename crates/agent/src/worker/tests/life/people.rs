@@ -2,7 +2,7 @@
 
 use super::model::Tenant;
 use super::*;
-use crate::{Change, Listed, Person, Renamed, Upsert};
+use crate::{Answer, Change, Listed, Person, Renamed, Upsert};
 
 /// A person's details and phone as the colleague last saw them.
 pub struct Form(Human, Listed, (Option<String>, usize));
@@ -40,12 +40,14 @@ impl Life {
     }
 
     pub(super) fn move_in(&mut self, count: usize) {
+        let before = self.model.clone();
         let newcomers = Vec::from_iter((0..count).map(|_| self.newcomer(None)));
         self.apply(
             newcomers
                 .iter()
                 .map(|it| Change::Put(it.1.clone()))
                 .collect(),
+            &before,
         );
         let enrolments = newcomers.into_iter().map(|(human, Person { id, .. })| {
             let label = self.note_phone(human);
@@ -72,22 +74,48 @@ impl Life {
         label
     }
 
-    /// An import, which a crash may interrupt once it is committed.
-    fn apply(&mut self, changes: Vec<Change>) {
+    pub(super) fn judge_question(&mut self, is_asked: bool, is_due: bool) {
+        let unasked = "people left what a scheduled alert names, and nobody was asked";
+        self.require(is_asked || !is_due, unasked);
+        self.require(is_due || !is_asked, "a needless question was asked");
+    }
+
+    /// An import in which nothing is renamed. She says so only if she is asked.
+    pub(super) fn apply(&mut self, changes: Vec<Change>, before: &Model) {
+        let questions = match self.commit(&changes, &[]) {
+            Err(Error::Departures(questions)) => questions,
+            outcome => outcome.map(|()| Vec::new()).unwrap(),
+        };
+        let is_due = self.model.has_departures_since(before);
+        self.judge_question(!questions.is_empty(), is_due);
+        let left = |it: &crate::Departure| Answer {
+            left: true,
+            ..serde_json::from_value(serde_json::json!(it.about)).unwrap()
+        };
+        if !questions.is_empty() {
+            let answers = Vec::from_iter(questions.iter().map(left));
+            self.commit(&changes, &answers).unwrap();
+        }
+    }
+
+    /// A crash may interrupt it once it is committed.
+    fn commit(&mut self, changes: &[Change], answers: &[Answer]) -> Result<(), Error> {
         self.doubt_offers_under_way();
         assert!(self.bench.worker().begin_import().unwrap());
         for slice in changes.chunks(50) {
             self.bench.worker().stage_import(slice.to_vec(), 0).unwrap();
         }
-        drop(self.bench.worker().commit_import().unwrap());
+        self.bench.worker().answer_import(answers)?;
+        self.bench.worker().commit_import()?;
         if self.chance(0.15) {
             self.crash();
         }
         self.bench.work();
+        Ok(())
     }
 
     pub(super) fn import(&mut self) {
-        let mut changes = Vec::new();
+        let (before, mut changes) = (self.model.clone(), Vec::new());
         for (human, Tenant { mut person, .. }) in self
             .model
             .tenants
@@ -113,30 +141,40 @@ impl Life {
         }
         changes.push(Change::Put(self.newcomer(None).1));
         self.tell(format!("import {changes:?}"));
-        self.apply(changes);
+        self.apply(changes, &before);
     }
 
-    pub(super) fn rename_group(&mut self) {
-        let (old, new) = (
-            GROUPS[self.rng.random_range(0..3)],
-            format!("Block {}", self.next()),
-        );
-        let mut changes = Vec::new();
+    /// A list moves some or all of a group to a new one. Only she knows whether that is a renaming.
+    pub(super) fn regroup(&mut self) {
+        let groups = self.model.tenants.values().flat_map(|it| &it.person.groups);
+        let Some(old) = BTreeSet::from_iter(groups.cloned())
+            .into_iter()
+            .choose(&mut self.rng)
+        else {
+            return;
+        };
+        let (before, new) = (self.model.clone(), format!("Block {}", self.next()));
+        let (share, mut changes) = ([0.3, 0.7, 1.0][self.serial % 3], Vec::new());
         for Tenant { person, .. } in self.model.tenants.values_mut() {
-            if person.groups.remove(old) {
+            if self.rng.random_bool(share) && person.groups.remove(&old) {
                 person.groups.insert(new.clone());
                 changes.push(Change::Put(person.clone()));
             }
         }
-        for alert in self.model.alerts.values_mut() {
-            if let Aim::Mixed(mixed) = &mut alert.aim
-                && mixed.except_groups.iter().any(|it| it == old)
-            {
-                mixed.heirs.push(new.clone());
-            }
+        let is_renaming = self.chance(0.6);
+        self.tell(format!(
+            "{old} gives {new} {changes:?}; a renaming: {is_renaming}"
+        ));
+        if !is_renaming {
+            return self.apply(changes, &before);
         }
-        self.tell(format!("{old} becomes {new}"));
-        self.apply(changes);
+        self.model.rename_group(&old, &new);
+        let answer = Answer {
+            group: Some(old),
+            renamed_to: Some(new),
+            ..Answer::default()
+        };
+        self.commit(&changes, &[answer]).unwrap();
     }
 
     /// Someone marries, or her flat is let again. The organizer says which only if she is asked.

@@ -1,0 +1,149 @@
+//! The groups, fields and values that an alert names, and giving them their new names.
+
+use std::sync::Arc;
+
+use super::alert::{Draft, State};
+use super::audience::{Audience, Filter};
+use super::check::Checker;
+use super::merge::Template;
+use super::stored::Stored;
+use super::texts::{Texts, check_text};
+use crate::error::Error;
+use crate::roster::departures::{Naming, Watched};
+use crate::roster::renamings::Renamings;
+use crate::roster::roles::Roles;
+use crate::store::unless_damaged;
+
+impl Audience {
+    /// Those that it takes in, and those that it leaves out.
+    fn groups(&self) -> impl Iterator<Item = &String> {
+        let [taken_in, left_out]: [&[String]; 2] = match self {
+            Self::Group(name) => [std::slice::from_ref(name), &[]],
+            Self::Mix(mix) => [&mix.groups, &mix.except_groups],
+            _ => [&[], &[]],
+        };
+        taken_in.iter().chain(left_out)
+    }
+
+    fn follow(&mut self, renamings: &Renamings, roles: &Roles) {
+        let group = |name: &mut String| replace(name, renamings.group(name));
+        match self {
+            Self::Group(name) => group(name),
+            Self::Mix(mix) => {
+                (mix.groups.iter_mut().chain(&mut mix.except_groups)).for_each(group);
+                for Filter { field, values } in &mut mix.only {
+                    follow_values(field, values.iter_mut(), renamings, roles);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Texts {
+    fn follow(&mut self, renamings: &Renamings, roles: &Roles) {
+        let values = self.variants.iter_mut().flat_map(|it| &mut it.values);
+        follow_values(&mut self.field, values, renamings, roles);
+    }
+}
+
+impl Stored {
+    /// Whether it has yet to look people up by a group or a field.
+    pub(super) fn is_watching(&self) -> bool {
+        self.state == State::Scheduled && self.to.groups().chain(self.fields()).next().is_some()
+    }
+
+    /// The same alert under the new names, or `None` if they leave it as it is.
+    pub fn under(&self, renamings: &Renamings, roles: &Roles) -> Result<Option<Self>, Error> {
+        let mut new = self.clone();
+        let variants = new.texts.iter_mut().flat_map(|it| &mut it.variants);
+        let texts = variants.map(|it| &mut it.text).chain([&mut new.text]);
+        for text in texts.filter(|_| self.merge) {
+            *text = with_new_fields(text, renamings)?;
+        }
+        let is_reworded = !new.all_texts().eq(self.all_texts());
+        if self.state != State::Scheduled {
+            let reason =
+                "an alert that is going out has that field in its text; rename it afterwards";
+            return match is_reworded {
+                true => Err(Error::Conflict(reason.into())),
+                false => Ok(None),
+            };
+        }
+        new.to.follow(renamings, roles);
+        new.left_out.follow(renamings);
+        (new.texts.iter_mut()).for_each(|it| it.follow(renamings, roles));
+        let checked = (new.texts.iter().try_for_each(Texts::check_limits))
+            .and_then(|()| check_text("the text", &new.text));
+        checked.map_err(|why| {
+            let id = self.id;
+            Error::Conflict(format!(
+                "that renaming would spoil the scheduled alert {id}, in which {why}; edit it first"
+            ))
+        })?;
+        let is_same =
+            (&new.to, &new.texts, &new.left_out) == (&self.to, &self.texts, &self.left_out);
+        Ok((is_reworded || !is_same).then_some(new))
+    }
+}
+
+impl Checker<'_> {
+    pub fn watched(&self) -> Result<Watched, Error> {
+        let mut watched = Watched::default();
+        for number in &self.outbox.watching {
+            let Some(alert) = unless_damaged(self.outbox.read(self.store, number))? else {
+                continue;
+            };
+            let (id, text, send_ms) = (alert.id, format!("{:.100}", alert.text), alert.send_ms);
+            let naming = Arc::new(Naming { id, text, send_ms });
+            (alert.to.groups()).for_each(|it| watched.add_group(it, &naming));
+            let filters = alert.to.filters().iter().map(|it| (&it.field, &it.values));
+            let texts = (alert.texts.iter())
+                .flat_map(|texts| texts.variants.iter().map(|it| (&texts.field, &it.values)));
+            for (field, values) in filters.chain(texts) {
+                (values.iter()).for_each(|it| watched.add_value(field, it, &naming));
+            }
+        }
+        Ok(watched)
+    }
+
+    /// A draft may be older than a renaming.
+    pub(super) fn by_todays_names(&self, to: &Audience) -> Audience {
+        let mut to = to.clone();
+        to.follow(&self.roster.renamings, &self.roster.roles);
+        to
+    }
+
+    pub(super) fn texts_of(&self, draft: &Draft) -> Option<Texts> {
+        let mut texts = draft.texts.clone().filter(|it| !it.variants.is_empty())?;
+        texts.follow(&self.roster.renamings, &self.roster.roles);
+        Some(texts)
+    }
+}
+
+fn replace(name: &mut String, new: Option<&String>) {
+    new.inspect(|it| name.clone_from(it));
+}
+
+fn follow_values<'a>(
+    field: &mut String,
+    values: impl Iterator<Item = &'a mut String>,
+    renamings: &Renamings,
+    roles: &Roles,
+) {
+    replace(field, renamings.field(field));
+    values.for_each(|it| replace(it, renamings.value(roles, field, it)));
+}
+
+fn with_new_fields(text: &str, renamings: &Renamings) -> Result<String, Error> {
+    let Template { literals, fields } = Template::parse(text)?;
+    if fields.iter().all(|it| renamings.field(it).is_none()) {
+        return Ok(text.into());
+    }
+    let piece = |(field, literal): (&&str, &&str)| {
+        let field = renamings.field(field).map_or(*field, |it| it);
+        format!("{{{{{field}}}}}{literal}")
+    };
+    let rest = fields.iter().zip(&literals[1..]).map(piece);
+    Ok([literals[0].to_owned()].into_iter().chain(rest).collect())
+}
