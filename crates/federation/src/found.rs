@@ -85,6 +85,7 @@ pub fn found(folder: &Folder, args: &Founding) -> Result<SignedDirectory, Error>
         listed,
         organizers,
     );
+    args.tuning.web.apply(&mut first)?;
     // Nothing is written until the directory is known to be sound.
     first.sign(&key)?;
     request::check_addresses(&first, &[])?;

@@ -83,7 +83,7 @@ macro_rules! redo {
 
 impl Redo for Directory {
     fn redo(&mut self, before: &Self, after: &Self) {
-        redo!(self, before, after: name);
+        redo!(self, before, after: name, app_address);
         self.oldest_named = self.oldest_named.max(after.oldest_named);
         self.settings.redo(&before.settings, &after.settings);
         let relays = [&before.relays[..], &after.relays];
@@ -150,7 +150,7 @@ impl Redo for Settings {
 
 impl Redo for RelayEntry {
     fn redo(&mut self, before: &Self, after: &Self) {
-        redo!(self, before, after: cooperative, mesh_address, public_address);
+        redo!(self, before, after: cooperative, mesh_address, public_address, web_address);
         redo!(self, before, after: retiring, joining, uplink_kbit);
     }
 }

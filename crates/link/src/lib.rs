@@ -9,9 +9,11 @@ mod endpoint;
 #[cfg(feature = "async")]
 pub mod session;
 pub mod tls;
+mod web_certificate;
 
 #[cfg(feature = "async")]
 pub use endpoint::{Acceptor, Dialler, Link, Meter, Receiver, Sender, connect, is_displaced};
 #[cfg(feature = "async")]
 pub use session::{MAX_FRAME_BYTES, Order, Stats, Traffic, encode};
 pub use tls::Credentials;
+pub use web_certificate::{WebCertificate, WebCertificateError};

@@ -19,12 +19,14 @@ use rustls::{
 };
 use zeroize::Zeroizing;
 
+use crate::web_certificate::{ByClient, WebCertificate};
+
 pub(crate) const NAME: &str = "lantern";
 /// The DER that precedes an Ed25519 public key and an Ed25519 seed (RFC 8410).
 const PUBLIC_KEY_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SEED_DER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut provider = aws_lc_rs::default_provider();
     // AES-128 matches the strength of the rest, and every page is encrypted once for each phone.
     let first = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
@@ -37,6 +39,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 pub struct Credentials {
     identity: Arc<Identity>,
     certified: Arc<SingleCertAndKey>,
+    web: Option<Arc<WebCertificate>>,
 }
 
 impl Credentials {
@@ -47,7 +50,13 @@ impl Credentials {
         Self {
             identity: Arc::new(identity.clone()),
             certified: Arc::new(certified.expect("a matching key").into()),
+            web: None,
         }
+    }
+
+    /// The public listener will show browsers this certificate instead.
+    pub fn with_web_certificate(self, web: Option<Arc<WebCertificate>>) -> Self {
+        Self { web, ..self }
     }
 
     pub fn identity(&self) -> &Identity {
@@ -56,7 +65,12 @@ impl Credentials {
 
     /// For the listener that phones use. Clients stay anonymous.
     pub fn public_server(&self) -> Arc<ServerConfig> {
-        self.server(Arc::new(NoClientAuth))
+        let mut config = Arc::unwrap_or_clone(self.server(Arc::new(NoClientAuth)));
+        if let Some(web) = self.web.clone() {
+            let pinned = self.certified.clone();
+            config.cert_resolver = Arc::new(ByClient { web, pinned });
+        }
+        Arc::new(config)
     }
 
     /// For the listener that agents and relays use. Any key may connect: look up [`peer_key`] in

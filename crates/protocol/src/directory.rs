@@ -71,6 +71,9 @@ pub struct Directory {
     /// that certified pages become void. For any other, a relay that holds one refuses the version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voids_pages: Vec<Shard>,
+    /// Where the federation serves the member's app. Invitations are links to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub app_address: Option<String>,
 }
 
 /// Who signed a version, and who may sign the next. Keys pass on by version, whatever is in force.
@@ -104,6 +107,9 @@ pub struct RelayEntry {
     /// `None` is the federation's usual uplink: see [`Directory::uplink_kbit`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uplink_kbit: Option<u32>,
+    /// What browsers put before `/v1/`. They cannot reach a relay that has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub web_address: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

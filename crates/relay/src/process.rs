@@ -44,6 +44,7 @@ pub struct Options {
     /// A folder in memory, for notes that outlive the process but not a reboot.
     pub runtime_dir: Option<PathBuf>,
     pub peer_addresses: BTreeMap<RelayId, String>,
+    pub web_certificate: Option<Arc<lantern_link::WebCertificate>>,
 }
 
 impl Options {
@@ -114,6 +115,7 @@ impl Relay {
         tracing::info!(relay = %self.entry.id, mesh = %mesh_at, public = %public_at, "listening");
 
         let (credentials, monitor) = (Credentials::new(&self.identity), self.monitor());
+        let credentials = credentials.with_web_certificate(options.web_certificate.clone());
         let mut limits = Limits::default();
         limits.connections = options.max_phones.unwrap_or(limits.connections);
         limits.uplink_bits_per_s = options.uplink_bits_per_s;

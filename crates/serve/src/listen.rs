@@ -26,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::admission::{Admission, Place};
+use crate::browser::Extras;
 use crate::fanout::{Fanout, Subscriber, Subscription};
 use crate::light;
 use crate::response::{NO_STORE, binary, date, refusing};
@@ -116,8 +117,11 @@ async fn turn_away(
     // All who are turned away share one network's part of the link.
     listener.routes.shared.uplink.handshake(TURNED_AWAY).await;
     let stream = TokioIo::new(listener.tls.accept(socket).await?);
-    let service =
-        service_fn(|_| async { Ok::<_, Infallible>(refusing(&Refusal::Overloaded, true)) });
+    let service = service_fn(|request: Request<Incoming>| async move {
+        let mut response = refusing(&Refusal::Overloaded, true);
+        Extras::for_request(request.headers()).add_to(response.headers_mut());
+        Ok::<_, Infallible>(response)
+    });
     let connection = http().keep_alive(false).serve_connection(stream, service);
     connection.await.map_err(io::Error::other)
 }
@@ -133,22 +137,25 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
     // The phone wrote its request when it dialled, and a lost packet makes that a second or more ago.
     let waited_ms = accepted.elapsed().as_millis() as u64;
     let allowance = Mutex::new(Allowance::new(place.network()));
-    let takeover = exchange(&mut stream, &listener, &allowance).await;
+    let Some((takeover, extras)) = exchange(&mut stream, &listener, &allowance).await else {
+        return stream.shutdown().await;
+    };
     let (bucket, subscription) = match takeover {
-        Some(Answer::Feed(bucket, request)) => {
+        Answer::Feed(bucket, request) => {
             // It goes with the first frame.
             stream
                 .get_mut()
                 .1
                 .writer()
-                .write_all(stream_head().as_bytes())?;
+                .write_all(stream_head(extras).as_bytes())?;
             (bucket, Subscription::Feed(request, waited_ms))
         }
-        Some(Answer::Stream {
+        Answer::Stream {
             bucket,
             from,
             chained,
-        }) => {
+        } => {
+            stream.write_all(stream_head(extras).as_bytes()).await?;
             let backlog = send_backlog(&mut stream, shared, bucket, from, allowance.into_inner());
             let Some((next, end)) = backlog.await else {
                 return stream.shutdown().await;
@@ -157,10 +164,11 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
             let chained_from = if chained { end } else { u64::MAX };
             (bucket, Subscription::Stream { next, chained_from })
         }
-        Some(Answer::Light(bucket, window)) => {
+        Answer::Light(bucket, window) => {
             let light = listener.routes.light();
             let converse = |mut stream: Stream| async move {
                 let _place = place;
+                light::switch(&mut stream).await?;
                 _ = light::converse(
                     &mut stream,
                     &light,
@@ -172,7 +180,16 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
             };
             return listener.light_threads.hand_over(bucket, stream, converse);
         }
-        _ => return stream.shutdown().await,
+        Answer::WebSocket(bucket, socket) => {
+            let light = listener.routes.light();
+            let converse = move |mut bytes| async move {
+                let (_place, allowance) = (place, allowance.into_inner());
+                _ = light::converse(&mut bytes, &light, (bucket, None), allowance).await;
+            };
+            let carry = |stream| socket.carry(stream, converse);
+            return listener.light_threads.hand_over(bucket, stream, carry);
+        }
+        Answer::Response(..) => return stream.shutdown().await,
     };
     let (socket, mut tls) = stream.into_inner();
     tls.set_buffer_limit(None);
@@ -196,8 +213,8 @@ async fn await_turn(socket: &TcpStream, shared: &Shared, network: Network) -> io
     }
 }
 
-fn stream_head() -> String {
-    format!("{STREAM_HEAD}date: {}\r\n\r\n", date())
+fn stream_head(extras: Extras) -> String {
+    format!("{STREAM_HEAD}{}date: {}\r\n\r\n", extras.lines(), date())
 }
 
 /// Answers requests until the connection ends, or one of them wants the socket for itself.
@@ -205,14 +222,18 @@ async fn exchange(
     stream: &mut Stream,
     listener: &Listener,
     allowance: &Mutex<Allowance>,
-) -> Option<Answer> {
+) -> Option<(Answer, Extras)> {
     let (wants_socket, mut socket_wanted) = mpsc::channel(1);
-    let service = service_fn(|request| async {
+    let service = service_fn(|request: Request<Incoming>| async {
+        let extras = Extras::for_request(request.headers());
         match paced_answer(listener, request, &mut *allowance.lock().await).await {
-            Answer::Response(response, _) => Ok::<_, Infallible>(response),
+            Answer::Response(mut response, _) => {
+                extras.add_to(response.headers_mut());
+                Ok::<_, Infallible>(response)
+            }
             takeover => {
                 // hyper is dropped below, before it has written a response.
-                let _ = wants_socket.send(takeover).await;
+                let _ = wants_socket.send((takeover, extras)).await;
                 std::future::pending().await
             }
         }
@@ -262,7 +283,6 @@ async fn send_backlog(
     mut next: u64,
     mut allowance: Allowance,
 ) -> Option<(u64, u64)> {
-    stream.write_all(stream_head().as_bytes()).await.ok()?;
     let cache = &shared.cache;
     loop {
         stream.flush().await.ok()?;

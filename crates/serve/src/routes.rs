@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use serde_json::json;
 use tokio::time::timeout;
 
+use crate::browser::WebSocket;
 use crate::light::{self, Light};
 use crate::response::{IMMUTABLE, NO_STORE, Response, binary, json, refusing};
 use crate::shared::{OWN_BYTES, Shared};
@@ -35,6 +36,8 @@ pub(crate) enum Answer {
     },
     /// The connection goes on with a light reader's frames, or those of a source.
     Light(Bucket, Option<light::Window>),
+    /// The same frames, for a browser.
+    WebSocket(Bucket, WebSocket),
 }
 
 impl Routes {
@@ -84,6 +87,9 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
         (&Method::GET, ["v1", "buckets", bucket, "light"]) => {
             let bucket = number(bucket)?;
             source.pages(bucket)?;
+            if let Some(socket) = WebSocket::asked_by(&head.headers) {
+                return Ok(Answer::WebSocket(bucket, socket));
+            }
             let header = head.headers.get(light::SOURCE_HEADER);
             let window = (header.and_then(|it| it.to_str().ok()))
                 .and_then(|header| shared.sources.window(header, &source.directories()));

@@ -353,3 +353,33 @@ fn pages_that_a_repair_made_void_leave_the_memory_and_their_streams_end() {
     (fixture.server).publish(fixture::BUCKET, PageNumber(2), page(77, BYTES));
     expect_page(&mut client, 77);
 }
+
+#[test]
+fn only_a_browser_is_sent_leave_to_read_each_kind_of_answer() {
+    let fixture = with_pages(3);
+    for path in ["head", "pages/1", "pages/x", "feed", "stream?from=0"] {
+        for origin in ["", "origin: https://app.example.org\r\n"] {
+            let request = format!("GET /v1/buckets/3/{path} HTTP/1.1\r\n{origin}\r\n");
+            let head = head(&mut send(&fixture, request.as_bytes()));
+            let has_leave = head.contains("\r\naccess-control-allow-origin: *\r\n");
+            assert_eq!(has_leave, !origin.is_empty(), "{head}");
+        }
+    }
+}
+
+#[test]
+fn a_browser_exchanges_light_frames_over_a_websocket_however_it_cuts_them() {
+    use lantern_protocol::light::{Ask, Frame, Reply};
+    use tokio_tungstenite::tungstenite::{self, Message};
+
+    let fixture = with_pages(3);
+    let stream = send(&fixture, b"").into_inner();
+    let (mut socket, _) = tungstenite::client("wss://lantern/v1/buckets/3/light", stream).unwrap();
+    for byte in Ask::Meet.frame() {
+        socket.send(Message::binary(vec![byte])).unwrap();
+    }
+    let frame = socket.read().unwrap().into_data();
+    assert_eq!(Reply::length(&frame[..1]).unwrap(), Some(frame.len() - 1));
+    assert!(matches!(Reply::decode(&frame[1..]), Ok(Reply::Met(..))));
+    assert!(socket.read().unwrap().is_close());
+}

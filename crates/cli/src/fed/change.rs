@@ -60,7 +60,7 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Change the pace, the selection, the budget, retention or a relay's uplink.
+    /// Change the pace, the selection, the budget, retention, a relay's uplink or the addresses for browsers.
     Set {
         #[command(flatten)]
         tuning: Tuning,

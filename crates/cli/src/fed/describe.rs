@@ -55,7 +55,8 @@ fn changes(before: &Directory, after: &Directory) -> Vec<String> {
         directory.drop_unused();
         directory
     });
-    let mut lines = ([organizers, relays, settings].map(|part| part(&before, &after))).concat();
+    let mut lines =
+        ([organizers, relays, web, settings].map(|part| part(&before, &after))).concat();
     if before.oldest_named < after.oldest_named {
         lines.push("relays that have left, or are too few now, can no longer certify pages".into());
     }
@@ -147,6 +148,53 @@ fn relays(before: &Directory, after: &Directory) -> Vec<String> {
         ));
     }
     lines
+}
+
+fn web(before: &Directory, after: &Directory) -> Vec<String> {
+    let mut lines = Vec::new();
+    for is in &after.relays {
+        let was = before.relay(is.id).and_then(|it| it.web_address.as_ref());
+        lines.extend(match (was, &is.web_address) {
+            (Some(_), None) => Some(format!("browsers no longer read from relay {}", is.id)),
+            (_, Some(to)) if was != Some(to) => {
+                Some(format!("browsers read from relay {} at {to}", is.id))
+            }
+            _ => None,
+        });
+    }
+    lines.extend(match (&before.app_address, &after.app_address) {
+        (None, Some(to)) => Some(format!("invitations become links to the app at {to}")),
+        (Some(was), Some(to)) if was != to => Some(format!(
+            "invitations link to {to}; keep {was} up, since browsers hold members' keys under it"
+        )),
+        (Some(_), None) => Some("invitations are no longer links".into()),
+        _ => None,
+    });
+    lines.extend(unserved(after).filter(|it| unserved(before).as_ref() != Some(it)));
+    lines
+}
+
+/// The app learns the time from a majority of its shard's replicas.
+pub fn unserved(directory: &Directory) -> Option<String> {
+    directory.app_address.as_ref()?;
+    let is_served = |id: &&_| {
+        directory
+            .relay(**id)
+            .is_some_and(|it| it.web_address.is_some())
+    };
+    let served = directory
+        .shards
+        .iter()
+        .map(|it| it.iter().filter(is_served).count());
+    let short = served
+        .filter(|it| *it < directory.settings.majority())
+        .count();
+    (short > 0).then(|| {
+        format!(
+            "the app stays cut off in {short} of {} shards, where too few replicas have a --web-address",
+            directory.shards.len()
+        )
+    })
 }
 
 /// Those that count. A version from before a committee may list more than it takes.

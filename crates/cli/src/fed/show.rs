@@ -75,7 +75,10 @@ pub fn list(directory: &Directory) {
         let uplink =
             (relay.uplink_kbit).map_or(String::new(), |_| format!(", {}", describe::uplink(relay)));
         println!("relay {id:<8} {key}  {address}  {name}{uplink}{stage}");
+        (relay.web_address.iter()).for_each(|it| println!("{:15}for browsers: {}", "", plain(it)));
     }
+    (directory.app_address.iter()).for_each(|it| println!("{:15}{}", "app", plain(it)));
+    describe::unserved(directory).inspect(|it| println!("Careful: {it}."));
     (directory.organizers.iter()).for_each(|it| println!("{}", organizer(directory, it)));
 }
 

@@ -4,6 +4,7 @@ mod organizers;
 mod recovery;
 mod relays;
 mod tuning;
+mod web;
 
 use std::path::PathBuf;
 

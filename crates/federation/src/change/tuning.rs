@@ -7,6 +7,7 @@ use lantern_protocol::{
     Budget, Directory, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
 };
 
+use super::web::Web;
 use crate::doubt::Remark;
 use crate::error::Error;
 use crate::outline::Outline;
@@ -36,6 +37,8 @@ pub struct Tuning {
     /// Days for which relays keep pages; 0 is for ever [at founding: 0].
     #[arg(long)]
     pub retention_days: Option<u16>,
+    #[command(flatten)]
+    pub web: Web,
 }
 
 #[derive(Clone, Debug, clap::Args, Default, PartialEq)]
@@ -203,6 +206,7 @@ impl Tuning {
         if *self == Self::default() {
             return Err(Error::NoSetting);
         }
+        self.web.apply(directory)?;
         self.set_uplinks(&mut directory.relays)?;
         if !self.uplink.is_empty() {
             refit(directory)?;

@@ -1,4 +1,4 @@
-//! What may be signed as a relay's address.
+//! What may be signed as an address.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -14,6 +14,10 @@ pub enum AddressError {
     BadPort,
     #[error("nobody can dial that address; give the one by which others reach the relay")]
     NotOneHost,
+    #[error(
+        "expected https://HOST[:PORT][/PATH]; browsers take plain http only from their own machine"
+    )]
+    NotWeb,
 }
 
 /// Checks an address, and returns the spelling that all its spellings share.
@@ -32,6 +36,29 @@ pub fn check(address: &str) -> Result<String, AddressError> {
         true => Err(AddressError::NotOneHost),
         false => Ok(SocketAddr::new(ip, port).to_string()),
     }
+}
+
+/// The same for an address that browsers use. What is returned has no slash at its end.
+pub fn check_web(address: &str) -> Result<String, AddressError> {
+    let (scheme, rest) = address.split_once("://").ok_or(AddressError::NotWeb)?;
+    let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+    let usual_port = if scheme == "http" { ":80" } else { ":443" };
+    let has_port = authority.contains(':') && !authority.ends_with(']');
+    let socket = check(&[authority, if has_port { "" } else { usual_port }].concat());
+    let socket = socket.map_err(|error| match error {
+        AddressError::NotOneHost => error,
+        _ => AddressError::NotWeb,
+    })?;
+    let is_local = socket.starts_with("localhost:")
+        || socket
+            .parse()
+            .is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"/-._~".contains(&byte);
+    if !(scheme == "https" || scheme == "http" && is_local) || !path.bytes().all(is_plain) {
+        return Err(AddressError::NotWeb);
+    }
+    let host = socket.strip_suffix(usual_port).unwrap_or(&socket);
+    Ok(format!("{scheme}://{host}{}", path.trim_end_matches('/')))
 }
 
 #[cfg(test)]
@@ -61,6 +88,38 @@ mod tests {
             ("host:65536", BadPort),
         ] {
             assert_eq!(check(address), Err(error), "{address}");
+        }
+    }
+
+    #[test]
+    fn a_web_address_is_https_or_on_the_browsers_own_machine() {
+        for (address, spelt) in [
+            (
+                "https://Relay.example.org:443/",
+                "https://relay.example.org",
+            ),
+            (
+                "https://example.org:8443/a/b/",
+                "https://example.org:8443/a/b",
+            ),
+            ("https://[2001:DB8::1]", "https://[2001:db8::1]"),
+            ("http://127.0.0.1:8080", "http://127.0.0.1:8080"),
+            ("http://localhost", "http://localhost"),
+        ] {
+            assert_eq!(check_web(address).as_deref(), Ok(spelt));
+        }
+        for address in [
+            "example.org",
+            "http://example.org",
+            "http://localhost.example.org",
+            "wss://example.org",
+            "https://me@example.org",
+            "https://example.org/?a",
+            "https://example.org#a",
+            "https://example.org:0",
+            "https://",
+        ] {
+            assert_eq!(check_web(address), Err(NotWeb), "{address}");
         }
     }
 

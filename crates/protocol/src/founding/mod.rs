@@ -23,6 +23,7 @@ impl RelayEntry {
             retiring: false,
             joining: false,
             uplink_kbit: None,
+            web_address: None,
         }
     }
 }
@@ -69,6 +70,7 @@ impl Directory {
             repairs: Vec::new(),
             voids_pages: Vec::new(),
             keys: None,
+            app_address: None,
         }
     }
 }

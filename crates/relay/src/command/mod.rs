@@ -95,6 +95,22 @@ struct Run {
     /// Reach another relay somewhere other than the directory says. Its key is still checked.
     #[arg(long, value_name = "ID=HOST:PORT", value_parser = peer_address)]
     peer_address: Vec<(RelayId, String)>,
+    /// A chain from a public authority, in PEM, which the public listener shows to browsers.
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "LANTERN_WEB_CERTIFICATE",
+        requires = "web_key"
+    )]
+    web_certificate: Option<PathBuf>,
+    /// Its private key. Both files are read again each minute.
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "LANTERN_WEB_KEY",
+        requires = "web_certificate"
+    )]
+    web_key: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -135,7 +151,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Preflight { json } => return inspect::preflight(&home, json),
         Command::Run(run) => {
+            let web = run.web_certificate.zip(run.web_key);
+            let web = web.map(|(chain, key)| lantern_link::WebCertificate::load(chain, key));
             let options = Options {
+                web_certificate: web.transpose()?.map(Into::into),
                 mesh_listen: run.mesh_listen,
                 public_listen: run.public_listen,
                 admin_listen: run.admin_listen,

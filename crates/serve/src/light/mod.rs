@@ -19,6 +19,6 @@ mod tickets;
 
 pub(crate) use http::{columns, digests};
 pub(crate) use service::Light;
-pub(crate) use session::converse;
+pub(crate) use session::{converse, switch};
 pub(crate) use sources::{SOURCE_HEADER, Sources, Window};
 pub(crate) use threads::Threads;

@@ -9,9 +9,8 @@ use lantern_protocol::Bucket;
 use lantern_protocol::light::{
     Ask, Fetch, Follow, Frame, Introduction, MAX_RUN_PAGES, Pass, Query, Reply, Share, UPGRADE,
 };
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep_until};
-use tokio_rustls::server::TlsStream;
 
 use super::frames::malformed;
 use super::frames::{Asks, refused, send};
@@ -21,21 +20,25 @@ use super::service::Light;
 use super::sources::Window;
 use crate::shared::Room;
 
-/// Answers until the phone hangs up, falls silent, is refused or has its ticket. Only a source has a `window`.
-///
-/// The least that a reader can go on with, a query's sums or one run of digests, needs no room.
-pub(crate) async fn converse(
-    stream: &mut TlsStream<TcpStream>,
-    light: &Light,
-    (bucket, window): (Bucket, Option<Window>),
-    mut allowance: Allowance,
-) -> io::Result<()> {
+/// Tells a phone that its connection has left HTTP.
+pub(crate) async fn switch(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
     let head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade";
     send(
         stream,
         format!("{head}\r\nupgrade: {UPGRADE}\r\n\r\n").as_bytes(),
     )
-    .await?;
+    .await
+}
+
+/// Answers until the phone hangs up, falls silent, is refused or has its ticket. Only a source has a `window`.
+///
+/// The least that a reader can go on with, a query's sums or one run of digests, needs no room.
+pub(crate) async fn converse(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    light: &Light,
+    (bucket, window): (Bucket, Option<Window>),
+    mut allowance: Allowance,
+) -> io::Result<()> {
     let (mut introduction, mut owed, mut asks) = (None, None, Asks::new());
     let refusal = loop {
         let ask = match owed.take() {

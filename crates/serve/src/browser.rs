@@ -1,0 +1,116 @@
+//! What a browser needs beyond a phone: leave to read another site's answers, and WebSocket in place
+//! of a connection that has left HTTP.
+
+use std::io;
+
+use futures_util::{SinkExt, StreamExt};
+use hyper::HeaderMap;
+use hyper::header::{HeaderValue, ORIGIN, SEC_WEBSOCKET_KEY};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+
+use crate::shared::OWN_BYTES;
+
+/// Everything here is public, so any site may read it. A browser that guesses a type holds a feed's start back.
+const HEADERS: [(&str, &str); 3] = [
+    ("access-control-allow-origin", "*"),
+    ("access-control-expose-headers", "*"),
+    ("x-content-type-options", "nosniff"),
+];
+const BUFFER_BYTES: usize = 4096;
+
+/// What an answer adds for the client that asked. A phone would pay for headers that it does not need.
+#[derive(Clone, Copy)]
+pub(crate) struct Extras(&'static [(&'static str, &'static str)]);
+
+/// A request to go on as a WebSocket.
+pub(crate) struct WebSocket {
+    accept_key: String,
+}
+
+impl Extras {
+    pub fn for_request(headers: &HeaderMap) -> Self {
+        Self(if headers.contains_key(ORIGIN) {
+            &HEADERS
+        } else {
+            &[]
+        })
+    }
+
+    pub fn add_to(self, headers: &mut HeaderMap) {
+        for (name, value) in self.0 {
+            headers.insert(*name, HeaderValue::from_static(value));
+        }
+    }
+
+    pub fn lines(self) -> String {
+        String::from_iter(
+            self.0
+                .iter()
+                .flat_map(|(name, value)| [*name, ": ", value, "\r\n"]),
+        )
+    }
+}
+
+impl WebSocket {
+    pub fn asked_by(headers: &HeaderMap) -> Option<Self> {
+        let accept_key = derive_accept_key(headers.get(SEC_WEBSOCKET_KEY)?.as_bytes());
+        Some(Self { accept_key })
+    }
+
+    /// Gives `talk` a stream of bytes, which binary messages carry each way. Their bounds mean nothing.
+    pub async fn carry<F: Future<Output = ()>>(
+        self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        talk: impl FnOnce(DuplexStream) -> F,
+    ) -> io::Result<()> {
+        let head = format!(
+            "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
+             sec-websocket-accept: {}\r\n\r\n",
+            self.accept_key
+        );
+        stream.write_all(head.as_bytes()).await?;
+        stream.flush().await?;
+        // The most is also what the pongs of a client that never reads can take.
+        let config = WebSocketConfig::default()
+            .read_buffer_size(BUFFER_BYTES)
+            .write_buffer_size(0)
+            .max_write_buffer_size(OWN_BYTES)
+            .max_frame_size(Some(OWN_BYTES))
+            .max_message_size(Some(OWN_BYTES));
+        let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
+        let (mut sink, mut messages) = socket.split();
+        let (inner, outer) = tokio::io::duplex(BUFFER_BYTES);
+        let (mut said, mut heard) = tokio::io::split(outer);
+        let inward = async {
+            while let Some(Ok(message)) = messages.next().await {
+                if let Message::Binary(bytes) = message
+                    && heard.write_all(&bytes).await.is_err()
+                {
+                    // `talk` has ended, and its last words may still be going out.
+                    std::future::pending::<()>().await;
+                }
+            }
+        };
+        let outward = async move {
+            let mut bytes = vec![0; BUFFER_BYTES];
+            while let count @ 1.. = said.read(&mut bytes).await? {
+                let message = Message::binary(bytes[..count].to_vec());
+                sink.send(message).await.map_err(io::Error::other)?;
+            }
+            sink.close().await.map_err(io::Error::other)
+        };
+        let talk = async {
+            talk(inner).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = inward => Ok(()),
+            ended = outward => ended,
+            never = talk => never,
+        }
+    }
+}
