@@ -27,10 +27,16 @@ Context = bytes | int
 Contexts = Callable[[bytes], list[Context]]
 
 
+@dataclass(frozen=True, order=True)
+class Serial:
+    restored_ms: int
+    changed_ms: int
+
+
 @dataclass(frozen=True)
 class Standing:
     person: list[int]
-    serial: int
+    serial: Serial
 
 
 @dataclass(frozen=True)
@@ -53,7 +59,9 @@ def parse(message: bytes, padded_values: bytes) -> Alert:
     notice, kind = divmod(more & 127, 4)
     if kind >= len(KINDS) or notice >= len(NOTICES):
         raise Invalid("the message has unknown flags")
-    standing = Standing(list(fields.take(8)), fields.number(8)) if more >> 7 else None
+    standing = None
+    if more >> 7:
+        standing = Standing(list(fields.take(8)), Serial(fields.number(6), fields.number(6)))
     alert_id, sent_ms = fields.take(8).hex(), fields.number(6)
     expires_ms = fields.number(6) if flags & 4 else None
     corrects = fields.take(8).hex() if flags & 8 else None

@@ -10,7 +10,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lantern_ffi import Control, Event, Kind, Listener, Phone, PhoneError, Reads, Standing
+from lantern_ffi import Control, Event, Kind, Listener, Phone, PhoneError, Reads, Standing, Who
 
 LANTERN = os.environ["LANTERN"]
 TIMEOUT_S = 90
@@ -97,6 +97,16 @@ class PhoneTest(unittest.TestCase):
         self.assertEqual([entry.lacks_original for entry in phone.inbox()], [True, False])
         self.organizer("accept", phone.leave(alerts[0].organizer, None)[0].code)
         self.assertEqual(phone.status().organizers[0].standing, Standing.LEFT)
+
+        phone.join(self.organizer("invite", "quinn"))
+        invitation = self.organizer("invite", "rui")
+        self.assertEqual([it.number for it in phone.candidates(invitation)], [2])
+        with self.assertRaisesRegex(PhoneError.Refused, "say whether"):
+            phone.join(invitation)
+        phone.join(invitation, Who.SAME_AS(2))
+        self.assertEqual(phone.status().organizers[0].enrolments[1].same_as, 2)
+        phone.identify(alerts[0].organizer, 3, Who.SOMEONE_ELSE())
+        self.assertIsNone(phone.status().organizers[0].enrolments[1].same_as)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use lantern_notification::MemberKey;
-use lantern_phone::{self as phone, Member, Options};
+use lantern_phone::{self as phone, EnrolmentStatus, Member, Options, Who};
 use lantern_protocol::{Directories, OrganizerId, SignedDirectory, fresh};
 use types::{Event, InboxEntry, Left, Preferences, Reads, Status};
 
@@ -62,10 +62,24 @@ impl Phone {
     }
 
     /// Takes an invitation, and returns the reply code to hand back to the organizer. It lifts any
-    /// block on her.
-    pub fn join(&self, invitation: String) -> Result<String, PhoneError> {
+    /// block on her. If there are `candidates`, it is refused without `who`.
+    #[uniffi::method(default(who = None))]
+    pub fn join(&self, invitation: String, who: Option<Who>) -> Result<String, PhoneError> {
         let invitation = invitation.parse().map_err(phone::Error::Invitation)?;
-        Ok(self.load()?.join(&invitation)?.reply.to_string())
+        Ok(self.load()?.join_as(&invitation, who)?.reply.to_string())
+    }
+
+    /// Those of whom to ask "Is this Ana, or someone else?" before joining. Usually there are none.
+    pub fn candidates(&self, invitation: String) -> Result<Vec<EnrolmentStatus>, PhoneError> {
+        let invitation = invitation.parse().map_err(phone::Error::Invitation)?;
+        Ok(self.load()?.candidates(&invitation))
+    }
+
+    /// Says whom an enrolment is for, in place of any earlier answer.
+    pub fn identify(&self, organizer: u32, enrolment: u32, who: Who) -> Result<(), PhoneError> {
+        Ok(self
+            .load()?
+            .identify(OrganizerId(organizer), enrolment, who)?)
     }
 
     /// Ends one enrolment with the organizer, or all of them. Nothing shows on the network.

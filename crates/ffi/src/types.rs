@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lantern_phone::{
     self as phone, EnrolmentState, EnrolmentStatus, Kind, Light, Options,
-    OrganizerState as Standing,
+    OrganizerState as Standing, Who,
 };
 
 #[uniffi::remote(Enum)]
@@ -38,6 +38,13 @@ pub struct EnrolmentStatus {
     pub number: u32,
     pub person: Option<String>,
     pub state: EnrolmentState,
+    pub same_as: Option<u32>,
+}
+
+#[uniffi::remote(Enum)]
+pub enum Who {
+    SameAs { enrolment: u32 },
+    SomeoneElse,
 }
 
 /// An enrolment that the member has ended, with the code that marks her as opted out.
@@ -110,7 +117,7 @@ pub struct Organizer {
     pub name: String,
     pub standing: Standing,
     pub enrolments: Vec<EnrolmentStatus>,
-    /// The numbers of those that have ended, but whose person has enrolled again here. They need no warning.
+    /// The numbers of those that get no alerts, but whose person has another here that does. They need no warning.
     pub superseded: Vec<u32>,
     pub left: Vec<Left>,
 }

@@ -67,7 +67,7 @@ pub use pair::{Pair, RATCHET_MS};
 pub use pending::LOOKBACK_PAGES;
 pub use proof::COHORT_MEMBERS;
 pub use spacing::Spacing;
-pub use standing::{Notice, PersonId, Standing};
+pub use standing::{Notice, PersonId, Serial, Standing};
 pub use tags::{Columns, Starts};
 pub use text::MAX_TEXT_BYTES;
 pub use verified::Verified;

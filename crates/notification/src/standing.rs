@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+const SERIAL_PART_BYTES: usize = 6;
+
 /// Stands for one entry of one organizer's roster, for as long as that entry lasts. It is a hash under
 /// a key that only her agent has, so it shows nothing but which invitations are for one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PersonId(pub [u8; 8]);
 
 /// What an organizer tells a phone about one of its people. It travels like any other notification.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Notice {
     /// Her alerts go to the pair that carries this notice. The text is her name.
@@ -25,8 +27,18 @@ pub enum Notice {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub person: PersonId,
-    /// Fixed when the roster changed, however often the notice is sent. The highest holds.
-    pub serial: u64,
+    pub serial: Serial,
+}
+
+/// Fixed when the roster changes, however often the notice is sent. The highest holds.
+///
+/// Each part is the agent's time, or one more than before if that is higher. A store that goes back
+/// forgets what it has given out, so either part alone can put its next notice above those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial {
+    /// Zero until the agent's first restore.
+    pub restored_ms: u64,
+    pub changed_ms: u64,
 }
 
 impl Notice {
@@ -35,19 +47,25 @@ impl Notice {
 }
 
 impl Standing {
-    pub(crate) const BYTES: usize = 16;
+    pub(crate) const BYTES: usize = 8 + 2 * SERIAL_PART_BYTES;
 
     pub(crate) fn encode(self) -> impl Iterator<Item = u8> {
-        self.person.0.into_iter().chain(self.serial.to_be_bytes())
+        let part = |ms: u64| ms.to_be_bytes().into_iter().skip(8 - SERIAL_PART_BYTES);
+        let parts = [self.serial.restored_ms, self.serial.changed_ms];
+        (self.person.0.into_iter()).chain(parts.into_iter().flat_map(part))
     }
 
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let (person, rest) = bytes.split_first_chunk()?;
-        let (serial, rest) = rest.split_first_chunk()?;
-        *bytes = rest;
-        Some(Self {
-            person: PersonId(*person),
-            serial: u64::from_be_bytes(*serial),
-        })
+        let person = PersonId(*bytes.split_off(..8)?.first_chunk()?);
+        let mut part = || {
+            let mut whole = [0; 8];
+            whole[8 - SERIAL_PART_BYTES..].copy_from_slice(bytes.split_off(..SERIAL_PART_BYTES)?);
+            Some(u64::from_be_bytes(whole))
+        };
+        let serial = Serial {
+            restored_ms: part()?,
+            changed_ms: part()?,
+        };
+        Some(Self { person, serial })
     }
 }

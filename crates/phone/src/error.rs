@@ -37,6 +37,10 @@ pub enum Error {
     OtherFederation,
     #[error("organizer {0} is not in the federation's directory; ask for a new invitation")]
     UnknownOrganizer(OrganizerId),
+    #[error(
+        "this phone has others with that organizer; say whether the invitation is for one of them"
+    )]
+    WhoIsIt,
     #[error("this phone has not joined organizer {0}")]
     NotJoined(OrganizerId),
     #[error("organizer {0} has no enrolment {1} on this phone")]

@@ -40,7 +40,7 @@ pub use chain::VerifiedPage;
 pub use error::{Error, Trouble};
 pub use keeper::{
     Alert, EnrolmentState, EnrolmentStatus, Event, Fork, InboxEntry, Joined, Left, Member,
-    OrganizerState, OrganizerStatus, Preferences, QuietHours, Status, Window,
+    OrganizerState, OrganizerStatus, Preferences, QuietHours, Status, Who, Window,
 };
 pub use lantern_notification::{AlertId, Kind};
 #[cfg(unix)]

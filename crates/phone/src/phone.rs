@@ -16,7 +16,8 @@ use crate::clock::{Moment, Zone};
 use crate::error::Error;
 use crate::handover::{ReportReceiver, ReportSender, Stamped, handover};
 use crate::keeper::{
-    Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record, State, Status,
+    EnrolmentStatus, Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record, State,
+    Status, Who,
 };
 use crate::net::{Control, EventLoop, Sockets};
 use crate::options::{Options, Reads};
@@ -84,15 +85,34 @@ impl Phone {
         })
     }
 
-    /// Takes an invitation, and lifts any block on its organizer. Nothing is sent to a relay.
+    /// Takes an invitation, and lifts any block on its organizer. Nothing is sent to a relay. If there
+    /// are [`Phone::candidates`], it fails with [`Error::WhoIsIt`]: ask, and call [`Phone::join_as`].
     pub fn join(&mut self, invitation: &Invitation) -> Result<Joined, Error> {
-        self.change(|state| {
-            state.join(
-                invitation,
-                Moment::now(),
-                &mut lantern_protocol::fresh::rng(),
-            )
-        })
+        self.join_as(invitation, None)
+    }
+
+    /// The same with the member's answer, which is ignored if the phone has no question.
+    pub fn join_as(&mut self, invitation: &Invitation, who: Option<Who>) -> Result<Joined, Error> {
+        let rng = &mut lantern_protocol::fresh::rng();
+        self.change(|state| state.join(invitation, who, Moment::now(), rng))
+    }
+
+    /// Those of whom to ask "Is this Ana, or someone else?" before joining. Usually there are none.
+    pub fn candidates(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
+        match invitation.federation() == self.directories().latest().federation.0 {
+            true => self.state.member.candidates(invitation),
+            false => Vec::new(),
+        }
+    }
+
+    /// Says whom an enrolment is for, in place of any earlier answer.
+    pub fn identify(
+        &mut self,
+        organizer: OrganizerId,
+        enrolment: u32,
+        who: Who,
+    ) -> Result<(), Error> {
+        self.change(|state| state.member.identify(organizer, enrolment, who))
     }
 
     /// Ends one enrolment with the organizer, or all of them, and erases their secrets. Nothing shows

@@ -62,8 +62,13 @@ impl Edit<'_> {
         }
         let rng = &mut fresh::rng();
         let fresh = || InvitationSecret::generate(by.organizer, by.federation, by.now_ms, rng);
+        let person = self.roster.uid(number).for_phones(self.store);
         let record = self.record(number)?;
-        let invitation = record.invitation.get_or_insert_with(fresh).invitation();
+        let invitation = record
+            .invitation
+            .get_or_insert_with(fresh)
+            .invitation()
+            .for_person(person);
         let (invitation, Named { id, name }) = (invitation.to_string(), record.person.named());
         let shares_phone_with = match record.pair.as_ref().map(|pair| *pair.member()) {
             Some(member) => self.roster.others_on(self.store, &member, number)?,

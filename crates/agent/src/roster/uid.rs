@@ -2,6 +2,10 @@
 
 use std::fmt;
 
+use lantern_notification::PersonId;
+
+use crate::store::Store;
+
 const PREFIX: &str = "uid:";
 
 /// Written as `uid:` and 16 hex digits, and taken wherever an id is.
@@ -16,6 +20,16 @@ impl Uid {
     /// The two parts of `UID@VERSION`, which names a person only while she is as she was read.
     pub fn with_version(text: &str) -> Option<(&str, &str)> {
         (text.split_once('@')).filter(|(uid, _)| Self::parse(uid).is_some())
+    }
+
+    /// By which a phone knows her. It is keyed, so it does not show her place in the roster.
+    pub fn for_phones(self, store: &Store) -> PersonId {
+        PersonId(
+            store
+                .tag("person", self.to_string().as_bytes())
+                .as_chunks()
+                .0[0],
+        )
     }
 
     pub fn parse(text: &str) -> Option<Self> {

@@ -3,6 +3,7 @@
 mod run;
 mod set;
 mod show;
+mod who;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -10,13 +11,14 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use lantern_notification::{Invitation, MemberKey};
-use lantern_phone::{AlertId, Error, Joined, Member, Phone};
+use lantern_phone::{AlertId, Error, Member, Phone};
 use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files, fresh};
 use serde_json::{Value, json};
 
 use crate::terminal::answer;
 use run::{NOT_CURRENT, Run};
 use set::Set;
+use who::Answer;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,6 +47,18 @@ enum Command {
         /// The code. It may be wrapped, quoted or among other words.
         #[arg(required = true)]
         invitation: Vec<String>,
+        #[command(flatten)]
+        who: Answer,
+    },
+    /// Say whom an enrolment is for, if you were never asked or answered wrongly.
+    #[command(mut_group("Answer", |group| group.required(true)))]
+    Identify {
+        organizer: OrganizerId,
+        /// By the number that `status` gives.
+        #[arg(long, value_name = "N")]
+        enrolment: u32,
+        #[command(flatten)]
+        who: Answer,
     },
     /// Follow the bucket and print alerts as they arrive.
     #[command(alias = "listen")]
@@ -88,10 +102,18 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         Command::Join {
             federation,
             invitation,
+            who,
         } => {
-            let joined = join(&dir, federation.as_deref(), &invitation.join(" "))?;
-            show::joined(out, &joined, json)?;
+            let invitation = invitation.join(" ").parse().map_err(Error::Invitation)?;
+            let mut phone = open_to_join(&dir, federation.as_deref(), &invitation)?;
+            let who = who.or_ask(&phone.candidates(&invitation), json)?;
+            show::joined(out, &phone.join_as(&invitation, who)?, json)?;
         }
+        Command::Identify {
+            organizer,
+            enrolment,
+            who,
+        } => open()?.identify(organizer, enrolment, who.given().context("give an answer")?)?,
         Command::Run(run) => return run.follow(&dir, json),
         Command::Inbox if json => show::json(out, &open()?.inbox())?,
         Command::Inbox => show::inbox(out, &open()?)?,
@@ -131,8 +153,11 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn join(dir: &Path, federation: Option<&Path>, invitation: &str) -> anyhow::Result<Joined> {
-    let invitation: Invitation = invitation.parse().map_err(Error::Invitation)?;
+fn open_to_join(
+    dir: &Path,
+    federation: Option<&Path>,
+    invitation: &Invitation,
+) -> anyhow::Result<Phone> {
     let directories = federation
         .map(|folder| DirectoryStore::new(folder).load())
         .transpose()?;
@@ -142,13 +167,13 @@ fn join(dir: &Path, federation: Option<&Path>, invitation: &str) -> anyhow::Resu
             let member = Member::new(MemberKey::generate(&mut fresh::rng()));
             // An invitation that cannot be used must leave no phone behind.
             Phone::in_memory(directories.clone(), member.clone(), PageNumber(0))
-                .join(&invitation)?;
+                .join(invitation)?;
             Phone::create(dir, directories, member)?
         }
         phone => phone?,
     };
     directories.map_or(Ok(()), |newer| phone.add_directories(&newer))?;
-    Ok(phone.join(&invitation)?)
+    Ok(phone)
 }
 
 fn write_evidence(phone: &Phone, folder: &Path) -> anyhow::Result<()> {

@@ -270,25 +270,30 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
         };
         let (id, name) = (organizer.id, plain(&organizer.name));
         writeln!(out, "  Organizer {id}: {name}{state}")?;
-        for EnrolmentStatus {
-            number,
-            person,
-            state,
-        } in &organizer.enrolments
-        {
-            let state = match state {
-                EnrolmentState::Waiting => "not yet accepted",
-                EnrolmentState::Enrolled => "enrolled",
-                EnrolmentState::Removed => "removed",
-                EnrolmentState::Replaced => "replaced",
-            };
-            writeln!(out, "    Enrolment {number}{}: {state}", for_whom(person))?;
+        for it in &organizer.enrolments {
+            let (whom, state) = (for_whom(&it.person), self::state(it.state));
+            let same = it.same_as.map(|it| format!(", same person as {it}"));
+            writeln!(
+                out,
+                "    Enrolment {}{whom}: {state}{}",
+                it.number,
+                same.unwrap_or_default()
+            )?;
         }
         for Left { person, code, .. } in &organizer.left {
             writeln!(out, "    Code to opt out{}: {code}", for_whom(person))?;
         }
     }
     Ok(())
+}
+
+pub fn state(state: EnrolmentState) -> &'static str {
+    match state {
+        EnrolmentState::Waiting => "not yet accepted",
+        EnrolmentState::Enrolled => "enrolled",
+        EnrolmentState::Removed => "removed",
+        EnrolmentState::Replaced => "replaced",
+    }
 }
 
 fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
@@ -355,6 +360,12 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
                         out,
                         "  That is enrolment {} alone. If nobody needs it, `lantern member leave` can end just that one.",
                         enrolment.number
+                    )?;
+                } else if all.iter().any(is_enrolled) {
+                    writeln!(
+                        out,
+                        "  If that person has another enrolment N here, say so with `lantern member identify {} --enrolment {} --same-as N`.",
+                        organizer.id, enrolment.number
                     )?;
                 }
             }

@@ -376,7 +376,10 @@ fn urgency_and_notices_arrive_as_they_were_sent() {
     sent.extend(Notice::ALL.map(|it| Content {
         standing: Some(Standing {
             person: PersonId([7; 8]),
-            serial: u64::MAX - it as u64,
+            serial: Serial {
+                restored_ms: (1 << 48) - 1,
+                changed_ms: NOW_MS + it as u64,
+            },
         }),
         ..notice(it)
     }));

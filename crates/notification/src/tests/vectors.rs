@@ -111,7 +111,10 @@ fn example(layout: Layout) -> Value {
     }
     let standing = Some(Standing {
         person: PERSON,
-        serial: 258,
+        serial: Serial {
+            restored_ms: 258,
+            changed_ms: NOW_MS,
+        },
     });
     let renewed = Content::notice(AlertId(12), Notice::Renewed, NOW_MS, "");
     world.push(

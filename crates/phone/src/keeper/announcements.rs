@@ -68,7 +68,7 @@ impl Announcements {
 impl State {
     /// A correction is announced if anything that it corrects would be, whichever of them comes first.
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
-        if self.inbox.is_outdated(&alert) {
+        if self.inbox.is_outdated(&self.member, &alert) {
             return;
         }
         // Silence is for good, so while these differ it takes both.

@@ -48,7 +48,7 @@ impl State {
             self.record.erasure.moved.contains(&it.number)
                 && it.contact.pair().first_day_ms() > now_ms
         };
-        enrolment.state == EnrolmentState::Enrolled
+        self.member.people.state(enrolment.number) == EnrolmentState::Enrolled
             && lacks_key(enrolment)
             && self.member.reaching(enrolment).all(lacks_key)
     }

@@ -85,7 +85,13 @@ pub(crate) struct Deleted {
 pub(super) type Identity = (OrganizerId, u32, AlertId);
 
 impl Alert {
-    pub(super) fn new(to: &Enrolment, name: &str, verified: Verified, page: PageNumber) -> Self {
+    pub(super) fn new(
+        to: &Enrolment,
+        person: Option<String>,
+        name: &str,
+        verified: Verified,
+        page: PageNumber,
+    ) -> Self {
         let published_ms = Some(verified.published_ms());
         let content = verified.into_content();
         Self {
@@ -93,7 +99,7 @@ impl Alert {
             organizer: to.organizer,
             organizer_name: name.into(),
             enrolment: to.number,
-            person: to.person.clone(),
+            person,
             id: content.id,
             kind: content.kind,
             urgent: content.urgent,
@@ -108,6 +114,10 @@ impl Alert {
 
     pub(crate) fn identity(&self) -> Identity {
         (self.organizer, self.enrolment, self.id)
+    }
+
+    fn reader(&self) -> (OrganizerId, u32) {
+        (self.organizer, self.enrolment)
     }
 
     fn mentions(&self) -> impl Iterator<Item = (u64, Identity)> + use<> {
@@ -197,11 +207,11 @@ impl Inbox {
     }
 
     /// Whether she has deleted a later version, without which this one would pass for right.
-    pub fn is_outdated(&self, alert: &Alert) -> bool {
+    pub fn is_outdated(&self, member: &Member, alert: &Alert) -> bool {
         self.deleted.iter().any(|((organizer, enrolment, id), it)| {
-            (*organizer, *enrolment, id.stem())
-                == (alert.organizer, alert.enrolment, alert.id.stem())
+            id.stem() == alert.id.stem()
                 && it.revision_ms > alert.revision_ms
+                && member.is_same_reader((*organizer, *enrolment), alert.reader())
         })
     }
 
@@ -246,52 +256,6 @@ impl Inbox {
         versions.filter(|it| thread.is_before(alert, it)).collect()
     }
 
-    /// She may have enrolled again between the two. Equal tokens show that. Different ones rule it out,
-    /// unless she may have been added again under the same name, and the later had no copy of its own.
-    ///
-    /// Each other sign can mislead: names are missing, put right or shared, and the phone may not have
-    /// heard that an enrolment has ended. So it takes two, and no third enrolment that fits better.
-    fn have_same_reader(&self, member: &Member, mut pair: [&Alert; 2]) -> bool {
-        pair.sort_by_key(|it| it.enrolment);
-        let [old, new] = pair;
-        let first_of = |enrolment| (new.organizer, enrolment, old.corrects.unwrap_or(old.id));
-        let had_first = |enrolment| {
-            let first = first_of(enrolment);
-            self.alerts.contains_key(&first) || self.deleted.iter().any(|(it, _)| *it == first)
-        };
-        if old.organizer != new.organizer {
-            return false;
-        } else if let [Some(earlier), Some(later)] = pair.map(|it| member.token(it.enrolment)) {
-            let names = |it: &Alert| [it.person.clone(), member.person(it.enrolment)].into_iter();
-            let mut hers = (member.with(new.organizer)).filter(|it| it.token == Some(later));
-            if earlier == later
-                || hers.any(|it| had_first(it.number))
-                || !member.may_be_added_again(old.enrolment, new.enrolment)
-                || !names(old).any(|name| names(new).any(|it| it == name))
-            {
-                return earlier == later;
-            }
-        }
-        let lacks_first = || !had_first(new.enrolment);
-        let has_her_name = |person: &Option<String>| person.is_some() && *person == new.person;
-        let signs = |it: &Alert| (has_her_name(&it.person), member.has_ended(it.enrolment));
-        let has_surer_past = || {
-            let mut copies = (1..new.enrolment).filter_map(|it| self.get(&first_of(it)));
-            self.get(&first_of(old.enrolment)).is_some()
-                && copies.any(|it| signs(it) == (true, true))
-        };
-        let has_later_namesake = || {
-            let mut later = (member.with(new.organizer)).filter(|it| it.number > new.enrolment);
-            !member.has_ended(new.enrolment) && later.any(|it| has_her_name(&it.person))
-        };
-        [new.enrolment, NO_ENROLMENT].contains(&old.enrolment)
-            || match signs(old) {
-                (true, true) => lacks_first() || !has_later_namesake(),
-                (false, false) => false,
-                _ => lacks_first() && !has_surer_past(),
-            }
-    }
-
     /// A correction may name the thread's first alert or any later one.
     fn thread(&self, member: &Member, alert: &Alert) -> Thread<'_> {
         let mut ids = Vec::from_iter(alert.mentions().map(|(id, _)| id));
@@ -303,7 +267,7 @@ impl Inbox {
             let from = (id, (alert.organizer, NO_ENROLMENT, AlertId(0)));
             for (_, identity) in self.mentions.range(from..).take_while(|it| it.0 == id) {
                 if let Some((other, _)) = self.alerts.get(identity)
-                    && self.have_same_reader(member, [alert, other])
+                    && member.is_same_reader(alert.reader(), other.reader())
                 {
                     ids.extend(other.mentions().map(|(id, _)| id));
                     thread.insert(identity, other);

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Contact, Invitation, Layout, Leave, MemberKey, Pair, RATCHET_MS, Reply,
-    Starts, Want,
+    AlertId, Columns, Contact, Content, Invitation, Layout, Leave, MemberKey, Pair, RATCHET_MS,
+    Reply, Starts, Want,
 };
 use lantern_protocol::{Bucket, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::blocks::Blocks;
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::inbox::{Alert, NO_ENROLMENT};
+use super::people::{People, Who};
 use super::window::{Devices, Window};
 use crate::chain::{ChainedDigest, ColumnId};
 use crate::error::Error;
@@ -25,6 +26,7 @@ pub struct Member {
     last_number: u32,
     pub(crate) enrolments: Vec<Enrolment>,
     pub(crate) left: Vec<Left>,
+    pub(crate) people: People,
     /// By organizer, enrolment and id. Rebuilt from the inbox.
     #[serde(skip)]
     pub(crate) shown: HashSet<(OrganizerId, u32, AlertId)>,
@@ -52,10 +54,12 @@ pub struct Left {
 
 pub(crate) enum Found {
     Alert(Alert),
-    Notice {
+    /// How someone stands has changed.
+    Standing {
         organizer: OrganizerId,
         organizer_name: String,
-        enrolment: EnrolmentStatus,
+        /// What the member must hear of that.
+        news: Option<EnrolmentStatus>,
     },
 }
 
@@ -76,6 +80,7 @@ impl Member {
             last_number: NO_ENROLMENT,
             enrolments: Vec::new(),
             left: Vec::new(),
+            people: People::default(),
             shown: HashSet::new(),
         }
     }
@@ -86,46 +91,89 @@ impl Member {
 
     /// Adds an enrolment whose pair the organizer already holds.
     pub fn add_contact(&mut self, id: OrganizerId, pair: Pair) {
-        self.enrol(id, pair, EnrolmentState::Enrolled);
+        let number = self.enrol(id, pair).number;
+        self.people.note_alert(number);
     }
 
-    pub(crate) fn enrol(
-        &mut self,
-        id: OrganizerId,
-        pair: Pair,
-        state: EnrolmentState,
-    ) -> &mut Enrolment {
+    /// Adds an enrolment for someone new, which waits to be accepted.
+    pub(crate) fn enrol(&mut self, id: OrganizerId, pair: Pair) -> &mut Enrolment {
         self.last_number += 1;
+        self.people.add(self.last_number, id);
         self.enrolments.reserve_exact(1);
-        self.enrolments
-            .push_mut(Enrolment::new(self.last_number, id, pair, state))
+        (self.enrolments).push_mut(Enrolment::new(self.last_number, id, pair))
     }
 
-    /// Takes an invitation. Earlier enrolments with the organizer stay: they may be other people's,
-    /// and she may never accept this one.
+    /// Takes an invitation. `who` is needed if there are [`Member::candidates`], and is otherwise
+    /// ignored. Earlier enrolments with the organizer stay, since she may never accept this one.
     pub fn join(
         &mut self,
         invitation: &Invitation,
+        who: Option<Who>,
         directory: &Directory,
         rng: &mut impl CryptoRng,
     ) -> Result<Reply, Error> {
         if invitation.federation() != directory.federation.0 {
             return Err(Error::OtherFederation);
         }
-        let id = invitation.organizer();
-        let hash = Hash::of(&[invitation.to_string().as_bytes()]);
-        let mut answers = self.enrolments.iter().filter_map(|it| it.answer.as_deref());
-        if let Some((_, reply)) = answers.find(|(answered, _)| *answered == hash) {
-            return Ok(reply.clone());
+        if let Some((number, reply)) = self.answer_to(invitation) {
+            self.people.note_id(number, invitation.person());
+            return Ok(reply);
         }
+        let id = invitation.organizer();
         let entry = directory.organizer(id);
         let device = entry.and_then(|entry| VerifyingKey::from_bytes(&entry.card.signing.0).ok());
         let device = device.ok_or(Error::UnknownOrganizer(id))?;
         let (pair, reply) = invitation
             .accept(&self.key, &device, rng)
             .map_err(Error::Invitation)?;
-        self.enrol(id, pair, EnrolmentState::Waiting).answer = Some((hash, reply.clone()).into());
+        let who = match self.candidates(invitation).is_empty() {
+            true => Who::SomeoneElse,
+            false => who.ok_or(Error::WhoIsIt)?,
+        };
+        self.check_held(id, who)?;
+        self.enrol(id, pair).answer = Some((hash(invitation), reply.clone()).into());
+        self.people.identify(self.last_number, who);
+        self.people.note_id(self.last_number, invitation.person());
         Ok(reply)
+    }
+
+    /// The people of whom the member must say whether the invitation is for one, each by her latest
+    /// enrolment. There are none if the phone knows whom it is for.
+    pub fn candidates(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
+        let id = invitation.organizer();
+        let is_known = (invitation.person()).is_some_and(|it| self.people.knows(id, it));
+        if is_known || self.answer_to(invitation).is_some() {
+            return Vec::new();
+        }
+        let is_latest = |it: &&Enrolment| self.hers(it).all(|hers| hers.number <= it.number);
+        let latest = self.with(id).filter(is_latest);
+        latest.map(|it| self.status_of(it)).collect()
+    }
+
+    /// Answers the question of [`Member::join`] for an enrolment that is already there.
+    pub(crate) fn identify(&mut self, id: OrganizerId, number: u32, who: Who) -> Result<(), Error> {
+        self.check_held(id, Who::SameAs { enrolment: number })?;
+        self.check_held(id, who)?;
+        self.people.identify(number, who);
+        Ok(())
+    }
+
+    fn check_held(&self, id: OrganizerId, who: Who) -> Result<(), Error> {
+        match who {
+            Who::SameAs { enrolment } if self.with(id).all(|it| it.number != enrolment) => {
+                Err(Error::NoSuchEnrolment(id, enrolment))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The enrolment that the invitation has already made, and the reply.
+    fn answer_to(&self, invitation: &Invitation) -> Option<(u32, Reply)> {
+        let hash = hash(invitation);
+        self.enrolments.iter().find_map(|it| {
+            let (answered, reply) = it.answer.as_deref()?;
+            (*answered == hash).then(|| (it.number, reply.clone()))
+        })
     }
 
     /// Erases the secrets of one enrolment with the organizer, or of all.
@@ -134,7 +182,7 @@ impl Member {
         let end = |enrolment: Enrolment| Left {
             organizer: id,
             code: Leave::new(&self.key, enrolment.contact.pair()).to_string(),
-            person: enrolment.person,
+            person: self.people.name(enrolment.number),
         };
         let left: Vec<_> = self.enrolments.extract_if(.., chosen).map(end).collect();
         if left.is_empty() {
@@ -148,69 +196,61 @@ impl Member {
         self.enrolments.iter().filter(move |it| it.organizer == id)
     }
 
-    fn numbered(&self, number: u32) -> Option<&Enrolment> {
-        self.enrolments.iter().find(|it| it.number == number)
+    /// All the enrolments that are for the same person, this one included.
+    fn hers<'a>(&'a self, enrolment: &'a Enrolment) -> impl Iterator<Item = &'a Enrolment> {
+        (self.enrolments.iter())
+            .filter(|it| self.people.is_same_person(enrolment.number, it.number))
     }
 
-    pub(super) fn token(&self, number: u32) -> Option<u64> {
-        self.numbered(number)?.token
-    }
-
-    /// The last with the same token.
-    fn latest<'a>(&'a self, enrolment: &'a Enrolment) -> &'a Enrolment {
-        let latest = (self.enrolments.iter()).rfind(|it| it.shares_token(enrolment));
-        latest.unwrap_or(enrolment)
-    }
-
-    /// Whether two enrolments may be one person's although their tokens differ: the first has ended,
-    /// and nothing shows that both were enrolled at once.
-    pub(super) fn may_be_added_again(&self, old: u32, new: u32) -> bool {
-        let (Some(old), Some(new)) = (self.numbered(old), self.numbered(new)) else {
-            return false;
-        };
-        let old = self.latest(old);
-        old.has_ended()
-            && old.notice_ms <= new.notice_ms
-            && !(self.enrolments.iter()).any(|it| it.shares_token(new) && it.number < old.number)
-    }
-
-    /// The enrolments from `hers` on that the organizer sends to, and that seem to be for the same person.
+    /// Those of them that the organizer sends to.
     pub(crate) fn reaching<'a>(
         &'a self,
-        hers: &'a Enrolment,
+        enrolment: &'a Enrolment,
     ) -> impl Iterator<Item = &'a Enrolment> {
-        let is_hers = |it: &Enrolment| match (hers.token, &hers.person) {
-            _ if it.shares_token(hers) => true,
-            (Some(_), None) => false,
-            // She has moved to another phone.
-            (Some(_), _) if self.latest(hers).state == EnrolmentState::Replaced => false,
-            (Some(_), _) => {
-                it.person == hers.person && self.may_be_added_again(hers.number, it.number)
-            }
-            // It may have been replaced before its first notice.
-            (None, None) if hers.state != EnrolmentState::Removed => true,
-            _ => it.person == hers.person,
+        (self.hers(enrolment)).filter(|it| self.people.state(it.number) == EnrolmentState::Enrolled)
+    }
+
+    /// Whether it gets no alerts and needs no warning, because another of the same person's serves her.
+    pub(super) fn is_superseded(&self, enrolment: &Enrolment) -> bool {
+        let (number, people) = (enrolment.number, &self.people);
+        // The newer pair's own notice is on its way, and until then the organizer counts as waiting.
+        let awaits = |it: &Enrolment| {
+            it.number > number && people.state(it.number) == EnrolmentState::Waiting
         };
-        (self.with(hers.organizer))
-            .filter(|it| it.number >= hers.number)
-            .filter(move |it| it.state == EnrolmentState::Enrolled && is_hers(it))
-    }
-
-    /// The person's present name, which her earlier enrolments are not told.
-    pub(super) fn person(&self, number: u32) -> Option<String> {
-        self.latest(self.numbered(number)?).person.clone()
-    }
-
-    pub(super) fn status_of(&self, enrolment: &Enrolment) -> EnrolmentStatus {
-        EnrolmentStatus {
-            person: self.person(enrolment.number),
-            ..enrolment.status()
+        match people.state(number) {
+            EnrolmentState::Enrolled => false,
+            EnrolmentState::Waiting => self.reaching(enrolment).any(|it| it.number > number),
+            EnrolmentState::Removed | EnrolmentState::Replaced => {
+                self.reaching(enrolment).next().is_some()
+                    || (people.is_renewed(number) && self.hers(enrolment).any(awaits))
+            }
         }
     }
 
-    /// Whether the organizer or the member has ended the enrolment with this number.
-    pub(super) fn has_ended(&self, number: u32) -> bool {
-        self.numbered(number).is_none_or(Enrolment::has_ended)
+    /// One that gets no alerts has the name of the one that does.
+    pub(super) fn status_of(&self, enrolment: &Enrolment) -> EnrolmentStatus {
+        let (number, state) = (enrolment.number, self.people.state(enrolment.number));
+        let serving =
+            (self.reaching(enrolment).last()).filter(|_| state != EnrolmentState::Enrolled);
+        let name = |it: &Enrolment| self.people.name(it.number);
+        let first = self.hers(enrolment).next().map(|it| it.number);
+        EnrolmentStatus {
+            number,
+            person: serving.and_then(name).or_else(|| name(enrolment)),
+            state,
+            same_as: first.filter(|it| *it != number),
+        }
+    }
+
+    /// Whether two alerts, by their organizers and enrolments, came for one person.
+    pub(super) fn is_same_reader(
+        &self,
+        one: (OrganizerId, u32),
+        other: (OrganizerId, u32),
+    ) -> bool {
+        one.0 == other.0
+            && ([one.1, other.1].contains(&NO_ENROLMENT)
+                || self.people.is_same_person(one.1, other.1))
     }
 
     /// Changes the blocks of each enrolment with the organizer.
@@ -230,7 +270,7 @@ impl Member {
     pub fn scan(&mut self, window: &Window) -> Vec<Alert> {
         let alert = |found| match found {
             Found::Alert(alert) => Some(alert),
-            Found::Notice { .. } => None,
+            Found::Standing { .. } => None,
         };
         let found = self.search(window, Pass::InOrder);
         found.into_iter().filter_map(alert).collect()
@@ -251,8 +291,8 @@ impl Member {
         pass: Pass,
     ) -> Vec<Found> {
         let (mut found, number) = (Vec::new(), PageNumber(page.number()));
-        let mut notices = Vec::new();
-        for enrolment in &mut self.enrolments {
+        for index in 0..self.enrolments.len() {
+            let enrolment = &mut self.enrolments[index];
             let organizer = enrolment.organizer;
             let Some((name, device)) = devices.get(organizer) else {
                 continue;
@@ -264,81 +304,60 @@ impl Member {
                 Pass::Ahead => enrolment.contact.ahead(scan),
                 Pass::Back => enrolment.contact.look_back(device, page, earlier),
             };
+            let is_hidden = enrolment.blocks.hide(page.time_ms());
             for verified in completed {
-                let content = verified.content();
-                let before = content.notice.map(|_| enrolment.status());
-                let is_news = enrolment.heard(content);
-                notices
-                    .extend(before.map(|it| (organizer, it, enrolment.status(), content.sent_ms)));
-                if is_news {
-                    found.push(Found::Notice {
-                        organizer,
-                        organizer_name: name.into(),
-                        enrolment: enrolment.status(),
-                    });
-                } else if content.notice.is_none()
-                    && !enrolment.blocks.hide(page.time_ms())
-                    && !self.shown.contains(&(organizer, NO_ENROLMENT, content.id))
-                    && self.shown.insert((organizer, enrolment.number, content.id))
+                found.extend(self.hear(index, name, verified.content()));
+                let (to, content) = (&self.enrolments[index], verified.content());
+                if content.notice.is_none()
+                    && !is_hidden
+                    && !self.has_shown(to, content.id)
+                    && self.shown.insert((organizer, to.number, content.id))
                 {
-                    found.push(Found::Alert(Alert::new(enrolment, name, verified, number)));
+                    let person = self.people.name(to.number);
+                    found.push(Found::Alert(Alert::new(to, person, name, verified, number)));
                 }
             }
-        }
-        for (organizer, before, now, sent_ms) in notices {
-            if let Some(name) = before.person.as_ref().filter(|_| before != now) {
-                self.rename_replaced(organizer, name, &now);
-            }
-            self.share_notice(organizer, &before, &now, sent_ms);
         }
         found
     }
 
-    /// An organizer holds one pair for a person and tells only that one. After a restore, the phone may
-    /// have others with the same token that she has forgotten.
-    fn share_notice(
-        &mut self,
-        organizer: OrganizerId,
-        before: &EnrolmentStatus,
-        now: &EnrolmentStatus,
-        sent_ms: u64,
-    ) {
-        let Some(token) = self.token(now.number) else {
-            return;
-        };
-        // One pair ends twice only if a restore brought it back. A stamp alone shows nothing, since a
-        // first end may be stamped after the next enrolment.
-        let ended_again =
-            (before.state, now.state) == (EnrolmentState::Replaced, EnrolmentState::Removed);
-        let mut later_end = None;
-        let newest_first = self.enrolments.iter_mut().rev();
-        for it in newest_first.filter(|it| (it.organizer, it.token) == (organizer, Some(token))) {
-            if it.number > now.number && it.notice_ms < Some(sent_ms) {
-                if before.person != now.person {
-                    it.person.clone_from(&now.person);
-                }
-                if ended_again {
-                    it.state = now.state;
-                }
-            }
-            match it.has_ended() {
-                true => later_end = Some(it.state),
-                false => it.state = later_end.unwrap_or(it.state),
-            }
-        }
+    /// A repair or a restore sends an alert again, to whichever pair she has by then.
+    fn has_shown(&self, to: &Enrolment, id: AlertId) -> bool {
+        let mut hers = self.people.of_same_entry(to.number).chain([NO_ENROLMENT]);
+        hers.any(|number| self.shown.contains(&(to.organizer, number, id)))
     }
 
-    /// Without a token, only the name shows whose an earlier enrolment was.
-    fn rename_replaced(&mut self, organizer: OrganizerId, before: &str, now: &EnrolmentStatus) {
-        for it in &mut self.enrolments {
-            if (it.organizer, it.state) == (organizer, EnrolmentState::Replaced)
-                && it.number < now.number
-                && it.token.is_none()
-                && it.person.as_deref() == Some(before)
-            {
-                it.person.clone_from(&now.person);
-            }
+    /// Takes what a notification says of how someone stands, under the enrolment at `index`.
+    fn hear(&mut self, index: usize, organizer_name: &str, content: &Content) -> Option<Found> {
+        let to = &self.enrolments[index];
+        let (organizer, number, is_blocked) = (to.organizer, to.number, to.is_blocked());
+        let changed = |news| Found::Standing {
+            organizer,
+            organizer_name: organizer_name.into(),
+            news,
+        };
+        let Some(notice) = content.notice else {
+            return self.people.note_alert(number).then(|| changed(None));
+        };
+        let before = self.shown_standings(organizer);
+        if !self.people.hear(number, notice, content) {
+            return None;
         }
+        // A name is free text, by which a blocked organizer could go on talking.
+        let is_news = |now: &EnrolmentStatus| {
+            let old = before.iter().find(|it| it.number == now.number);
+            old.is_none_or(|old| {
+                old.state != now.state || (old.person != now.person && !is_blocked)
+            })
+        };
+        let news = self.shown_standings(organizer).into_iter().filter(is_news);
+        let news = news.filter(|it| it.state != EnrolmentState::Waiting);
+        Some(changed(news.max_by_key(|it| it.number == number)))
+    }
+
+    fn shown_standings(&self, organizer: OrganizerId) -> Vec<EnrolmentStatus> {
+        let shown = self.with(organizer).filter(|it| !self.is_superseded(it));
+        shown.map(|it| self.status_of(it)).collect()
     }
 
     /// The columns of a page that may hold something for this member, once for each reason, and
@@ -397,4 +416,9 @@ impl Member {
             (enrolment.blocks).forget_before(time_ms.saturating_sub(2 * RATCHET_MS));
         }
     }
+}
+
+/// The same for every printing of an invitation.
+fn hash(invitation: &Invitation) -> Hash {
+    Hash::of(&[invitation.terms().to_string().as_bytes()])
 }

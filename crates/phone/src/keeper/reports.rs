@@ -352,21 +352,22 @@ impl State {
         for found in found {
             self.unsaved = true;
             match found {
+                Found::Alert(alert) if self.has_copy(&alert) => {}
                 Found::Alert(alert) => {
                     self.add_to_inbox(alert, now);
                     self.announce(now, events);
                 }
-                Found::Notice {
+                Found::Standing {
                     organizer,
                     organizer_name,
-                    enrolment,
+                    news,
                 } => {
-                    self.inbox.name(enrolment.number, &enrolment.person);
-                    events.push(Event::Enrolment {
+                    self.name_alerts();
+                    events.extend(news.map(|enrolment| Event::Enrolment {
                         organizer,
                         organizer_name,
                         enrolment,
-                    });
+                    }));
                 }
             }
         }

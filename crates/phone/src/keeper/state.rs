@@ -15,6 +15,7 @@ use super::erasure::Erasure;
 use super::event::{Event, Fork};
 use super::inbox::{Alert, Inbox, InboxEntry};
 use super::member::{Joined, Member};
+use super::people::Who;
 use super::preferences::Preferences;
 use super::time::CLOCK_TOLERANCE_MS;
 use super::unsearched::Unsearched;
@@ -213,9 +214,34 @@ impl State {
                 // A block is all that another handle can change.
                 let blocks = std::mem::take(&mut stored.blocks);
                 *stored = Enrolment { blocks, ..scanned };
-                self.inbox.name(stored.number, &stored.person);
             }
         }
+        self.member.people.adopt(mine.member.people);
+        self.name_alerts();
+    }
+
+    /// The notice with a person's name may come after her first alerts.
+    pub(super) fn name_alerts(&mut self) {
+        for enrolment in &self.member.enrolments {
+            (self.inbox).name(enrolment.number, &self.member.people.name(enrolment.number));
+        }
+    }
+
+    /// Whether the same person has the same alert under another entry of the roster. Only the member
+    /// has said that both are hers, and each entry may have a text of its own, so that must agree too.
+    pub(super) fn has_copy(&self, alert: &Alert) -> bool {
+        let hers = |it: &&Enrolment| {
+            self.member
+                .people
+                .is_same_person(it.number, alert.enrolment)
+        };
+        let copy = |it: &Enrolment| self.inbox.get(&(alert.organizer, it.number, alert.id));
+        let mut copies = self
+            .member
+            .with(alert.organizer)
+            .filter(hers)
+            .filter_map(copy);
+        copies.any(|it| it.text == alert.text)
     }
 
     /// Whether the storage has begun or ceased to fail since the last call.
@@ -267,6 +293,7 @@ impl State {
     pub fn join(
         &mut self,
         invitation: &Invitation,
+        who: Option<Who>,
         now: Moment,
         rng: &mut impl CryptoRng,
     ) -> Result<Joined, Error> {
@@ -274,7 +301,7 @@ impl State {
         let listing = (self.directories.current_and_coming(self.time_ms(now)))
             .find(|version| version.organizer(id).is_some());
         let directory = listing.unwrap_or(self.directories.latest());
-        let reply = self.member.join(invitation, directory, rng)?;
+        let reply = self.member.join(invitation, who, directory, rng)?;
         let unblocked = self.member.with(id).any(Enrolment::is_blocked);
         self.set_blocked(id, false, now)?;
         Ok(Joined {

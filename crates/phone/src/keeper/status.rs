@@ -55,7 +55,7 @@ pub struct OrganizerStatus {
     #[serde(rename = "standing")]
     pub state: OrganizerState,
     pub enrolments: Vec<EnrolmentStatus>,
-    /// The numbers of those that have ended, but whose person has enrolled again here. They need no warning.
+    /// The numbers of those that get no alerts, but whose person has another here that does. They need no warning.
     pub superseded: Vec<u32>,
     pub left: Vec<Left>,
 }
@@ -233,9 +233,10 @@ impl State {
                 .find_map(|it| it.organizer(id))
         });
         let enrolments = self.member.with(id);
-        let any = |state| enrolments.clone().any(|it| it.state == state);
+        let states = (enrolments.clone()).map(|it| self.member.people.state(it.number));
+        let any = |state| states.clone().any(|it| it == state);
         // An earlier one that waits may be a first try of the same person's.
-        let newest = enrolments.clone().last().map(|it| it.state);
+        let newest = states.clone().last();
         let left = self.member.left.iter().filter(|it| it.organizer == id);
         OrganizerStatus {
             id,
@@ -253,8 +254,8 @@ impl State {
                 _ => OrganizerState::Unenrolled,
             },
             superseded: (enrolments.clone())
-                .filter(|it| self.member.has_ended(it.number))
-                .filter_map(|it| self.member.reaching(it).next().and(Some(it.number)))
+                .filter(|it| self.member.is_superseded(it))
+                .map(|it| it.number)
                 .collect(),
             enrolments: enrolments.map(|it| self.member.status_of(it)).collect(),
             left: left.cloned().collect(),

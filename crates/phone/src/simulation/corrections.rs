@@ -1,18 +1,18 @@
 //! Alerts and their corrections, of which a phone may get any, in any order.
 
-use lantern_notification::Content;
+use lantern_notification::{Content, Notice};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::enrolments::enrolled_as;
 use super::light::light_trial;
+use super::people::{Household, SOMEONE_ELSE, said, same_as};
 use super::scenarios::verified;
-use super::world::{BEGINS_MS, World};
+use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
-use crate::keeper::{EnrolmentState, State};
+use crate::keeper::State;
 use crate::report::Report;
-use crate::{AlertId, Event, InboxEntry, Kind};
+use crate::{AlertId, Event, InboxEntry, Kind, Who};
 
 /// Later alerts have smaller ids, so that no order by id can pass.
 fn id(nth: u64) -> AlertId {
@@ -184,133 +184,42 @@ fn deleting_a_correction_leaves_nothing_that_it_corrects_even_if_that_comes_late
     );
 }
 
+/// Each of `hers` is the id in an invitation, and the answer to the phone's question. All have one name.
+fn namesakes(hers: &[(u8, Option<Who>)]) -> Household {
+    let mut phone = Household::new();
+    for (changed_ms, (id, who)) in (1..).zip(hers) {
+        let number = phone.join(Some(*id), *who).unwrap();
+        phone.read(number, said(*id, Notice::Enrolled, changed_ms, "Ada"));
+    }
+    phone
+}
+
 #[test]
 fn a_correction_finds_the_original_of_her_earlier_enrolment_and_not_another_persons() {
-    for (name, is_hers) in [("Ada", true), ("Ben", false)] {
-        let phone = &mut phone();
-        phone.1.member.enrolments[0].person = Some("Ada".into());
-        deliver(phone, nth(0, None));
-        phone.0.pair = phone.0.enrol_again();
-        let mut again = phone.0.member.enrolments[1].clone();
-        again.person = Some(name.into());
-        phone.1.member.enrolments.push(again);
-        deliver(phone, nth(1, Some(0)));
-        let [correction, original] = &phone.1.entries(at(BEGINS_MS))[..] else {
-            panic!("both are held");
-        };
-        assert_eq!(original.corrected_by.is_some(), is_hers);
-        assert_eq!(correction.lacks_original, !is_hers);
-    }
-}
-
-#[test]
-fn whatever_her_name_a_correction_finds_an_ended_enrolments_original_unless_she_has_her_own() {
-    for names in [[None, None], [Some("Ana Ruis"), Some("Ana Ruiz")]] {
-        for has_own in [false, true] {
-            let phone = &mut phone();
-            phone.1.member.enrolments[0].person = names[0].map(String::from);
-            deliver(phone, nth(0, None));
-            phone.1.member.enrolments[0].state = EnrolmentState::Removed;
-            phone.0.pair = phone.0.enrol_again();
-            let mut again = phone.0.member.enrolments[1].clone();
-            again.person = names[1].map(String::from);
-            phone.1.member.enrolments.push(again);
-            if has_own {
-                deliver(phone, nth(0, None));
+    for (later, is_hers) in [
+        ((7, None), true),
+        ((8, same_as(1)), true),
+        ((8, SOMEONE_ELSE), false),
+    ] {
+        for has_left in [false, true] {
+            let mut phone = namesakes(&[(7, None), later]);
+            phone.read(1, nth(0, None));
+            if has_left {
+                phone.state.member.leave(ORGANIZER, Some(1)).unwrap();
             }
-            let event = deliver(phone, nth(1, Some(0)));
-            assert!(matches!(event, Some(Event::Shown(it)) if !it.lacks_original));
-            let entries = phone.1.entries(at(BEGINS_MS));
-            let first = entries.last().unwrap();
-            assert_eq!(
-                (first.alert.enrolment, first.corrected_by.is_some()),
-                (1, !has_own)
-            );
-            assert_eq!(phone.1.delete(&[id(1)]).unwrap(), 2);
+            phone.read(2, nth(1, Some(0)));
+            let [correction, original] = &phone.state.entries(at(BEGINS_MS))[..] else {
+                panic!("both are held");
+            };
+            assert_eq!(original.corrected_by.is_some(), is_hers);
+            assert_eq!(correction.lacks_original, !is_hers);
         }
     }
 }
 
 #[test]
-fn a_correction_for_one_of_two_people_of_one_name_leaves_the_others_copy_alone() {
-    for corrected in [1, 2] {
-        let phone = &mut phone();
-        deliver(phone, nth(0, None));
-        let earlier = phone.0.pair.clone();
-        phone.0.pair = phone.0.enrol_again();
-        let again = phone.0.member.enrolments[1].clone();
-        phone.1.member.enrolments.push(again);
-        for enrolment in &mut phone.1.member.enrolments {
-            enrolment.person = Some("Ada".into());
-            phone.1.inbox.name(enrolment.number, &enrolment.person);
-        }
-        deliver(phone, nth(0, None));
-        if corrected == 1 {
-            phone.0.pair = earlier;
-        }
-        deliver(phone, nth(1, Some(0)));
-        let entries = phone.1.entries(at(BEGINS_MS));
-        let marked = entries.iter().filter(|it| it.corrected_by.is_some());
-        assert_eq!(
-            Vec::from_iter(marked.map(|it| it.alert.enrolment)),
-            [corrected]
-        );
-        assert_eq!((entries.len(), phone.1.delete(&[id(1)]).unwrap()), (3, 2));
-    }
-}
-
-/// Enrolments 1 and 2 get an alert, and those that have `ended` are followed by so many `new` ones, all under
-/// one name. Returns those whose copies a correction for `reader` marks, and how many alerts go with it.
-fn corrected_among_namesakes(ended: &[usize], new: usize, reader: usize) -> (Vec<u32>, usize) {
-    corrected_with_tokens(&[], ended, new, reader)
-}
-
-/// The same, where the first enrolments have been told these tokens.
-fn corrected_with_tokens(
-    tokens: &[u64],
-    ended: &[usize],
-    new: usize,
-    reader: usize,
-) -> (Vec<u32>, usize) {
-    let phone = &mut phone();
-    let mut pairs = vec![phone.0.pair.clone()];
-    for nth in 1..2 + new {
-        pairs.push(phone.0.enrol_again());
-        let again = phone.0.member.enrolments[nth].clone();
-        phone.1.member.enrolments.push(again);
-    }
-    (phone.1.member.enrolments.iter_mut()).for_each(|it| it.person = Some("Ada".into()));
-    for (pair, token) in pairs.iter().zip(tokens) {
-        phone.0.pair = pair.clone();
-        deliver(phone, enrolled_as(*token, 1, "Ada"));
-    }
-    for pair in &pairs[..2] {
-        phone.0.pair = pair.clone();
-        deliver(phone, nth(0, None));
-    }
-    for number in ended {
-        phone.1.member.enrolments[number - 1].state = EnrolmentState::Replaced;
-    }
-    phone.0.pair = pairs[reader - 1].clone();
-    deliver(phone, nth(1, Some(0)));
-    let entries = phone.1.entries(at(BEGINS_MS));
-    assert_eq!(entries.len(), 3);
-    let marked = entries.iter().filter(|it| it.corrected_by.is_some());
-    let marked = marked.map(|it| it.alert.enrolment).collect();
-    (marked, phone.1.delete(&[id(1)]).unwrap())
-}
-
-#[test]
-fn two_people_of_one_name_stay_apart_when_either_enrols_again() {
-    for (ended, reader, hers) in [(1, 3, 1), (1, 2, 2), (2, 3, 2), (2, 1, 1)] {
-        let corrected = corrected_among_namesakes(&[ended], 1, reader);
-        assert_eq!(corrected, (vec![hers], 2), "{ended} {reader}");
-    }
-}
-
-#[test]
-fn tokens_keep_two_people_of_one_name_apart_whatever_has_ended() {
-    for tokens in [
+fn two_people_of_one_name_stay_apart_whatever_has_ended_and_whoever_enrols_again() {
+    for ids in [
         &[7, 8][..],
         &[7, 8, 7],
         &[7, 8, 8],
@@ -318,59 +227,52 @@ fn tokens_keep_two_people_of_one_name_apart_whatever_has_ended() {
         &[7, 8, 8, 7],
     ] {
         for ended in [&[][..], &[1], &[2], &[1, 2]] {
-            for (reader, token) in (1..).zip(tokens) {
-                let corrected = corrected_with_tokens(tokens, ended, tokens.len() - 2, reader);
-                let hers = if *token == tokens[0] { 1 } else { 2 };
-                assert_eq!(corrected, (vec![hers], 2), "{tokens:?} {ended:?} {reader}");
+            for (reader, hers) in (1..).zip(ids) {
+                let mut phone =
+                    namesakes(&Vec::from_iter(ids.iter().map(|it| (*it, SOMEONE_ELSE))));
+                (1..=2).for_each(|number| _ = phone.read(number, nth(0, None)));
+                for &number in ended {
+                    phone.read(
+                        number,
+                        said(ids[number as usize - 1], Notice::Replaced, 9, ""),
+                    );
+                }
+                phone.read(reader, nth(1, Some(0)));
+                let hers = if *hers == ids[0] { 1 } else { 2 };
+                assert_eq!(phone.marked(), [hers], "{ids:?} {ended:?} {reader}");
+                assert_eq!(phone.state.delete(&[id(1)]).unwrap(), 2);
+                assert_eq!(phone.state.inbox.iter().len(), 1);
             }
         }
     }
 }
 
 #[test]
-fn one_person_who_got_an_alert_under_two_enrolments_has_both_copies_marked() {
-    let (mut marked, deleted) = corrected_with_tokens(&[7, 7], &[], 0, 2);
-    marked.sort();
-    assert_eq!((marked, deleted), (vec![1, 2], 3));
-}
-
-#[test]
-fn a_thread_follows_someone_who_was_removed_and_added_again() {
-    assert_eq!(corrected_with_tokens(&[7, 8, 9], &[1], 1, 3), (vec![1], 2));
-}
-
-/// Without tokens, nothing says which of the old enrolments a new one follows.
-#[test]
-#[should_panic(expected = "open bug: namesakes-both-enrol-again")]
-fn two_people_of_one_name_stay_apart_when_both_enrol_again() {
-    let (marked, _) = corrected_among_namesakes(&[1, 2], 2, 3);
-    assert!(marked.contains(&1));
-    assert!(marked == [1], "open bug: namesakes-both-enrol-again");
-}
-
-/// The phone is left as by one person who enrolled twice, and got the alert both times.
-#[test]
-#[should_panic(expected = "open bug: namesakes-both-enrol-again")]
-fn two_people_of_one_name_stay_apart_when_the_first_moves_to_another_phone() {
-    let (marked, _) = corrected_among_namesakes(&[1], 0, 2);
-    assert!(marked.contains(&2));
-    assert!(marked == [2], "open bug: namesakes-both-enrol-again");
-}
-
-#[test]
-fn a_thread_runs_through_three_enrolments_of_which_the_second_had_no_name() {
-    let phone = &mut phone();
-    for (index, name) in [Some("Ada"), None, Some("Ada")].into_iter().enumerate() {
-        if index > 0 {
-            phone.1.member.enrolments[index - 1].state = EnrolmentState::Replaced;
-            phone.0.pair = phone.0.enrol_again();
-            let again = phone.0.member.enrolments[index].clone();
-            phone.1.member.enrolments.push(again);
-        }
-        phone.1.member.enrolments[index].person = name.map(String::from);
-        deliver(phone, nth(index as u64, (index > 0).then_some(0)));
+fn one_person_who_got_an_alert_under_two_entries_has_both_copies_marked() {
+    let mut phone = namesakes(&[(7, None), (8, same_as(1))]);
+    for (number, text) in [(1, "Flat 3B"), (2, "Flat 4A")] {
+        phone.read(
+            number,
+            Content {
+                text: text.into(),
+                ..nth(0, None)
+            },
+        );
     }
-    let entries = phone.1.entries(at(BEGINS_MS));
+    phone.read(2, nth(1, Some(0)));
+    assert_eq!(
+        (phone.marked().len(), phone.state.delete(&[id(1)]).unwrap()),
+        (2, 3)
+    );
+}
+
+#[test]
+fn a_thread_runs_through_three_entries_of_one_person() {
+    let mut phone = namesakes(&[(7, None), (8, same_as(1)), (9, same_as(2))]);
+    for index in 0..3 {
+        phone.read(index + 1, nth(index.into(), (index > 0).then_some(0)));
+    }
+    let entries = phone.state.entries(at(BEGINS_MS));
     let marks = entries.iter().map(|it| it.corrected_by);
     assert!(marks.eq([None, Some(id(2)), Some(id(2))]));
 }

@@ -7,7 +7,7 @@ use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
 use crate::keeper::{Record, State};
 use crate::store::Store;
-use crate::{AlertId, EnrolmentState, Event, Kind, Light, Member, OrganizerState, Reads};
+use crate::{AlertId, EnrolmentState, Event, Kind, Light, Member, OrganizerState, Reads, Who};
 
 fn alert(id: u64, kind: Kind, text: &str) -> Content {
     Content::new(AlertId(id), kind, BEGINS_MS, text)
@@ -82,7 +82,14 @@ fn joining_waits_for_acceptance_lifts_a_block_and_enrols_once_for_each_invitatio
     let member = Member::new(lantern_notification::MemberKey::generate(rng));
     let mut state = State::new(world.directories.clone(), member, Record::default());
     let mut join = |state: &mut State, secret: &InvitationSecret| {
-        state.join(secret.invitation(), at(BEGINS_MS), rng).unwrap()
+        state
+            .join(
+                secret.invitation(),
+                Some(Who::SomeoneElse),
+                at(BEGINS_MS),
+                rng,
+            )
+            .unwrap()
     };
     let state_of = |state: &State| state.status(at(BEGINS_MS)).organizers[0].state;
 
@@ -246,30 +253,6 @@ fn a_block_hides_what_was_saved_while_it_lasted_whenever_that_is_read() {
 }
 
 #[test]
-fn an_enrolment_that_was_replaced_on_this_phone_follows_her_change_of_name() {
-    let mut world = World::new(1, |_| {});
-    let pairs = [world.pair.clone(), world.enrol_again(), world.enrol_again()];
-    for (pair, content) in [
-        (0, notice(Notice::Enrolled, 1, "Ana Riuz")),
-        (1, notice(Notice::Enrolled, 2, "Ben")),
-        (0, notice(Notice::Replaced, 3, "")),
-        (1, notice(Notice::Replaced, 4, "")),
-        (2, notice(Notice::Enrolled, 5, "Ana Riuz")),
-        (2, notice(Notice::Enrolled, 6, "Ana Ruiz")),
-    ] {
-        world.pair = pairs[pair].clone();
-        world.send_content(content);
-        world.publish(1);
-    }
-    let mut trial = Trial::new(&world, 0);
-    trial.run_through(&world);
-    let status = trial.state.status(at(world.now_ms()));
-    let names = status.organizers[0].enrolments.iter();
-    let names = Vec::from_iter(names.filter_map(|it| it.person.as_deref()));
-    assert_eq!(names, ["Ana Ruiz", "Ben", "Ana Ruiz"]);
-}
-
-#[test]
 fn a_new_name_goes_to_the_enrolments_with_her_token_and_to_no_namesake() {
     let mut world = World::new(1, |_| {});
     let pairs = [world.pair.clone(), world.enrol_again(), world.enrol_again()];
@@ -322,9 +305,9 @@ fn an_ended_enrolment_needs_no_warning_only_if_the_same_person_has_enrolled_agai
         (Some(""), Replaced, (7, ""), true),
         (Some("Ana"), Replaced, (7, "Anna"), true),
         (Some("Ana"), Removed, (7, "Anna"), true),
-        // She was added again.
-        (Some("Ana"), Removed, (8, "Ana"), true),
-        (None, Replaced, (7, "Ana"), true),
+        // Only the member can say whether these are hers.
+        (Some("Ana"), Removed, (8, "Ana"), false),
+        (None, Replaced, (7, "Ana"), false),
     ] {
         assert_eq!(
             superseded(first, end, (token, name)),
@@ -332,41 +315,4 @@ fn an_ended_enrolment_needs_no_warning_only_if_the_same_person_has_enrolled_agai
             "{first:?} {end:?} {token} {name}"
         );
     }
-}
-
-/// Her removal is told to the other phone, so this one hears just what it would of a namesake, for
-/// whom the test above wants the opposite.
-#[test]
-#[should_panic(expected = "open bug: moved-and-added-again")]
-fn nor_does_it_if_she_moved_away_was_removed_and_came_back_as_a_new_entry() {
-    let superseded = superseded(Some("Ana"), Notice::Replaced, (8, "Ana"));
-    assert_eq!(superseded, [1], "open bug: moved-and-added-again");
-}
-
-/// Without tokens, the name is all that tells `status` that the first needs no warning.
-#[test]
-#[should_panic(expected = "open bug: renamed-between-enrolments")]
-fn so_does_one_whose_name_changed_before_she_enrolled_again() {
-    let mut world = World::new(1, |_| {});
-    let pairs = [world.pair.clone(), world.enrol_again()];
-    for (pair, content) in [
-        (0, notice(Notice::Enrolled, 1, "Ana Riuz")),
-        (0, notice(Notice::Replaced, 2, "")),
-        (1, notice(Notice::Enrolled, 3, "Ana Ruiz")),
-    ] {
-        world.pair = pairs[pair].clone();
-        world.send_content(content);
-        world.publish(1);
-    }
-    let mut trial = Trial::new(&world, 0);
-    trial.run_through(&world);
-    let status = trial.state.status(at(world.now_ms()));
-    let [old, new] = &status.organizers[0].enrolments[..] else {
-        panic!("{status:?}");
-    };
-    assert_eq!(new.person.as_deref(), Some("Ana Ruiz"));
-    assert_eq!(
-        old.person, new.person,
-        "open bug: renamed-between-enrolments"
-    );
 }

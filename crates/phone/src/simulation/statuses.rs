@@ -8,7 +8,6 @@ use super::scenarios::verified;
 use super::storage::stored_phone;
 use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
 use super::{Trial, at};
-use crate::keeper::EnrolmentState;
 use crate::report::Report;
 use crate::store::Store;
 use crate::verdict::Verdict;
@@ -127,7 +126,7 @@ fn revoked_is_said_only_while_it_holds_and_is_taken_back() {
 fn a_second_person_who_was_never_accepted_makes_a_shared_phone_unhealthy() {
     let mut world = World::new(1, |_| {});
     world.publish(5);
-    (world.member).enrol(ORGANIZER, world.pair.clone(), EnrolmentState::Waiting);
+    (world.member).enrol(ORGANIZER, world.pair.clone());
     let mut trial = Trial::new(&world, 0);
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     let status = trial.state.status(at(world.now_ms()));

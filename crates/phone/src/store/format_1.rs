@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use super::rows::{Parts, Rows, Value};
 use super::table;
 use crate::chain::Cursor;
-use crate::keeper::{Alert, EnrolmentState, Inbox, Member, NO_ENROLMENT, Progress, Record};
+use crate::keeper::{Alert, Inbox, Member, NO_ENROLMENT, Progress, Record};
 
 pub(super) const SCHEMA: &str = "
     CREATE TABLE record (id INTEGER PRIMARY KEY, value BLOB NOT NULL);
@@ -108,14 +108,14 @@ impl OldRecord {
     fn member(self, inbox: &Inbox) -> Member {
         let mut member = Member::new(self.key);
         for (id, blocked, contact) in self.organizers {
-            let state = match inbox.iter().any(|(alert, _)| alert.organizer == id) {
-                true => EnrolmentState::Enrolled,
-                false => EnrolmentState::Waiting,
-            };
-            let enrolment = member.enrol(id, contact.pair().clone(), state);
+            let enrolment = member.enrol(id, contact.pair().clone());
             enrolment.contact = contact;
             if blocked {
                 enrolment.blocks.begin(0);
+            }
+            let number = enrolment.number;
+            if inbox.iter().any(|(alert, _)| alert.organizer == id) {
+                member.people.note_alert(number);
             }
         }
         member

@@ -3,6 +3,8 @@
 //! A row whose shape has changed has a new key. So [`convert`] leaves alone what an earlier step has
 //! written in today's shapes, and no row that is salvaged is read in the wrong one.
 
+mod people;
+
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
@@ -28,6 +30,7 @@ pub(super) fn convert(mut rows: Rows) -> Rows {
     let generation = rows.generation().filter(|_| rows.is_whole());
     // Each change of shape is one call here, which takes out old rows and puts in new ones.
     give_revisions(&mut rows);
+    people::convert(&mut rows);
     if let Some(generation) = generation {
         rows.seal(generation);
     }

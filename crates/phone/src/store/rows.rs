@@ -16,7 +16,7 @@ pub(super) type Value = Zeroizing<Vec<u8>>;
 
 pub(super) const MANIFEST: Key = (0, 0);
 /// The member and her preferences. Nothing can stand in for a lost key, or a lost proxy.
-pub(super) const MEMBER: Key = (1, 0);
+pub(super) const MEMBER: Key = (1, 1);
 const RECORD: Key = (2, 0);
 pub(super) const DELETED: Key = (20, 0);
 pub(super) const DIRECTORY: i64 = 4;
@@ -28,7 +28,6 @@ const OPENED: Key = (8, 0);
 const TOLD: Key = (9, 0);
 const UNSEARCHED: Key = (10, 0);
 const ERASURE: Key = (11, 0);
-const TOKENS: Key = (12, 0);
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Rows(pub BTreeMap<Key, Value>);
@@ -68,7 +67,6 @@ impl Rows {
 
     pub fn of_parts(parts: &Parts<'_>, generation: u64) -> Self {
         let enrolments = parts.member.enrolments.iter();
-        let tokens = BTreeMap::from_iter(enrolments.clone().map(|it| (it.number, it.token)));
         let opened = BTreeMap::from_iter(enrolments.map(|it| (it.number, it.contact.opened())));
         let mut rows = BTreeMap::from([
             (MEMBER, encode(&(parts.member, parts.preferences))),
@@ -79,7 +77,6 @@ impl Rows {
             (TOLD, encode(&parts.record.told_before)),
             (UNSEARCHED, encode(&parts.record.unsearched)),
             (ERASURE, encode(&parts.record.erasure)),
-            (TOKENS, encode(&tokens)),
         ]);
         for (version, file) in (1..).zip(&parts.directories) {
             rows.insert((DIRECTORY, version), file.to_vec().into());
@@ -123,9 +120,7 @@ impl Rows {
         }
         state.announcements = self.get(ANNOUNCEMENTS).unwrap_or_default();
         let mut opened: BTreeMap<u32, _> = self.get(OPENED).unwrap_or_default();
-        let mut tokens: BTreeMap<u32, Option<u64>> = self.get(TOKENS).unwrap_or_default();
         for enrolment in &mut state.member.enrolments {
-            enrolment.token = tokens.remove(&enrolment.number).flatten();
             let opened = opened.remove(&enrolment.number).unwrap_or_default();
             enrolment.contact.restore_opened(opened);
         }

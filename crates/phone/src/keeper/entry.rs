@@ -1,0 +1,102 @@
+//! What the phone has been told under one enrolment. Notices are read in any order and more than
+//! once, so it keeps only the highest, and reading one again changes nothing.
+
+use lantern_notification::{Content, Notice, PersonId, Serial};
+use lantern_protocol::OrganizerId;
+use serde::{Deserialize, Serialize};
+
+/// It outlasts the enrolment, whose alerts stay in the inbox.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// The enrolment's.
+    pub number: u32,
+    pub organizer: OrganizerId,
+    /// Equal for all of one person's enrolments.
+    pub person: u32,
+    /// From the invitation, until a notice gives it.
+    pub id: Option<PersonId>,
+    /// What release 0.5.0's notices had in place of an id.
+    pub token: Option<u64>,
+    /// An alert shows that the reply was accepted.
+    pub has_had_alert: bool,
+    pub notice: Option<(Rank, Notice)>,
+    /// Only "enrolled" has one, and that may be read after an end.
+    pub name: Option<(Rank, String)>,
+}
+
+/// Lowest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rank {
+    /// "Enrolled" from before release 0.5.0, whose clock may have stamped it after its end.
+    Unsure {
+        sent_ms: u64,
+    },
+    /// Any other notice from before release 0.6.0.
+    Stamped {
+        sent_ms: u64,
+    },
+    Numbered(Serial),
+}
+
+impl Rank {
+    pub fn of_old_notice(notice: Notice, has_token: bool, sent_ms: u64) -> Self {
+        match notice == Notice::Enrolled && !has_token {
+            true => Self::Unsure { sent_ms },
+            false => Self::Stamped { sent_ms },
+        }
+    }
+}
+
+impl Entry {
+    pub fn new(number: u32, organizer: OrganizerId, person: u32) -> Self {
+        Self {
+            number,
+            organizer,
+            person,
+            id: None,
+            token: None,
+            has_had_alert: false,
+            notice: None,
+            name: None,
+        }
+    }
+
+    /// Whether the organizer has said that both are for one entry of her roster.
+    pub fn is_same_entry(&self, other: &Self) -> bool {
+        self.organizer == other.organizer
+            && (self.number == other.number
+                || (self.id.is_some() && self.id == other.id)
+                || (self.token.is_some() && self.token == other.token))
+    }
+
+    /// Whether `other`'s notices say how this one stands. Where the organizer has given nothing to
+    /// compare, the member's word that a later enrolment is the same person's is taken for hers.
+    pub fn is_spoken_for_by(&self, other: &Self) -> bool {
+        let has_other_token = self.token.is_some() && other.token.is_some();
+        let is_later_hers = self.person == other.person && self.number < other.number;
+        self.is_same_entry(other) || (is_later_hers && self.id.is_none() && !has_other_token)
+    }
+
+    pub fn hear(&mut self, notice: Notice, content: &Content) {
+        let token = content.corrects.map(|it| it.0);
+        let rank = match content.standing {
+            Some(standing) => Rank::Numbered(standing.serial),
+            None => Rank::of_old_notice(notice, token.is_some(), content.sent_ms),
+        };
+        self.take(Self {
+            id: content.standing.map(|it| it.person),
+            token,
+            notice: Some((rank, notice)),
+            name: (notice == Notice::Enrolled).then(|| (rank, content.text.clone())),
+            ..Self::new(self.number, self.organizer, self.person)
+        });
+    }
+
+    /// Adds what was heard elsewhere under the same enrolment.
+    pub fn take(&mut self, heard: Self) {
+        (self.id, self.token) = (heard.id.or(self.id), heard.token.or(self.token));
+        self.has_had_alert |= heard.has_had_alert;
+        self.notice = self.notice.max(heard.notice);
+        self.name = self.name.take().max(heard.name);
+    }
+}

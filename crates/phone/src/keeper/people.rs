@@ -1,0 +1,147 @@
+//! Who each enrolment is for, and how she stands.
+//!
+//! The organizer says which enrolments are one entry of her roster, by an id. The member says which
+//! entries are one person. Names decide nothing, and neither does the order in which notices are read.
+
+use lantern_notification::{Content, Notice, PersonId};
+use lantern_protocol::OrganizerId;
+use serde::{Deserialize, Serialize};
+
+use super::enrolment::EnrolmentState;
+use super::entry::Entry;
+
+/// The answer to "Is this Ana, or someone else?"
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Who {
+    /// The person whom the enrolment with this number is for.
+    SameAs { enrolment: u32 },
+    /// Nobody whom the phone has with that organizer.
+    SomeoneElse,
+}
+
+/// An entry for each enrolment that the phone has had, in the order of their numbers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct People(Vec<Entry>);
+
+impl People {
+    /// Starts the entry of someone new.
+    pub fn add(&mut self, number: u32, organizer: OrganizerId) -> &mut Entry {
+        let person = self.unused_person();
+        self.0.reserve_exact(1);
+        self.0.push_mut(Entry::new(number, organizer, person))
+    }
+
+    pub fn knows(&self, organizer: OrganizerId, id: PersonId) -> bool {
+        (self.0.iter()).any(|it| (it.organizer, it.id) == (organizer, Some(id)))
+    }
+
+    /// For an id that came in an invitation.
+    pub fn note_id(&mut self, number: u32, id: Option<PersonId>) {
+        self.change(number, |it| it.id = it.id.or(id));
+    }
+
+    /// Returns whether it is the first under that enrolment.
+    pub fn note_alert(&mut self, number: u32) -> bool {
+        let entry = self.0.iter_mut().find(|it| it.number == number);
+        entry.is_some_and(|it| !std::mem::replace(&mut it.has_had_alert, true))
+    }
+
+    /// Returns whether anything was new.
+    pub fn hear(&mut self, number: u32, notice: Notice, content: &Content) -> bool {
+        let before = self.get(number).cloned();
+        self.change(number, |it| it.hear(notice, content));
+        before.as_ref() != self.get(number)
+    }
+
+    /// Adds the notices and alerts that a run has read. What the member has said stays as it is here.
+    pub fn adopt(&mut self, read: Self) {
+        for heard in read.0 {
+            self.change(heard.number, |it| it.take(heard));
+        }
+    }
+
+    /// The answer holds for all enrolments of the same entry, and takes the place of any earlier one.
+    pub fn identify(&mut self, number: u32, who: Who) {
+        let person = match who {
+            Who::SameAs { enrolment } => self.get(enrolment).map(|it| it.person),
+            Who::SomeoneElse => Some(self.unused_person()),
+        };
+        if let Some((person, hers)) = person.zip(self.get(number).cloned()) {
+            let same = self.0.iter_mut().filter(|it| it.is_same_entry(&hers));
+            same.for_each(|it| it.person = person);
+        }
+    }
+
+    pub fn is_same_person(&self, one: u32, other: u32) -> bool {
+        let both = self.get(one).zip(self.get(other));
+        one == other || both.is_some_and(|(one, other)| one.person == other.person)
+    }
+
+    /// The enrolments that are for the same entry of the roster, this one included.
+    pub fn of_same_entry(&self, number: u32) -> impl Iterator<Item = u32> {
+        self.all(number, Entry::is_same_entry).map(|it| it.number)
+    }
+
+    pub fn state(&self, number: u32) -> EnrolmentState {
+        use EnrolmentState::*;
+        let hers = self.get(number);
+        let Some(hers) = hers.filter(|it| it.has_had_alert || it.notice.is_some()) else {
+            return Waiting;
+        };
+        let notices = self.all(number, Entry::is_spoken_for_by);
+        let notices = notices.filter_map(|it| Some((it.notice?, it.number)));
+        let Some(((_, highest), carrier)) = notices.max_by_key(|((rank, _), by)| (*rank, *by))
+        else {
+            return Enrolled;
+        };
+        match (hers.notice.map(|it| it.1), highest) {
+            // Her own notice is still to come, and will say whether that end was before it.
+            (None, Notice::Removed | Notice::Replaced) if carrier < number => Waiting,
+            (None, _) if carrier < number => Enrolled,
+            (_, Notice::Enrolled) if carrier == number => Enrolled,
+            (Some(Notice::Removed), _) | (None | Some(Notice::Enrolled), Notice::Removed) => {
+                Removed
+            }
+            _ => Replaced,
+        }
+    }
+
+    /// Whether the organizer has said that a newer enrolment on this phone took this one's place.
+    pub fn is_renewed(&self, number: u32) -> bool {
+        (self.get(number)).is_some_and(|it| matches!(it.notice, Some((_, Notice::Renewed))))
+    }
+
+    /// As the organizer last gave it.
+    pub fn name(&self, number: u32) -> Option<String> {
+        let names = self.all(number, Entry::is_spoken_for_by);
+        let names = names.filter_map(|it| Some((it.name.as_ref()?, it.number)));
+        let ((_, name), _) = names.max_by_key(|((rank, _), by)| (*rank, *by))?;
+        Some(name.clone()).filter(|it| !it.is_empty())
+    }
+
+    fn get(&self, number: u32) -> Option<&Entry> {
+        let index = self.0.binary_search_by_key(&number, |it| it.number);
+        index.ok().map(|index| &self.0[index])
+    }
+
+    fn all(&self, number: u32, fits: fn(&Entry, &Entry) -> bool) -> impl Iterator<Item = &Entry> {
+        let hers = self.get(number);
+        (self.0.iter()).filter(move |it| hers.is_some_and(|hers| fits(hers, it)))
+    }
+
+    /// Those whom the change shows to be one entry become one person, whatever the member said.
+    pub fn change(&mut self, number: u32, change: impl FnOnce(&mut Entry)) {
+        let Some(entry) = self.0.iter_mut().find(|it| it.number == number) else {
+            return;
+        };
+        change(entry);
+        let person = entry.person;
+        let united = Vec::from_iter(self.all(number, Entry::is_same_entry).map(|it| it.person));
+        let hers = self.0.iter_mut().filter(|it| united.contains(&it.person));
+        hers.for_each(|it| it.person = person);
+    }
+
+    fn unused_person(&self) -> u32 {
+        self.0.iter().map(|it| it.person + 1).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,138 @@
+//! Each token becomes a person, and so does each enrolment that has none.
+
+use std::collections::BTreeMap;
+
+use lantern_notification::{Contact, MemberKey, Notice, Reply};
+use lantern_protocol::{Hash, OrganizerId};
+use serde::Deserialize;
+
+use crate::keeper::{Blocks, EnrolmentState, Left, People, Rank};
+use crate::store::rows::{Key, MEMBER, Rows, encode};
+
+const OLD_MEMBER: Key = (1, 0);
+const TOKENS: Key = (12, 0);
+
+#[derive(Deserialize)]
+struct OldMember {
+    key: MemberKey,
+    last_number: u32,
+    enrolments: Vec<OldEnrolment>,
+    left: Vec<Left>,
+}
+
+#[derive(Deserialize)]
+struct OldEnrolment {
+    number: u32,
+    organizer: OrganizerId,
+    blocks: Blocks,
+    state: EnrolmentState,
+    name: Option<String>,
+    /// When the latest notice was sent.
+    notice_ms: Option<u64>,
+    answer: Option<(Hash, Reply)>,
+    contact: Contact,
+}
+
+type Tokens = BTreeMap<u32, Option<u64>>;
+
+pub(super) fn convert(rows: &mut Rows) {
+    let tokens: Tokens = rows.get(TOKENS).unwrap_or_default();
+    rows.0.remove(&TOKENS);
+    let Some(row) = rows.0.remove(&OLD_MEMBER) else {
+        return;
+    };
+    let Ok((old, preferences)) = postcard::take_from_bytes::<OldMember>(&row) else {
+        return;
+    };
+    let people = people(&old.enrolments, &tokens);
+    let kept = |it: OldEnrolment| (it.number, it.organizer, it.blocks, it.answer, it.contact);
+    let enrolments = Vec::from_iter(old.enrolments.into_iter().map(kept));
+    let member = encode(&(old.key, old.last_number, enrolments, old.left, people));
+    rows.0
+        .insert(MEMBER, [&member, preferences].concat().into());
+}
+
+fn people(enrolments: &[OldEnrolment], tokens: &Tokens) -> People {
+    let token_of = |it: &OldEnrolment| tokens.get(&it.number).copied().flatten();
+    let mut people = People::default();
+    for old in enrolments {
+        let token = token_of(old);
+        let is_hers = |it: &&OldEnrolment| {
+            it.number == old.number
+                || (token.is_some() && (it.organizer, token_of(it)) == (old.organizer, token))
+        };
+        let notice = match old.state {
+            EnrolmentState::Waiting => None,
+            EnrolmentState::Enrolled => old.notice_ms.and(Some(Notice::Enrolled)),
+            EnrolmentState::Removed => Some(Notice::Removed),
+            EnrolmentState::Replaced => Some(Notice::Replaced),
+        };
+        // That release passed news on to her latest enrolment without its stamp, so with equal
+        // stamps that one goes on deciding.
+        let stamps = enrolments.iter().filter(is_hers).map(|it| it.notice_ms);
+        let sent_ms = stamps.max().flatten().unwrap_or(0);
+        let rank = |notice| Rank::of_old_notice(notice, token.is_some(), sent_ms);
+        people.add(old.number, old.organizer);
+        people.change(old.number, |entry| {
+            entry.token = token;
+            entry.has_had_alert = old.state == EnrolmentState::Enrolled;
+            entry.notice = notice.map(|it| (rank(it), it));
+            entry.name = (old.name.clone()).map(|it| (rank(Notice::Enrolled), it));
+        });
+    }
+    people
+}
+
+#[test]
+fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
+    use EnrolmentState::*;
+    let key = MemberKey::from_seed([1; 32]);
+    let device = ed25519_dalek::SigningKey::from_bytes(&[2; 32]).verifying_key();
+    let pair = lantern_notification::Pair::from_shared_secret(&[3; 32], key.public(), &device, 0);
+    // Each with its name, stamp and token, and then the first that is the same person's.
+    let old = [
+        // A restore brought it back, and her new name came through it.
+        (Replaced, Some("Obi"), Some(9u64), Some(7u64), 1),
+        (Enrolled, Some("Obi"), Some(2), Some(7), 1),
+        (Removed, Some("Obi"), Some(3), Some(8), 3),
+        (Replaced, Some("Obi"), Some(4), None, 4),
+        (Enrolled, None, None, None, 5),
+        (Waiting, None, None, None, 6),
+    ];
+    let numbered = || (1u32..).zip(old);
+    let enrolments = Vec::from_iter(numbered().map(|(number, (state, name, ms, ..))| {
+        let (answer, contact) = (None::<u8>, Contact::new(pair.clone()));
+        (
+            number,
+            0u32,
+            Blocks::default(),
+            state,
+            name,
+            ms,
+            answer,
+            contact,
+        )
+    }));
+    let preferences = crate::Preferences {
+        keep_ms: Some(5),
+        ..Default::default()
+    };
+    let tokens = Tokens::from_iter(numbered().map(|(number, it)| (number, it.3)));
+    let member = encode(&(&key, 6u32, enrolments, Vec::<Left>::new(), &preferences));
+    let mut rows = Rows([(OLD_MEMBER, member), (TOKENS, encode(&tokens))].into());
+    convert(&mut rows);
+    let (member, kept): (crate::Member, crate::Preferences) = rows.get(MEMBER).unwrap();
+    assert_eq!((rows.0.len(), kept.keep_ms), (1, Some(5)));
+    for (number, (state, name, .., first)) in numbered() {
+        let people = &member.people;
+        assert_eq!(
+            (people.state(number), people.name(number).as_deref()),
+            (state, name)
+        );
+        assert_eq!(
+            (1..).find(|it| people.is_same_person(*it, number)),
+            Some(first)
+        );
+        assert_eq!(member.enrolments[number as usize - 1].contact.pair(), &pair);
+    }
+}
