@@ -5,6 +5,7 @@
 //! sent. A rota must show them nothing. A committee shows both, and is the control.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinHandle;
 
-use super::interceptor::{self, Fate, Interceptor, Meddling};
+use super::interceptor::{self, Arrival, Arrivals, Fate, Interceptor, Meddling};
 use super::rogue;
 use super::twin::{Setting, Twin, Workload, both};
 use super::twins::next_trial_ms;
@@ -45,9 +46,8 @@ struct Insiders {
     interceptor: Interceptor,
     probes: Arc<Mutex<Probes>>,
     probing: JoinHandle<Result<()>>,
-    /// The first bytes of each column that a relay has been offered.
-    seen: HashSet<Vec<u8>>,
-    /// When each trial began, and what the relays made of it.
+    arrivals: Arrivals,
+    /// When each trial began, and what was seen of it from outside.
     trials: Vec<(u64, View)>,
 }
 
@@ -99,9 +99,10 @@ fn compare(options: &Options, folder: &Path, trials: usize) -> Result<Record> {
         ..Comparison::default()
     };
     let pages = left.pages()?.into_iter().zip(right.pages()?);
-    for (trial, (pages, coin)) in pages.zip(coins).enumerate() {
+    let all = left.relays_views().into_iter().zip(right.relays_views());
+    for ((pages, all), coin) in pages.zip(all).zip(coins) {
         let mut pages: [View; 2] = pages.into();
-        let mut all = [&mut left, &mut right].map(|it| std::mem::take(&mut it.trials[trial].1));
+        let mut all: [View; 2] = all.into();
         (all.iter_mut().zip(&pages)).for_each(|(all, pages)| all.extend(pages.clone()));
         pages.swap(0, coin);
         all.swap(0, coin);
@@ -141,44 +142,51 @@ impl Insiders {
             twin,
             interceptor,
             probes,
-            seen: HashSet::new(),
+            arrivals: Arrivals::new(),
             trials: Vec::new(),
         })
     }
 
-    /// Adds what is in each agent's offers to what is seen of them from outside.
     fn trial(&mut self, workload: Workload, start_ms: u64) -> Result<()> {
-        self.interceptor.take_arrivals();
-        let mut view = self.twin.trial(workload, start_ms, None)?;
-        let column_bytes = self.twin.testbed.directory().settings.column_bytes.into();
+        let view = self.twin.trial(workload, start_ms, None)?;
+        self.trials.push((start_ms, view));
+        self.keep_arrivals();
+        Ok(())
+    }
+
+    fn keep_arrivals(&mut self) {
         let arrivals = self.interceptor.take_arrivals().into_iter();
-        for (_, mut arrivals) in arrivals.filter(|((shard, _), _)| shard.0 < SHARDS) {
-            arrivals.sort_by_key(|it| it.agent);
-            for offer in arrivals.chunk_by(|a, b| a.agent == b.agent) {
-                for (class, column) in interceptor::lanes(offer, column_bytes) {
-                    let ones: u32 = column.iter().map(|it| it.count_ones()).sum();
-                    let is_new = self.seen.insert(column[..16].to_vec());
-                    for (what, count) in [
-                        ("lanes", 1.0),
-                        ("classes", class.map_or(0.0, f64::from)),
-                        (
-                            "ones over zeros",
-                            f64::from(2 * ones) - 8.0 * column.len() as f64,
-                        ),
-                        ("columns seen before", f64::from(!is_new)),
-                    ] {
-                        add(
-                            &mut view,
-                            format!("agent {}'s {what}", offer[0].agent),
-                            count,
-                        );
-                        add(&mut view, format!("all agents' {what}"), count);
-                    }
+        for (round, arrivals) in arrivals.filter(|((shard, _), _)| shard.0 < SHARDS) {
+            self.arrivals.entry(round).or_default().extend(arrivals);
+        }
+    }
+
+    /// The shard's rounds whose offers are due in the trial that began then.
+    fn rounds(&self, shard: Shard, start_ms: u64) -> Range<(Shard, Round)> {
+        let testbed = &self.twin.testbed;
+        let at = |unix_ms| (shard, testbed.directory().next_round(shard, unix_ms));
+        at(start_ms)..at(start_ms + testbed.options.trial_ms())
+    }
+
+    /// For each trial, what was seen from outside, with the invites and offers of its rounds. Those
+    /// go by their round, since the time at which a trial returns depends on its workload.
+    fn relays_views(&mut self) -> Vec<View> {
+        self.keep_arrivals();
+        let (invites, mut seen) = (self.interceptor.take_invites(), HashSet::new());
+        let settings = &self.twin.testbed.directory().settings;
+        let complete = |(start_ms, view): &(u64, View)| {
+            let mut view = view.clone();
+            for rounds in settings.all_shards().map(|it| self.rounds(it, *start_ms)) {
+                for (_, &count) in invites.range(rounds.clone()) {
+                    add(&mut view, "invites".into(), count.into());
+                }
+                for (_, arrivals) in self.arrivals.range(rounds) {
+                    add_offers(&mut view, arrivals, settings.column_bytes.into(), &mut seen);
                 }
             }
-        }
-        self.trials.push((start_ms, view));
-        Ok(())
+            view
+        };
+        self.trials.iter().map(complete).collect()
     }
 
     /// For each trial, what the pages say of her own columns.
@@ -188,10 +196,8 @@ impl Insiders {
         let mut views = vec![View::new(); self.trials.len()];
         for shard in (0..SHARDS).map(Shard) {
             let pages = testbed.columns_by_round(shard.0.into())?;
-            let at = |unix_ms| (shard, testbed.directory().next_round(shard, unix_ms));
             for ((start_ms, _), view) in self.trials.iter().zip(&mut views) {
-                let end_ms = start_ms + testbed.options.trial_ms();
-                for ((_, round), column) in probes.range(at(*start_ms)..at(end_ms)) {
+                for ((_, round), column) in probes.range(self.rounds(shard, *start_ms)) {
                     let what = match pages.get(&round.0).map(|page| page.contains(column)) {
                         Some(true) => PUBLISHED,
                         Some(false) => "her columns that a page left out",
@@ -205,5 +211,34 @@ impl Insiders {
         // Otherwise she would learn nothing because her probes never worked.
         ensure!(4 * found >= views.len(), "she seldom found her own columns");
         Ok(views)
+    }
+}
+
+/// `seen` has the first bytes of each column that a relay has been offered.
+fn add_offers(
+    view: &mut View,
+    arrivals: &[Arrival],
+    column_bytes: usize,
+    seen: &mut HashSet<Vec<u8>>,
+) {
+    let mut arrivals = arrivals.to_vec();
+    arrivals.sort_by_key(|it| it.agent);
+    for offer in arrivals.chunk_by(|a, b| a.agent == b.agent) {
+        for (class, column) in interceptor::lanes(offer, column_bytes) {
+            let ones: u32 = column.iter().map(|it| it.count_ones()).sum();
+            let is_new = seen.insert(column[..16].to_vec());
+            for (what, count) in [
+                ("lanes", 1.0),
+                ("classes", class.map_or(0.0, f64::from)),
+                (
+                    "ones over zeros",
+                    f64::from(2 * ones) - 8.0 * column.len() as f64,
+                ),
+                ("columns seen before", f64::from(!is_new)),
+            ] {
+                add(view, format!("agent {}'s {what}", offer[0].agent), count);
+                add(view, format!("all agents' {what}"), count);
+            }
+        }
     }
 }

@@ -10,7 +10,7 @@ use lantern_link::{Acceptor, Credentials, Link, Sender, connect};
 use lantern_local_federation::founding::Local;
 use lantern_protocol::committee::Seats;
 use lantern_protocol::{CertifiedReceipt, RelayEntry, RelayId, Round, Shard};
-use lantern_round::{Offer, ToAgent, ToRelay};
+use lantern_round::{Invite, Offer, ToAgent, ToRelay};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -35,6 +35,8 @@ pub struct Arrival {
 }
 
 pub type Arrivals = BTreeMap<(Shard, Round), Vec<Arrival>>;
+/// How many the relays sent for each round.
+pub type Invites = BTreeMap<(Shard, Round), u32>;
 
 /// What the relays behind the interceptor do differently.
 #[derive(Clone, Copy)]
@@ -62,6 +64,7 @@ struct Shared {
     meddling: Option<Meddling>,
     links: Mutex<HashMap<(RelayId, usize), Sender>>,
     arrivals: Mutex<Arrivals>,
+    invites: Mutex<Invites>,
 }
 
 impl Interceptor {
@@ -73,6 +76,7 @@ impl Interceptor {
             meddling,
             links: Mutex::default(),
             arrivals: Mutex::default(),
+            invites: Mutex::default(),
         });
         for (entry, identity) in testbed
             .directory()
@@ -121,6 +125,10 @@ impl Interceptor {
     pub fn take_arrivals(&self) -> Arrivals {
         std::mem::take(&mut self.shared.arrivals.lock())
     }
+
+    pub fn take_invites(&self) -> Invites {
+        std::mem::take(&mut self.shared.invites.lock())
+    }
 }
 
 impl Shared {
@@ -150,6 +158,9 @@ impl Shared {
                 }
                 frame = far.receiver.receive() => {
                     let frame = frame?;
+                    if let ToAgent::Invite(Invite { task, .. }) = &frame {
+                        *self.invites.lock().entry((task.shard(), task.round())).or_default() += 1;
+                    }
                     let ToAgent::Receipt(CertifiedReceipt { receipt, .. }) = &frame else {
                         near.sender.send(&frame).await?;
                         continue;

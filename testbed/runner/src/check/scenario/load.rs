@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use crate::check::testbed::{Observer, Organizer, POLL, Testbed};
+use crate::check::testbed::{Observer, Organizer, POLL, Testbed, Withheld};
 use lantern_judge::record::Node;
 
-/// An organizer stops waiting for her backlog once none of it has been saved for this long.
+/// An organizer stops waiting for her backlog once none of it has been saved for this long. Under a
+/// budget it is the time in which as many columns are published as at the full pace.
 const STUCK: Duration = Duration::from_secs(45);
 
 /// Each organizer calls her own `habit` five times a second until `work` returns, and then waits
@@ -27,7 +28,7 @@ pub fn under_load<H: FnMut(&mut Organizer)>(
     let done = AtomicBool::new(false);
     thread::scope(|scope| {
         for organizer in &mut organizers {
-            scope.spawn(|| organize(organizer, habit(), &done));
+            scope.spawn(|| organize(organizer, habit(), &done, &observer.withheld));
         }
         let worked = work(testbed);
         done.store(true, Relaxed);
@@ -42,19 +43,24 @@ pub fn under_load<H: FnMut(&mut Organizer)>(
     Ok(organizers)
 }
 
-fn organize(organizer: &mut Organizer, mut habit: impl FnMut(&mut Organizer), done: &AtomicBool) {
+fn organize(
+    organizer: &mut Organizer,
+    mut habit: impl FnMut(&mut Organizer),
+    done: &AtomicBool,
+    withheld: &Withheld,
+) {
     while !done.load(Relaxed) {
         habit(organizer);
         organizer.tick();
         thread::sleep(POLL);
     }
-    let mut moved = Instant::now();
-    while organizer.backlog() > 0 && moved.elapsed() < STUCK {
+    let (mut moved, mut mark) = (Instant::now(), withheld.mark());
+    while organizer.backlog() > 0 && moved.elapsed() < STUCK + withheld.since(&mark) {
         let before = organizer.backlog();
         thread::sleep(POLL);
         organizer.tick();
         if organizer.backlog() < before {
-            moved = Instant::now();
+            (moved, mark) = (Instant::now(), withheld.mark());
         }
     }
 }

@@ -12,6 +12,7 @@ mod readback;
 mod screens;
 mod seizure;
 mod shape;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -41,6 +42,7 @@ use observer::Replica;
 pub use organizer::{AgentClient, MARKER, NAME, Organizer, POLL};
 pub use screens::Screens;
 pub use shape::Shape;
+pub use withheld::Withheld;
 
 use crate::check::Options;
 use crate::network::{BEHIND_PROXY, CONTROL, Host, Proxy};

@@ -64,7 +64,9 @@ impl AgentClient {
         let endpoint = testbed.disk(Node::Agent(organizer)).join("endpoint.json");
         Self {
             endpoint,
-            http: testbed.http.clone(),
+            // In a shared pool her connections would push out those to relays, whose counters
+            // would then be fetched later after an alert.
+            http: crate::http::plain_client(),
             organizer,
             revoked: testbed.revoked.clone(),
         }
