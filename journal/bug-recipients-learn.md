@@ -1,4 +1,4 @@
-# K35: a member's wait tells her that others were sent an alert (open)
+# K35: a member's wait tells her that others were sent an alert (a limit)
 
 **Found by** the threat model.
 
@@ -8,4 +8,7 @@ those come once in 500 rounds for each column. That breaks the 10 s for an urgen
 
 A cohort's record is the same trade: it reaches 64 members at once only if all are meant, so its absence tells. `--key-delay never` gives that saving up.
 
-**Test.** `a_members_wait_does_not_tell_her_that_others_were_sent_an_alert` is expected to fail.
+**Checked again for 0.6.0.** We looked for a way round the argument in two places. Leaving the time of sending out of the message does not help, since she can know it from the text or from the organizer.
+A random delay only blurs the wait: to hide a surge of two minutes it must be several times that long, for every alert. The argument holds, and the threat model states the limit.
+
+**Test.** `a_members_wait_tells_her_that_her_organizer_is_busy_in_her_bucket`.

@@ -102,9 +102,9 @@ fn by_default_all_relays_together_cannot_tell_an_alert_from_cover() {
     assert!(in_silence == in_a_surge);
 }
 
+/// A limit that docs/threat-model.md states.
 #[test]
-#[should_panic(expected = "open bug: recipients-learn-of-others")]
-fn a_members_wait_does_not_tell_her_that_others_were_sent_an_alert() {
+fn a_members_wait_tells_her_that_her_organizer_is_busy_in_her_bucket() {
     let wait_ms = |others: u32| {
         let mut world = running(&as_founded(), 1);
         let (sent_ms, text) = (world.now_ms, noise(900, &mut StdRng::seed_from_u64(1)));
@@ -117,6 +117,5 @@ fn a_members_wait_does_not_tell_her_that_others_were_sent_an_alert() {
         let hers = fates.find(|it| it.person == 0).unwrap();
         world.agents[0].shown(hers).0.unwrap() - sent_ms
     };
-    let differs = wait_ms(23).abs_diff(wait_ms(0)) >= ROUND_MS;
-    assert!(!differs, "open bug: recipients-learn-of-others");
+    assert!(wait_ms(23) >= wait_ms(0) + ROUND_MS);
 }
