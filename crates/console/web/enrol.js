@@ -1,6 +1,6 @@
 // Enrolment: invitations out on paper, and reply codes back.
 
-/** @import {Identified, Listed, Named, PeoplePage} from "./api.js" */
+/** @import {Identified, Listed, Named, PeoplePage, Status} from "./api.js" */
 import { asSeen, findPerson, get, Problem, post } from "./api.js";
 import { asked, confirmed } from "./decide.js";
 import { $, act, complain, make, names, number, own, people } from "./dom.js";
@@ -44,6 +44,8 @@ async function show(ids, renew = false) {
     "qr",
     invited.map((it) => it.invitation),
   );
+  /** @type {Status} */
+  const { organizer } = await get("status");
   const made = invited.map(({ id, name, invitation }, index) =>
     make(
       "li",
@@ -56,7 +58,12 @@ async function show(ids, renew = false) {
       make(
         "p",
         { className: "hint" },
-        "Scan this with Lantern, and give your organizer the reply code. It works once.",
+        "For alerts from ",
+        own(organizer?.name ?? ""),
+        invitation.startsWith("http")
+          ? ", scan this with your phone's camera"
+          : ", join Lantern with this code",
+        ", and hand back the reply code. It works once.",
       ),
       make("code", {}, invitation),
     ),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_notification::Found;
+use lantern_protocol::founding::address;
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 
@@ -170,7 +171,12 @@ impl Worker {
             federation: self.listing.directories.latest().federation.0,
             now_ms: self.clock.now_ms(),
         };
-        self.edit(|edit| (ids.into_iter().map(|id| edit.invite(id, renew, &inviter))).collect())
+        let mut invited: Vec<Invited> = self
+            .edit(|edit| (ids.into_iter().map(|id| edit.invite(id, renew, &inviter))).collect())?;
+        if let Some(app) = &self.listing.directories.latest().app_address {
+            (invited.iter_mut()).for_each(|it| it.invitation = address::link(app, &it.invitation));
+        }
+        Ok(invited)
     }
 
     pub fn take_codes(&mut self, codes: Vec<Found>) -> Result<Vec<Answered>, Error> {

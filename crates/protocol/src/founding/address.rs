@@ -61,6 +61,18 @@ pub fn check_web(address: &str) -> Result<String, AddressError> {
     Ok(format!("{scheme}://{host}{}", path.trim_end_matches('/')))
 }
 
+/// A link to the member's app. The code is in its fragment, which a browser sends to no server.
+pub fn link(app: &str, code: &str) -> String {
+    format!("{app}/#{code}")
+}
+
+/// The app's address in the first such link of `text`, which may be quoted or among other words.
+pub fn app_of_link(text: &str) -> Option<String> {
+    let (before, _) = text.split_once("/#lantern:")?;
+    let start = ["https://", "http://"].map(|scheme| before.rfind(scheme));
+    check_web(&before[start.into_iter().max()??..]).ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::AddressError::*;
@@ -121,6 +133,17 @@ mod tests {
         ] {
             assert_eq!(check_web(address), Err(NotWeb), "{address}");
         }
+    }
+
+    #[test]
+    fn a_link_among_other_words_gives_its_app() {
+        let link = link("https://example.org/app", "lantern:invitation:AB");
+        let mail = format!("See http://example.com/#top, and then <{link}>.");
+        assert_eq!(app_of_link(&mail).unwrap(), "https://example.org/app");
+        assert_eq!(
+            app_of_link("https://example.org lantern:invitation:AB"),
+            None
+        );
     }
 
     #[test]
