@@ -35,6 +35,8 @@ pub enum Error {
     Invitation(lantern_notification::Error),
     #[error("the invitation is for another federation")]
     OtherFederation,
+    #[error("the link's address did not give the directory of the invitation's federation")]
+    NoDirectory,
     #[error("organizer {0} is not in the federation's directory; ask for a new invitation")]
     UnknownOrganizer(OrganizerId),
     #[error(
@@ -112,6 +114,14 @@ impl From<NamingError> for Trouble {
 }
 
 impl Trouble {
+    /// What an HTTP status other than 200 means, with its `Retry-After`.
+    pub fn of_status(status: u16, retry_s: Option<u64>) -> Self {
+        match (status, retry_s) {
+            (429 | 503, Some(seconds)) => Self::Busy(Duration::from_secs(seconds)),
+            _ => Self::Status(status),
+        }
+    }
+
     /// Whether a replica that merely crashed, lagged or was overloaded could not have caused this.
     pub fn is_lie(&self) -> bool {
         use Trouble::*;

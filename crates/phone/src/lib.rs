@@ -7,7 +7,11 @@
 //!
 //! Both halves are free of I/O, and build for WebAssembly. [`Phone`] is their native shell, which exists
 //! only on Unix: `net` opens sockets, `store` touches the disk and `system_clock` reads the time. There is no
-//! async runtime. A [`SimulatedPhone`] runs both halves with none of those.
+//! async runtime. A [`SimulatedPhone`] runs both halves with none of those, and `halves` offers
+//! each by itself, for a browser.
+
+// Only the native shell uses some of the core. The build for Unix finds what is dead.
+#![cfg_attr(not(unix), allow(dead_code, unused_imports))]
 
 mod buffered;
 mod chain;
@@ -16,6 +20,7 @@ mod error;
 #[cfg(unix)]
 mod handover;
 mod keeper;
+mod lookup;
 #[cfg(unix)]
 mod net;
 mod options;
@@ -24,6 +29,7 @@ mod phone;
 mod pool;
 mod reader;
 mod report;
+mod rows;
 mod simulated;
 #[cfg(test)]
 mod simulation;
@@ -43,6 +49,7 @@ pub use keeper::{
     OrganizerState, OrganizerStatus, Preferences, QuietHours, Status, Who, Window,
 };
 pub use lantern_notification::{AlertId, Kind};
+pub use lookup::{Lookup, Question};
 #[cfg(unix)]
 pub use net::{Client, ClientError, Control, EventLoop, Sockets, Waker};
 pub use options::{Light, Options, Reads};

@@ -19,7 +19,8 @@ use crate::keeper::{
     EnrolmentStatus, Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record, State,
     Status, Who,
 };
-use crate::net::{Control, EventLoop, Sockets};
+use crate::lookup::Lookup;
+use crate::net::{Control, EventLoop, Sockets, look_up};
 use crate::options::{Options, Reads};
 use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
@@ -77,12 +78,20 @@ impl Phone {
     /// Takes newer versions of the directory that came by hand, as with an invitation. A run follows
     /// them within a few seconds.
     pub fn add_directories(&mut self, newer: &Directories) -> Result<(), Error> {
-        self.change(|state| {
-            let mut directories = state.directories.clone();
-            (newer.iter()).try_for_each(|version| directories.add(version.clone()).map(drop))?;
-            state.directories = directories;
-            Ok(())
-        })
+        self.change(|state| state.add_directories(newer))
+    }
+
+    /// For an invitation that is a link to the app at `app`: the directories with which `phone`, or a new
+    /// one, can take it. A phone that knows the organizer asks nobody, and any other goes through its proxy.
+    pub fn look_up(
+        phone: Option<&Self>,
+        invitation: &Invitation,
+        app: &str,
+    ) -> Result<Option<Directories>, Error> {
+        let control = Control::default();
+        control.set_proxy(phone.map_or(Ok(None), |it| proxy(it.preferences()))?);
+        let lookup = Lookup::if_needed(invitation, phone.map(Self::directories), |_| true)?;
+        lookup.map(|it| look_up(it, app, &control)).transpose()
     }
 
     /// Takes an invitation, and lifts any block on its organizer. Nothing is sent to a relay. If there
@@ -271,12 +280,7 @@ impl Phone {
             for (report, at) in batch {
                 state.apply(report, at, &mut events)?;
             }
-            // A later page of the batch may have corrected an alert.
-            for event in &mut events {
-                if let Event::Shown(entry) | Event::Silent(entry) = event {
-                    *entry = state.entry(&entry.alert, Moment::now());
-                }
-            }
+            state.renew_entries(&mut events, Moment::now());
             Ok(events)
         })
     }

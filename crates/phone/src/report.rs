@@ -3,15 +3,19 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lantern_protocol::{Bucket, Directories, PageNumber, SignedDirectory};
 use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::chain::{ChainedDigest, ColumnId, Cursor, VerifiedPage};
 use crate::error::Trouble;
 use crate::transport::Source;
 
 /// What a run starts from. None of it depends on what the phone has found.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Start {
+    #[serde(serialize_with = "write_files", deserialize_with = "read_files")]
     pub directories: Directories,
     pub bucket: Bucket,
     pub cursor: Option<Cursor>,
@@ -31,6 +35,7 @@ pub(crate) struct Start {
     pub created_ms: u64,
     /// No earlier page can be opened with the phone's keys. `None` if it has joined nobody.
     pub first_day_ms: Option<u64>,
+    #[serde(skip)]
     pub wanted: Wanted,
 }
 
@@ -100,4 +105,14 @@ impl Report {
             _ => None,
         }
     }
+}
+
+fn write_files<S: Serializer>(directories: &Directories, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(directories.iter().map(SignedDirectory::bytes))
+}
+
+fn read_files<'de, D: Deserializer<'de>>(from: D) -> Result<Directories, D::Error> {
+    let files = Vec::<Bytes>::deserialize(from)?.into_iter();
+    Directories::from_versions(files.map(SignedDirectory::parse_for_phone))
+        .map_err(serde::de::Error::custom)
 }

@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use lantern_notification::{Invitation, MemberKey};
 use lantern_phone::{AlertId, Error, Member, Phone};
+use lantern_protocol::founding::address::app_of_link;
 use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files, fresh};
 use serde_json::{Value, json};
 
@@ -41,10 +42,10 @@ pub struct Args {
 enum Command {
     /// Take an organizer's invitation, and print the reply code to give back to her.
     Join {
-        /// The federation's `directories` folder. Needed the first time.
+        /// The federation's `directories` folder. Needed the first time, unless the invitation is a link.
         #[arg(long)]
         federation: Option<PathBuf>,
-        /// The code. It may be wrapped, quoted or among other words.
+        /// The link or code. It may be wrapped, quoted or among other words.
         #[arg(required = true)]
         invitation: Vec<String>,
         #[command(flatten)]
@@ -104,8 +105,10 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             invitation,
             who,
         } => {
-            let invitation = invitation.join(" ").parse().map_err(Error::Invitation)?;
-            let mut phone = open_to_join(&dir, federation.as_deref(), &invitation)?;
+            let text = invitation.join(" ");
+            let invitation = text.parse().map_err(Error::Invitation)?;
+            let mut phone =
+                open_to_join(&dir, federation.as_deref(), app_of_link(&text), &invitation)?;
             let who = who.or_ask(&phone.candidates(&invitation), json)?;
             show::joined(out, &phone.join_as(&invitation, who)?, json)?;
         }
@@ -156,13 +159,20 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
 fn open_to_join(
     dir: &Path,
     federation: Option<&Path>,
+    app: Option<String>,
     invitation: &Invitation,
 ) -> anyhow::Result<Phone> {
-    let directories = federation
-        .map(|folder| DirectoryStore::new(folder).load())
-        .transpose()?;
-    let mut phone = match Phone::open(dir) {
-        Err(Error::NoPhone(_)) => {
+    let held = match Phone::open(dir) {
+        Err(Error::NoPhone(_)) => None,
+        phone => Some(phone?),
+    };
+    let directories = match (federation, app) {
+        (Some(folder), _) => Some(DirectoryStore::new(folder).load()?),
+        (None, Some(app)) => Phone::look_up(held.as_ref(), invitation, &app)?,
+        (None, None) => None,
+    };
+    let mut phone = match held {
+        None => {
             let directories = (directories.clone()).context("the first join needs --federation")?;
             let member = Member::new(MemberKey::generate(&mut fresh::rng()));
             // An invitation that cannot be used must leave no phone behind.
@@ -170,7 +180,7 @@ fn open_to_join(
                 .join(invitation)?;
             Phone::create(dir, directories, member)?
         }
-        phone => phone?,
+        Some(phone) => phone,
     };
     directories.map_or(Ok(()), |newer| phone.add_directories(&newer))?;
     Ok(phone)

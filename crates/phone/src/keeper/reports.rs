@@ -255,7 +255,8 @@ impl State {
         self.checkpoint();
     }
 
-    fn checkpoint(&mut self) {
+    /// Only at points that replicas could work out themselves.
+    pub fn checkpoint(&mut self) {
         (self.record.checkpoint, self.unsaved) = (self.progress.clone(), true);
         self.forget_deleted();
     }

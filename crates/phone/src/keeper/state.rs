@@ -252,6 +252,20 @@ impl State {
         is_news.then(|| self.unstored.clone().map_or(Event::Stored, failure))
     }
 
+    /// A row was lost. The reader starts at the first day of the keys, whichever it was.
+    pub fn note_damage(&mut self) {
+        (self.record.checkpoint, self.progress) = <(Progress, Progress)>::default();
+        (self.record.created, self.record.damaged) = (Default::default(), true);
+    }
+
+    /// All of them, or none.
+    pub fn add_directories(&mut self, newer: &Directories) -> Result<(), Error> {
+        let mut directories = self.directories.clone();
+        (newer.iter()).try_for_each(|version| directories.add(version.clone()).map(drop))?;
+        self.directories = directories;
+        Ok(())
+    }
+
     /// For the run that has begun, which otherwise goes by UTC.
     pub fn set_zone(&mut self, zone: Zone) {
         self.run.zone = zone;
@@ -361,6 +375,15 @@ impl State {
             self.next_page() >= Some(alert.page) || self.as_of_ms() >= alert.published_ms;
         let is_ahead = !is_reached || self.needs_whole_reads();
         (self.inbox).entry(&self.member, alert, is_ahead, self.announcing_time_ms(now))
+    }
+
+    /// A later page of a batch may have corrected an alert of which these tell.
+    pub fn renew_entries(&self, events: &mut [Event], now: Moment) {
+        for event in events {
+            if let Event::Shown(entry) | Event::Silent(entry) = event {
+                *entry = self.entry(&entry.alert, now);
+            }
+        }
     }
 
     /// Newest first.

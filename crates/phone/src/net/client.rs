@@ -20,6 +20,7 @@ use crate::transport::{Head, Request, parse_reply, read_page};
 pub struct Client {
     endpoint: Endpoint,
     timeout: Duration,
+    control: Control,
     open: Option<(EventLoop, BufferedConnection<HttpConnection>)>,
 }
 
@@ -42,8 +43,15 @@ impl Client {
         Self {
             endpoint,
             timeout,
+            control: Control::default(),
             open: None,
         }
+    }
+
+    /// For its proxy.
+    pub(super) fn under(self, control: &Control) -> Self {
+        let control = control.clone();
+        Self { control, ..self }
     }
 
     pub fn head(&mut self, bucket: Bucket) -> Result<Head, ClientError> {
@@ -115,8 +123,7 @@ impl Client {
             Some(open) => open,
             None => {
                 let (events, endpoint) = (EventLoop::new()?, self.endpoint.clone());
-                let connection =
-                    HttpConnection::open(endpoint, &events.waker(0), &Control::default());
+                let connection = HttpConnection::open(endpoint, &events.waker(0), &self.control);
                 (events, BufferedConnection::new(Box::new(connection)))
             }
         };

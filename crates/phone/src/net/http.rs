@@ -4,7 +4,6 @@
 //! an async runtime, and send no header that it does not need.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
 
 use httparse::Status;
 use jiff::fmt::rfc2822::DateTimeParser;
@@ -197,10 +196,7 @@ impl Http {
             }
             (..200, ..) | (200, _, true) => return Err(Trouble::Malformed),
             (200, ..) => (body, None),
-            (429 | 503, Some(seconds), _) => {
-                (body, Some(Trouble::Busy(Duration::from_secs(seconds))))
-            }
-            _ => (body, Some(Trouble::Status(status))),
+            (_, retry_s, _) => (body, Some(Trouble::of_status(status, retry_s))),
         };
         self.is_upgraded = status == 101;
         self.frame.take_if(|_| refusal.is_some());

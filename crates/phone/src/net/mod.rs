@@ -6,6 +6,7 @@ mod control;
 mod endpoint;
 mod event_loop;
 mod http;
+mod lookup;
 mod socket;
 mod sockets;
 #[cfg(test)]
@@ -14,4 +15,5 @@ mod tests;
 pub use client::{Client, ClientError};
 pub use control::Control;
 pub use event_loop::{EventLoop, Waker};
+pub(crate) use lookup::look_up;
 pub use sockets::Sockets;

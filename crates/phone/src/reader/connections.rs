@@ -282,6 +282,6 @@ impl Deadline {
 fn listings(directories: &Directories, id: RelayId, now_ms: u64) -> Vec<&RelayEntry> {
     let versions = (directories.current_and_coming(now_ms)).chain(directories.iter().rev());
     let mut entries: Vec<_> = versions.filter_map(|version| version.relay(id)).collect();
-    entries.dedup_by_key(|entry| &entry.public_address);
+    entries.dedup_by_key(|entry| (&entry.public_address, &entry.web_address));
     entries
 }

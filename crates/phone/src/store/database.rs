@@ -13,11 +13,10 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rusqlite_migration::{M, Migrations};
 use rustix::io::Errno;
 
-use super::rows::Rows;
 use super::{format_1, format_2, format_3, table};
 use crate::error::Error;
+use crate::rows::{FORMAT, Rows};
 
-const FORMAT: u32 = 4;
 /// The journal holds the secrets as they were before each commit. One that persists is overwritten in
 /// place, where every other mode would leave copies in the file system's free blocks.
 const JOURNAL_ON_DISK: &str = "PERSIST";

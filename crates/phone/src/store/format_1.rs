@@ -7,10 +7,10 @@ use rusqlite_migration::{HookError, HookResult};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::rows::{Parts, Rows, Value};
 use super::table;
 use crate::chain::Cursor;
 use crate::keeper::{Alert, Inbox, Member, NO_ENROLMENT, Progress, Record};
+use crate::rows::{Parts, Rows, Value};
 
 pub(super) const SCHEMA: &str = "
     CREATE TABLE record (id INTEGER PRIMARY KEY, value BLOB NOT NULL);

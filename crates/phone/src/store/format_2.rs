@@ -3,8 +3,8 @@
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use super::rows::Rows;
 use super::{format_3, table};
+use crate::rows::Rows;
 
 /// A copy that is not whole is left to be mended.
 pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {

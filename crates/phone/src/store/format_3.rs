@@ -8,9 +8,9 @@ mod people;
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use super::rows::{ALERT, DELETED, Key, Rows, encode};
 use super::table;
 use crate::keeper::Deleted;
+use crate::rows::{ALERT, DELETED, Key, Rows, encode};
 
 const OLD_DELETED: Key = (3, 0);
 const OLD_ALERT: i64 = 5;

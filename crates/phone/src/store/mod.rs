@@ -13,7 +13,6 @@ mod database;
 mod format_1;
 mod format_2;
 mod format_3;
-mod rows;
 mod run_lock;
 mod table;
 
@@ -28,11 +27,11 @@ use rustix::io::retry_on_intr;
 
 use crate::chain::VerifiedPage;
 use crate::error::Error;
-use crate::keeper::{Progress, State, Window};
+use crate::keeper::{State, Window};
+use crate::rows::{MEMBER, Rows};
 use crate::transport::read_page;
 pub(crate) use bookmark::Bookmark;
 use database::{Contents, Database, is_full};
-use rows::{MEMBER, Rows};
 pub(crate) use run_lock::RunLock;
 
 const COPIES: [&str; 2] = ["phone.db", "mirror.db"];
@@ -201,9 +200,7 @@ impl Store {
         };
         let mut state = rows.state()?;
         if !rows.is_whole() {
-            // The reader starts at the first day of the keys, whichever row was lost.
-            (state.record.checkpoint, state.progress) = <(Progress, Progress)>::default();
-            (state.record.created, state.record.damaged) = (Default::default(), true);
+            state.note_damage();
         }
         // A crash can leave the second copy a write behind, or not yet made.
         let is_damaged = |copy: &Contents| {

@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, params};
 
-use super::rows::{MANIFEST, Rows, checksum};
+use crate::rows::{MANIFEST, Rows, checksum};
 
 pub(super) const SCHEMA: &str = "
     CREATE TABLE rows (

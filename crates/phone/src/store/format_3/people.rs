@@ -7,7 +7,7 @@ use lantern_protocol::{Hash, OrganizerId};
 use serde::Deserialize;
 
 use crate::keeper::{Blocks, EnrolmentState, Left, People, Rank};
-use crate::store::rows::{Key, MEMBER, Rows, encode};
+use crate::rows::{Key, MEMBER, Rows, encode};
 
 const OLD_MEMBER: Key = (1, 0);
 const TOKENS: Key = (12, 0);

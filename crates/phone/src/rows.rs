@@ -10,17 +10,20 @@ use zeroize::Zeroizing;
 use crate::error::Error;
 use crate::keeper::{Alert, Announcements, Fork, Inbox, Member, Preferences, Record, State};
 
-/// A kind of row, and a number among those of that kind.
-pub(super) type Key = (i64, i64);
-pub(super) type Value = Zeroizing<Vec<u8>>;
+/// Both shells store it with the rows, and must migrate them when it changes.
+pub(crate) const FORMAT: u32 = 4;
 
-pub(super) const MANIFEST: Key = (0, 0);
+/// A kind of row, and a number among those of that kind.
+pub(crate) type Key = (i64, i64);
+pub(crate) type Value = Zeroizing<Vec<u8>>;
+
+pub(crate) const MANIFEST: Key = (0, 0);
 /// The member and her preferences. Nothing can stand in for a lost key, or a lost proxy.
-pub(super) const MEMBER: Key = (1, 1);
+pub(crate) const MEMBER: Key = (1, 1);
 const RECORD: Key = (2, 0);
-pub(super) const DELETED: Key = (20, 0);
-pub(super) const DIRECTORY: i64 = 4;
-pub(super) const ALERT: i64 = 21;
+pub(crate) const DELETED: Key = (20, 0);
+pub(crate) const DIRECTORY: i64 = 4;
+pub(crate) const ALERT: i64 = 21;
 const FORK: i64 = 6;
 const ANNOUNCEMENTS: Key = (7, 0);
 /// What each enrolment has opened. Within the member's row, every alert would make that look like an erasure.
@@ -30,10 +33,10 @@ const UNSEARCHED: Key = (10, 0);
 const ERASURE: Key = (11, 0);
 
 #[derive(Clone, Default, PartialEq)]
-pub(super) struct Rows(pub BTreeMap<Key, Value>);
+pub(crate) struct Rows(pub BTreeMap<Key, Value>);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Manifest {
+pub(crate) struct Manifest {
     /// Counts the writes.
     pub generation: u64,
     /// Of the other rows' checksums.
@@ -41,7 +44,7 @@ pub(super) struct Manifest {
 }
 
 /// The parts of a [`State`] that are stored.
-pub(super) struct Parts<'a> {
+pub(crate) struct Parts<'a> {
     pub member: &'a Member,
     pub preferences: &'a Preferences,
     pub record: &'a Record,
@@ -166,7 +169,7 @@ impl Rows {
     }
 }
 
-pub(super) fn checksum((kind, number): Key, value: &[u8]) -> u32 {
+pub(crate) fn checksum((kind, number): Key, value: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     for bytes in [&kind.to_le_bytes(), &number.to_le_bytes(), value] {
         hasher.update(bytes);
@@ -174,6 +177,6 @@ pub(super) fn checksum((kind, number): Key, value: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-pub(super) fn encode(value: &impl Serialize) -> Value {
+pub(crate) fn encode(value: &impl Serialize) -> Value {
     Zeroizing::new(postcard::to_stdvec(value).expect("stored types have a known length"))
 }
