@@ -21,6 +21,12 @@ impl Moment {
     pub fn since(self, earlier: Self) -> Option<u64> {
         (self.boot == earlier.boot).then(|| self.uptime_ms.saturating_sub(earlier.uptime_ms))
     }
+
+    /// Time that has surely passed, even so. Where boots have no names, only an uptime that has gone
+    /// back proves a restart.
+    pub fn at_least_since(self, earlier: Self) -> u64 {
+        (self.uptime_ms.checked_sub(earlier.uptime_ms)).unwrap_or(self.uptime_ms)
+    }
 }
 
 impl Zone {

@@ -83,7 +83,17 @@ impl State {
 
     /// The same, for what loses alerts if it is too late. The relays' clocks may be ahead together.
     pub(super) fn reached_time_ms(&self, now: Moment) -> u64 {
-        self.sure_time_ms(now).min(now.wall_ms)
+        (self
+            .sure_time_ms(now)
+            .max(self.restarted_time_ms(now).unwrap_or(0)))
+        .min(now.wall_ms)
+    }
+
+    /// After a restart, the last page's time and the uptime since. Nothing shows how long the phone was off.
+    fn restarted_time_ms(&self, now: Moment) -> Option<u64> {
+        let (page_ms, then) = (self.progress.as_of_ms?, self.progress.moved);
+        let passed_ms = now.at_least_since(then);
+        (now.since(then).is_none()).then(|| page_ms + passed_ms - passed_ms / MS_FOR_EACH_OF_DRIFT)
     }
 
     /// The federation's time if the phone's clock is known to be wrong, and else that clock's.
