@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 from dataclasses import dataclass
 from typing import Any
 
@@ -29,7 +30,7 @@ class Directory:
 
     def __init__(self, file: bytes, federation: bytes) -> None:
         first_line, _, body = file.partition(b"\n")
-        signature = first_line.removeprefix(b"lantern-directory-1 ")
+        signature = re.sub(rb"^lantern-directory-[12] ", b"", first_line)
         if len(signature) != 128:
             raise Invalid("this is not a directory")
         signed = json.loads(body)

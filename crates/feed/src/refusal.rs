@@ -12,7 +12,11 @@ const LIMITED_RETRY_S: u8 = 2;
 pub enum Refusal {
     BadRequest(String),
     NotFound(&'static str),
-    Pruned { first: u64 },
+    Pruned {
+        first: u64,
+    },
+    /// The client has said that it cannot read what it asks for.
+    LaterFormat,
     CatchingUp,
     Overloaded,
 }
@@ -54,6 +58,7 @@ impl Refusal {
             Self::BadRequest(_) => (400, None),
             Self::NotFound(_) => (404, None),
             Self::Pruned { .. } => (410, None),
+            Self::LaterFormat => (426, None),
             Self::CatchingUp if is_uplink_limited => (503, Some(LIMITED_RETRY_S)),
             Self::CatchingUp => (503, Some(1)),
             Self::Overloaded => (503, Some(5)),

@@ -1,6 +1,6 @@
 //! The federation's signed list of relays, organizers, shards and settings.
 //!
-//! The file is one line, `lantern-directory-1 SIGNATURE`, and then the JSON that was signed.
+//! The file is one line, `lantern-directory-2 SIGNATURE`, and then the JSON that was signed.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::Index;
 use crate::{
-    Card, Hash, Identity, OrganizerId, PublicKey, RelayId, Repair, Round, Selection, Settings,
-    Shard, Signature,
+    Card, Hash, Identity, OrganizerId, PublicKey, RecordFormat, RelayId, Repair, Round, Selection,
+    Settings, Shard, Signature,
 };
 
 /// A committee has four seats, and one more cooperative lets it carry on when one is down.
@@ -36,6 +36,17 @@ struct Contents<'a> {
 #[derive(Deserialize)]
 struct Extras {
     abridged_signature: Option<Signature>,
+}
+
+/// All that every later release must leave where it is, so that this one can tell that it is too old.
+#[derive(Deserialize)]
+struct Outline {
+    settings: Format,
+}
+
+#[derive(Deserialize)]
+struct Format {
+    record_format: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +151,10 @@ pub struct SignedDirectory {
 pub enum DirectoryError {
     #[error("this is not a Lantern directory file, or it needs a newer release")]
     NotADirectory,
+    #[error(
+        "the federation has moved to record format {0}, which needs a newer release of Lantern"
+    )]
+    LaterFormat(u8),
     #[error("the directory is over {} bytes", SignedDirectory::MAX_BYTES)]
     TooLarge,
     #[error("the directory is damaged ({0}); get a fresh copy")]
@@ -166,13 +181,32 @@ pub enum DirectoryError {
 
 impl Edition {
     const WHOLE: Self = Self {
-        prefix: b"lantern-directory-1 ",
+        prefix: b"lantern-directory-2 ",
         purpose: "lantern directory",
+    };
+    /// Before record format 4. Releases that know only this line say that the other needs a newer one.
+    const EARLY: Self = Self {
+        prefix: b"lantern-directory-1 ",
+        ..Self::WHOLE
     };
     pub const ABRIDGED: Self = Self {
         prefix: b"lantern-abridged-directory-1 ",
         purpose: "lantern abridged directory",
     };
+
+    fn whole(format: RecordFormat) -> &'static Self {
+        match format < RecordFormat::Revised {
+            true => &Self::EARLY,
+            false => &Self::WHOLE,
+        }
+    }
+
+    fn of_whole(file: &[u8]) -> &'static Self {
+        match file.starts_with(Self::EARLY.prefix) {
+            true => &Self::EARLY,
+            false => &Self::WHOLE,
+        }
+    }
 
     pub fn file(&self, signature: &Signature, json: &[u8]) -> Bytes {
         let digits = hex::encode(signature.0);
@@ -323,7 +357,7 @@ impl Directory {
         };
         let json = serde_json::to_vec(&contents).map_err(DirectoryError::Malformed)?;
         let signature = federation.sign(Edition::WHOLE.purpose, &json);
-        SignedDirectory::parse(Edition::WHOLE.file(&signature, &json))
+        SignedDirectory::parse(Edition::whole(self.settings.record_format).file(&signature, &json))
     }
 
     fn check(&self) -> Result<(), &'static str> {
@@ -398,7 +432,7 @@ impl SignedDirectory {
     /// Checks the file against the key that it names as its signer. Only [`crate::Directories::add`]
     /// can tell whether that key may sign.
     pub fn parse(file: Bytes) -> Result<Self, DirectoryError> {
-        Self::parse_as(&Edition::WHOLE, file)
+        Self::parse_as(Edition::of_whole(&file), file)
     }
 
     /// Takes the abridged edition too. A relay must not, as it could not pass on its changes.
@@ -411,7 +445,7 @@ impl SignedDirectory {
 
     /// Parses nothing unless one of `keys` signed the file.
     pub fn parse_signed_by(file: Bytes, keys: &[PublicKey]) -> Result<Self, DirectoryError> {
-        let (signature, json) = Edition::WHOLE.split(&file)?;
+        let (signature, json) = Edition::of_whole(&file).split(&file)?;
         let signed = |key: &PublicKey| key.verifies(Edition::WHOLE.purpose, json, &signature);
         match keys.iter().any(signed) {
             true => Self::parse(file),
@@ -421,8 +455,17 @@ impl SignedDirectory {
 
     fn parse_as(edition: &Edition, file: Bytes) -> Result<Self, DirectoryError> {
         let (signature, json) = edition.split(&file)?;
-        let directory: Directory =
-            serde_json::from_slice(json).map_err(DirectoryError::Malformed)?;
+        let directory: Directory = serde_json::from_slice(json).map_err(|error| {
+            later_format(json).map_or(
+                DirectoryError::Malformed(error),
+                DirectoryError::LaterFormat,
+            )
+        })?;
+        let is_abridged = edition.prefix == Edition::ABRIDGED.prefix;
+        if !is_abridged && edition.prefix != Edition::whole(directory.settings.record_format).prefix
+        {
+            return Err(DirectoryError::NotADirectory);
+        }
         if !(directory.keys().signed_by).verifies(edition.purpose, json, &signature) {
             return Err(DirectoryError::BadSignature);
         }
@@ -436,7 +479,7 @@ impl SignedDirectory {
             )
             .into(),
             directory: Arc::new(directory),
-            is_abridged: edition.prefix == Edition::ABRIDGED.prefix,
+            is_abridged,
             id: Hash::of(&[&abridged_signature.unwrap_or(signature).0]),
             abridged_signature,
             file,
@@ -483,6 +526,11 @@ impl SignedDirectory {
             false => self.directory == other.directory,
         }
     }
+}
+
+fn later_format(json: &[u8]) -> Option<u8> {
+    let outline: Outline = serde_json::from_slice(json).ok()?;
+    Some(outline.settings.record_format).filter(|it| *it > crate::sizing::FORMAT as u8)
 }
 
 impl std::ops::Deref for SignedDirectory {

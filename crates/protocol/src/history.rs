@@ -53,13 +53,19 @@ impl Directories {
             return Ok(known.clone());
         }
         let keys = self.latest().keys();
-        let mut keys = Vec::from_iter(
-            [keys.signed_by, keys.signing]
-                .into_iter()
-                .chain(keys.recovery),
-        );
-        keys.dedup();
-        SignedDirectory::parse_signed_by(file, &keys)
+        let may_sign = Vec::from_iter([keys.signing].into_iter().chain(keys.recovery));
+        match SignedDirectory::parse_signed_by(file.clone(), &may_sign) {
+            // The key before may have signed a rival to the latest version, and has no other say.
+            Err(DirectoryError::NotSigned) if keys.signed_by != keys.signing => {
+                SignedDirectory::parse_signed_by(file, &[keys.signed_by]).map_err(|error| {
+                    match error {
+                        DirectoryError::LaterFormat(_) => DirectoryError::NotSigned,
+                        error => error,
+                    }
+                })
+            }
+            parsed => parsed,
+        }
     }
 
     /// Adds the next version. `false` if it was already here.

@@ -256,6 +256,49 @@ fn a_later_version_may_change_the_width_and_the_record() {
     assert!(history.add(next).unwrap());
 }
 
+/// Version 2, as a release with record format 9 and other fields might sign it.
+fn later_file(key: &Identity) -> bytes::Bytes {
+    let json = r#"{"version":2,"channels":[],"settings":{"record_format":9}}"#;
+    let signature = hex::encode(key.sign("lantern directory", json.as_bytes()).0);
+    format!("lantern-directory-2 {signature}\n{json}\n").into()
+}
+
+#[test]
+fn only_a_key_that_may_sign_can_say_that_a_newer_release_is_needed() {
+    let (local, successor) = (found(6, 1), found(6, 2).federation);
+    let mut history = Directories::new(local.directory.clone()).unwrap();
+    let is_believed = |history: &Directories, key| match history.verify(later_file(key)) {
+        Err(DirectoryError::LaterFormat(9)) => true,
+        Err(DirectoryError::NotSigned) => false,
+        other => panic!("{other:?}"),
+    };
+    assert!(is_believed(&history, &local.federation) && !is_believed(&history, &successor));
+    let mut next = Directory::clone(&changed(&local));
+    next.keys = Some(lantern_protocol::Keys {
+        signing: successor.public_key(),
+        ..next.keys()
+    });
+    history.add(next.sign(&local.federation).unwrap()).unwrap();
+    assert!(is_believed(&history, &successor) && !is_believed(&history, &local.federation));
+}
+
+#[test]
+fn the_first_line_goes_with_the_record_format() {
+    let local = found(6, 1);
+    for (format, line, other) in [
+        (RecordFormat::Bundled, "-1 ", "-2 "),
+        (RecordFormat::Revised, "-2 ", "-1 "),
+    ] {
+        let mut directory = Directory::clone(&local.directory);
+        directory.settings.record_format = format;
+        let file = directory.sign(&local.federation).unwrap().bytes().clone();
+        let file = str::from_utf8(&file).unwrap();
+        assert!(file.starts_with(&format!("lantern-directory{line}")));
+        let swapped = SignedDirectory::parse(file.replacen(line, other, 1).into());
+        assert!(matches!(swapped, Err(DirectoryError::NotADirectory)));
+    }
+}
+
 #[test]
 fn a_strangers_file_is_refused_before_its_json_is_read() {
     let local = found(6, 1);

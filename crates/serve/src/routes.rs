@@ -9,7 +9,7 @@ use hyper::body::Incoming;
 use hyper::{Method, Request};
 use lantern_feed::route::{AWAITED_GAPS, Ask, Plan, RUN_BYTES, number, parameter};
 use lantern_feed::{Class, Pages, Refusal};
-use lantern_protocol::{Bucket, feed};
+use lantern_protocol::{Bucket, RecordFormat, feed};
 use parking_lot::RwLock;
 use serde_json::json;
 use tokio::time::timeout;
@@ -111,7 +111,16 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
         }
         (&Method::GET, ["v1", "directory", version]) => {
             let as_changes = parameter("changes")? == Some(1);
-            let body = shared.cache.directory(number(version)?, as_changes);
+            let version = number(version)?;
+            let readable = parameter("format")?.unwrap_or(RecordFormat::Bundled as u64);
+            let directories = source.directories();
+            let format = directories
+                .version(version)
+                .map(|it| it.settings.record_format as u64);
+            if as_changes && format > Some(readable) {
+                return Err(Refusal::LaterFormat);
+            }
+            let body = shared.cache.directory(version, as_changes);
             binary(body.ok_or(Refusal::NotFound("no such version"))?, IMMUTABLE)
         }
         (&Method::POST, ["v1", "directory"]) => {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::{
-    Bucket, Directories, Header, PageNumber, Round, Settings, Shard, SignedDirectory,
+    Bucket, Directories, Header, PageNumber, Round, Settings, Shard, SignedDirectory, sizing,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -29,6 +29,8 @@ use crate::transport::{Head, Network, Request, Source};
 
 /// The time that a source gets to connect and to show a recent page.
 const VISIT_MS: u64 = 3000;
+/// The status with which a source says that a version is in a format that this release does not know.
+pub(super) const LATER_FORMAT: u16 = 426;
 const MAX_EDGE_PAGES: u64 = 16;
 
 pub(super) type Reports = Rc<RefCell<Vec<Report>>>;
@@ -348,11 +350,16 @@ impl Reading {
 
     /// Fetches the version after the newest that the phone has.
     async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
-        let answer = self.get_next_directory(source, true).await?;
-        let directory = match self.pool.next_directory(&self.directories, answer) {
-            Ok(directory) => directory,
+        let rebuilt = match self.get_next_directory(source, true).await {
+            Ok(answer) => self.pool.next_directory(&self.directories, answer).ok(),
+            // Only the file has the federation's word for that.
+            Err(Trouble::Status(LATER_FORMAT)) => None,
+            Err(trouble) => return Err(trouble),
+        };
+        let directory = match rebuilt {
+            Some(directory) => directory,
             // A later release may have signed fields that this one would leave out.
-            Err(_) => {
+            None => {
                 let file = self.get_next_directory(source, false).await?;
                 self.pool.next_directory(&self.directories, file)?
             }
@@ -392,8 +399,13 @@ impl Reading {
 
     pub(super) fn next_directory_path(&self, as_changes: bool) -> String {
         let version = self.directories.latest().version + 1;
-        let query = if as_changes { "?changes=1" } else { "" };
-        format!("/v1/directory/{version}{query}")
+        match as_changes {
+            true => format!(
+                "/v1/directory/{version}?changes=1&format={}",
+                sizing::FORMAT as u8
+            ),
+            false => format!("/v1/directory/{version}"),
+        }
     }
 
     pub(super) fn get(&mut self, path_in_bucket: &str) {

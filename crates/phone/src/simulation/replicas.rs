@@ -260,7 +260,7 @@ impl Replicas {
         match words[..] {
             ["buckets", _, "feed", ..] if catches_up => return busy,
             ["buckets", _, "pages", page] if catches_up && number(page) >= held.end => return busy,
-            ["directory", version, "changes", "1"] => {
+            ["directory", version, "changes", "1", "format", _] => {
                 let (directories, version) = (&self.directories, number(version) as u32);
                 let next = directories.version(version).ok_or(Trouble::Status(404))?;
                 let changes = Changes::between(directories.version(version - 1).unwrap(), next);

@@ -12,7 +12,8 @@ use super::LOOKS;
 use super::backoff::Backoff;
 use super::feeds::Feeds;
 use crate::buffered::BufferedConnection;
-use crate::reader::visit::Reading;
+use crate::error::Trouble;
+use crate::reader::visit::{LATER_FORMAT, Reading};
 use crate::transport::{Request, Source};
 
 const GIVE_UP_MS: u64 = 30_000;
@@ -73,7 +74,10 @@ impl Lookout {
             return None;
         }
         let (source, connection) = *self.asked.take()?;
-        let has_newer = matches!(answer, Poll::Ready(Ok(_)));
+        let has_newer = matches!(
+            answer,
+            Poll::Ready(Ok(_) | Err(Trouble::Status(LATER_FORMAT)))
+        );
         if has_newer || feeds.answered().next().is_none() {
             reading.connections.put_back(source, connection);
         }
