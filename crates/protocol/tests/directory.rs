@@ -3,7 +3,7 @@
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::founding::{Request, RequestError, Role};
 use lantern_protocol::{
-    Bucket, Changes, Directories, DirectoryError, DirectoryStore, Identity, OrganizerId,
+    Bucket, Changes, Directories, Directory, DirectoryError, DirectoryStore, Identity, OrganizerId,
     RecordFormat, Round, Selection, Settings, SignedDirectory,
 };
 use rand::rngs::StdRng;
