@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lantern_notification::{Alert, AlertId, Content, Fields, Layout, Notice, Pair};
+use lantern_notification::{Alert, Content, Fields, Layout, Pair};
 use lantern_sending::{Batch, Exposure, Notification};
 use parking_lot::Mutex;
 
@@ -12,7 +12,7 @@ use super::table::{Outbox, encode};
 use crate::error::Error;
 use crate::roster::Roster;
 use crate::roster::person::Person;
-use crate::roster::rows::{self, FIRST_FORMER, FormerPhone};
+use crate::roster::rows;
 use crate::store::{Store, unless_damaged};
 
 /// The most recipients that go to a packer at once. Each costs ten times the memory there.
@@ -163,25 +163,17 @@ impl<'a> Source<'a> {
     }
 
     fn notices(&self, run: &[Notification], content: &Content) -> Result<Vec<Batch>, Error> {
-        let read = |store: &Store, person: u32| match person {
-            ..FIRST_FORMER => enrolled(store, person).map(|(it, pair)| {
-                let token = self.roster.token(store, person, pair.member());
-                (Notice::Enrolled, it.name, Some(AlertId(token)), pair)
-            }),
-            _ => store
-                .get(person)
-                .map(|it: FormerPhone| (it.notice, String::new(), None, it.pair)),
-        };
-        let each = |(to, (notice, name, token, pair)): (Notification, _)| {
+        let notices = self.read(run, |store, number| self.roster.notice(store, number))?;
+        let notices =
+            (notices.into_iter()).filter(|(to, it)| !self.hold_if_stranded(*to, &it.pair));
+        let each = notices.map(|(to, it)| {
             let content = Content {
-                corrects: token,
-                ..Content::notice(content.id, notice, content.sent_ms, name)
+                standing: it.standing,
+                ..Content::notice(content.id, it.notice, content.sent_ms, it.name)
             };
-            Ok(batch(encode(content)?, vec![(to.into(), pair)]))
-        };
-        let mut notices = self.read(run, read)?;
-        notices.retain(|(to, (.., pair))| !self.hold_if_stranded(*to, pair));
-        notices.into_iter().map(each).collect()
+            Ok(batch(encode(content)?, vec![(to.into(), it.pair)]))
+        });
+        each.collect()
     }
 
     /// One batch for those whose values fit the template's fields, and a whole text for each of the rest.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use lantern_notification::{Notice, Pair};
+use lantern_notification::Notice;
 use lantern_protocol::Bucket;
 use roaring::RoaringBitmap;
 
@@ -195,7 +195,7 @@ impl<'a> Edit<'a> {
         let unchanged = !added && record.person == person;
         record.person = person;
         if is_renamed {
-            self.summary.untold.insert(number);
+            self.tell(number)?;
         }
         if !unchanged {
             self.changes.details.insert(number);
@@ -310,22 +310,6 @@ impl<'a> Edit<'a> {
             }
         }
         Ok(people)
-    }
-
-    /// Takes her phone off the roster, to be sent only `notice`. Returns its pair.
-    pub(super) fn retire_phone(
-        &mut self,
-        number: u32,
-        notice: Notice,
-    ) -> Result<Option<Pair>, Error> {
-        let pair = self.record(number)?.pair.take();
-        if let Some(pair) = pair.clone() {
-            self.former_phones.push(FormerPhone { pair, notice });
-            self.summary.untold.remove(number);
-            self.changes.lost_phone.insert(number);
-            self.changes.is_removal = true;
-        }
-        Ok(pair)
     }
 
     /// Takes the entries that are known to be damaged off the roster.
@@ -451,16 +435,6 @@ impl<'a> Edit<'a> {
             self.roster.add_former_phone(*number, phone);
         }
         Ok(self.changes)
-    }
-
-    /// Takes the next that are owed a notice. Former phones come first, since a phone would take an end
-    /// that is stamped after her next enrolment for the end of that too.
-    pub fn take_untold(&mut self, count: usize) -> RoaringBitmap {
-        let untold = &self.summary.untold;
-        let in_turn = (untold.range(FIRST_FORMER..)).chain(untold.range(..FIRST_FORMER));
-        let taken: RoaringBitmap = in_turn.take(count).collect();
-        self.summary.untold -= &taken;
-        &taken - self.roster.unreachable(&taken)
     }
 }
 

@@ -133,8 +133,13 @@ impl Edit<'_> {
         }
         pair.forget_before(keep_from_ms);
         self.leave_checks.insert(number, None);
-        let old = self.retire_phone(number, Notice::Replaced)?;
-        self.summary.untold.insert(number);
+        // The old pair is told even on the same phone, which may no longer hold the new one.
+        let notice = match self.record(number)?.is_on(reply.member()) {
+            true => Notice::Renewed,
+            false => Notice::Replaced,
+        };
+        let old = self.retire_phone(number, notice)?;
+        self.tell(number)?;
         self.changes.gained_phone.insert(number);
         let record = self.record(number)?;
         (record.pair, record.invitation) = (Some(pair), None);

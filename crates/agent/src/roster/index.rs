@@ -136,13 +136,6 @@ impl Roster {
         Uid { number, salt }
     }
 
-    /// By which a phone knows her enrolments from other people's. It is keyed, and differs on each
-    /// phone, so it tells nothing else.
-    pub fn token(&self, store: &Store, number: u32, phone: &[u8; 32]) -> u64 {
-        let whose = [phone, self.uid(number).to_string().as_bytes()].concat();
-        u64::from_be_bytes(store.tag("person on a phone", &whose).as_chunks().0[0])
-    }
-
     /// The uids of those who hold these ids now, for keeping.
     pub fn uids(&self, ids: &[String]) -> Vec<String> {
         let numbers = ids.iter().filter_map(|id| self.number(id).ok());

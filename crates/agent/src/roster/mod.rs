@@ -15,6 +15,7 @@ mod index;
 mod listing;
 mod name_parts;
 pub mod names;
+mod notices;
 mod opt_outs;
 pub mod person;
 mod ratchet;

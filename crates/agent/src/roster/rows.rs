@@ -1,6 +1,6 @@
 //! The roster as it is stored.
 
-use lantern_notification::{InvitationSecret, Notice, Pair};
+use lantern_notification::{InvitationSecret, Notice, Pair, Serial, Standing};
 use lantern_protocol::fresh;
 use rand::RngExt;
 use roaring::RoaringBitmap;
@@ -37,6 +37,8 @@ pub struct Record {
     pub answered: Option<u64>,
     /// Of her uid.
     pub salt: u32,
+    /// Of the last change that a phone of hers was to be told of.
+    pub serial: Serial,
 }
 
 /// A phone that is kept, with no name, only to be told that it gets nothing more.
@@ -44,6 +46,8 @@ pub struct Record {
 pub struct FormerPhone {
     pub pair: Pair,
     pub notice: Notice,
+    /// `None` if an older release took it off the roster.
+    pub standing: Option<Standing>,
 }
 
 /// Written with every edit.
@@ -59,6 +63,8 @@ pub struct Summary {
     pub removals: u64,
     /// The staged import has been committed, and is being applied.
     pub importing: bool,
+    /// No change from now on gets a lower one.
+    pub least_serial: Serial,
 }
 
 /// People whose cohorts are retired, until those cohorts' rows have been deleted.
@@ -98,6 +104,7 @@ impl Record {
             opted_out: false,
             answered: None,
             salt: fresh::rng().random(),
+            serial: Serial::default(),
         }
     }
 

@@ -18,6 +18,7 @@ mod restore;
 mod room;
 mod roster;
 mod slices;
+mod standings;
 mod steps;
 mod timetables;
 mod turns;

@@ -44,46 +44,6 @@ fn household() -> Bench {
 }
 
 #[test]
-fn a_persons_token_is_her_own_and_stays_for_as_long_as_she_keeps_the_phone() {
-    let mut bench = household();
-    bench.restart();
-    bench.put("ana", "Bo", &[]);
-    let invitation: Invitation = bench.invite("ana", false).parse().unwrap();
-    let device = bench.worker().listing.device.verifying_key();
-    let key = bench.phones["ana"].key.clone();
-    let (pair, reply) = invitation.accept(&key, &device, &mut bench.rng).unwrap();
-    let phone = Phone {
-        key,
-        contact: Contact::new(pair),
-        inbox: Vec::new(),
-        notices: Vec::new(),
-    };
-    bench.phones.insert("again".into(), phone);
-    bench.accept_all(&reply.to_string());
-    bench.drain();
-    bench.enrol("ana", "elsewhere");
-    bench.drain();
-    let [ana, bo, again, elsewhere] = ["ana", "bo", "again", "elsewhere"]
-        .map(|label| bench.phones[label].notices[0].corrects.unwrap());
-    assert!(ana == again && ana != bo && ana != elsewhere);
-}
-
-#[test]
-fn an_end_is_stamped_no_later_than_her_next_enrolment_however_many_notices_wait() {
-    let mut bench = Bench::new(1);
-    bench.drain();
-    let others = (1..900).map(|id| bench.pair(id.to_string())).collect();
-    bench.worker().enrol(others).unwrap();
-    bench.worker().roster.summary.untold.insert_range(1..900);
-    bench.worker().cut_off(ids(&["0"]), None).unwrap();
-    bench.enrol("0", "again");
-    bench.drain();
-    let [end, start] = ["0", "again"].map(|it| bench.phones[it].notices.last().unwrap());
-    assert_eq!([end.notice, start.notice], [Some(Removed), Some(Enrolled)]);
-    assert!(end.sent_ms <= start.sent_ms);
-}
-
-#[test]
 fn a_phone_is_told_when_it_is_enrolled_and_when_it_no_longer_is() {
     let mut bench = Bench::new(0);
     for id in ["moved", "removed", "robbed", "unwilling"] {
@@ -195,7 +155,7 @@ fn stage(bench: &mut Bench, slices: Vec<Vec<Change>>) {
     }
 }
 
-fn import(bench: &mut Bench, changes: Vec<Change>) {
+pub fn import(bench: &mut Bench, changes: Vec<Change>) {
     stage(bench, vec![changes]);
     let mut answer = bench.worker().commit_import().unwrap();
     bench.work();

@@ -7,6 +7,7 @@ mod alerts;
 mod audiences;
 mod mishaps;
 mod model;
+mod notices;
 mod people;
 mod series;
 
@@ -40,6 +41,7 @@ struct Life {
     copy: Option<mishaps::Copy>,
     stamps: Option<Arc<crate::store::Stamps>>,
     stamp: Option<crate::store::Stamp>,
+    words: notices::Words,
     story: Vec<String>,
     breaches: BTreeSet<&'static str>,
 }
@@ -95,6 +97,7 @@ impl Life {
             copy: None,
             stamps: None,
             stamp: None,
+            words: Default::default(),
             story: Vec::new(),
             breaches: BTreeSet::new(),
         };
@@ -107,12 +110,15 @@ impl Life {
             life.start_agent();
             life.bench.settle_keys();
         }
+        life.owe_no_notices();
         for _ in 0..STEPS {
             let acts = ACTS.iter().flat_map(|(act, often)| vec![act; *often]);
             acts.choose(&mut life.rng).unwrap()(&mut life);
+            life.note_owed_notices();
             life.model.forget_reused_names();
         }
         life.finish();
+        life.judge_notices();
         life
     }
 

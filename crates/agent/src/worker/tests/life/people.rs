@@ -270,14 +270,17 @@ impl Life {
         let Some((&human, tenant)) = chosen.or(willing().choose(&mut self.rng)) else {
             return;
         };
-        let id = tenant.person.id.clone();
+        let (id, old) = (tenant.person.id.clone(), tenant.phone.clone());
         if self.bench.worker().invite(vec![id.clone()], false).is_err() {
             return self.require(false, "someone who is willing could not be invited");
         }
         let label = self.note_phone(human);
         self.tell(format!("{id} enrols {label}"));
         self.doubt_offers_under_way();
-        self.bench.enrol(&id, &label);
+        match old.filter(|_| self.serial.is_multiple_of(2)) {
+            Some(same_phone) => self.bench.enrol_on(&id, &same_phone, &label),
+            None => drop(self.bench.enrol(&id, &label)),
+        }
     }
 
     pub(super) fn opt_out(&mut self) {
