@@ -1,5 +1,7 @@
 # A phone guessed by name which enrolments were one person's
 
+**Closed in release 0.6.0,** with all that this file calls open, by [ids and serials](person-ids.md).
+
 **Found by** models testing the phone, in three forms: [namesakes shared corrections](bug-namesakes-share-corrections.md), [a change of name left a false warning](bug-false-no-longer-enrolled.md),
 and `status` gave no warning for someone without a name who had moved off a shared phone.
 

@@ -1,5 +1,7 @@
 # A phone that had enrolled again said NO LONGER ENROLLED once her name changed
 
+**Closed in release 0.6.0,** with all that this file calls open, by [ids and serials](person-ids.md).
+
 **Found by** a model testing the clients.
 
 **How it showed.** A member answered a second invitation on the same phone, and her name was then put right. Every command warned of the first enrolment, although she got all alerts. So it did if that one was replaced before it had heard her name.

@@ -1,5 +1,7 @@
 # Two people of one name on one phone counted as one reader
 
+**Closed in release 0.6.0,** with all that this file calls open, by [ids and serials](person-ids.md).
+
 **Found** by a model reading the phone's inbox. A correction for one marked both copies, and deleting it deleted both.
 
 **Cause.** Equal names were enough to join two enrolments, for the sake of a member who enrols again.

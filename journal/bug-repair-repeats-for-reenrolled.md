@@ -1,4 +1,6 @@
-# A repair shows an alert twice to someone who enrolled again (open)
+# A repair shows an alert twice to someone who enrolled again
+
+**Closed in release 0.6.0,** with all that this file calls open, by [ids and serials](person-ids.md).
 
 **Found by** a model testing the phone.
 

@@ -1,5 +1,7 @@
 # A phone hid warnings and joined threads although its tokens said otherwise
 
+**Closed in release 0.6.0,** with all that this file calls open, by [ids and serials](person-ids.md).
+
 **Found by** a model testing the phone.
 
 | How it showed | Cause | Fix |

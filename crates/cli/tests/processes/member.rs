@@ -1,5 +1,7 @@
 //! A member's phone on a cluster of real processes, through the command line.
 
+mod people;
+
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
@@ -75,7 +77,7 @@ impl World {
     fn enrol(&self, organizer: &str, person: &str, phone: &str) {
         let invitation = self.run(&format!("org invite --dir {organizer} {person}"));
         let reply = self.run(&format!(
-            "member join --federation directories --dir {phone} {invitation}"
+            "member join --federation directories --dir {phone} --someone-else {invitation}"
         ));
         self.run(&format!("org accept --dir {organizer} {reply}"));
     }
