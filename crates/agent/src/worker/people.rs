@@ -77,11 +77,18 @@ impl Worker {
         &mut self,
         change: impl FnOnce(&mut Edit) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.advance_serials();
         let mut edit = Edit::new(&mut self.roster, &self.store);
         let outcome = change(&mut edit)?;
         let changes = edit.commit()?;
         self.attempt(|worker| worker.roster_changed(&changes));
         Ok(outcome)
+    }
+
+    /// Any store that has gone back needs a review, which ends with an edit. So that is stored too.
+    fn advance_serials(&mut self) {
+        let has_gone_back = self.profile.unreviewed.is_some();
+        (self.roster).advance_serials(self.clock.now_ms(), has_gone_back);
     }
 
     /// Every removal, opt-out, cut-off, new phone and change of details comes here once it is on
@@ -231,6 +238,7 @@ impl Worker {
 
     pub(super) fn apply_import(&mut self) -> Result<(), Error> {
         let waiter = self.import_waiter.take();
+        self.advance_serials();
         let applied = import::apply_slice(&mut self.roster, &self.store);
         if let Ok((_, changes)) = &applied {
             self.attempt(|worker| worker.roster_changed(changes));
@@ -274,7 +282,7 @@ impl Worker {
         let mut edit = Edit::new(&mut self.roster, &self.store);
         notice.is_notice = true;
         notice.address(edit.take_untold(NOTICE_BATCH));
-        // A phone takes only a later notice than its last.
+        // Phones rank by its stamp the end of a pair that an older release took off the roster.
         notice.after_ms = self.outbox.open.notice_ms;
         notice.start(now.present_ms());
         edit.commit_with(|| self.store.put(number, &notice))?;
