@@ -130,7 +130,9 @@ pub struct Status {
     /// No alert means that none was sent.
     pub healthy: bool,
     pub cut_off: bool,
-    /// That is only because light reads are still fetching a queue. The connection is sound.
+    /// That is because its federation needs a newer release of the app.
+    pub too_old: bool,
+    /// It is cut off only because light reads are still fetching a queue. The connection is sound.
     pub has_queue: bool,
     pub clock_ahead_ms: Option<i64>,
     pub repairs: u32,
@@ -189,6 +191,8 @@ pub enum Event {
         organizer: u32,
         organizer_name: String,
     },
+    /// The federation needs a newer release of the app. The phone is cut off until it has that.
+    TooOld,
 }
 
 impl Event {
@@ -234,6 +238,7 @@ impl Event {
             WrongClock { ahead_ms } => Self::WrongClock { ahead_ms },
             Current => Self::Current,
             CutOff => Self::CutOff,
+            TooOld => Self::TooOld,
             Fetching => Self::Fetching,
             Pruned(pages) => Self::Pruned {
                 pages: pages.end - pages.start,
@@ -345,6 +350,7 @@ impl From<phone::Status> for Status {
             bucket: status.bucket.0,
             as_of_ms: status.as_of_ms,
             cut_off: status.cut_off,
+            too_old: status.too_old,
             has_queue: status.has_queue,
             pruned_pages: status.pruned_pages,
             overflowed: status.overflowed,

@@ -92,7 +92,18 @@ pub enum Trouble {
     #[error("no replica of another cooperative is left to fetch with it")]
     NoPartner,
     #[error("it served a bad directory")]
-    BadDirectory(#[from] DirectoryError),
+    BadDirectory(#[source] DirectoryError),
+    #[error("the federation has moved to record format {0}, which needs a newer release")]
+    TooOld(u8),
+}
+
+impl From<DirectoryError> for Trouble {
+    fn from(error: DirectoryError) -> Self {
+        match error {
+            DirectoryError::LaterFormat(format) => Self::TooOld(format),
+            error => Self::BadDirectory(error),
+        }
+    }
 }
 
 impl From<Refused> for Trouble {

@@ -93,6 +93,8 @@ pub(crate) enum Report {
     /// What follows is from the reader that has gone back for them.
     WentBack,
     Directory(SignedDirectory),
+    /// The federation has signed the next version in this record format, which this release does not know.
+    LaterFormat(u8),
     Left(Source, Trouble),
 }
 

@@ -31,6 +31,7 @@ const OPENED: Key = (8, 0);
 const TOLD: Key = (9, 0);
 const UNSEARCHED: Key = (10, 0);
 const ERASURE: Key = (11, 0);
+const NEEDED_FORMAT: Key = (11, 1);
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Rows(pub BTreeMap<Key, Value>);
@@ -80,6 +81,7 @@ impl Rows {
             (TOLD, encode(&parts.record.told_before)),
             (UNSEARCHED, encode(&parts.record.unsearched)),
             (ERASURE, encode(&parts.record.erasure)),
+            (NEEDED_FORMAT, encode(&parts.record.needed_format)),
         ]);
         for (version, file) in (1..).zip(&parts.directories) {
             rows.insert((DIRECTORY, version), file.to_vec().into());
@@ -116,6 +118,7 @@ impl Rows {
         state.record.told_before = self.get(TOLD).unwrap_or_default();
         state.record.unsearched = self.get(UNSEARCHED).flatten();
         state.record.erasure = self.get(ERASURE).unwrap_or_default();
+        state.record.needed_format = self.get(NEEDED_FORMAT).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {

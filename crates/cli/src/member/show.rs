@@ -13,6 +13,9 @@ use crate::terminal::{plain, quoted, time};
 
 const CUT_OFF: &str = "CUT OFF: there may be alerts that this phone has not got";
 
+const TOO_OLD: &str = "TOO OLD: the federation needs a newer release of Lantern. Upgrade this phone, \
+    and it gets the alerts that it has missed.";
+
 const OVERFLOW: &str = "WAITING: more came at once than the phone could take. \
     `lantern member run --once` gets the rest, and shows a relay roughly when that was. \
     After an upgrade it can take `lantern member run` some minutes.";
@@ -85,6 +88,7 @@ fn event_json(event: &Event) -> Value {
         }),
         Event::Overflow => json!({ "event": "overflow" }),
         Event::CutOff => json!({ "event": "cut_off" }),
+        Event::TooOld => json!({ "event": "too_old" }),
         Event::Fetching => json!({ "event": "fetching" }),
         Event::Current => json!({ "event": "current" }),
         Event::Switched { from, trouble } => json!({
@@ -168,6 +172,7 @@ impl Events {
                 let cause = self.cause.take().unwrap_or_default();
                 writeln!(out, "{CUT_OFF}. Still trying.{cause}")
             }
+            Event::TooOld => writeln!(out, "{TOO_OLD}"),
             Event::Overflow => writeln!(out, "{OVERFLOW}"),
             Event::Fetching => writeln!(
                 out,
@@ -315,6 +320,9 @@ fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
         Some(ms) => writeln!(out, "Current as of {}.", time(ms))?,
     }
     (status.clock_ahead_ms).map_or(Ok(()), |ahead_ms| wrong_clock(out, ahead_ms))?;
+    if status.too_old {
+        writeln!(out, "{TOO_OLD}")?;
+    }
     if status.overflowed {
         writeln!(out, "{OVERFLOW}")?;
     }

@@ -38,6 +38,9 @@ pub enum Event {
         organizer: OrganizerId,
         organizer_name: String,
     },
+    /// The federation has moved to a format that this release cannot read. The phone is cut off until
+    /// the app is upgraded, and then gets what it missed. Each run repeats it at its start.
+    TooOld,
     /// The storage is full or failing. The run goes on from memory and keeps trying. If it ends
     /// first, the next run reads the same pages and shows their alerts again.
     CannotStore {

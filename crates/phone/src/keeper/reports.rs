@@ -201,9 +201,14 @@ impl State {
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
             Report::Directory(directory) => {
                 let is_new = self.directories.add(directory.clone())?;
+                self.record.needed_format = 0;
                 self.follow_repairs(directory.version, now);
                 self.unsaved = true;
                 events.extend(is_new.then_some(Event::Directory(directory)));
+            }
+            Report::LaterFormat(format) => {
+                events.extend((!self.is_too_old()).then_some(Event::TooOld));
+                (self.record.needed_format, self.unsaved) = (format, true);
             }
             Report::Left(from, trouble) => events.push(Event::Switched { from, trouble }),
         }

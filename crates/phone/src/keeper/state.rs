@@ -124,6 +124,9 @@ pub(crate) struct Record {
     /// And this.
     #[serde(skip)]
     pub erasure: Erasure,
+    /// And the record format of a version that could not be read, or else 0.
+    #[serde(skip)]
+    pub needed_format: u8,
 }
 
 /// The part of the state that changes with every page.

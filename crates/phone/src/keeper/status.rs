@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{Bucket, OrganizerId, PageNumber};
+use lantern_protocol::{Bucket, OrganizerId, PageNumber, sizing};
 use serde::Serialize;
 
 use super::enrolment::{EnrolmentState, EnrolmentStatus};
@@ -29,7 +29,9 @@ pub struct Status {
     pub as_of_ms: Option<u64>,
     /// There may be alerts that the phone has not got. Show this prominently.
     pub cut_off: bool,
-    /// That is only because light reads are still fetching a queue. The connection is sound.
+    /// That is because its federation needs a newer release.
+    pub too_old: bool,
+    /// It is cut off only because light reads are still fetching a queue. The connection is sound.
     pub has_queue: bool,
     /// How far the phone's clock is ahead of the federation's, if it is wrong by 10 s or more.
     pub clock_ahead_ms: Option<i64>,
@@ -107,6 +109,7 @@ impl State {
             next_page: self.record.overflow.or(self.next_page()),
             as_of_ms: self.as_of_ms(),
             cut_off: self.complete_for_ms(now) == 0,
+            too_old: self.is_too_old(),
             has_queue: self.has_queue(now),
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
@@ -119,12 +122,20 @@ impl State {
         }
     }
 
+    /// The version that it cannot read may have made any page void, so it can vouch for none.
+    pub fn is_too_old(&self) -> bool {
+        self.record.needed_format > sizing::FORMAT as u8
+    }
+
     /// How much longer the phone counts as in touch. A slow clock cannot put that off, since the time
     /// since the cursor moved counts too.
     pub fn current_for_ms(&self, now: Moment) -> u64 {
         let Some((reached_ms, Some(unmoved_ms))) = self.reached_by_any_run(now) else {
             return 0;
         };
+        if self.is_too_old() {
+            return 0;
+        }
         let gap_ms = self.directories.at_time(reached_ms).settings.page_gap_ms();
         let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
         let age_ms = unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms));
@@ -160,7 +171,8 @@ impl State {
     pub fn standing_warnings(&self) -> impl Iterator<Item = Event> {
         let forks = self.forks.iter().cloned().map(Event::Fork);
         let waits = !self.run.is_whole && self.needs_whole_reads();
-        forks.chain(waits.then_some(Event::Overflow))
+        (forks.chain(waits.then_some(Event::Overflow)))
+            .chain(self.is_too_old().then_some(Event::TooOld))
     }
 
     /// Tells of each organizer who has left the directory since the last call, or has come back. A

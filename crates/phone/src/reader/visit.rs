@@ -361,7 +361,11 @@ impl Reading {
             // A later release may have signed fields that this one would leave out.
             None => {
                 let file = self.get_next_directory(source, false).await?;
-                self.pool.next_directory(&self.directories, file)?
+                let parsed = self.pool.next_directory(&self.directories, file);
+                if let Err(Trouble::TooOld(format)) = parsed {
+                    self.report(Report::LaterFormat(format));
+                }
+                parsed?
             }
         };
         self.add_directory(directory)

@@ -29,6 +29,7 @@ mod short_runs;
 mod statuses;
 mod storage;
 mod tokens;
+mod too_old;
 mod upgrade;
 mod world;
 
@@ -81,6 +82,7 @@ struct Trial {
     read_ms: BTreeMap<u64, u64>,
     /// What an app would have heard of whether the phone is current, and when.
     verdicts: Vec<(u64, Event)>,
+    later_file: Option<bytes::Bytes>,
 }
 
 /// On a phone that is never restarted, and whose clock is `ahead_ms` fast.
@@ -126,6 +128,7 @@ impl Trial {
             requests: Vec::new(),
             read_ms: BTreeMap::new(),
             verdicts: Vec::new(),
+            later_file: None,
         }
     }
 
@@ -225,6 +228,7 @@ impl Trial {
         let replicas = Replicas {
             pages: world.pages.clone(),
             directories: world.directories.clone(),
+            later_file: self.later_file.clone(),
             periods: self.periods.clone(),
             rng: StdRng::seed_from_u64(self.rng.random()),
             first: self.first_held,

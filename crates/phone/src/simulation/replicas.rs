@@ -28,6 +28,8 @@ const PARTNER_MS: u64 = 1200;
 pub struct Replicas {
     pub pages: Vec<Published>,
     pub directories: Directories,
+    /// Served in place of version 2, as by relays of a later release.
+    pub later_file: Option<bytes::Bytes>,
     pub periods: Vec<FaultPeriod>,
     pub rng: StdRng,
     /// The oldest page that honest replicas hold.
@@ -260,6 +262,15 @@ impl Replicas {
         match words[..] {
             ["buckets", _, "feed", ..] if catches_up => return busy,
             ["buckets", _, "pages", page] if catches_up && number(page) >= held.end => return busy,
+            ["directory", "2", ref query @ ..] if self.later_file.is_some() => {
+                let file = self.later_file.clone().filter(|_| query.is_empty());
+                self.push(
+                    relay,
+                    now_ms,
+                    file.ok_or(Trouble::Status(426))?,
+                    Part::Bytes,
+                );
+            }
             ["directory", version, "changes", "1", "format", _] => {
                 let (directories, version) = (&self.directories, number(version) as u32);
                 let next = directories.version(version).ok_or(Trouble::Status(404))?;
