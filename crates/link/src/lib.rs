@@ -8,6 +8,7 @@ pub mod dial;
 mod endpoint;
 #[cfg(feature = "async")]
 pub mod session;
+mod suite;
 pub mod tls;
 mod web_certificate;
 

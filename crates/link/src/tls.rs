@@ -34,6 +34,17 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(provider)
 });
 
+/// Links use a suite of their own. QUIC needs the standard one for its first packets, whose key is public.
+static MESH_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            (&*crate::suite::SUITE).into(),
+            aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        ],
+        ..aws_lc_rs::default_provider()
+    })
+});
+
 /// An identity, ready for handshakes.
 #[derive(Clone, Debug)]
 pub struct Credentials {
@@ -65,7 +76,7 @@ impl Credentials {
 
     /// For the listener that phones use. Clients stay anonymous.
     pub fn public_server(&self) -> Arc<ServerConfig> {
-        let mut config = Arc::unwrap_or_clone(self.server(Arc::new(NoClientAuth)));
+        let mut config = Arc::unwrap_or_clone(self.server(&PROVIDER, Arc::new(NoClientAuth)));
         if let Some(web) = self.web.clone() {
             let pinned = self.certified.clone();
             config.cert_resolver = Arc::new(ByClient { web, pinned });
@@ -76,22 +87,26 @@ impl Credentials {
     /// For the listener that agents and relays use. Any key may connect: look up [`peer_key`] in
     /// the directory before reading from it.
     pub fn mesh_server(&self) -> Arc<ServerConfig> {
-        self.server(Arc::new(Pin(None)))
+        self.server(&MESH_PROVIDER, Arc::new(Pin(None)))
     }
 
     /// For a link's QUIC connection, which only the holder of `client` may make.
     pub fn server_for(&self, client: PublicKey) -> Arc<ServerConfig> {
-        self.server(Arc::new(Pin(Some(client))))
+        self.server(&MESH_PROVIDER, Arc::new(Pin(Some(client))))
     }
 
     pub fn client(&self, server: PublicKey) -> Arc<ClientConfig> {
-        let mut config = Arc::unwrap_or_clone(anonymous_client(server));
+        let mut config = pinned_client(&MESH_PROVIDER, server);
         config.client_auth_cert_resolver = self.certified.clone();
         Arc::new(config)
     }
 
-    fn server(&self, clients: Arc<dyn ClientCertVerifier>) -> Arc<ServerConfig> {
-        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+    fn server(
+        &self,
+        provider: &Arc<CryptoProvider>,
+        clients: Arc<dyn ClientCertVerifier>,
+    ) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3")
             .with_client_cert_verifier(clients)
@@ -104,7 +119,11 @@ impl Credentials {
 
 /// For a phone: accepts `server` alone, and shows no key of its own.
 pub fn anonymous_client(server: PublicKey) -> Arc<ClientConfig> {
-    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+    Arc::new(pinned_client(&PROVIDER, server))
+}
+
+fn pinned_client(provider: &Arc<CryptoProvider>, server: PublicKey) -> ClientConfig {
+    let mut config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
@@ -112,7 +131,7 @@ pub fn anonymous_client(server: PublicKey) -> Arc<ClientConfig> {
         .with_no_client_auth();
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
-    Arc::new(config)
+    config
 }
 
 /// The name to give rustls when connecting. It is neither sent nor checked.
@@ -230,14 +249,10 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_relay_gives_no_session_ticket_even_to_a_client_that_takes_them() {
-        let relay = Identity::generate(&mut rand::rng());
-        let mut willing = Arc::unwrap_or_clone(anonymous_client(relay.card().signing));
-        willing.resumption = Resumption::default();
-        let client = ClientConnection::new(willing.into(), server_name()).unwrap();
-        let server = ServerConnection::new(Credentials::new(&relay).public_server()).unwrap();
-        let mut ends: [Connection; 2] = [client.into(), server.into()];
+    fn handshake(client: Arc<ClientConfig>, server: Arc<ServerConfig>) -> [Connection; 2] {
+        let client = ClientConnection::new(client, server_name()).unwrap();
+        let mut ends: [Connection; 2] =
+            [client.into(), ServerConnection::new(server).unwrap().into()];
         while ends.iter().any(|end| end.wants_write()) {
             let mut flight = Vec::new();
             ends[0].write_tls(&mut flight).unwrap();
@@ -248,8 +263,30 @@ mod tests {
             }
             ends.swap(0, 1);
         }
-        for end in ends {
-            assert!(!end.is_handshaking());
+        assert!(ends.iter().all(|end| !end.is_handshaking()));
+        ends
+    }
+
+    #[test]
+    fn a_link_agrees_on_the_suite_that_survives_a_repeated_nonce() {
+        let me = Credentials::new(&Identity::generate(&mut rand::rng()));
+        let key = me.identity().card().signing;
+        for server in [me.mesh_server(), me.server_for(key)] {
+            for end in handshake(me.client(key), server) {
+                assert_eq!(
+                    end.negotiated_cipher_suite(),
+                    Some((&*crate::suite::SUITE).into())
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_relay_gives_no_session_ticket_even_to_a_client_that_takes_them() {
+        let relay = Identity::generate(&mut rand::rng());
+        let mut willing = Arc::unwrap_or_clone(anonymous_client(relay.card().signing));
+        willing.resumption = Resumption::default();
+        for end in handshake(willing.into(), Credentials::new(&relay).public_server()) {
             if let Connection::Client(client) = end {
                 assert_eq!(client.tls13_tickets_received(), 0);
             }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_128_GCM_SIV, Aad, Algorithm, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use quinn_proto::{Connection, Side, Transmit};
 use zeroize::Zeroizing;
 
@@ -30,7 +30,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1024);
 const FIRST_BYTE: u8 = 0x40;
 /// The first byte, the id and the counter.
 const HEAD_BYTES: usize = 9;
-const KEY_BYTES: usize = 32;
+/// For the [same reason](crate::suite) as the link's other packets.
+const CIPHER: &Algorithm = &AES_128_GCM_SIV;
+const KEY_BYTES: usize = 16;
 
 /// Stands where a QUIC packet has its connection id.
 pub type NoteId = [u8; 4];
@@ -127,7 +129,7 @@ pub fn keys(connection: &Connection) -> Option<(Sealer, Opener)> {
         let context = [u8::from(sender.is_server())];
         (session.export_keying_material(&mut *bytes, b"EXPORTER-lantern-notes", &context)).ok()?;
         let (key, id) = bytes.split_last_chunk()?;
-        let key = UnboundKey::new(&CHACHA20_POLY1305, key).ok()?;
+        let key = UnboundKey::new(CIPHER, key).ok()?;
         Some((*id, LessSafeKey::new(key)))
     };
     let ((id, key), counter) = (derive(connection.side())?, 0);
@@ -219,15 +221,14 @@ fn route(connection: &Connection) -> Transmit {
 mod tests {
     use super::*;
 
-    /// Two sealers in one state stand for a machine and its snapshot. QUIC's packets are sealed likewise.
+    /// Two sealers in one state stand for a machine and its snapshot.
     #[test]
-    #[should_panic(expected = "open bug: resumed-link-reuses-nonces")]
     fn a_copy_of_a_links_memory_seals_under_another_keystream() {
-        let [zeros, ones] = [0u8, 0xff].map(|fill| {
+        let leaks = crate::suite::tests::shows_the_difference(|note| {
             let destination = ([192, 0, 2, 1], 7000).into();
             let mut sealer = Sealer {
                 id: [1; 4],
-                key: LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &[7; 32]).unwrap()),
+                key: LessSafeKey::new(UnboundKey::new(CIPHER, &[7; KEY_BYTES]).unwrap()),
                 counter: 5,
                 proved: [192, 0, 2, 1].into(),
                 route: Transmit {
@@ -239,11 +240,9 @@ mod tests {
                 },
             };
             let mut datagram = Vec::new();
-            (sealer.seal([(1, &[fill; 32][..])].into_iter(), &mut datagram)).unwrap();
+            (sealer.seal([(1, &note[..])].into_iter(), &mut datagram)).unwrap();
             datagram
         });
-        let difference = Vec::from_iter(zeros.iter().zip(ones).map(|(a, b)| a ^ b));
-        let shows_both = difference.windows(32).any(|it| it == [0xff; 32]);
-        assert!(!shows_both, "open bug: resumed-link-reuses-nonces");
+        assert!(!leaks);
     }
 }
