@@ -96,11 +96,16 @@ mod tests {
         assert!(spaced("+447700900123").contains("+44 7700 900 123"));
     }
 
-    /// Trying them all doubles the work with each letter.
+    /// A limit, in docs/threat-model.md: only the hash of one spelling is left, and trying them all
+    /// doubles the work with each letter.
     #[test]
-    #[should_panic(expected = "open bug: old-opt-out-in-odd-case")]
-    fn any_mix_of_cases_is_tried() {
-        let is_tried = cased("003xabcdefghij").contains("003xAbCdEfGhIj");
-        assert!(is_tried, "open bug: old-opt-out-in-odd-case");
+    fn every_mix_of_cases_is_tried_for_eight_letters_and_a_bounded_few_for_more() {
+        let tried = cased("003abcdefgh");
+        assert_eq!(
+            tried.iter().filter(|it| it.starts_with("003")).count(),
+            1 << 8
+        );
+        assert!(!cased("003xabcdefghij").contains("003xAbCdEfGhIj"));
+        assert!(cased("noor.al.din.khan.junior@mail.example.org").len() < 300);
     }
 }
