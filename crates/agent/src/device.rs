@@ -60,28 +60,17 @@ pub(crate) fn save_directories_from(
     store.transaction(|| new.try_for_each(save))
 }
 
-/// They are needed before the store's two copies are compared, so damage brings that forward.
 pub(crate) fn directories(store: &Store) -> Result<Directories, Error> {
-    match scan_directories(store) {
-        Err(Error::Damaged(_) | Error::NoDirectory)
-            if store.check_structure().is_ok() && matches!(store.reconcile(), Ok(true)) =>
-        {
-            scan_directories(store)
-        }
-        scanned => scanned,
-    }
-}
-
-fn scan_directories(store: &Store) -> Result<Directories, Error> {
     const DAMAGED: Error = Error::Damaged("a directory");
     let files = store.all::<DirectoryFile>()?;
     if !store.damaged::<DirectoryFile>().is_empty() {
         return Err(DAMAGED);
     }
     if files.is_empty() {
-        // A damaged tree can hide them all.
-        store.check_structure()?;
-        return Err(Error::NoDirectory);
+        return Err(match store.has_lost_write()? {
+            true => DAMAGED,
+            false => Error::NoDirectory,
+        });
     }
     let versions = files.into_iter().map(|file| SignedDirectory::parse(file.0));
     Directories::from_versions(versions).or(Err(DAMAGED))

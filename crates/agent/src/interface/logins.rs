@@ -36,7 +36,7 @@ impl Agent {
         // A backup brings back the logins that were removed after it.
         if credential.is_some() && self.call(|worker| worker.review()).await?.is_some() {
             return Err(Error::Conflict(
-                "Lantern was restored from a backup, or its disk lost a write; you can log in once its owner has reviewed that".into(),
+                "Lantern cannot be sure that it has the latest changes, as after a restore; you can log in once its owner has reviewed that".into(),
             ));
         }
         Ok(Login::new(credential))

@@ -11,11 +11,10 @@ use crate::{Error, Lock};
 
 /// Rebuilds a damaged store, unless that would lose the keys or what the organizer has set.
 pub(crate) fn salvage(dir: &Path, lock: &Lock) -> Result<(), Error> {
-    Store::salvage(dir, lock, |store, is_whole| {
+    Store::salvage(dir, lock, |store| {
         identity(store)?;
         directories(store)?;
-        let mut profile: Profile = store.get(0)?;
-        profile.change(store, |it| it.salvaged |= !is_whole)?;
+        store.get::<Profile>(0)?;
         index_alerts(store)
     })
 }

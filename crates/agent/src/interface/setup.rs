@@ -215,14 +215,13 @@ fn hold_for_review(
 /// What must be known before any relay is dialled: whether the folder was put back, and the route.
 pub(super) fn prepare(store: &Store, options: &mut Options) -> Result<Profile, Error> {
     let mut profile = Profile::load(store)?;
-    store.compare_copies::<Profile>(0)?;
+    let put_back = (options.witness_folder.as_deref()).map(|it| store.ask_witness(it));
+    let put_back = put_back.transpose()?.flatten();
     if store.has_lost_write()? {
         store.transaction(|| hold_for_review(store, &mut profile, None))?;
     }
-    if let Some(folder) = &options.witness_folder
-        && let Some(put_back) = store.ask_witness(folder)?
-    {
-        store.transaction(|| hold_for_review(store, &mut profile, store.marked_ms()?))?;
+    if let Some(put_back) = put_back {
+        store.transaction(|| hold_for_review(store, &mut profile, put_back.state_ms))?;
         if put_back.had_no_proxy {
             options.route.get_or_insert(profile.route.clone());
         }
@@ -296,15 +295,18 @@ mod tests {
         let old = store.sealed_rows(crate::store::Table::Profile).remove(0);
         profile.route = "127.0.0.1:9050".parse().unwrap();
         store.put(0, &profile).unwrap();
-        let new = store.sealed_rows(crate::store::Table::Profile).remove(0);
         drop(store);
-        let db = rusqlite::Connection::open(dir.path().join("agent.db")).unwrap();
-        db.execute("UPDATE rows SET sealed = ?", [old]).unwrap();
-        db.execute("UPDATE spare_rows SET sealed = ?", [new])
-            .unwrap();
-        drop(db);
-        let store = Store::open(dir.path(), &lock).unwrap();
-        let profile = prepare(&store, &mut Options::default()).unwrap();
-        assert!(!profile.knows_route(None));
+        let prepared_without_it = |table: &str| {
+            let db = rusqlite::Connection::open(dir.path().join("agent.db")).unwrap();
+            let triggers = rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
+            db.set_db_config(triggers, false).unwrap();
+            let sql = format!("UPDATE {table} SET sealed = ? WHERE place = 8 << 32");
+            db.execute(&sql, [&old]).unwrap();
+            drop(db);
+            let store = Store::open(dir.path(), &lock).unwrap();
+            prepare(&store, &mut Options::default()).unwrap()
+        };
+        assert!(prepared_without_it("rows").route == profile.route);
+        assert!(!prepared_without_it("spare_rows").knows_route(None));
     }
 }

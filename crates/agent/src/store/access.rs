@@ -9,12 +9,8 @@ use std::cell::{Cell, RefCell};
 use rusqlite::Connection;
 
 use super::Store;
+use super::tally::{self, Tally};
 use crate::error::Error;
-
-/// A number in the file's header. Each commit flips its last bit, which tells whether it happened.
-/// The other bits count the commits that the [witness](super::witness) was told of. They skip each
-/// value with an odd number of ones, so that a flipped bit gives no earlier count.
-const COUNTER: &str = "application_id";
 
 #[derive(Default)]
 pub(super) struct Access {
@@ -26,10 +22,6 @@ pub(super) struct Access {
     syncs_witness: Cell<bool>,
 }
 
-pub(super) fn is_a_count(counter: i32) -> bool {
-    (counter & !1).count_ones().is_multiple_of(2)
-}
-
 impl Store {
     /// Why what was read from the store may no longer be what it holds.
     pub fn fault(&self) -> Option<Error> {
@@ -39,7 +31,7 @@ impl Store {
     /// Lifts the fault for an owner who reads everything again.
     pub fn clear_fault(&self) {
         self.access.fault.take();
-        self.is_reconciled.set(false);
+        self.proof.borrow_mut().is_current = false;
     }
 
     pub fn set_fault(&self, error: Error) -> Error {
@@ -54,6 +46,7 @@ impl Store {
 
     /// Starts a transaction for a caller that cannot put its work in a closure.
     pub fn begin(&self) -> Result<(), Error> {
+        self.read_tally()?;
         self.read(|db| Ok(db.execute_batch("BEGIN")?))?;
         self.access.open.replace(Some(Ok(self.db.total_changes())));
         Ok(())
@@ -72,32 +65,33 @@ impl Store {
             Ok(value)
         });
         self.roll_back();
+        self.proof.borrow_mut().roll_back();
         outcome
     }
 
     fn commit(&self) -> Result<(), Error> {
-        let before = self.counter()?;
-        let mut after = (before ^ 1).wrapping_add(self.witness.get().map_or(0, |_| 2));
-        while self.witness.get().is_some() && !is_a_count(after) {
-            after = after.wrapping_add(2);
-        }
-        (self.commit_as(after)).or_else(|error| self.settle(before, after, error))?;
-        self.tell_witness(after & !1, self.access.syncs_witness.take());
+        let (before, mut tally) = (self.header()?, self.proof.borrow().tally.clone());
+        tally.commits += 1;
+        tally.witnessed = (tally.witnessed).wrapping_add(self.witness.get().is_some().into());
+        (self.commit_as(&tally)).or_else(|error| self.settle(before, &tally, error))?;
+        self.tell_witness(tally.witnessed, self.access.syncs_witness.take());
+        self.proof.borrow_mut().handle_commit(tally);
         Ok(())
     }
 
-    /// SQLite can report a failure after the transaction has taken effect, from the last sync.
-    fn settle(&self, before: i32, after: i32, error: Error) -> Result<(), Error> {
+    /// SQLite can report a failure after the transaction has taken effect, from the last sync. The
+    /// header tells, since each commit changes it.
+    fn settle(&self, before: i32, tally: &Tally, error: Error) -> Result<(), Error> {
         self.roll_back();
         let was_unsynced = self.access.is_unsynced.replace(true);
-        if self.counter().is_ok_and(|it| it == before) {
+        if self.header().is_ok_and(|it| it == before) {
             self.access.is_unsynced.set(was_unsynced);
             return Err(error);
         }
         // Another commit makes this one last.
         let synced = self.read(|db| {
             db.execute_batch("BEGIN")?;
-            self.commit_as(after ^ 1)
+            self.commit_as(tally)
         });
         synced.map_err(|error| {
             self.clear_fault();
@@ -105,19 +99,11 @@ impl Store {
         })
     }
 
-    fn commit_as(&self, counter: i32) -> Result<(), Error> {
-        self.db.pragma_update(None, COUNTER, counter)?;
+    fn commit_as(&self, tally: &Tally) -> Result<(), Error> {
+        tally.write(&self.db, &self.vault)?;
         self.db.execute_batch("COMMIT")?;
         self.access.is_unsynced.set(false);
         Ok(())
-    }
-
-    pub(super) fn commits(&self) -> Result<i32, Error> {
-        Ok(self.counter()? & !1)
-    }
-
-    pub(super) fn set_commits(&self, commits: i32) -> Result<(), Error> {
-        Ok(self.db.pragma_update(None, COUNTER, commits)?)
     }
 
     /// The next commit must be witnessed through a power cut too.
@@ -125,8 +111,8 @@ impl Store {
         self.access.syncs_witness.set(true);
     }
 
-    fn counter(&self) -> Result<i32, Error> {
-        self.read(|db| Ok(db.pragma_query_value(None, COUNTER, |row| row.get(0))?))
+    fn header(&self) -> Result<i32, Error> {
+        self.read(|db| Ok(tally::header(db)?))
     }
 
     fn roll_back(&self) {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempPath};
 
+use super::tally::Tally;
 use super::vault::Vault;
 use super::{Lock, Store, file, staging};
 use crate::error::{Error, Refusal};
@@ -30,6 +31,7 @@ pub struct Snapshot {
     /// SQLite leaves it behind on a full disk.
     _journal: TempPath,
     vault: Arc<Vault>,
+    tally: Tally,
 }
 
 struct Trailer {
@@ -43,7 +45,7 @@ impl Store {
         let not_utf8 = || Error::Invalid("the path of the agent's folder is not UTF-8".into());
         let copy = staging::stage_beside(&self.path)?;
         let path = copy.path().to_str().ok_or_else(not_utf8)?;
-        self.fault().map_or(Ok(()), Err)?;
+        self.read_tally()?;
         let _journal = TempPath::try_from_path(format!("{path}-journal"))?;
         self.db.execute("VACUUM INTO ?", [path])?;
         let vault = self.vault.clone();
@@ -51,6 +53,7 @@ impl Store {
             copy,
             _journal,
             vault,
+            tally: self.proof.borrow().tally.clone(),
         })
     }
 
@@ -95,11 +98,10 @@ impl Store {
             let store = Self::open_file(path, lock)?;
             let is_forged = |it: &Trailer| it.tag != store.vault.tag("backup", &it.digest);
             store.check_structure()?;
-            if trailer.as_ref().is_some_and(is_forged)
-                || !file::unreadable_places(&store.db, &store.vault)?.is_empty()
-            {
+            if trailer.as_ref().is_some_and(is_forged) || !store.ruined_places()?.is_empty() {
                 return Err(DAMAGED);
             }
+            store.reconcile()?;
             let store = if rekey { store.rekey(lock)? } else { store };
             store.transaction(|| adjust(&store, trailer.map(|it| it.made_ms)))
         });
@@ -113,11 +115,14 @@ impl Store {
 impl Snapshot {
     /// The backup, in a file that has no name. Fails if it could not be restored.
     pub fn into_backup(self, made_ms: u64) -> Result<File, Error> {
-        let db = file::connect(self.copy.path())?;
-        if !file::unreadable_places(&db, &self.vault)?.is_empty() {
+        let path = self.copy.path();
+        let copy = Store::as_it_is(file::connect(path)?, path, self.vault.clone());
+        // The file may have lost a commit since the store last read it.
+        copy.proof.borrow_mut().tally = self.tally;
+        if !copy.ruined_places()?.is_empty() || !copy.has_whole_index()? || copy.has_lost_write()? {
             return Err(damage_unresolved());
         }
-        drop(db);
+        drop(copy);
         // SQLite went by its name, so this fails if that is now another file's.
         let mut file = self.copy.reopen()?;
         file.seek(io::SeekFrom::End(0))?;

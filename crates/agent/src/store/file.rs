@@ -2,6 +2,7 @@
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,6 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rustix::fs::Access;
 use tempfile::{NamedTempFile, TempPath};
 
-use super::vault::Vault;
 use super::{spares, staging};
 use crate::error::Error;
 
@@ -100,26 +100,12 @@ pub fn check_integrity(db: &Connection, what: &str) -> Result<(), Error> {
     (verdict == "ok").then_some(()).ok_or(Error::Unreadable)
 }
 
-/// The places of the rows that neither open nor can be mended.
-pub fn unreadable_places(db: &Connection, vault: &Vault) -> Result<Vec<i64>, Error> {
-    let mut statement = db.prepare("SELECT place, sealed FROM rows")?;
-    let (mut rows, mut places) = (statement.query([])?, Vec::new());
-    while let Some(row) = rows.next()? {
-        let place: i64 = row.get(0)?;
-        let sealed = row.get_ref(1)?.as_blob().unwrap_or_default();
-        if vault.open(&place.to_be_bytes(), sealed).is_none()
-            && spares::best(db, vault, place)?.is_none()
-        {
-            places.push(place);
-        }
-    }
-    Ok(places)
-}
-
-pub(super) fn delete_row(db: &Connection, place: i64) -> rusqlite::Result<()> {
+pub(super) fn delete_rows(db: &Connection, places: RangeInclusive<i64>) -> rusqlite::Result<()> {
     (spares::ROW_TABLES.iter()).try_for_each(|table| {
-        db.execute(&format!("DELETE FROM {table} WHERE place = ?"), [place])
-            .map(drop)
+        let sql = format!("DELETE FROM {table} WHERE place BETWEEN ? AND ?");
+        (db.prepare_cached(&sql)?
+            .execute(places.clone().into_inner()))
+        .map(drop)
     })
 }
 

@@ -1,8 +1,9 @@
 //! The agent's one database: numbered rows, each sealed by itself.
 //!
 //! Without the passphrase the file shows how many rows there are, and their lengths. Everything
-//! else, times included, is inside the seals. A row that does not open is damage: it is mended from
-//! its second copy or if one bit is wrong, and otherwise noted, so that the caller can go on without it.
+//! else, times included, is inside the seals. Each commit also writes a [tally] of all rows, by which
+//! the store [proves](proof) itself whole. A row that does not open is damage: it is mended from its
+//! second copy or if one bit is wrong, and otherwise noted, so that the caller can go on without it.
 
 mod access;
 pub mod backup;
@@ -13,11 +14,13 @@ pub mod folder;
 mod index;
 mod mark;
 mod migrations;
+mod proof;
 mod rekey;
 mod salvage;
 mod spares;
 pub mod staging;
 mod stamp;
+mod tally;
 mod vault;
 mod witness;
 
@@ -30,6 +33,7 @@ use std::sync::Arc;
 use rusqlite::Connection;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
 
 use crate::error::Error;
 pub use stamp::{Stamp, Stamps};
@@ -38,6 +42,7 @@ use vault::Vault;
 
 /// The high half of a row's place. Its number is the low half.
 #[derive(Clone, Copy)]
+#[repr(u8)]
 pub(crate) enum Table {
     Keys = 1,
     Directories = 2,
@@ -93,7 +98,7 @@ impl Table {
     }
 
     fn place(self, number: u32) -> i64 {
-        (self as i64) << 32 | i64::from(number)
+        *places(self as u8, number..=number).start()
     }
 }
 
@@ -113,8 +118,7 @@ pub(crate) struct Store {
     mended: Cell<u64>,
     /// The places of rows that are mended at each read, and have yet to be written.
     to_mend: RefCell<BTreeSet<i64>>,
-    /// No two copies of a row were in dispute when all were last compared, with no fault since.
-    is_reconciled: Cell<bool>,
+    proof: RefCell<proof::Proof>,
     /// Only while the agent runs.
     stamps: Option<Arc<Stamps>>,
 }
@@ -129,19 +133,22 @@ impl Store {
         file::install(dir, |path| {
             let vault = Vault::generate();
             let wrapped = vault.wrap(lock);
-            let store = Self::new_file(path, vault.into(), &wrapped)?;
-            store.transaction(|| fill(&store))
+            let store = Self::with_key(file::connect(path)?, path, vault.into(), &wrapped)?;
+            store.transaction(|| store.leave_witness().and_then(|()| fill(&store)))
         })
     }
 
-    fn new_file(path: &Path, vault: Arc<Vault>, wrapped: &[u8]) -> Result<Self, Error> {
-        let store = Self::migrated(file::connect(path)?, path, vault)?;
-        store.write(&|db| {
-            db.execute("INSERT INTO vault VALUES (?)", [wrapped])
-                .map(drop)
-        })?;
-        spares::complete(&store.db)?;
-        Ok(store)
+    /// For a new file.
+    fn with_key(
+        mut db: Connection,
+        path: &Path,
+        vault: Arc<Vault>,
+        wrapped: &[u8],
+    ) -> Result<Self, Error> {
+        migrations::apply(&mut db, &vault)?;
+        db.execute("INSERT INTO vault VALUES (?)", [wrapped])?;
+        spares::complete(&db)?;
+        Ok(Self::as_it_is(db, path, vault))
     }
 
     pub fn open(dir: &Path, lock: &Lock) -> Result<Self, Error> {
@@ -160,22 +167,18 @@ impl Store {
     }
 
     fn open_file(path: &Path, lock: &Lock) -> Result<Self, Error> {
-        let db = file::connect(path)?;
+        let mut db = file::connect(path)?;
         salvage::check_first_page(&db)?;
-        let vault = Vault::unwrap(&wrapped_key(&db)?, lock)?;
-        // A second copy that is made from a damaged tree would vouch for it.
-        if !spares::exist(&db)? {
+        let vault = Arc::new(unwrap_key(&db, lock)?);
+        // A second copy or a first sum that is made from a damaged tree would vouch for it.
+        if !spares::exist(&db)? || migrations::format(&db)? < migrations::LATEST {
             file::check_integrity(&db, "1")?;
         }
-        let mut store = Self::migrated(db, path, vault.into())?;
-        spares::complete(&store.db)?;
+        migrations::apply(&mut db, &vault)?;
+        spares::complete(&db)?;
+        let mut store = Self::as_it_is(db, path, vault);
         store.lineage = store.find(rekey::LINEAGE)?.unwrap_or_default();
         Ok(store)
-    }
-
-    fn migrated(mut db: Connection, path: &Path, vault: Arc<Vault>) -> Result<Self, Error> {
-        migrations::apply(&mut db, &vault)?;
-        Ok(Self::as_it_is(db, path, vault))
     }
 
     fn as_it_is(db: Connection, path: &Path, vault: Arc<Vault>) -> Self {
@@ -189,7 +192,7 @@ impl Store {
             damaged: RefCell::default(),
             mended: Cell::new(0),
             to_mend: RefCell::default(),
-            is_reconciled: Cell::new(false),
+            proof: RefCell::default(),
             stamps: None,
         }
     }
@@ -203,7 +206,12 @@ impl Store {
         let place = R::TABLE.place(number);
         let plain = postcard::to_stdvec(row).expect("rows are plain data");
         let sealed = self.vault.seal(&place.to_be_bytes(), plain);
-        self.write(&|db| file::write_row(db, place, &sealed))?;
+        let term = self.vault.term(place, &sealed);
+        self.prove(R::TABLE as u8)?;
+        self.write(&|db| {
+            self.proof.borrow_mut().set_term(place, Some(term));
+            file::write_row(db, place, &sealed)
+        })?;
         self.damaged.borrow_mut().remove(&place);
         if matches!(R::TABLE, Table::LostPhones) {
             self.sync_witness_next();
@@ -212,26 +220,30 @@ impl Store {
     }
 
     pub fn delete<R: Row>(&self, numbers: RangeInclusive<u32>) -> Result<(), Error> {
-        let sql = "DELETE FROM rows WHERE place BETWEEN ? AND ?";
-        let places = places::<R>(numbers);
-        self.write(&|db| db.prepare_cached(sql)?.execute(places).map(drop))
+        self.delete_places(places(R::TABLE as u8, numbers))
+    }
+
+    /// They are all of one table.
+    fn delete_places(&self, places: RangeInclusive<i64>) -> Result<(), Error> {
+        self.prove((places.start() >> 32) as u8)?;
+        self.write(&|db| {
+            let mut proof = self.proof.borrow_mut();
+            for (place, _) in Vec::from_iter(proof.rows(places.clone())) {
+                proof.set_term(place, None);
+            }
+            file::delete_rows(db, places.clone())
+        })
     }
 
     pub fn find<R: Row>(&self, number: u32) -> Result<Option<R>, Error> {
         let place = R::TABLE.place(number);
-        let found = self.read(|db| {
-            let sealed = match spares::copy(db, "rows", place)? {
-                None => spares::copy(db, "spare_rows", place)?,
-                first => first,
-            };
-            let found = sealed.map(|it| self.unseal(place, &it)).transpose()?;
-            if matches!(found, Some(None)) && spares::is_misplaced(db, &self.vault, place)? {
-                self.damaged.borrow_mut().remove(&place);
-                return Ok(None);
-            }
-            Ok(found)
-        })?;
-        found.map(|row| row.ok_or(R::TABLE.damage())).transpose()
+        self.prove(R::TABLE as u8)?;
+        let Some(term) = self.proof.borrow().term(place) else {
+            return Ok(None);
+        };
+        let plain = self.true_row(place, term)?.map(|it| it.plain);
+        let row = self.decode(place, plain).ok_or(R::TABLE.damage());
+        row.map(Some)
     }
 
     /// A row that other state refers to, so that its absence means damage.
@@ -246,16 +258,37 @@ impl Store {
         from: u32,
         mut visit: impl FnMut(u32, Option<R>) -> ControlFlow<()>,
     ) -> Result<(), Error> {
-        let sql = "SELECT place, sealed FROM rows WHERE place BETWEEN ? AND ? ORDER BY place";
+        self.scan_plain(R::TABLE as u8, from, |place, plain| {
+            visit(place as u32, self.decode(place, plain))
+        })
+    }
+
+    fn scan_plain(
+        &self,
+        table: u8,
+        from: u32,
+        mut visit: impl FnMut(i64, Option<Zeroizing<Vec<u8>>>) -> ControlFlow<()>,
+    ) -> Result<(), Error> {
+        let sql = "SELECT sealed FROM rows WHERE place >= ? ORDER BY place";
+        let (mut from, last) = places(table, from..=u32::MAX).into_inner();
+        let next = |from| self.proof.borrow().rows(from..=last).next();
+        self.prove(table)?;
         self.read(|db| {
             let mut statement = db.prepare_cached(sql)?;
-            let mut rows = statement.query(places::<R>(from..=u32::MAX))?;
-            while let Some(row) = rows.next()? {
-                let (place, sealed): (i64, _) = (row.get(0)?, row.get_ref(1)?);
-                let row = self.unseal(place, sealed.as_blob().unwrap_or_default())?;
-                if visit(place as u32, row).is_break() {
+            let mut rows = statement.query([from])?;
+            while let Some((place, term)) = next(from) {
+                let sealed = rows.next()?.map(|row| row.get_ref(0)).transpose()?;
+                let sealed = sealed.and_then(|it| it.as_blob().ok());
+                let sealed = sealed.filter(|it| self.vault.term(place, it) == term);
+                // The scan only saves searching for each row, while the first copy is whole.
+                let plain = match sealed.and_then(|it| self.vault.open(&place.to_be_bytes(), it)) {
+                    None => self.true_row(place, term)?.map(|it| it.plain),
+                    plain => plain,
+                };
+                if visit(place, plain).is_break() {
                     break;
                 }
+                from = place + 1;
             }
             Ok(())
         })
@@ -273,13 +306,10 @@ impl Store {
 
     /// The highest number in the table that is below `end`.
     pub fn number_before<R: Row>(&self, end: u32) -> Result<Option<u32>, Error> {
-        let sql = "SELECT max(place) FROM rows WHERE place >= ? AND place < ?";
-        let last: Option<i64> = self.read(|db| {
-            Ok(db
-                .prepare_cached(sql)?
-                .query_row(places::<R>(0..=end), |row| row.get(0))?)
-        })?;
-        Ok(last.map(|place| place as u32))
+        self.prove(R::TABLE as u8)?;
+        let (first, end) = places(R::TABLE as u8, 0..=end).into_inner();
+        let last = self.proof.borrow().rows(first..=end - 1).next_back();
+        Ok(last.map(|(place, _)| place as u32))
     }
 
     /// One more than the highest number in the table.
@@ -287,33 +317,12 @@ impl Store {
         Ok(self.number_before::<R>(u32::MAX)?.map_or(0, |it| it + 1))
     }
 
-    fn unseal<R: Row>(&self, place: i64, sealed: &[u8]) -> Result<Option<R>, Error> {
-        self.check_spare(place, sealed)?;
-        let mut plain = self.vault.open(&place.to_be_bytes(), sealed);
-        if plain.is_none()
-            && let Some(sound) = spares::best(&self.db, &self.vault, place)?
-        {
-            // A write in mid-scan could send a scan of a broken tree round for ever.
-            if self.to_mend.borrow_mut().insert(place) {
-                self.note_mended();
-            }
-            plain = Some(sound.plain);
-        }
+    fn decode<R: Row>(&self, place: i64, plain: Option<Zeroizing<Vec<u8>>>) -> Option<R> {
         let row = plain.and_then(|plain| postcard::from_bytes(&plain).ok());
         if row.is_none() {
             self.damaged.borrow_mut().insert(place);
         }
-        Ok(row)
-    }
-
-    pub fn write_mended(&self) -> Result<(), Error> {
-        for &place in self.to_mend.borrow().iter() {
-            if let Some(sound) = self.read(|db| Ok(spares::best(db, &self.vault, place)?))? {
-                self.write(&|db| file::write_row(db, place, &sound.sealed))?;
-            }
-        }
-        self.to_mend.take();
-        Ok(())
+        row
     }
 
     pub fn note_mended(&self) {
@@ -327,9 +336,10 @@ impl Store {
 
     /// The numbers of the table's rows that have been found damaged.
     pub fn damaged<R: Row>(&self) -> Vec<u32> {
-        let [first, last] = places::<R>(0..=u32::MAX);
         let damaged = self.damaged.borrow();
-        damaged.range(first..=last).map(|it| *it as u32).collect()
+        (damaged.range(places(R::TABLE as u8, 0..=u32::MAX)))
+            .map(|it| *it as u32)
+            .collect()
     }
 
     /// How many rows have been found damaged since the start, and how many more were mended.
@@ -339,7 +349,7 @@ impl Store {
 
     /// Reads every row, and notes those that do not open.
     pub fn find_damage(&self) -> Result<(), Error> {
-        let places = self.read(|db| file::unreadable_places(db, &self.vault))?;
+        let places = self.ruined_places()?;
         self.damaged.borrow_mut().extend(places);
         Ok(())
     }
@@ -347,7 +357,7 @@ impl Store {
     /// Deletes the rows that are known to be damaged.
     pub fn erase_damaged(&self) -> Result<(), Error> {
         for place in self.damaged.borrow().iter() {
-            self.write(&|db| file::delete_row(db, *place))?;
+            self.delete_places(*place..=*place)?;
         }
         Ok(())
     }
@@ -379,8 +389,21 @@ pub(crate) fn unless_damaged<T>(outcome: Result<T, Error>) -> Result<Option<T>, 
     }
 }
 
-fn places<R: Row>(numbers: RangeInclusive<u32>) -> [i64; 2] {
-    [*numbers.start(), *numbers.end()].map(|number| R::TABLE.place(number))
+fn places(table: u8, numbers: RangeInclusive<u32>) -> RangeInclusive<i64> {
+    let place = |number: &u32| i64::from(table) << 32 | i64::from(*number);
+    place(numbers.start())..=place(numbers.end())
+}
+
+/// If the first copy has lost a change of passphrase, a rebuild takes the second.
+fn unwrap_key(db: &Connection, lock: &Lock) -> Result<Vault, Error> {
+    let first = wrapped_key(db)?;
+    let other = salvage::wrapped_keys(db).find(|it| *it != first && Vault::is_whole(it));
+    match Vault::unwrap(&first, lock) {
+        Err(Error::WrongPassphrase) if other.is_some_and(|it| lock.opens(&it)) => {
+            Err(Error::Unreadable)
+        }
+        outcome => outcome,
+    }
 }
 
 fn wrapped_key(db: &Connection) -> Result<Vec<u8>, Error> {

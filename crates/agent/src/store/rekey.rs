@@ -45,21 +45,26 @@ impl Store {
     pub fn rekey(mut self, lock: &Lock) -> Result<Self, Error> {
         self.check_structure()?;
         self.reconcile()?;
+        // Every row is about to be taken at its word.
+        self.write_mended()?;
         let (new, index_key) = (Vault::generate(), vault::random_key());
         let mut lineage = std::mem::take(&mut self.lineage);
         (lineage.tag_key).get_or_insert_with(|| self.vault.tag_key().clone());
         lineage.index_keys.push(index_key.clone());
         let wrapped = new.wrap(lock);
-        self.transaction(|| {
-            self.put(LINEAGE, &lineage)?;
+        self.begin()?;
+        let resealed = self.put(LINEAGE, &lineage).and_then(|()| {
             self.mark_change_of_key()?;
             self.write(&|db| {
                 db.execute("UPDATE vault SET wrapped_key = ?", [&wrapped])?;
                 reseal(db, &self.vault, &new)?;
-                (TAG_TABLES.iter()).try_for_each(|table| rehash_index(db, table, &index_key))
+                (TAG_TABLES.iter()).try_for_each(|table| rehash_index(db, table, &index_key))?;
+                self.proof.borrow_mut().recount(db, &new)
             })
-        })?;
+        });
+        // The commit seals the tally.
         (self.vault, self.lineage) = (new.into(), lineage);
+        self.finish(resealed)?;
         // Otherwise the next start does it.
         let _no_room = self.compact();
         Ok(self)
@@ -71,7 +76,7 @@ fn reseal(db: &rusqlite::Connection, old: &Vault, new: &Vault) -> rusqlite::Resu
     let mut places = db.prepare("SELECT place FROM rows")?;
     let places = places.query_map([], |row| row.get(0))?;
     for place in places.collect::<Result<Vec<i64>, _>>()? {
-        if let Some(sound) = spares::best(db, old, place)? {
+        if let Some(sound) = spares::choose(old, place, &spares::copies(db, place)?) {
             file::write_row(
                 db,
                 place,

@@ -20,7 +20,9 @@ const MIN_PASSPHRASE_CHARS: usize = 8;
 const MAX_PASSPHRASE_CHARS: usize = 1000;
 const SALT_BYTES: usize = 16;
 /// The salt, and the store key with its tag and nonce.
-const WRAPPED_BYTES: usize = SALT_BYTES + 32 + 16 + NONCE_LEN;
+const WRAPPED_BYTES: usize = SALT_BYTES + 32 + SEAL_BYTES;
+/// What follows a sealed row's own bytes: its tag and its nonce.
+const SEAL_BYTES: usize = 16 + NONCE_LEN;
 /// Any person, and any alert to a few. The trials for a row this long take about 0.1 s.
 const MAX_MENDED_BYTES: usize = 5000;
 
@@ -113,6 +115,7 @@ pub(crate) struct Vault {
     key: Key,
     rows: LessSafeKey,
     tag_key: Key,
+    terms: hmac::Key,
 }
 
 impl Vault {
@@ -129,6 +132,7 @@ impl Vault {
         Self {
             key,
             rows: LessSafeKey::new(UnboundKey::from(rows.expect("one block of output"))),
+            terms: hmac::Key::new(hmac::HMAC_SHA256, &tag(&tag_key, "sum", &[])),
             tag_key,
         }
     }
@@ -188,6 +192,15 @@ impl Vault {
     pub fn open_or_mend(&self, place: &[u8], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
         let open = |sealed: &[u8]| self.open(place, sealed);
         open(sealed).or_else(|| Some(mend(sealed, open)?.1))
+    }
+
+    /// What a row adds to its table's sum. Its seal stands for the rest, which opens under no other.
+    pub fn term(&self, place: i64, sealed: &[u8]) -> u64 {
+        let seal = &sealed[sealed.len().saturating_sub(SEAL_BYTES)..];
+        let mut input = [0; size_of::<i64>() + SEAL_BYTES];
+        input[..size_of::<i64>()].copy_from_slice(&place.to_be_bytes());
+        input[size_of::<i64>()..][..seal.len()].copy_from_slice(seal);
+        u64::from_be_bytes(hmac::sign(&self.terms, &input).as_ref().as_chunks().0[0])
     }
 
     pub fn tag(&self, purpose: &str, value: &[u8]) -> [u8; 32] {

@@ -1,10 +1,9 @@
 //! Noticing that the folder was put back, with no relay to ask.
 //!
 //! A small file outside the folder, the *witness*, follows the count of commits in the store's
-//! header. A store that is behind it has lost something. Each of the two also knows when its own
-//! file was made, so a copy shows as one, and a copy of the store needs a witness that is none.
-//! Every copy can work out the name of the store's first witness, so it tells on older ones too.
-//! See journal/bug-copied-folder.md.
+//! tally. A store that is behind it has lost something, and one whose witness is gone may have. Each
+//! of the two also knows when its own file was made, so a copy shows as one, and a copy of the store
+//! needs a witness that is none. See journal/bug-copied-folder.md.
 
 use std::fs::{DirBuilder, File, Metadata};
 use std::io;
@@ -14,8 +13,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 
-use super::access::is_a_count;
-use super::{Row, Store, Table, spares, unless_damaged, vault};
+use super::{Row, Store, Table, unless_damaged, vault};
 use crate::error::Error;
 
 /// Row 0 of its table is the mark.
@@ -51,49 +49,53 @@ pub(super) struct Witness {
 pub struct PutBack {
     /// The latest state is known to have dialled relays directly.
     pub had_no_proxy: bool,
+    /// When this state was last changed, if it is known to be a copy.
+    pub state_ms: Option<u64>,
 }
 
 impl Store {
     /// `folder` is where witnesses are kept.
     pub fn ask_witness(&self, folder: &Path) -> Result<Option<PutBack>, Error> {
         let Some(origin) = self.origin()? else {
-            let was_witnessed = self.first_origin()?.path(folder).exists();
-            return Ok(was_witnessed.then_some(PutBack {
+            // Releases before 0.5.0 kept no witness, so nothing tells their store from an old copy.
+            return Ok(Some(PutBack {
                 had_no_proxy: false,
+                state_ms: None,
             }));
         };
-        let (heard, commits) = (hear(&origin.path(folder)), self.commits()?);
-        let is_ahead =
-            |it: &Testimony| it.commits().wrapping_sub(commits) > 0 && !it.corrects(commits);
+        let (heard, commits) = (hear(&origin.path(folder)), self.witnessed()?);
+        let is_ahead = |it: &Testimony| it.commits().wrapping_sub(commits).cast_signed() > 0;
         let is_behind = heard.as_ref().is_some_and(|(it, _)| is_ahead(it));
         let first_hand = heard.filter(|(it, birth)| it.birth == birth.to_be_bytes());
-        let is_unvouched = first_hand.is_none() && origin.birth != self.birth()?;
-        let had_no_proxy = first_hand.is_some_and(|(it, _)| !it.has_proxy);
-        Ok((is_behind || is_unvouched).then_some(PutBack { had_no_proxy }))
+        let is_copy = origin.birth != self.birth()?;
+        let is_unvouched = first_hand.is_none() && (is_copy || commits > 0);
+        let put_back = PutBack {
+            had_no_proxy: first_hand.is_some_and(|(it, _)| !it.has_proxy),
+            state_ms: self.marked_ms()?.filter(|_| is_behind || is_copy),
+        };
+        Ok((is_behind || is_unvouched).then_some(put_back))
     }
 
-    /// After a restore, the old witness stays to tell on other copies, and the store gets another.
+    /// A new store names its witness. After a restore, the old witness stays to tell on other
+    /// copies, and the store gets another.
     pub fn leave_witness(&self) -> Result<(), Error> {
         let (witness, birth) = (rand::random(), self.birth()?);
-        self.put(ORIGIN, &Origin { witness, birth })
+        self.put(ORIGIN, &Origin { witness, birth })?;
+        self.proof.borrow_mut().tally.witnessed = 0;
+        Ok(())
     }
 
     /// From now on the witness is told of each commit. Without one, any copy is taken for an old one.
     pub fn keep_witness(&self, folder: &Path, has_proxy: bool) -> Result<(), Error> {
-        let (known, first) = (self.origin()?, self.first_origin()?);
+        let known: Origin = self.get(ORIGIN)?;
         let origin = Origin {
-            witness: known.unwrap_or(first).witness,
-            ..first
+            birth: self.birth()?,
+            ..known
         };
-        if known != Some(origin) {
+        if known != origin {
             self.put(ORIGIN, &origin)?;
         }
         let (path, mut how) = (origin.path(folder), File::options());
-        if let Some((testimony, _)) = hear(&path)
-            && testimony.corrects(self.commits()?)
-        {
-            self.set_commits(testimony.commits())?;
-        }
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -104,28 +106,23 @@ impl Store {
             path,
             has_proxy,
         });
-        self.tell_witness(self.commits()?, true);
+        self.tell_witness(self.witnessed()?, true);
         Ok(File::open(folder)?.sync_all()?)
     }
 
     /// A witness that has missed a commit would vouch for an old copy, so it goes.
-    pub(super) fn tell_witness(&self, commits: i32, sync: bool) {
+    pub(super) fn tell_witness(&self, commits: u32, sync: bool) {
         if let Some(witness) = self.witness.get()
             && let Err(error) = witness.write(commits, sync)
             && std::fs::remove_file(&witness.path).is_ok()
         {
-            tracing::warn!(%error, "a copy of the folder will need a review");
+            tracing::warn!(%error, "the next start will need a review");
         }
     }
 
-    /// For a store that has never had a witness. A successor has the same tags, and another device key.
-    fn first_origin(&self) -> Result<Origin, Error> {
-        let device = self.read(|db| Ok(spares::best(db, &self.vault, Table::Keys.place(0))?))?;
-        let tag = self.tag("witness", device.as_ref().map_or(&[], |it| &it.plain));
-        Ok(Origin {
-            witness: u128::from_be_bytes(tag.as_chunks().0[0]),
-            birth: self.birth()?,
-        })
+    fn witnessed(&self) -> Result<u32, Error> {
+        self.read_tally()?;
+        Ok(self.proof.borrow().tally.witnessed)
     }
 
     fn origin(&self) -> Result<Option<Origin>, Error> {
@@ -138,13 +135,8 @@ impl Store {
 }
 
 impl Testimony {
-    fn commits(&self) -> i32 {
-        i32::from_be_bytes(self.commits)
-    }
-
-    /// Whether the store's count is this one, with a flipped bit.
-    fn corrects(&self, commits: i32) -> bool {
-        !is_a_count(commits) && (self.commits() ^ commits).count_ones() == 1
+    fn commits(&self) -> u32 {
+        u32::from_be_bytes(self.commits)
     }
 }
 
@@ -155,7 +147,7 @@ impl Origin {
 }
 
 impl Witness {
-    fn write(&self, commits: i32, sync: bool) -> io::Result<()> {
+    fn write(&self, commits: u32, sync: bool) -> io::Result<()> {
         let testimony = Testimony {
             commits: commits.to_be_bytes(),
             has_proxy: self.has_proxy,
@@ -196,91 +188,80 @@ mod tests {
         (store, witnesses)
     }
 
+    fn is_doubted(dir: &Path, witnesses: &Path) -> bool {
+        let store = Store::open(dir, &Lock::key([1; 32])).unwrap();
+        store.ask_witness(witnesses).unwrap().is_some() || store.has_lost_write().unwrap()
+    }
+
     #[test]
     fn a_flipped_bit_in_the_count_of_commits_is_not_taken_for_an_old_copy() {
         let dir = tempfile::tempdir().unwrap();
-        let (store, witnesses) = witnessed(dir.path(), 11);
-        let commits = store.commits().unwrap();
+        let (witnesses, path) = (witnessed(dir.path(), 11).1, dir.path().join("agent.db"));
+        let sound = std::fs::read(&path).unwrap();
         for bit in 0..32 {
-            store.set_commits(commits ^ 1 << bit).unwrap();
-            assert!(store.ask_witness(&witnesses).unwrap().is_none());
-            store.keep_witness(&witnesses, false).unwrap();
-            assert_eq!(store.commits().unwrap(), commits);
+            let mut bytes = sound.clone();
+            bytes[68 + bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&path, bytes).unwrap();
+            assert!(!is_doubted(dir.path(), &witnesses));
         }
     }
 
     #[test]
-    fn no_earlier_count_is_taken_for_a_flipped_bit() {
+    fn every_earlier_state_is_an_old_one_whatever_is_done_to_it_unwitnessed() {
         let dir = tempfile::tempdir().unwrap();
-        let ((store, witnesses), mut counts) = (witnessed(dir.path(), 0), Vec::new());
-        for _ in 0..20 {
-            counts.push(store.commits().unwrap());
-            store.mark_change_of_key().unwrap();
-            let latest = store.commits().unwrap();
-            for earlier in &counts {
-                store.set_commits(*earlier).unwrap();
-                assert!(store.ask_witness(&witnesses).unwrap().is_some());
-            }
-            store.set_commits(latest).unwrap();
+        let ((store, witnesses), path) = (witnessed(dir.path(), 0), dir.path().join("agent.db"));
+        let copies = [(); 5].map(|()| {
+            let copy = std::fs::read(&path).unwrap();
+            store.mark_change_of_key().map(|()| copy).unwrap()
+        });
+        drop(store);
+        assert!(!is_doubted(dir.path(), &witnesses));
+        for copy in copies {
+            std::fs::write(&path, copy).unwrap();
+            let store = Store::open(dir.path(), &Lock::key([1; 32])).unwrap();
+            (0..6).for_each(|_| store.mark_change_of_key().unwrap());
+            drop(store);
+            assert!(is_doubted(dir.path(), &witnesses));
         }
     }
 
     #[test]
-    fn a_copy_from_before_the_first_witness_is_taken_for_an_old_one() {
-        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
-        let [file, witnesses] = ["agent.db", "witnesses"].map(|it| dir.path().join(it));
-        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
-        let copy = std::fs::read(&file).unwrap();
-        let store = Store::open(dir.path(), &lock).unwrap();
-        let store = store.rekey(&lock).unwrap();
-        assert!(store.ask_witness(&witnesses).unwrap().is_none());
-        store.keep_witness(&witnesses, false).unwrap();
-        assert!(store.ask_witness(&witnesses).unwrap().is_none());
-        drop(store);
-        std::fs::write(file, copy).unwrap();
-        let store = Store::open(dir.path(), &lock).unwrap();
-        let put_back = store.ask_witness(&witnesses).unwrap();
-        assert!(put_back.is_some_and(|it| !it.had_no_proxy));
-
-        let other = dir.path().join("other");
-        Store::create(&other, &lock, |_| Ok(())).unwrap();
-        let other = Store::open(&other, &lock).unwrap();
-        assert!(other.ask_witness(&witnesses).unwrap().is_none());
-    }
-
-    #[test]
-    #[should_panic(expected = "open bug: early-copy-elsewhere")]
-    fn so_is_such_a_copy_on_another_computer() {
+    fn a_copy_from_before_the_first_witness_is_taken_for_an_old_one_here_and_elsewhere() {
         let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
         let [here, there] = ["here", "there"].map(|it| dir.path().join(it));
         Store::create(&here, &lock, |_| Ok(())).unwrap();
         std::fs::create_dir(&there).unwrap();
         std::fs::copy(here.join("agent.db"), there.join("agent.db")).unwrap();
-        let store = Store::open(&here, &lock).unwrap();
-        store.keep_witness(&here.join("witnesses"), true).unwrap();
-        let copy = Store::open(&there, &lock).unwrap();
-        let [is_caught_here, is_caught_there] =
-            [here, there].map(|it| copy.ask_witness(&it.join("witnesses")).unwrap().is_some());
-        assert!(is_caught_here);
-        assert!(is_caught_there, "open bug: early-copy-elsewhere");
+        let witnesses = here.join("witnesses");
+        let store = Store::open(&here, &lock).unwrap().rekey(&lock).unwrap();
+        assert!(store.ask_witness(&witnesses).unwrap().is_none());
+        store.keep_witness(&witnesses, true).unwrap();
+        store.mark_change_of_key().unwrap();
+        drop(store);
+        assert!(!is_doubted(&here, &witnesses));
+        assert!(is_doubted(&there, &witnesses) && is_doubted(&there, &there.join("witnesses")));
+        std::fs::copy(there.join("agent.db"), here.join("agent.db")).unwrap();
+        assert!(is_doubted(&here, &witnesses));
     }
 
-    /// Release 0.4.0 restored a backup to a new device without giving it a witness.
     #[test]
-    fn a_successor_from_before_the_first_witness_has_its_own() {
-        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
-        let [old, new, witnesses] = ["old", "new", "witnesses"].map(|it| dir.path().join(it));
-        Store::create(&old, &lock, |_| Ok(())).unwrap();
-        std::fs::create_dir(&new).unwrap();
-        std::fs::copy(old.join("agent.db"), new.join("agent.db")).unwrap();
-        for (seed, folder) in [(1, old), (2, new)] {
-            let store = Store::open(&folder, &lock).unwrap();
-            let identity = lantern_protocol::Identity::from_seed(&[seed; 32]);
-            crate::device::save_identity(&store, &identity).unwrap();
-            assert!(store.ask_witness(&witnesses).unwrap().is_none());
-            store.keep_witness(&witnesses, false).unwrap();
-            store.delete::<Origin>(ORIGIN..=ORIGIN).unwrap();
-            assert!(store.ask_witness(&witnesses).unwrap().is_some());
-        }
+    fn a_store_that_names_no_witness_is_doubted_and_dials_nobody() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, witnesses) = witnessed(dir.path(), 0);
+        store.delete::<Origin>(ORIGIN..=ORIGIN).unwrap();
+        let put_back = store.ask_witness(&witnesses).unwrap();
+        assert!(put_back.is_some_and(|it| !it.had_no_proxy && it.state_ms.is_none()));
+    }
+
+    #[test]
+    fn a_store_whose_witness_is_gone_is_doubted_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let witnesses = witnessed(dir.path(), 1).1;
+        std::fs::remove_dir_all(&witnesses).unwrap();
+        assert!(is_doubted(dir.path(), &witnesses));
+        let store = Store::open(dir.path(), &Lock::key([1; 32])).unwrap();
+        store.transaction(|| store.leave_witness()).unwrap();
+        drop(store);
+        assert!(!is_doubted(dir.path(), &witnesses));
     }
 }

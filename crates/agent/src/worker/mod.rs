@@ -131,9 +131,7 @@ impl Worker {
     /// Checks the store and reads the outbox, which take longer when there is more to send.
     pub fn begin(&mut self) -> Result<(), Error> {
         self.store.check_structure()?;
-        if self.store.reconcile()? {
-            self.load_roster()?;
-        }
+        self.store.reconcile()?;
         self.reviewed = Reviewed::load(&self.store)?;
         self.outbox = Outbox::load(&self.store, self.clock.wall_ms())?;
         // These writes can wait, so that a full disk does not stop what was accepted.

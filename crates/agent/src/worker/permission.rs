@@ -5,6 +5,7 @@ use lantern_protocol::OrganizerId;
 use roaring::RoaringBitmap;
 
 use super::Worker;
+use crate::interface::salvage::index_alerts;
 use crate::profile::Unreviewed;
 use crate::review::{CHECK, NO_PROXY, REDO};
 use crate::roster::rows;
@@ -76,6 +77,7 @@ impl Worker {
             it.salvaged = true;
         })?;
         self.ask_for_review(None)?;
+        self.store.transaction(|| index_alerts(&self.store))?;
         self.store.forget_lost_write()
     }
 

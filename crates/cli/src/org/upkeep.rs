@@ -169,7 +169,7 @@ fn describe_review(review: &Option<Review>) -> String {
     };
     let mut lines = vec![match review.backup_ms {
         Some(_) => backup_date(review.backup_ms) + " It knows of nothing later, so:",
-        None => "Recent changes may be undone: the disk lost a write, or this is a backup or copy with no date.".into(),
+        None => "Recent changes may be undone: the disk lost a write, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.".into(),
     }];
     lines.extend(review.redo.iter().map(|it| format!("- {it}")));
     lines.push(format!("\nOpen alerts: {}", review.alerts_total));

@@ -25,8 +25,6 @@ const SCHEDULED: &str = "Scheduled before the upgrade";
 struct Stores {
     /// The release is older than 0.3.0, and its archive holds less.
     has_long_records: bool,
-    /// The release is 0.5.0 or later, so its agents notice that their folders were unpacked.
-    notices_copies: bool,
     family: Family,
     ports: Vec<ReservedPort>,
     root: TempDir,
@@ -46,15 +44,10 @@ impl Stores {
         }
         Self {
             has_long_records: ["0.1.0", "0.2.0"].contains(&release),
-            notices_copies: release >= "0.5.0",
             family: Family::new().unwrap(),
             ports: Vec::new(),
             root,
         }
-    }
-
-    fn needs_review(&self, agent: &str) -> bool {
-        agent == "spare" || self.notices_copies
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -232,19 +225,8 @@ fn what_0_3_0_added_is_kept(stores: &Stores, agent: &str) {
         stores.still_prints(what, &format!("org --dir {agent} --json {what}"));
     }
     stores.still_prints("preferences", "member --dir current --json set");
-    // After a restore, a colleague waits for the review.
-    let status = if stores.needs_review(agent) {
-        "409"
-    } else {
-        "200"
-    };
-    assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), status);
-    // A restore makes new audience keys.
-    if !stores.needs_review(agent) {
-        let status = stores.status(agent);
-        let then = fs::read_to_string(stores.path("printed/cohorts")).unwrap();
-        assert_eq!(status["audience_keys"]["cohorts"].to_string(), then.trim());
-    }
+    // A folder that was unpacked has no witness, so a colleague waits for the review.
+    assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "409");
 }
 
 fn the_federation_carries_on(mut stores: Stores, agent: &str) {
@@ -282,14 +264,10 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
         assert_eq!(lifetime.to_string(), spent.trim());
     }
     let org = |line: &str| stores.run(&format!("org --dir {agent} {line}"));
-    if stores.needs_review("ben") {
-        stores.run("org --dir ben review --confirm --alerts send --invitations keep");
-    }
-    if stores.needs_review(agent) {
-        org("review --confirm --alerts send --invitations keep");
-        if !stores.has_long_records {
-            assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
-        }
+    stores.run("org --dir ben review --confirm --alerts send --invitations keep");
+    org("review --confirm --alerts send --invitations keep");
+    if !stores.has_long_records {
+        assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
     }
     let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
     let saved = || org("--json sent").lines().any(is_saved).then_some(());

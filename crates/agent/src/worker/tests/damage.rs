@@ -304,30 +304,45 @@ fn undo(table: &str) -> String {
     format!("INSERT OR REPLACE INTO {table} SELECT * FROM old.{table} WHERE place >> 32 IN (5, 9)")
 }
 
+const COPIES: [&str; 2] = ["rows", "spare_rows"];
+
+/// What may come between the damage and the next start.
+const MEANWHILE: [fn(&Bench); 3] = [
+    |_| (),
+    |it| crate::interface::salvage::salvage(it.dir.path(), &Lock::key(LOCK)).unwrap(),
+    |it| Agent::change_lock(it.dir.path(), &Lock::key(LOCK), &Lock::key(LOCK)).unwrap(),
+];
+
 #[test]
-fn a_write_that_either_copy_has_lost_needs_a_review() {
-    for table in ["rows", "spare_rows"] {
+fn a_write_that_one_copy_has_lost_is_taken_from_the_other() {
+    for (table, meanwhile) in COPIES
+        .iter()
+        .flat_map(|it| MEANWHILE.map(|then| (it, then)))
+    {
         let lone = format!("DELETE FROM {table} WHERE place >> 32 = 5");
-        for sql in [undo(table), lone] {
+        let whole = format!("DELETE FROM {table}; INSERT INTO {table} SELECT * FROM old.{table}");
+        for sql in [undo(table), lone, whole] {
             let mut bench = Bench::after_a_cancel();
             bench.tamper(&sql);
+            meanwhile(&bench);
             bench.restart();
-            bench.assert_is_held_for_a_lost_write();
+            let alerts = bench.worker().alerts(&Default::default()).unwrap().alerts;
+            assert_eq!(alerts[0].state, crate::State::Cancelled);
+            bench.sent(to_all("right"));
+            bench.drain();
+            assert_eq!(bench.texts("0"), ["right"]);
         }
     }
 }
 
 #[test]
-fn neither_a_rebuild_nor_a_new_key_hides_a_lost_write() {
-    let lock = Lock::key(LOCK);
-    for is_rebuilt in [true, false] {
+fn an_alert_stays_unsent_though_both_copies_have_lost_its_cancelling() {
+    for meanwhile in MEANWHILE {
         let mut bench = Bench::after_a_cancel();
-        bench.tamper(&undo("rows"));
-        match is_rebuilt {
-            true => crate::interface::salvage::salvage(bench.dir.path(), &lock).unwrap(),
-            false => crate::Agent::change_lock(bench.dir.path(), &lock, &lock).unwrap(),
-        }
+        bench.tamper(&COPIES.map(undo).join(";"));
+        meanwhile(&bench);
         bench.restart();
+        (0..20).for_each(|_| bench.round(|_| true));
         bench.assert_is_held_for_a_lost_write();
     }
 }
@@ -344,52 +359,60 @@ fn a_running_agent_notices_a_lost_write_when_it_reads_the_row() {
         bench.worker().store.sealed_rows(Table::People).remove(0)
     };
     let (old, new) = (with_flat("1"), with_flat("2"));
-    let mut bytes = std::fs::read(&path).unwrap();
-    let at = bytes.windows(new.len()).position(|it| it == new).unwrap();
-    bytes[at..][..new.len()].copy_from_slice(&old);
-    std::fs::write(path, bytes).unwrap();
-    bench.worker().store.drop_cache();
-    assert!(bench.worker().person("0").is_err());
+    let lose_in_one_more_copy = |bench: &mut Bench| {
+        let mut bytes = std::fs::read(&path).unwrap();
+        let at = bytes.windows(new.len()).position(|it| it == new).unwrap();
+        bytes[at..][..new.len()].copy_from_slice(&old);
+        std::fs::write(&path, bytes).unwrap();
+        bench.worker().store.drop_cache();
+        bench.worker().person("0")
+    };
+    let person = lose_in_one_more_copy(&mut bench).unwrap().person;
+    assert_eq!(person.fields["flat"], "2");
+    assert!(lose_in_one_more_copy(&mut bench).is_err());
     bench.worker().step(Vec::new());
     bench.assert_is_held_for_a_lost_write();
 }
 
 #[test]
-fn a_rebuild_hides_no_deletion_that_one_copy_has_lost() {
-    let is_back_unnoticed = |is_rebuilt: bool| {
-        let mut bench = Bench::new(1);
-        let alert = bench.sent(to_all("erased"));
-        bench.drain();
-        bench.keep_old_file();
-        bench.worker().erase(&[alert]).unwrap();
-        assert!(bench.worker().store.sealed_rows(Table::Alerts).is_empty());
-        bench.tamper("INSERT INTO rows SELECT * FROM old.rows WHERE place >> 32 = 5");
-        if is_rebuilt {
-            crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+fn an_erased_alert_does_not_come_back_unnoticed() {
+    for meanwhile in MEANWHILE {
+        for tables in [&COPIES[..1], &COPIES[1..], &COPIES] {
+            let mut bench = Bench::new(1);
+            let alert = bench.sent(to_all("erased"));
+            bench.drain();
+            bench.keep_old_file();
+            bench.worker().erase(&[alert]).unwrap();
+            for table in tables {
+                bench.tamper(&format!(
+                    "INSERT INTO {table} SELECT * FROM old.rows WHERE place >> 32 = 5"
+                ));
+            }
+            meanwhile(&bench);
+            bench.restart();
+            let is_back = !bench.worker().store.sealed_rows(Table::Alerts).is_empty();
+            let in_both = tables.len() == 2;
+            assert_eq!((is_back, bench.status().needs_review), (in_both, in_both));
         }
-        bench.restart();
-        let is_back = !bench.worker().store.sealed_rows(Table::Alerts).is_empty();
-        is_back && !bench.status().needs_review
-    };
-    assert!(!is_back_unnoticed(false));
-    assert!(!is_back_unnoticed(true));
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug: write-lost-twice")]
-fn an_alert_stays_unsent_though_both_copies_have_lost_its_cancelling() {
-    let mut bench = Bench::after_a_cancel();
-    bench.tamper(&["rows", "spare_rows"].map(undo).join(";"));
+fn an_index_that_both_copies_have_lost_is_made_again_and_reviewed() {
+    let mut bench = Bench::new(1);
+    let alert = bench.sent(to_all("sent"));
+    bench.drain();
+    bench.tamper("DELETE FROM alert_tags; DELETE FROM spare_tags");
     bench.restart();
-    (0..20).for_each(|_| bench.round(|_| true));
-    assert_eq!(bench.phones_with("wrong"), 0, "open bug: write-lost-twice");
+    assert!(bench.status().needs_review);
+    assert_eq!(bench.alert(alert).text, "sent");
 }
 
 #[test]
 fn a_row_under_a_damaged_number_is_not_taken_for_the_one_that_belongs_there() {
     for table in ["rows", "spare_rows"] {
-        // The lineage and the note of a lost write, which are read before the copies are compared.
-        for place in ["(1 << 32) + 1", "(20 << 32) + 3"] {
+        // The lineage and the mark of a change of key, which are read before the copies are compared.
+        for place in ["(1 << 32) + 1", "(20 << 32) + 2"] {
             let mut bench = Bench::new(1);
             bench.tamper(&format!(
                 "UPDATE {table} SET place = {place} WHERE place = 1 << 32"
@@ -438,14 +461,14 @@ fn a_rebuild_keeps_the_rows_of_two_sound_copies_that_each_lack_one() {
     bench.tamper("DELETE FROM rows WHERE place = 5 << 32; DELETE FROM spare_rows WHERE place = (5 << 32) + 1");
     crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
     bench.restart();
-    assert!(bench.status().needs_review);
+    assert!(!bench.status().needs_review);
     for alert in alerts {
         assert_eq!(bench.alert(alert).state, crate::State::Scheduled);
     }
 }
 
 #[test]
-fn copies_are_not_compared_for_the_directorys_sake_while_a_tree_is_broken() {
+fn a_page_that_is_out_of_order_is_not_taken_for_a_lost_write() {
     let mut bench = Bench::new(1);
     let mut all = bench.worker().directories();
     for _ in 0..2 {
@@ -482,7 +505,6 @@ fn copies_are_not_compared_for_the_directorys_sake_while_a_tree_is_broken() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: misplaced-row-in-a-rebuild")]
 fn a_rebuild_keeps_a_row_whose_number_is_damaged_in_one_copy() {
     let is_kept = |table: &str| {
         let mut bench = Bench::new(1);
@@ -495,5 +517,5 @@ fn a_rebuild_keeps_a_row_whose_number_is_damaged_in_one_copy() {
         bench.worker().alert(alert).is_ok()
     };
     assert!(is_kept("spare_rows"));
-    assert!(is_kept("rows"), "open bug: misplaced-row-in-a-rebuild");
+    assert!(is_kept("rows"));
 }

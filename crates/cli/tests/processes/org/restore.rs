@@ -100,8 +100,7 @@ fn a_folder_that_is_copied_back_asks_for_a_review_and_a_crash_does_not() {
     // A store notes its time only once the relays have answered, which an alert waits for too.
     world.run("org --dir first send --to ana --wait First", &[]);
     kill(agent);
-    let database = world.path("first/agent.db");
-    let copy = std::fs::read(&database).unwrap();
+    let roll_back = world.snapshot("first");
 
     let (agent, client) = world.start("first", &[]);
     let first_ms = status(&client).backup.last_ms;
@@ -115,9 +114,8 @@ fn a_folder_that_is_copied_back_asks_for_a_review_and_a_crash_does_not() {
     let newer = backups(&world, "safe").remove(0);
     let newer_bytes = std::fs::read(&newer).unwrap();
 
-    std::fs::write(&database, copy).unwrap();
     // Only the relays are left to tell.
-    std::fs::remove_dir_all(world.path("state")).unwrap();
+    roll_back();
     world.cluster.kill(0).unwrap();
     let (agent, client) = world.start("first", &[]);
     // It is refused, or waits for the review.

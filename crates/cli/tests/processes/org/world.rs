@@ -46,6 +46,15 @@ impl World {
         self.root.path().join(name)
     }
 
+    /// What it returns puts back an agent's store and all witnesses in place, as a disk's snapshot does.
+    pub fn snapshot(&self, agent: &str) -> impl Fn() + use<> {
+        let witnesses = self.path("state/lantern-witness").read_dir().unwrap();
+        let paths = witnesses.map(|it| it.unwrap().path());
+        let paths = paths.chain([self.path(agent).join("agent.db")]);
+        let files = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+        move || (files.iter()).for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap())
+    }
+
     /// The words of `line`, and then `rest` as they are.
     pub fn command(&self, line: &str, rest: &[&str]) -> Command {
         let mut command = command(&self.root, line);

@@ -30,7 +30,7 @@ fn a_backup_that_did_not_fit_does_not_count() {
 fn backups_follow_the_roster_with_no_network_and_an_old_copy_replaces_no_newer_one() {
     let mut world = World::new();
     (0..world.cluster.federation().relays.len()).for_each(|it| world.cluster.kill(it).unwrap());
-    let (stick, database) = (world.path("stick"), world.path("first/agent.db"));
+    let stick = world.path("stick");
     std::fs::create_dir(&stick).unwrap();
     let backups = || {
         let paths = stick.read_dir().unwrap().map(|it| it.unwrap().path());
@@ -47,13 +47,12 @@ fn backups_follow_the_roster_with_no_network_and_an_old_copy_replaces_no_newer_o
         kill(agent);
     };
     run_once("org --dir first settings --backup-folder stick");
-    let copy = std::fs::read(&database).unwrap();
+    let roll_back = world.snapshot("first");
     run_once("org --dir first add bo");
     let [newer] = backups().try_into().unwrap();
     let bytes = std::fs::read(&newer).unwrap();
 
-    std::fs::write(&database, copy).unwrap();
-    std::fs::remove_dir_all(world.path("state")).unwrap();
+    roll_back();
     run_once("org --dir first add cy");
     assert_eq!(backups().len(), 2);
     assert!(std::fs::read(newer).unwrap() == bytes);

@@ -97,14 +97,26 @@ fn a_copy_that_lacks_nothing_needs_no_review() {
     assert_eq!(after_start(&world), (false, true));
 }
 
+/// A limit, in docs/threat-model.md. It starts as it would have when the snapshot was taken, and
+/// heeds a proxy that it is given again.
 #[test]
-#[should_panic(expected = "open bug: disk-snapshot")]
-fn a_whole_disk_that_is_rolled_back_needs_a_review_and_dials_nobody() {
+fn a_whole_disk_that_is_rolled_back_unheard_cannot_be_told_from_a_restart() {
     let world = changed_unheard();
     roll_back(&world);
-    assert_eq!(
-        after_start(&world),
-        (true, false),
-        "open bug: disk-snapshot"
-    );
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    let (agent, client) = world.start("first", &["--proxy", &address]);
+    proxy.accept().unwrap();
+    assert_eq!(status(&client).traffic.relays, 0);
+    kill(agent);
+    roll_back(&world);
+    assert_eq!(after_start(&world), (false, true));
+}
+
+#[test]
+fn an_old_store_that_is_written_over_the_new_needs_a_review_though_the_witness_is_gone() {
+    let world = changed_unheard();
+    roll_back(&world);
+    fs::remove_dir_all(world.path("state")).unwrap();
+    assert_eq!(after_start(&world), (true, false));
 }

@@ -7,6 +7,7 @@ mod alerts;
 mod groups;
 mod keys;
 mod people;
+mod whole;
 
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
@@ -15,8 +16,10 @@ use crate::store::vault::Vault;
 
 /// A later subject reads what the earlier ones wrote.
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
+    let is_lost = whole::mend(db, vault)?;
     keys::convert(db, vault)?;
     people::convert(db, vault)?;
     groups::convert(db, vault)?;
-    alerts::convert(db, vault)
+    alerts::convert(db, vault)?;
+    Ok(whole::sum_up(db, vault, is_lost)?)
 }
