@@ -11,7 +11,8 @@ use crate::network::{self, Network};
 use crate::releases;
 use crate::survey::Survey;
 
-/// Relays ping each other every 2 s, and an agent that runs is never quiet for longer than this.
+/// Relays ping each other every 2 s. An agent that runs speaks to some relay eight times a round,
+/// whether or not it is her turn.
 const QUIET_MS: u64 = 10_000;
 /// An agent that has let this many of her turns pass is not just waiting out an election.
 const MISSED_TURNS: u64 = 5;
@@ -99,7 +100,7 @@ fn problem(
         .answered()
         .filter_map(|it| it.report.release.parse::<Release>().ok());
     let needed = Some(OLDEST_LINK.max(releases::oldest_reader(directory)));
-    if contact.heard_ms < since_ms {
+    if !is_recent(survey, contact) {
         Some("her agent is off, or cannot reach the relays")
     } else if contact.release < needed && relays.max() >= needed {
         Some("her agent's release is too old for the relays")
@@ -149,11 +150,37 @@ mod tests {
     use crate::health::tests::sound_with;
 
     #[test]
+    fn a_stopped_agent_is_off_after_ten_seconds_however_rare_her_turns() {
+        let mut survey = sound_with(4, 4);
+        let key = lantern_protocol::Identity::generate(&mut rand::rng());
+        let mut first = Directory::clone(survey.in_force());
+        (first.federation, first.organizers[0].lanes) = (key.public_key(), 6 * first.settings.pace);
+        first.organizers.push(OrganizerEntry::new(
+            OrganizerId(9),
+            "Bo".into(),
+            key.card(),
+            1,
+        ));
+        assert!(MISSED_TURNS * turn_ms(&first) > 30_000);
+        survey.directories = lantern_protocol::Directories::new(first.sign(&key).unwrap()).unwrap();
+        let after = |quiet_ms| {
+            let contact = LastContact {
+                heard_ms: survey.began_ms() - quiet_ms,
+                release: Some(Release::this()),
+                last_offer: Some(first.settings.round_at(survey.began_ms() - 25_000)),
+            };
+            problem(&survey, Some(&contact), true)
+        };
+        assert_eq!(after(9_000), None);
+        assert!(after(11_000).unwrap().contains("is off"));
+    }
+
+    #[test]
     fn an_older_agent_is_a_problem_only_if_it_cannot_work_with_the_relays() {
         let is_problem = |replicas, release| {
             let mut survey = sound_with(6, replicas);
             (survey.answers.values_mut().flatten())
-                .for_each(|it| it.report.release = "0.5.0".into());
+                .for_each(|it| it.report.release = "0.6.0".into());
             let contact = LastContact {
                 heard_ms: survey.began_ms(),
                 release: Some(release),
@@ -161,8 +188,7 @@ mod tests {
             };
             problem(&survey, Some(&contact), false).is_some()
         };
-        assert!(!is_problem(5, Release(0, 4, 0)));
-        assert!(is_problem(5, Release(0, 3, 0)));
-        assert!(is_problem(6, Release(0, 4, 0)));
+        assert!(!is_problem(6, Release(0, 6, 0)));
+        assert!(is_problem(5, Release(0, 5, 0)));
     }
 }

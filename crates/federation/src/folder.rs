@@ -5,12 +5,9 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use lantern_protocol::{Directories, DirectoryStore, Identity, Pass, PublicKey, Release, files};
+use lantern_protocol::{Directories, DirectoryStore, Identity, Pass, PublicKey, files};
 
 use crate::error::Error;
-
-/// Holds the release. Those before 0.5.0 wrote no such file.
-const FOUNDED_BY: &str = "founded-by";
 
 pub struct Folder(PathBuf);
 
@@ -84,11 +81,6 @@ impl Folder {
     pub(crate) fn store_pass(&self, key: &Identity) -> Result<(), Error> {
         let line = format!("{}\n", Pass::new(key));
         files::replace(&self.pass_path(), line.as_bytes()).map_err(self.failed())
-    }
-
-    pub(crate) fn note_founding(&self) -> Result<(), Error> {
-        let line = format!("{}\n", Release::this());
-        files::replace(&self.0.join(FOUNDED_BY), line.as_bytes()).map_err(self.failed())
     }
 
     pub fn directories(&self) -> Result<Directories, Error> {

@@ -5,14 +5,15 @@ use std::path::PathBuf;
 
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{
-    Directories, Directory, Keys, OrganizerId, RelayEntry, RelayId, Settings, SignedDirectory,
-    sizing,
+    Directories, Directory, Identity, Keys, OrganizerId, RelayEntry, RelayId, Settings,
+    SignedDirectory, sizing,
 };
 
 use crate::change::Tuning;
+use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::folder::{Folder, new_key};
-use crate::request;
+use crate::{request, uplinks};
 
 /// The default peak reaches every member, up to what 256 buckets carry on gigabit relays.
 const MAX_DEFAULT_PEAK: u64 = 600_000;
@@ -47,9 +48,20 @@ pub struct Founding {
     pub tuning: Tuning,
 }
 
-/// Signs and stores version 1.
-pub fn found(folder: &Folder, args: &Founding) -> Result<SignedDirectory, Error> {
+/// Signs and stores version 1, once `ask` has accepted its doubts.
+pub fn found<E: From<Error>>(
+    folder: &Folder,
+    args: &Founding,
+    ask: impl FnOnce(&[Doubt]) -> Result<(), E>,
+) -> Result<SignedDirectory, E> {
     let (key, _lock) = (folder.key()?, folder.lock()?);
+    let first = draw_up(folder, &key, args)?;
+    ask(uplinks::overfull([(None, &first)]).as_slice())?;
+    Ok(store(folder, &key, first, args)?)
+}
+
+/// A directory that is known to be sound. Nothing is written yet.
+fn draw_up(folder: &Folder, key: &Identity, args: &Founding) -> Result<Directory, Error> {
     if folder.path(1).exists() {
         return Err(Error::Founded(folder.path(1)));
     }
@@ -78,18 +90,20 @@ pub fn found(folder: &Folder, args: &Founding) -> Result<SignedDirectory, Error>
     let organizers =
         organizers.map(|(id, asking)| request::organizer(OrganizerId(id), asking, lanes));
     let organizers = organizers.collect::<Result<_, _>>()?;
-    let mut first = Directory::first(
-        args.name.clone(),
-        &key,
-        settings.clone(),
-        listed,
-        organizers,
-    );
+    let mut first = Directory::first(args.name.clone(), key, settings.clone(), listed, organizers);
     args.tuning.web.apply(&mut first)?;
-    // Nothing is written until the directory is known to be sound.
-    first.sign(&key)?;
+    first.sign(key)?;
     request::check_addresses(&first, &[])?;
     first.check_lanes()?;
+    Ok(first)
+}
+
+fn store(
+    folder: &Folder,
+    key: &Identity,
+    mut first: Directory,
+    args: &Founding,
+) -> Result<SignedDirectory, Error> {
     if let Some(path) = &args.recovery_key {
         let recovery = Some(new_key(path)?.public_key());
         first.keys = Some(Keys {
@@ -97,10 +111,9 @@ pub fn found(folder: &Folder, args: &Founding) -> Result<SignedDirectory, Error>
             ..first.keys()
         });
     }
-    let directory = first.sign(&key)?;
+    let directory = first.sign(key)?;
     folder.store_from(1, &Directories::new(directory.clone())?)?;
-    folder.store_pass(&key)?;
-    folder.note_founding()?;
+    folder.store_pass(key)?;
     Ok(directory)
 }
 

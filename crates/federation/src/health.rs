@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use lantern_feed::load;
 use lantern_protocol::committee::SEATS;
+use lantern_protocol::founding::placement;
 use lantern_protocol::{Directory, RelayId, Round, Selection, Settings, Shard};
 use serde::Serialize;
 
@@ -21,6 +22,9 @@ pub(crate) const NO_COMMITTEE: &str = "a committee needs live relays of four coo
 const NO_SUCCESSOR: &str = "its replicas have restarted, and wait for a successor that is down; start it, \
     or replace it with `lantern fed replace-relay`; failing that, and only if no disk was restored or damaged, \
     run `lantern fed retire-relay` and then `lantern fed rebalance`";
+const NO_VOTERS: &str = "it has no majority without relays that are leaving and do not answer; start \
+    them, or if they are gone for good, give their places to others with `lantern fed replace-relay` or \
+    `lantern fed rebalance`, and run `lantern fed repair --without ID`";
 /// A shard has stopped once it has missed this many pages in a row, over at least this long. An
 /// election costs less.
 const STOPPED_PAGES: u64 = 5;
@@ -41,6 +45,8 @@ pub struct Health {
     /// How many organizers can send nothing. Without the pass, how many at least.
     pub cannot_send: usize,
     pub has_old_records: bool,
+    /// The even number of replicas that a rebalance would give shards, if they have an odd one.
+    pub safer_replicas: Option<u8>,
 }
 
 #[derive(Serialize)]
@@ -84,6 +90,8 @@ impl Health {
             organizers: None,
             cannot_send: 0,
             has_old_records: false,
+            safer_replicas: Some(placement::wanted_replicas(survey.in_force()))
+                .filter(|it| it.is_multiple_of(2) && survey.in_force().settings.replicas % 2 == 1),
             relays: Vec::from_iter(relays.into_iter().map(|relay| relay_health(survey, relay))),
             shards: Vec::from_iter(shards.map(|shard| shard_health(survey, shard))),
         }
@@ -232,6 +240,8 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let spare_helpers = spare_helpers(survey);
     let stopped = if awaited_successor(survey, shard).is_some() {
         Some(NO_SUCCESSOR)
+    } else if following.len() < majority && survey.is_stranded(shard) {
+        Some(NO_VOTERS)
     } else if following.len() < majority {
         Some("no majority of its replicas is current")
     } else if spare_helpers < 0 {

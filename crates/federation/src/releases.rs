@@ -15,9 +15,12 @@ fn has_six(version: &Directory) -> bool {
 
 /// An earlier release refuses this version, and so all that follow it.
 pub fn oldest_reader(version: &Directory) -> Release {
-    if has_six(version) {
+    let settings = &version.settings;
+    if settings.record_format >= RecordFormat::Revised || matches!(settings.replicas, 2 | 4) {
+        Release(0, 6, 0)
+    } else if has_six(version) {
         Release(0, 5, 0)
-    } else if version.settings.record_format >= RecordFormat::Bundled {
+    } else if settings.record_format >= RecordFormat::Bundled {
         Release(0, 4, 0)
     } else {
         OLDEST_READER
@@ -73,11 +76,11 @@ mod tests {
     use crate::amendment::Amendment;
     use crate::change::Change;
 
-    /// Six relays, of which the first `old` run 0.4.0, and five replicas.
+    /// Six relays, of which the first `old` run 0.5.0, and five replicas.
     fn step_to_six(old: usize) -> Result<Amendment, Error> {
         let mut survey = crate::health::tests::sound_with(6, 5);
         for (n, answer) in survey.answers.values_mut().flatten().enumerate() {
-            answer.report.release = if n < old { "0.4.0" } else { "0.5.0" }.into();
+            answer.report.release = if n < old { "0.5.0" } else { "0.6.0" }.into();
         }
         Amendment::new(&survey, Change::Step, 10)
     }
@@ -95,7 +98,7 @@ mod tests {
     }
 
     #[test]
-    fn a_sixth_replica_is_refused_while_no_relay_could_read_it() {
+    fn a_version_is_refused_while_no_relay_could_read_it() {
         let sound = step_to_six(0).unwrap();
         assert_eq!(sound.versions[0].settings.replicas, 6);
         assert_eq!(sound.doubts, []);
@@ -104,7 +107,7 @@ mod tests {
         let all_are_old = step_to_six(6).map(|it| it.doubts);
         assert!(matches!(
             all_are_old,
-            Err(Error::OldRelays(Release(0, 5, 0)))
+            Err(Error::OldRelays(Release(0, 6, 0)))
         ));
     }
 }

@@ -178,8 +178,8 @@ impl Settings {
                 "there must be from one shard to one for each bucket",
             ),
             (
-                matches!(self.replicas, 1 | 3 | 5..=7),
-                "a shard has 1, 3, 5, 6 or 7 replicas",
+                (1..=7).contains(&self.replicas),
+                "a shard has from 1 to 7 replicas",
             ),
             (
                 (200..=60_000).contains(&self.round_ms),

@@ -116,12 +116,14 @@ pub const fn column_bytes(format: RecordFormat) -> u16 {
 }
 
 /// The replicas of each shard in a federation of this many cooperatives.
+///
+/// Two majorities of an even number share two replicas, so one that lies or forgets decides nothing.
+/// Three cooperatives keep three, since with two no relay could fail.
 pub fn replicas(cooperatives: usize) -> u8 {
     match cooperatives {
-        0..=2 => 1,
-        3..=4 => 3,
-        5 => 5,
-        // Two majorities then share two replicas, so one that lies or forgets decides nothing.
+        0..=2 => 2,
+        3 => 3,
+        4..=5 => 4,
         _ => 6,
     }
 }
@@ -133,7 +135,7 @@ pub fn lone_alert_columns(settings: &Settings) -> u16 {
 
 /// Five replicas take five cooperatives, who had a committee unless they named a selection.
 fn has_committee(settings: &Settings) -> bool {
-    (settings.selection).map_or(settings.replicas >= 5, |it| it == Selection::Committee)
+    (settings.selection).map_or(settings.replicas >= 4, |it| it == Selection::Committee)
 }
 
 /// The most lanes that an organizer is listed with.

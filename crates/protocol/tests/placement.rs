@@ -81,3 +81,53 @@ fn any_growth_or_shrinking_ends_even_after_a_few_steps() {
         }
     }
 }
+
+/// The sizes that shards have on the way to a placement that fits, from one that an earlier release made.
+fn sizes_from(replicas: u8, cooperatives: &[&str]) -> (Vec<u8>, Directory) {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let (key, history) = found(cooperatives.len() as u16, 12, rng);
+    let mut listed = history.latest().relays.clone();
+    (listed.iter_mut().zip(cooperatives))
+        .for_each(|(relay, name)| relay.cooperative = (*name).into());
+    let settings = Settings {
+        replicas,
+        ..history.latest().settings.clone()
+    };
+    let first = Directory::first("Mutual".into(), &key, settings, listed, Vec::new());
+    let mut history = Directories::new(first.sign(&key).unwrap()).unwrap();
+    settle(&key, &mut history, first);
+    let mut sizes = Vec::from_iter(history.iter().map(|it| it.settings.replicas));
+    sizes.dedup();
+    (sizes, Directory::clone(history.latest()))
+}
+
+#[test]
+fn shards_of_any_size_come_to_theirs_through_even_sizes_only() {
+    let names = ["a", "b", "c", "d", "e", "f", "g"];
+    let ways: [(usize, &[u8]); 9] = [
+        (2, &[1, 2]),
+        (3, &[3]),
+        (3, &[1, 3]),
+        (4, &[3, 4]),
+        (5, &[5, 4]),
+        (6, &[5, 6]),
+        (6, &[1, 2, 4, 6]),
+        (6, &[3, 4, 6]),
+        (7, &[7, 6]),
+    ];
+    for (cooperatives, way) in ways {
+        assert_eq!(sizes_from(way[0], &names[..cooperatives]).0, way);
+    }
+}
+
+#[test]
+fn one_cooperative_holds_both_replicas_until_there_is_a_second() {
+    assert_eq!(sizes_from(2, &["a", "a"]).0, [2]);
+    let (sizes, mut directory) = sizes_from(1, &["a", "a", "a", "a"]);
+    assert_eq!(sizes, [1, 2]);
+    directory.relays[3].cooperative = "b".into();
+    let steps = std::iter::successors(Some(directory), placement::step).take(50);
+    let last = steps.last().unwrap();
+    assert_eq!(placement::step(&last), None);
+    assert!((last.shards.iter()).all(|it| last.are_independent(it[0], it[1])));
+}

@@ -3,7 +3,7 @@
 //! Replicas first **confirm** to each other what they have committed, once for each page number, and
 //! sign only when no other page of that number can be certified.
 //!
-//! Two majorities of six share an honest replica, so there a majority's confirmations settle it, and
+//! Two majorities of an even number share an honest replica, so there a majority's confirmations settle it, and
 //! nothing less does. One that cannot hear them all learns of them from two replicas' signatures.
 //! Two majorities of an odd number may share only a leader that lies, so there:
 //!
@@ -85,8 +85,8 @@ impl Agreement {
                 && vouched > witnesses(&self.before, self.shard).len() / 2
     }
 
-    /// Whether two of six have signed. One of them is honest, so a majority has confirmed the page.
-    /// Among five it may have signed for want of an objection, which shows nothing.
+    /// Whether two of an even number have signed. One of them is honest, so a majority has confirmed the page.
+    /// Among an odd number it may have signed for want of an objection, which shows nothing.
     pub fn is_seconded(&self, has_signed: impl Fn(&RelayId) -> bool) -> bool {
         let replicas = self.before.replicas(self.shard).iter();
         excludes_forks(&self.before) && replicas.filter(|it| has_signed(it)).count() >= 2

@@ -7,6 +7,7 @@ use lantern_protocol::RelayId;
 use crate::clock::Now;
 use crate::position::Position;
 use crate::recovery::{Incarnations, Report, Trust};
+use crate::seen::Shown;
 use crate::store::Promises;
 
 pub(crate) struct Gate {
@@ -20,6 +21,7 @@ pub(crate) struct Gate {
     /// When a survey first gave a floor that is [doubtful](crate::recovery::Floor::is_doubtful).
     pub doubted_ms: Option<u64>,
     pub report_due_ms: u64,
+    pub shown: Shown,
 }
 
 impl Gate {
@@ -38,6 +40,7 @@ impl Gate {
             since_ms: now.steady_ms,
             doubted_ms: None,
             report_due_ms: 0,
+            shown: Shown::default(),
         }
     }
 

@@ -18,7 +18,8 @@ use crate::recovery::{Incarnations, Report};
 const VERSION: u8 = 3;
 /// Takes the place of the version in a message to a witness.
 const WITNESS_REQUEST: u8 = 0x80 | VERSION;
-const RECALL_REQUEST: u8 = 0x40 | VERSION;
+/// All of a lone replica's question to another relay: how far has it seen the shard go?
+pub(crate) const SEEN_REQUEST: &[u8] = &[0x40 | VERSION];
 /// The largest round, with room for its receipt and certificates.
 pub const MAX_MESSAGE_BYTES: usize = lantern_protocol::Settings::MAX_ROUND_BYTES * 5 / 4;
 /// A catch-up message holds one round, or several up to this size. Live rounds share its link.
@@ -67,12 +68,10 @@ pub(crate) enum Body {
     /// Asks for these pages if certified, and otherwise for confirmations and signatures.
     Fetch(Vec<u64>),
     Pages(Vec<Certified>),
-    /// Answers a [`RecallRequest`], from a relay whose newest version is `directory`: that round's
-    /// pages, or else one later page, or nothing if it has seen none.
-    Recalled {
-        number: u64,
+    /// Answers [`SEEN_REQUEST`] with the newest page, from a relay whose newest version is `directory`.
+    Seen {
         directory: u32,
-        pages: Vec<Bytes>,
+        page: Option<Bytes>,
     },
     /// On a rota: a bit for each of that version's organizers, set if her agent is linked to the sender.
     Agents {
@@ -136,23 +135,6 @@ impl WitnessRequest {
     }
 }
 
-/// A lone replica's question to another relay: has it seen this page, or a later one?
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RecallRequest {
-    pub number: u64,
-}
-
-impl RecallRequest {
-    pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_extend(self, vec![RECALL_REQUEST]);
-        bytes.expect("a request serializes").into()
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[RECALL_REQUEST])?).ok()
-    }
-}
-
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         let bytes = postcard::to_extend(self, vec![VERSION]);
@@ -182,9 +164,11 @@ impl Body {
             }
             Self::Fetch(numbers) => numbers.len() <= FETCH_PAGES,
             Self::Pages(rounds) => rounds.len() <= FETCH_PAGES,
-            Self::Recalled { pages, .. } => pages.len() <= usize::from(u16::MAX),
             Self::Agents { linked, .. } => linked.len() <= usize::from(u16::MAX),
-            Self::Confirm { .. } | Self::Vouch { .. } | Self::Signatures { .. } => true,
+            Self::Confirm { .. }
+            | Self::Vouch { .. }
+            | Self::Signatures { .. }
+            | Self::Seen { .. } => true,
         }
     }
 }

@@ -15,7 +15,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::RelayId;
+use lantern_protocol::{Hash, RelayId, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{Membership, majority};
@@ -99,6 +99,10 @@ pub(crate) struct Report {
     pub pages_logged: u64,
     /// One past the highest certified page held.
     pub pages_archived: u64,
+    /// The round of that page.
+    pub certified_round: Option<Round>,
+    /// Later rounds in the log that are from before a revocation, for a peer that is sent them late.
+    pub rounds_held: Vec<Hash>,
     /// Whether the archive has been searched for holes, and those that peers could fill filled.
     pub swept: bool,
     /// Whether it holds every page, so that nobody else's copy is needed.
@@ -122,11 +126,19 @@ pub(crate) struct Floor {
     pub is_doubtful: bool,
 }
 
-/// A replica in a later version of the directory, which has come into force.
+/// A replica in a later version of the directory, whose time has come.
 pub(crate) struct Successor {
     pub id: RelayId,
-    /// The version now in force has it too.
-    pub is_listed: bool,
+    pub standing: Standing,
+}
+
+/// What has become of a successor's place. The less is left of it, the likelier that it never answers.
+#[derive(Clone, Copy)]
+pub(crate) enum Standing {
+    Listed,
+    Replaced,
+    /// Its version is void, which the replicas may have heard only after the swap.
+    Withdrawn,
 }
 
 /// Returns the floor if `reports`, which include the surveyor's own, are enough to give one.
@@ -162,8 +174,7 @@ pub(crate) fn survey(
             .map(|it| Tally::of(it, reports)),
     );
     let covered = tallies.iter().all(|tally| {
-        // One that has been replaced in its turn may never answer, so a mere power cut does not wait for it.
-        let lacks_a_successor = unheard.iter().any(|it| it.is_listed || tally.lost > 0);
+        let lacks_a_successor = unheard.iter().any(|it| tally.must_hear(it.standing));
         tally.covers(lacks_a_successor, waited_ms)
     });
     let floor = Floor {
@@ -208,6 +219,15 @@ impl Tally {
         is_certain || is_assumed || silent == 0
     }
 
+    /// A mere power cut does not wait for a successor that has lost its place.
+    fn must_hear(&self, successor: Standing) -> bool {
+        match successor {
+            Standing::Listed => true,
+            Standing::Replaced => self.lost > 0,
+            Standing::Withdrawn => self.lost >= self.majority,
+        }
+    }
+
     fn is_doubtful(&self) -> bool {
         self.lost + self.unproven.min(1) >= self.majority
     }
@@ -227,6 +247,8 @@ mod tests {
             commit: Position { term: 1, index },
             pages_logged: index,
             pages_archived: index,
+            certified_round: None,
+            rounds_held: Vec::new(),
             swept: true,
             complete: true,
             reluctant: false,

@@ -1,7 +1,7 @@
 //! Relays outside a shard that stand in for its missing replicas against a fork.
 //!
 //! A witness vouches for one page of each number: the first that a majority of the replicas confirm
-//! to it. It is asked only while a shard is down to a bare majority, sees only hashes, and keeps
+//! to it. It is asked only while a shard of three or five is down to a bare majority, sees only hashes, and keeps
 //! them only in memory.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lantern_protocol::{Directories, Directory, Hash, RelayId, Shard};
 
-use crate::message::{Body, Envelope, RecallRequest, WitnessRequest};
+use crate::message::{Body, Envelope, SEEN_REQUEST, WitnessRequest};
 use crate::repair::last_repair;
 use crate::seen::Seen;
 
@@ -60,10 +60,10 @@ struct Witnessed {
 }
 
 impl Witness {
-    /// Takes a round's pages, or the first of them. Returns whether they are the newest of a shard
-    /// with one replica, which may ask for them after a restart.
-    pub fn note_pages(&mut self, directories: &Directories, shard: Shard, pages: &[Bytes]) -> bool {
-        self.seen.note(directories, shard, pages)
+    /// Takes one page of a round. Returns whether it is the newest of a shard with one replica, which
+    /// asks for it after a restart.
+    pub fn note_page(&mut self, directories: &Directories, shard: Shard, page: &Bytes) -> bool {
+        self.seen.note(directories, shard, page)
     }
 
     /// The answers to send, or `None` if the message is for a replica.
@@ -74,8 +74,8 @@ impl Witness {
         from: RelayId,
         message: &[u8],
     ) -> Option<Vec<(RelayId, Bytes)>> {
-        if let Some(request) = RecallRequest::decode(message) {
-            let answer = self.seen.answer(directories, (shard, from), request);
+        if message == SEEN_REQUEST {
+            let answer = self.seen.answer(directories, shard, from);
             return Some(Vec::from_iter(answer.map(|answer| (from, answer))));
         }
         let request = WitnessRequest::decode(message)?;

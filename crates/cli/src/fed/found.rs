@@ -4,7 +4,16 @@ use anyhow::Result;
 use lantern_federation::Folder;
 use lantern_federation::found::{Founding, found};
 
+use super::confirm::Confirm;
 use super::{cost, show};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    founding: Founding,
+    #[command(flatten)]
+    confirm: Confirm,
+}
 
 pub fn init(folder: &Folder) -> Result<()> {
     println!("Federation key: {}", folder.init()?);
@@ -16,8 +25,8 @@ pub fn init(folder: &Folder) -> Result<()> {
     Ok(())
 }
 
-pub fn run(folder: &Folder, founding: &Founding) -> Result<()> {
-    let directory = found(folder, founding)?;
+pub fn run(folder: &Folder, Args { founding, confirm }: &Args) -> Result<()> {
+    let directory = found(folder, founding, |doubts| confirm.despite(doubts))?;
     println!("Signed {}.", folder.path(1).display());
     show::list(&directory);
     cost::print(&directory, None);

@@ -20,7 +20,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use lantern_federation::Folder;
-use lantern_federation::found::Founding;
 use lantern_protocol::clock::now_ms;
 
 #[derive(clap::Args)]
@@ -45,7 +44,7 @@ enum Command {
     /// Make the federation's signing key.
     Init,
     /// Sign the first directory, from the relays' and organizers' requests.
-    Found(Founding),
+    Found(found::Args),
     #[command(flatten)]
     Change(change::Command),
     /// Move shards, a step at a time, until they fit the relays. It signs and publishes each step,

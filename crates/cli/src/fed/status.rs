@@ -81,6 +81,12 @@ fn print(health: &Health) {
     for problem in &health.problems {
         println!("\nCareful: {problem}.");
     }
+    if let Some(replicas) = health.safer_replicas {
+        println!(
+            "\nCareful: one relay that lies or comes back with an old disk could fork a shard. With \
+             {replicas} replicas it could not, and `lantern fed rebalance` moves to that."
+        );
+    }
     if health.has_old_records {
         println!("\n{UPGRADE_NOTICE}");
     }

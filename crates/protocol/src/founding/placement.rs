@@ -1,6 +1,6 @@
 //! Which relays hold which shards: at founding, and as relays come and go.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use crate::{Directory, RelayEntry, RelayId, Settings, sizing};
@@ -16,7 +16,8 @@ pub(super) fn first(settings: &Settings, relays: &[RelayEntry]) -> Vec<Vec<Relay
             let wanted = first + replica * relays.len() / replicas;
             let free = (0..relays.len())
                 .map(|step| &relays[(wanted + step) % relays.len()])
-                .find(|relay| chosen.iter().all(|c| c.cooperative != relay.cooperative));
+                .filter(|relay| chosen.iter().all(|c| c.id != relay.id))
+                .min_by_key(|relay| chosen.iter().any(|c| c.cooperative == relay.cooperative));
             chosen.extend(free);
         }
         chosen.iter().map(|relay| relay.id).collect()
@@ -26,20 +27,29 @@ pub(super) fn first(settings: &Settings, relays: &[RelayEntry]) -> Vec<Vec<Relay
 
 /// The directory one step nearer to a placement that fits its relays, or `None` if it has one.
 ///
-/// Joining relays are put to work, so they must be running. The number of replicas follows the
-/// cooperatives that stay. Then each step moves at most one replica of each shard, off a retiring relay or
-/// from a full one to an empty one, and one takes retiring relays off the list. A sixth replica comes
-/// after that, since it makes a majority harder to reach while relays are gone.
+/// Joining relays are put to work, so they must be running. Each step adds or drops up to two replicas
+/// of each shard, or moves one: off a retiring relay, or from a full one to an empty one. The last takes
+/// retiring relays off the list.
+///
+/// Shards leave retiring relays before they grow, since a larger majority is harder to reach while relays
+/// are gone. They shrink last if they can, since the administrator may say no to that.
 pub fn step(directory: &Directory) -> Option<Directory> {
-    let wanted = wanted_replicas(directory);
-    let at_first = wanted.min(directory.settings.replicas.max(5));
-    step_towards(directory, at_first).or_else(|| step_towards(directory, wanted))
+    let (replicas, wanted) = (directory.settings.replicas, wanted_replicas(directory));
+    let is_retiring = |id: &RelayId| directory.relay(*id).is_none_or(|it| it.retiring);
+    let moves_first = usize::from(replicas) <= staying_cooperatives(directory)
+        && (replicas > wanted || directory.shards.iter().flatten().any(is_retiring));
+    let moved = moves_first.then(|| step_towards(directory, replicas));
+    moved.flatten().or_else(|| step_towards(directory, wanted))
 }
 
 /// How many replicas each shard has after the last [`step`].
 pub fn wanted_replicas(directory: &Directory) -> u8 {
+    sizing::replicas(staying_cooperatives(directory))
+}
+
+fn staying_cooperatives(directory: &Directory) -> usize {
     let staying = directory.relays.iter().filter(|relay| !relay.retiring);
-    sizing::replicas(HashSet::<&String>::from_iter(staying.map(|it| &it.cooperative)).len())
+    HashSet::<&String>::from_iter(staying.map(|relay| &relay.cooperative)).len()
 }
 
 fn step_towards(directory: &Directory, wanted: u8) -> Option<Directory> {
@@ -48,11 +58,12 @@ fn step_towards(directory: &Directory, wanted: u8) -> Option<Directory> {
         .iter_mut()
         .for_each(|relay| relay.joining &= relay.retiring);
     let replicas = directory.settings.replicas;
-    next.settings.replicas = match replicas.cmp(&wanted) {
-        Ordering::Less => wanted.min(replicas + 2),
-        Ordering::Equal => replicas,
-        // There is no shard of four.
-        Ordering::Greater => wanted.max(replicas - 1 - replicas % 2),
+    // Every size on the way is even.
+    let stride = 2 - replicas % 2;
+    next.settings.replicas = match replicas.abs_diff(wanted) {
+        0..=2 => wanted,
+        _ if replicas < wanted => replicas + stride,
+        _ => replicas - stride,
     };
     let count = next.settings.replicas;
     for shard in 0..next.shards.len() {
@@ -80,8 +91,8 @@ fn load(directory: &Directory, relay: RelayId) -> usize {
     }
 }
 
-/// Adds the emptiest relay of another cooperative. Among equals, it is the one whose other shards
-/// are furthest away in the round.
+/// Adds the emptiest relay of another cooperative, or any other relay if there is only one cooperative.
+/// Among equals, it is the one whose other shards are furthest away in the round.
 fn add(directory: &mut Directory, shard: usize) -> Option<()> {
     let (held, shards) = (&directory.shards[shard], directory.shards.len());
     let nearest = |relay: RelayId| {
@@ -92,7 +103,9 @@ fn add(directory: &mut Directory, shard: usize) -> Option<()> {
     };
     let staying = directory.relays.iter().filter(|relay| !relay.retiring);
     let free = staying.map(|relay| relay.id);
-    let free = free.filter(|relay| held.iter().all(|it| directory.are_independent(*it, *relay)));
+    let is_one = staying_cooperatives(directory) == 1;
+    let may_join = |old, new| is_one && old != new || directory.are_independent(old, new);
+    let free = free.filter(|relay| held.iter().all(|it| may_join(*it, *relay)));
     let chosen = free.min_by_key(|relay| (load(directory, *relay), Reverse(nearest(*relay))))?;
     directory.shards[shard].push(chosen);
     Some(())
@@ -106,16 +119,19 @@ fn remove(directory: &mut Directory, shard: usize) -> Option<RelayId> {
     Some(fullest)
 }
 
-/// Replaces one replica, if that leaves the relays more even.
+/// Replaces one replica, if that leaves the relays more even, or brings a second cooperative.
 fn swap(directory: &mut Directory, shard: usize) {
     let before = directory.shards[shard].clone();
+    let needs_another = matches!(before[..], [one, other] if !directory.are_independent(one, other))
+        && staying_cooperatives(directory) > 1;
     let mut fullest_first = before.clone();
     fullest_first.reverse();
     fullest_first.sort_by_cached_key(|relay| Reverse(load(directory, *relay)));
     for old in fullest_first {
         directory.shards[shard].retain(|relay| *relay != old);
         let new = add(directory, shard).and(directory.shards[shard].last().copied());
-        if new.is_some_and(|new| new != old && load(directory, new) <= load(directory, old)) {
+        let is_better = |new| needs_another || load(directory, new) <= load(directory, old);
+        if new.is_some_and(|new| new != old && is_better(new)) {
             return;
         }
         directory.shards[shard].clone_from(&before);

@@ -91,7 +91,11 @@ impl<S: Store> Node<S> {
                 entries,
                 commit,
             } => {
-                entries.truncate(self.acceptable(*previous, entries, *commit));
+                let taken = self.acceptable(from, *previous, entries, *commit);
+                if let Some(refused) = entries.get(taken).and_then(Entry::proposal) {
+                    self.check_late(refused, from);
+                }
+                entries.truncate(taken);
                 true
             }
             RaftMessage::Snapshot(chain) => {
@@ -161,7 +165,13 @@ impl<S: Store> Node<S> {
     }
 
     /// How many of `entries` we take. The leader sends the rest again.
-    fn acceptable(&self, previous: Position, entries: &[Entry], commit: u64) -> usize {
+    fn acceptable(
+        &self,
+        from: RelayId,
+        previous: Position,
+        entries: &[Entry],
+        commit: u64,
+    ) -> usize {
         let base = self.log().base.applied.index;
         let mut held = self.log().proposals_after(base).count() as u64;
         let held_until = self.log().last().index;
@@ -180,6 +190,8 @@ impl<S: Store> Node<S> {
                             index: *index,
                         },
                     )
+                    && (self.raft.raft.raft_log.match_term(*index, entry.term)
+                        || !self.refuses_as_late(proposal, from))
                     && (*index <= commit || !self.is_ahead(proposal.round, 2, now_ms))
             });
             timely && self.is_plausible(&entry.command)

@@ -1,5 +1,5 @@
 //! Writing before speaking. A healthy round costs each replica a sync of its log, and one of its pages.
-//! Among six it also costs one of the commit, unless that can go with the next round's entry, as on a slow disk.
+//! Among an even number it also costs one of the commit, unless that can go with the next round's entry, as on a slow disk.
 //!
 //! On a full disk the replica stalls: it keeps the unwritten state, ignores all input and tries
 //! again. To its peers it looks paused, so they elect another leader, and the archive stays open.
@@ -89,6 +89,7 @@ impl<S: Store> Node<S> {
             let echo = self.gate.report_of(to).map(|theirs| theirs.challenge);
             let report = Report {
                 echo,
+                rounds_held: self.rounds_held(),
                 ..self.report()
             };
             self.send(

@@ -30,13 +30,9 @@ impl<S: Store> Node<S> {
             let agreement = self.certifier.agreement(number);
             return agreement.map_or((), |agreement| agreement.note_voucher(from, hash));
         }
-        if let Body::Recalled {
-            number,
-            directory,
-            pages,
-        } = body
-        {
-            return self.handle_recalled(from, (number, directory), pages);
+        if let Body::Seen { directory, page } = body {
+            let shard = (&self.setup.directories, self.setup.shard);
+            return self.gate.shown.note(shard, (from, directory), page);
         }
         // Even a relay that has left the group gets our report, which is how it learns so.
         if let Body::Report {
@@ -48,6 +44,7 @@ impl<S: Store> Node<S> {
         if !self.peers().contains(&from) {
             return self.handle_former(from, body);
         }
+        self.reach.heard_ms.insert(from, now.steady_ms);
         let limit = self.counter_limit();
         incarnations.retain(|relay, count| count <= limit && self.was_ever_listed(relay));
         if self.gate.incarnations.is_behind(&incarnations)
@@ -65,7 +62,7 @@ impl<S: Store> Node<S> {
             Body::Report { report, .. } if report.term > limit => {}
             Body::Raft { term, message } if fresh => self.handle_raft(from, term, message),
             Body::Report { report, .. } => self.handle_report(from, report, fresh),
-            Body::Raft { .. } | Body::Vouch { .. } | Body::Recalled { .. } => {}
+            Body::Raft { .. } | Body::Vouch { .. } | Body::Seen { .. } => {}
             Body::Confirm { number, hash } => self.handle_confirmation(from, number, hash),
             Body::Signatures { number, signatures } => {
                 self.handle_signatures(from, number, signatures)
@@ -94,6 +91,7 @@ impl<S: Store> Node<S> {
         self.clock.tick(now, self.clock_tolerance_ms());
         self.clock.note_logged(self.last_round_time_ms(), now);
         self.tick_retreat();
+        self.give_up_unseconded();
         self.tick_gate();
         self.tick_reach();
         self.tick_watch();

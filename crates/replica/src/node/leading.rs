@@ -245,7 +245,7 @@ impl<S: Store> Node<S> {
         }
     }
 
-    /// Among six, only the replicas of the page before can confirm a page. So they stay until one
+    /// Among an even number, only the replicas of the page before can confirm a page. So they stay until one
     /// that names their successors is certified.
     fn needs_old_voters(&self, successors: &[RelayId]) -> bool {
         let last = (self.page_directory.unwrap_or(1)).max(self.chain.repaired_by);

@@ -4,10 +4,10 @@
 //! [`Node::tick`] every [`TICK_MS`]) and then calls [`Node::flush`], which writes what they changed
 //! and only then lets out what depends on it.
 
-mod alone;
 mod elections;
 mod flush;
 mod inputs;
+mod late;
 mod leading;
 mod pages;
 mod parts;

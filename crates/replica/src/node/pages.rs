@@ -151,14 +151,16 @@ impl<S: Store> Node<S> {
         }
         self.store.sync_pages()?;
         for certified in std::mem::take(&mut self.writes.unsynced) {
-            self.page_directory = certified.directory();
+            (self.page_directory, self.certified_round) =
+                (certified.directory(), Some(certified.round));
             emit(Event::Certified(certified));
         }
         while let Some(certified) = self.writes.backfilled.last() {
             self.store.put(certified)?;
             self.store.sync_pages()?;
             if certified.number.0 + 1 == self.store.pages().end {
-                self.page_directory = certified.directory();
+                (self.page_directory, self.certified_round) =
+                    (certified.directory(), Some(certified.round));
             }
             self.writes.backfilled.pop();
         }

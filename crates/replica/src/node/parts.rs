@@ -55,11 +55,13 @@ pub(super) struct Leadership {
     pub meant_to_stay: bool,
     /// For how long it has left elections to others, because of a round in its log that they refuse.
     pub stood_aside_ticks: usize,
+    /// When it last had no round that its followers refuse as late.
+    pub seconded_ms: u64,
     /// The newest round taken as leader. The log shows it only after the next flush.
     pub proposed: Option<Round>,
 }
 
-/// The certified page that must bear out a snapshot: its last.
+/// The certified page that must bear out a snapshot, or rounds that come late.
 #[derive(Default)]
 pub(super) struct Proof {
     pub wanted: Option<PageNumber>,

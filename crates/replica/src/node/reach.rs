@@ -24,6 +24,8 @@ const STALL_MS: u64 = 3_000;
 /// longer if they have a vote to spare.
 const RECOVERY_MS: u64 = 1_500;
 const SPARED_MS: u64 = 30_000;
+/// If taking it back has not helped in this long, a majority that is left tries without it again.
+const TRIAL_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct Reach {
@@ -40,6 +42,10 @@ pub(super) struct Reach {
     /// The most pages beyond our log that a peer has reported, and by when the next should follow.
     pages_elsewhere: u64,
     next_elsewhere_ms: u64,
+    /// When it last did without the dropped voters, and until when it will.
+    unneeded_ms: u64,
+    spared_until_ms: u64,
+    pub heard_ms: BTreeMap<RelayId, u64>,
     pub needed: BTreeSet<RelayId>,
 }
 
@@ -121,10 +127,21 @@ impl<S: Store> Node<S> {
             _ if **id == self.setup.me => own.trust != Trust::Lost,
             report => report.is_some_and(|it| it.trust != Trust::Lost && it.echo.is_some()),
         };
-        let has_spare = |set: &[RelayId]| {
-            set.is_empty()
-                || set.iter().filter(|it| stays(it) && is_able(it)).count() > majority(set.len())
+        let able = |set: &[RelayId]| set.iter().filter(|it| stays(it) && is_able(it)).count();
+        let has_spare = |set: &[RelayId]| set.is_empty() || able(set) > majority(set.len());
+        // A liar can keep reports from counting, by saying that their senders have restarted.
+        let is_heard = |id: &RelayId| {
+            let heard_ms = self.reach.heard_ms.get(id);
+            is_able(&id)
+                || heard_ms.is_some_and(|at_ms| now_ms - at_ms < TELL_EVERY_MS)
+                    && (self.gate.report_of(*id)).is_none_or(|it| it.trust != Trust::Lost)
         };
+        // A bare majority of an odd number may need the others to pass the gate.
+        let suffices = |set: &[RelayId]| {
+            let heard = set.iter().filter(|it| stays(it) && is_heard(it));
+            set.is_empty() || heard.count() > set.len().div_ceil(2)
+        };
+        let can_do_without = suffices(&group.voters) && suffices(&group.outgoing);
         let wait_ms = match has_spare(&group.voters) && has_spare(&group.outgoing) {
             true => SPARED_MS,
             false => RECOVERY_MS,
@@ -157,6 +174,15 @@ impl<S: Store> Node<S> {
         if now_ms - self.reach.calm_ms.max(back_ms) <= wait_ms || now_ms - back_ms < STALL_MS {
             dropped.retain(|it| self.reach.needed.contains(it));
         }
-        self.reach.needed = dropped;
+        let reach = &mut self.reach;
+        if reach.needed.is_empty() {
+            reach.unneeded_ms = now_ms;
+        } else if can_do_without && now_ms - reach.unneeded_ms.max(reach.calm_ms) > TRIAL_MS {
+            reach.spared_until_ms = now_ms + SPARED_MS;
+        }
+        if can_do_without && now_ms < reach.spared_until_ms {
+            dropped.clear();
+        }
+        reach.needed = dropped;
     }
 }

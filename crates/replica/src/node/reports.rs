@@ -9,6 +9,7 @@ use super::timing::APPENDS_IN_FLIGHT;
 use crate::chain::Command;
 use crate::gate::Gate;
 use crate::membership::{majority, raft_id};
+use crate::message::SEEN_REQUEST;
 use crate::position::Position;
 use crate::recovery::{Incarnations, Report, SURVEY_WAIT_MS, Trust, survey};
 use crate::store::{Promises, Store};
@@ -99,8 +100,23 @@ impl<S: Store> Node<S> {
 
             let peers = self.peers().into_iter().map(|peer| (peer, surveying));
             self.report_to.extend(peers);
-            self.ask_outsiders();
+            for follower in self.followers_to_ask().into_iter().flatten() {
+                if !self.gate.shown.has_answered(follower) {
+                    self.witness_requests.push((follower, SEEN_REQUEST.into()));
+                }
+            }
         }
+    }
+
+    /// The other relays, if this one is at the gate and no report tells of another voter.
+    pub(super) fn followers_to_ask(&self) -> Option<Vec<RelayId>> {
+        let own = (self.gate.trust != Trust::Sound).then(|| self.report())?;
+        let is_alone = own.membership.voters == [self.setup.me]
+            && own.membership.outgoing.is_empty()
+            && (self.gate.reports()).all(|(_, it)| it.commit.index <= own.commit.index);
+        let in_force = self.setup.directories.at_time(self.now.wall_ms);
+        let relays = in_force.working_relays().map(|it| it.id);
+        is_alone.then(|| relays.filter(|it| *it != self.setup.me).collect())
     }
 
     /// Surveys again until the floor is reached. Any survey's floor is safe, and the first may name
@@ -113,15 +129,15 @@ impl<S: Store> Node<S> {
         let reports = self.gate.reports().chain([(self.setup.me, &own)]).collect();
         let now_ms = self.now.steady_ms;
         let waited_ms = now_ms - self.gate.since_ms;
-        let found = if self.is_alone() {
-            survey(&reports, |_| Vec::new(), waited_ms).filter(|_| self.is_borne_out())
-        } else {
-            // Those who have answered get time to send a directory that lists successors.
-            survey(&reports, |it| self.successors_of(it), waited_ms).filter(|floor| {
-                !floor.is_doubtful
-                    || now_ms - *self.gate.doubted_ms.get_or_insert(now_ms) >= SURVEY_WAIT_MS
-            })
-        };
+        let is_borne_out = (self.followers_to_ask())
+            .is_none_or(|it| self.gate.shown.bears_out(own.pages_logged, &it, waited_ms));
+        let found = survey(&reports, |it| self.successors_of(it), waited_ms);
+        // Those who have answered get time to send a directory that lists successors.
+        let found = found.filter(|floor| {
+            is_borne_out
+                && (!floor.is_doubtful
+                    || now_ms - *self.gate.doubted_ms.get_or_insert(now_ms) >= SURVEY_WAIT_MS)
+        });
         #[cfg(test)]
         let found = crate::planted::floor(found, &own);
         if let Some(floor) = found {
@@ -152,7 +168,7 @@ impl<S: Store> Node<S> {
         }
     }
 
-    /// Describes the log as of the last flush.
+    /// Describes the log as of the last flush. What only peers need is added as it is sent.
     pub fn report(&self) -> Report {
         let raft_log = &self.raft.raft.raft_log;
         let (index, term) = raft_log.commit_info();
@@ -173,6 +189,8 @@ impl<S: Store> Node<S> {
             membership,
             pages_logged: self.pages_logged(),
             pages_archived: self.store.pages().end,
+            certified_round: self.certified_round,
+            rounds_held: Vec::new(),
             swept: is_settled && self.backfill.is_swept(),
             complete: is_settled && self.holds_every_page(),
             reluctant: self.is_reluctant() || !self.reaches_a_majority(),

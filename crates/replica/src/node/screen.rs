@@ -129,7 +129,7 @@ impl<S: Store> Node<S> {
         plausible && (unprovable || self.prove(leader, snapshot))
     }
 
-    /// Keeps `certified` if a snapshot waits for it.
+    /// Keeps `certified` if it has been asked for.
     pub(super) fn consider_as_proof(&mut self, certified: &Certified) {
         if self.proof.wanted == Some(certified.number)
             && let Some(heads) = certified.verify(&self.setup.directories, self.setup.shard)
@@ -162,6 +162,11 @@ impl<S: Store> Node<S> {
         if bears_out(&Tip::of(&self.chain)) || self.proof.found.as_ref().is_some_and(bears_out) {
             return true;
         }
+        self.ask_for_proof(leader, number);
+        false
+    }
+
+    pub(super) fn ask_for_proof(&mut self, leader: RelayId, number: u64) {
         if self.now.steady_ms >= self.proof.ask_again_ms {
             self.proof.ask_again_ms = self.now.steady_ms + PROOF_WAIT_MS;
             let asked_before = self.proof.wanted.replace(PageNumber(number)).is_some();
@@ -172,7 +177,6 @@ impl<S: Store> Node<S> {
                 self.consider_as_proof(&certified);
             }
         }
-        false
     }
 
     /// Whether steps that the directories allow lead from our membership to `next`.

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::{Directories, Identity, RelayId, Settings, Shard, SignedDirectory};
+use lantern_protocol::{Directories, Identity, RelayId, Round, Settings, Shard, SignedDirectory};
 use raft::eraftpb::HardState;
 use raft::{RawNode, StateRole};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::alone::Recall;
 use super::parts::{Leadership, Proof, Writes};
 use super::reach::Reach;
 use super::timing::{APPENDS_IN_FLIGHT, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_TICKS};
@@ -25,7 +24,7 @@ use crate::membership::{raft_id, relay_id};
 use crate::message::{Body, CATCH_UP_BYTES};
 use crate::patience::Patience;
 use crate::position::Position;
-use crate::recovery::Successor;
+use crate::recovery::{Standing, Successor};
 use crate::repair;
 use crate::scrub::Scrub;
 use crate::store::{Image, Store};
@@ -64,6 +63,8 @@ pub(crate) struct Node<S> {
     pub(super) scrub: Scrub,
     /// The version that the newest page in the archive names.
     pub(super) page_directory: Option<u32>,
+    /// That page's round.
+    pub(super) certified_round: Option<Round>,
     pub(super) proof: Proof,
     pub(super) leadership: Leadership,
     pub(super) watch: Watch,
@@ -79,7 +80,6 @@ pub(crate) struct Node<S> {
     pub(super) dismissed_by: BTreeMap<RelayId, u32>,
     /// When each relay that has left the group, and still runs, was last heard.
     pub(super) former: BTreeMap<RelayId, u64>,
-    pub(super) recall: Recall,
     pub(super) writes: Writes,
     /// Sent by the next flush.
     pub(super) outgoing: Vec<(RelayId, Body)>,
@@ -146,6 +146,7 @@ impl<S: Store> Node<S> {
             senders: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
             witness_requests: Vec::new(),
+            certified_round: newest.as_ref().map(|page| page.round),
             page_directory: newest.and_then(|page| page.directory()),
             scrub: Scrub::default(),
             proof: Proof::default(),
@@ -158,7 +159,6 @@ impl<S: Store> Node<S> {
             following_ms: None,
             challenge: rng.random(),
             dismissed_by: BTreeMap::new(),
-            recall: Recall::default(),
             former: BTreeMap::new(),
             outgoing: Vec::new(),
             report_to: BTreeMap::new(),
@@ -183,7 +183,7 @@ impl<S: Store> Node<S> {
 
     /// The rounds of a disputed page that `leader` sent and of those built on it, unless they are certified.
     #[cfg(test)]
-    pub fn disputed_rounds_from(&self, leader: RelayId) -> Vec<lantern_protocol::Round> {
+    pub fn disputed_rounds_from(&self, leader: RelayId) -> Vec<Round> {
         let dispute = (self.certifier.dissent.first).filter(|it| it.sent_by == Some(leader));
         dispute.map_or(Vec::new(), |it| self.certifier.rounds_from(it.page.0))
     }
@@ -237,15 +237,20 @@ impl<S: Store> Node<S> {
     pub(super) fn successors_of(&self, version: u32) -> Vec<Successor> {
         let now_ms = self.now.wall_ms.max(self.clock.wall_ms(self.now));
         let in_force = self.setup.directories.at_time(now_ms);
-        let has_held = move |it: &&SignedDirectory| {
-            it.version > version && it.version <= in_force.version && self.stands(it)
-        };
-        let successor = |id| Successor {
-            id,
-            is_listed: in_force.replicas(self.setup.shard).contains(&id),
-        };
-        let all = self.replicas_in(self.versions_since(version).filter(has_held));
-        all.map(successor).collect()
+        let now = in_force.settings.round_at(now_ms).max(in_force.activation);
+        let is_due = |it: &&SignedDirectory| it.version > version && it.activation <= now;
+        let mut successors = Vec::new();
+        for later in self.versions_since(version).filter(is_due) {
+            successors.extend(later.replicas(self.setup.shard).iter().map(|&id| {
+                let standing = match in_force.replicas(self.setup.shard).contains(&id) {
+                    true => Standing::Listed,
+                    false if self.stands(later) => Standing::Replaced,
+                    false => Standing::Withdrawn,
+                };
+                Successor { id, standing }
+            }));
+        }
+        successors
     }
 
     fn stands(&self, directory: &SignedDirectory) -> bool {

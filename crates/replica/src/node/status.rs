@@ -45,7 +45,10 @@ impl<S: Store> Node<S> {
             next_page: PageNumber(next_page),
             page_directory: self.page_directory,
             missing_pages: self.missing_pages(),
-            lost_pages: self.lost_pages(),
+            lost_pages: match self.followers_to_ask() {
+                Some(_) => self.gate.shown.beyond(self.pages_logged()),
+                None => 0,
+            },
             repaired_pages: self.backfill.repaired,
             needed: self.reach.needed.iter().copied().collect(),
             outgoing: membership.outgoing.clone(),

@@ -1,7 +1,7 @@
 //! Random fault schedules, and the return to health that must follow each.
 //!
 //! Crashes, pauses and network faults are unlimited. Faults that destroy flushed data stay within
-//! what recovery promises to survive: a minority of disks at a time, or one if the loss is silent.
+//! what recovery promises to survive: two disks at a time that are no majority, or one if the loss is silent.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -330,7 +330,8 @@ impl Schedule {
             .filter(|(index, _)| **index != target)
             .collect();
         let silent = damage.is_silent() || others.iter().any(|(_, (other, _))| other.is_silent());
-        if others.len() < (self.replicas - 1) / 2 && (others.is_empty() || !silent) {
+        // Every majority must keep one good disk.
+        if others.len() < (self.replicas / 2).min(2) && (others.is_empty() || !silent) {
             world.read_archive(target)?;
             let earlier = self.damaged.get(&target).map(|(earlier, _)| *earlier);
             let worst = earlier

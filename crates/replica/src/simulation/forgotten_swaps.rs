@@ -62,60 +62,99 @@ fn so_does_a_backup_whose_directory_is_as_old_as_its_log() -> Outcome {
         .try_for_each(|damages| (0..2).try_for_each(|seed| forget_a_swap(damages, 2_000, seed)))
 }
 
-/// As above, but `hide` keeps the old three from counting the successor.
-fn forget_a_successor(damages: [Damage; 2], hide: impl FnOnce(&mut World)) {
-    let mut world = after_swaps(3, 1, 1).unwrap();
-    world.kill(3);
+type Hide = fn(&mut World, usize);
+
+/// Ways to keep the old replicas from counting the successor, with the two disks that forget it.
+const HIDINGS: [([Damage; 2], Hide); 3] = [
+    ([Restore, Wipe], withdraw_the_swap),
+    ([Restore, Wipe], take_the_directories_back),
+    ([Rollback, Rollback], replace_the_successor_too),
+];
+
+fn withdraw_the_swap(world: &mut World, count: usize) {
+    let swap = world.directories.latest();
+    let mut withdrawal = swap.successor(swap.activation);
+    withdrawal.shards = world.directories.version(1).unwrap().shards.clone();
+    let signed = withdrawal.sign(&world.local.federation).unwrap();
+    world.directories.add(signed).unwrap();
+    (0..count).for_each(|index| world.spread_directories(index));
+}
+
+fn take_the_directories_back(world: &mut World, count: usize) {
+    let old = world.machines[count - 1].directories.clone();
+    (0..2).for_each(|index| world.machines[index].directories = old.clone());
+}
+
+fn replace_the_successor_too(world: &mut World, count: usize) {
+    world.replace(count - 1, 0);
+    (0..count + 2).for_each(|index| world.spread_directories(index));
+    world.start(count + 1);
+}
+
+/// The successor is off, two disks go back to before the swap, and the replaced relay returns.
+fn forget_a_successor(count: usize, hiding: usize, off: &[usize]) -> Result<World, Violation> {
+    let (mut world, (damages, hide)) = (after_swaps(count, 1, 1)?, HIDINGS[hiding]);
+    world.kill(count);
     for (index, damage) in damages.into_iter().enumerate() {
         world.damage(index, damage);
     }
-    hide(&mut world);
-    (0..3).for_each(|index| world.start(index));
-    let outcome = world.run_for(45_000);
-    let has_forked = matches!(outcome, Err(Violation::Fork(_)));
-    assert!(!has_forked, "open bug: forgotten-successor");
-    outcome.unwrap();
+    hide(&mut world, count);
+    off.iter().for_each(|&index| world.kill(index));
+    ((0..count).filter(|it| !off.contains(it))).for_each(|index| world.start(index));
+    world.run_for(45_000).map(|()| world)
+}
+
+/// A third replica knew of the swap. It says so, or the others wait for it.
+#[test]
+fn among_four_and_six_no_successor_is_forgotten() -> Outcome {
+    for (count, knowers) in [(4, &[2][..]), (6, &[2, 3, 4])] {
+        for hiding in 0..HIDINGS.len() {
+            forget_a_successor(count, hiding, &[])?.settle()?;
+        }
+        for hiding in 0..2 {
+            forget_a_successor(count, hiding, knowers)?.settle()?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "open bug: forgotten-successor")]
-fn two_disks_that_are_rolled_back_fork_nothing_though_the_successor_was_replaced_too() {
-    forget_a_successor([Rollback, Rollback], |world| {
+fn old_disks_of_three_fork_nothing_though_the_swap_was_withdrawn_after_it_happened() -> Outcome {
+    let world = forget_a_successor(3, 0, &[])?;
+    assert!((0..3).all(|it| world.status(it).unwrap().role == Role::Recovering));
+    Ok(())
+}
+
+/// A limit that docs/threat-model.md states. Each fork has a twin with no swap, in which the old three
+/// have the same disks and directories and must go on.
+#[test]
+fn two_bad_disks_of_three_are_a_majority_and_can_forget_a_successor() -> Outcome {
+    for (hiding, (damages, hide)) in HIDINGS.into_iter().enumerate().skip(1) {
+        let forked = forget_a_successor(3, hiding, &[]).map(drop);
+        assert!(matches!(forked, Err(Violation::Fork(_))), "{forked:?}");
+
+        let mut world = running_among(3, 1);
+        world.proposing = false;
+        world.run_for(1_000)?;
+        (0..3).for_each(|index| world.back_up(index));
+        (0..3).for_each(|index| world.cut_power(index));
         world.replace(2, 0);
-        (0..5).for_each(|index| world.spread_directories(index));
-        world.start(4);
-    });
-}
-
-#[test]
-#[should_panic(expected = "open bug: forgotten-successor")]
-fn old_disks_fork_nothing_though_no_relay_in_reach_has_the_newer_directory() {
-    forget_a_successor([Restore, Wipe], |world| {
-        let old = world.machines[2].directories.clone();
-        (0..2).for_each(|index| world.machines[index].directories = old.clone());
-    });
-}
-
-#[test]
-#[should_panic(expected = "open bug: forgotten-successor")]
-fn old_disks_fork_nothing_though_the_swap_was_withdrawn_after_it_happened() {
-    forget_a_successor([Restore, Wipe], |world| {
-        let swap = world.directories.latest();
-        let mut withdrawal = swap.successor(swap.activation);
-        withdrawal.shards = world.directories.version(1).unwrap().shards.clone();
-        let signed = withdrawal.sign(&world.local.federation).unwrap();
-        world.directories.add(signed).unwrap();
-        (0..3).for_each(|index| world.spread_directories(index));
-    });
+        (0..2).for_each(|index| world.spread_directories(index));
+        for (index, damage) in damages.into_iter().enumerate() {
+            world.damage(index, damage);
+        }
+        hide(&mut world, 3);
+        (0..3).for_each(|index| world.start(index));
+        world.proposing = true;
+        world.publish(8, 45_000)?;
+    }
+    Ok(())
 }
 
 #[test]
 fn any_two_old_disks_lose_nothing_whoever_is_off_when_replaced_relays_return() {
-    assert_each_passes(seeds(), |seed| {
-        let (count, dead) = (
-            [3, 3, 3, 5, 6][seed as usize % 5],
-            1 + seed as usize / 2 % 2,
-        );
+    let lose_two = |count: usize, seed: u64| {
+        let dead = 1 + seed as usize / 2 % 2;
         let mut world = after_swaps(count, dead, seed)?;
         let mut listed = world.listed();
         listed.shuffle(&mut world.rng);
@@ -134,7 +173,9 @@ fn any_two_old_disks_lose_nothing_whoever_is_off_when_replaced_relays_return() {
         }
         world.run_for(20_000)?;
         world.settle()
-    });
+    };
+    assert_each_passes(seeds(), |it| lose_two([3, 3, 3, 5, 6][it as usize % 5], it));
+    assert_each_passes(seeds(), |seed| lose_two(4, seed));
 }
 
 /// Two sound replicas show that there has been no swap.
@@ -151,8 +192,8 @@ fn one_of_three_that_reboots_does_not_wait_for_a_successor() -> Outcome {
 }
 
 #[test]
-fn a_power_cut_waits_for_no_successor_that_is_only_planned_nor_for_one_among_five() -> Outcome {
-    for (count, after_rounds) in [(3, 1_000), (5, 0), (6, 0)] {
+fn a_power_cut_waits_for_no_successor_that_is_only_planned_nor_for_one_among_more() -> Outcome {
+    for (count, after_rounds) in [(3, 1_000), (4, 0), (5, 0), (6, 0)] {
         let mut world = running_among(count as u8, 1);
         world.replace(2, after_rounds);
         (0..count).for_each(|index| world.spread_directories(index));

@@ -92,7 +92,10 @@ fn a_connected_majority_publishes_while_the_rest_stay_faulty() {
 
 /// A relay is replaced, dead or alive, while the others reboot one at a time.
 fn replace_during_reboots(seed: u64, drops_replaced: bool) -> Outcome {
-    let replicas = [3, 5, 6][seed as usize % 3];
+    replace_among([3, 5, 6][seed as usize % 3], seed, drops_replaced)
+}
+
+fn replace_among(replicas: usize, seed: u64, drops_replaced: bool) -> Outcome {
     let mut world = World::new(seed, replicas as u8, None);
     world.network.drops_replaced = drops_replaced;
     world.publish(8, 30_000)?;
@@ -100,8 +103,8 @@ fn replace_during_reboots(seed: u64, drops_replaced: bool) -> Outcome {
         world.rng.random_range(0..replicas),
         world.rng.random_range(0..8),
     );
-    // A reboot needs both peers among three, three among five, and three among six.
-    let spare = replicas.max(4) - 4;
+    // A reboot needs the reports of half of the replicas, rounded up.
+    let spare = replicas - 1 - replicas.div_ceil(2);
     let mut dead = Vec::from_iter(0..replicas);
     dead.shuffle(&mut world.rng);
     dead.truncate(spare);
@@ -136,6 +139,13 @@ fn pages_go_on_when_a_relay_is_replaced_during_reboots_and_loses_its_links() {
     for seed in [197, 236, 257] {
         replace_during_reboots(seed, true).unwrap();
     }
+}
+
+#[test]
+fn so_they_do_among_two_and_four() {
+    super::assert_each_passes(super::seeds(), |seed| {
+        replace_among([2, 4][seed as usize % 2], seed, seed / 2 % 2 == 0)
+    });
 }
 
 #[test]

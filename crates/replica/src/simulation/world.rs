@@ -17,7 +17,7 @@ use super::network::{Network, Packet};
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::memory::disk::{Contents, SharedDisk};
-use crate::message::{Body, Envelope, RaftMessage, RecallRequest, WitnessRequest};
+use crate::message::{Body, Envelope, RaftMessage, SEEN_REQUEST, WitnessRequest};
 use crate::node::{Node, Setup, TICK_MS};
 use crate::store::{Image, Store};
 use crate::{Event, Role, Status, Witness, last_repair};
@@ -450,7 +450,7 @@ impl World {
                 assert!(
                     body.is_some()
                         || WitnessRequest::decode(&message).is_some()
-                        || RecallRequest::decode(&message).is_some(),
+                        || message == SEEN_REQUEST,
                     "replicas send well-formed messages"
                 );
                 if let Some(Body::Signatures { number, signatures }) = &body {
@@ -474,9 +474,8 @@ impl World {
                 Ok(())
             }
             Event::Certified(page) => {
-                let pages = Vec::from_iter(page.pages.iter().map(|(_, page)| page.clone()));
                 let follower = self.machines.last_mut().unwrap();
-                (follower.witness).note_pages(&follower.directories, SHARD, &pages);
+                (follower.witness).note_page(&follower.directories, SHARD, &page.pages[0].1);
                 self.checker
                     .served(&page, &self.directories, self.latest_ms())
             }

@@ -60,7 +60,9 @@ fn alerts_are_saved_while_a_lone_replicas_successor_copies_the_archive() {
             (!matches!(&frame, Frame::Raft(_, it) if has_it(it))).then_some(frame)
         }
     }
-    let mut world = one_shard(2, Selection::Rota);
+    let mut plan = plan_of_one_shard(2, Selection::Rota);
+    plan.replicas = Some(1);
+    let mut world = running(&plan, 1);
     world.run(110 * ROUND_MS);
     let old = first_leader(&world);
     let (new, directory) = (RelayId(1 - old.0), world.keys.directory.clone());

@@ -22,6 +22,8 @@ fn rounds(world: &World, shard: u16, (from_ms, to_ms): (u64, u64)) -> BTreeSet<R
 fn federation(relays: u16, organizers: usize, seed: u64) -> World {
     let plan = Plan {
         relays,
+        // Five relays then each hold every shard, as earlier releases had it.
+        replicas: (relays == 5).then_some(5),
         shards: relays,
         buckets: relays,
         pace: 4,

@@ -3,7 +3,7 @@
 use super::world::World;
 
 fn five_with_two_dead(options: &str) -> World {
-    let mut world = World::founded_with(5, options);
+    let mut world = World::founded_earlier(5, 5, options);
     world.deliver("ana", "first");
     world.kill("r3");
     world.kill("r4");
@@ -26,12 +26,12 @@ fn two_of_five_relays_that_are_gone_are_retired_and_alerts_go_out_again() {
 
 #[test]
 fn a_relay_that_is_retired_alive_keeps_its_shards_until_the_dead_have_lost_theirs() {
-    let mut world = World::founded_with(5, "--buckets 1 --selection rota");
+    let mut world = World::founded_earlier(5, 5, "--buckets 1 --selection rota");
     world.kill("r0");
     world.kill("r1");
     world.change("retire-relay 0 1 4");
     world.rebalance();
-    assert_eq!(world.newest().settings.replicas, 1);
+    assert_eq!(world.newest().settings.replicas, 2);
     world.deliver("ana", "two-left");
 }
 

@@ -117,8 +117,8 @@ fn three_relays_become_twelve_and_then_six_others_with_nothing_lost() {
 }
 
 #[test]
-fn one_replica_becomes_three_and_then_one_on_a_newcomer() {
-    let mut world = World::founded_with(2, "--buckets 1");
+fn one_replica_becomes_four_and_then_two_on_the_newcomers() {
+    let mut world = World::founded_earlier(2, 1, "--buckets 1");
     world.deliver("ana", "one");
     (2..4).for_each(|relay| world.init_relay(relay));
     world.change("add-relay r2/request.json r3/request.json");
@@ -127,14 +127,14 @@ fn one_replica_becomes_three_and_then_one_on_a_newcomer() {
         world.start_relay(relay);
     }
     world.rebalance();
-    assert_eq!(world.newest().settings.replicas, 3);
-    world.deliver("ana", "three");
+    assert_eq!(world.newest().settings.replicas, 4);
+    world.deliver("ana", "four");
 
     world.change("retire-relay 0 1");
-    world.rebalance();
-    assert_eq!(world.newest().settings.replicas, 1);
+    world.rebalance_with("--yes");
+    assert_eq!(world.newest().settings.replicas, 2);
     (0..2).for_each(|relay| world.kill(&format!("r{relay}")));
-    world.deliver("ana", "one-again");
+    world.deliver("ana", "two");
     assert_eq!(
         world.pages(world.newest().shards[0][0])[0]
             .page

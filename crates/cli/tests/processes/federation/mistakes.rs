@@ -50,7 +50,7 @@ fn the_default_settings_fit_the_rosters() {
     for (roster, options, buckets, peak) in [
         (400, "", 1, 400),
         (40_000, "", 40, 40_000),
-        (2_000_000, "", 256, 600_000),
+        (2_000_000, "--yes", 256, 600_000),
         (500, "--peak 600000", 256, 600_000),
     ] {
         let said = world.ok(&format!(
@@ -233,9 +233,10 @@ fn the_pace_leaves_slack_on_the_uplink_and_says_what_the_peak_then_takes() {
     world.ok("fed retire-relay 5");
     assert!(world.newest().settings.pace < pace);
     assert!(!world.ok("fed set --fit-mbit 10000").contains("take about"));
+    world.refused("fed set --fit-mbit 100", "would fill 227%");
     assert!(
         world
-            .ok("fed set --fit-mbit 100")
+            .ok("fed set --fit-mbit 100 --yes")
             .contains("no page is smaller")
     );
     world.refused("fed set --pace 3", "at least 4");

@@ -79,7 +79,7 @@ fn a_relay_changes_its_addresses_and_keeps_its_key() {
 
 #[test]
 fn the_only_replica_of_a_shard_is_replaced_with_the_key_offline() {
-    let mut world = World::founded_with(2, "--buckets 1");
+    let mut world = World::founded_earlier(2, 1, "--buckets 1");
     world.deliver("ana", "first");
     let before = world.pages(RelayId(0));
     world.init_relay(2);
@@ -91,7 +91,10 @@ fn the_only_replica_of_a_shard_is_replaced_with_the_key_offline() {
         let version = world.newest().version;
         world.wait_for_page_after(version - 1);
         world.wait_until_clean();
-        if world.ok("fed --offline rebalance --in 1").contains("Done.") {
+        if world
+            .ok("fed --offline rebalance --in 1 --yes")
+            .contains("Done.")
+        {
             break;
         }
         world.ok("fed publish");

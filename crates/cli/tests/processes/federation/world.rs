@@ -9,7 +9,8 @@ use std::time::Duration;
 use lantern_cluster::{Family, ReservedPort};
 use lantern_phone::Client;
 use lantern_protocol::{
-    Bucket, CertifiedPage, DirectoryStore, Header, PageNumber, RelayId, SignedDirectory,
+    Bucket, CertifiedPage, Directory, DirectoryStore, Header, Identity, PageNumber, RelayId,
+    SignedDirectory,
 };
 use serde_json::Value;
 
@@ -40,6 +41,21 @@ impl World {
     }
 
     pub fn founded_with(count: usize, options: &str) -> Self {
+        Self::founded_as(count, options, |_| {})
+    }
+
+    /// With the replicas that a release up to 0.5.0 would have given each shard.
+    pub fn founded_earlier(count: usize, replicas: u8, options: &str) -> Self {
+        Self::founded_as(count, options, |world| {
+            let key = Identity::load(&world.path("federation/federation.key")).unwrap();
+            let mut it = Directory::clone(&world.newest());
+            it.settings.replicas = replicas;
+            let first = Directory::first(it.name, &key, it.settings, it.relays, it.organizers);
+            world.store().save(&first.sign(&key).unwrap()).unwrap();
+        })
+    }
+
+    fn founded_as(count: usize, options: &str, alter: impl FnOnce(&Self)) -> Self {
         let mut world = Self::new();
         (0..count).for_each(|relay| world.init_relay(relay));
         world.ok("org --dir ana init --name Ana --roster 500");
@@ -50,6 +66,7 @@ impl World {
             "fed found --name Mutual {settings} {relays} ana/request.json"
         ));
         assert!(costs.contains("MB a day") && costs.contains("look the same"));
+        alter(&world);
         for relay in 0..count {
             world.hand_directories_to(relay);
             world.ok(&format!("relay --dir r{relay} found"));
@@ -178,7 +195,11 @@ impl World {
     }
 
     pub fn rebalance(&mut self) {
-        self.start("rebalance", "fed rebalance --in 1 --yes");
+        self.rebalance_with("");
+    }
+
+    pub fn rebalance_with(&mut self, options: &str) {
+        self.start("rebalance", &format!("fed rebalance --in 1 {options}"));
         let log = self.path("rebalance.log");
         self.wait_for("the last step", || {
             fs::read_to_string(&log).unwrap().contains("Done.")

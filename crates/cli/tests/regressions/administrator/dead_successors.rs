@@ -40,12 +40,12 @@ fn retiring_a_dead_newcomer_ends_the_wait_after_a_power_cut_during_a_growth() {
         world.start_relay(relay);
     }
     world.wait_until_clean();
-    reboot_during_a_step(world, RelayId(4));
+    reboot_during_a_step(world, RelayId(3));
 }
 
 #[test]
 fn retiring_a_dead_newcomer_ends_the_wait_after_a_power_cut_during_a_move() {
-    let world = World::founded_with(4, "--buckets 1");
+    let world = World::founded_earlier(4, 3, "--buckets 1");
     let voters = world.newest().shards[0].clone();
     world.change(&format!("retire-relay {}", voters[2]));
     let spare = (0..4).map(RelayId).find(|it| !voters.contains(it));

@@ -13,9 +13,9 @@ use crate::federation_world::World;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Two relays, an alert that is saved, and the shard's one replica.
+/// Two relays, an alert that is saved, and the one replica that releases up to 0.5.0 gave their shard.
 fn lone() -> (World, RelayId) {
-    let world = World::founded_with(2, "--buckets 1");
+    let world = World::founded_earlier(2, 1, "--buckets 1");
     world.deliver("ana", "before");
     let replica = world.newest().shards[0][0];
     (world, replica)
@@ -91,20 +91,7 @@ fn put_the_snapshot_back(world: &mut World, replica: RelayId) {
 }
 
 #[test]
-fn a_lone_replica_with_an_old_disk_takes_its_pages_back_from_the_other_relay() {
-    let (mut world, replica) = lone();
-    save_after_a_snapshot(&mut world, replica);
-    world.kill(&format!("r{replica}"));
-    let pages = world.pages(RelayId(1 - replica.0));
-    put_the_snapshot_back(&mut world, replica);
-    world.wait_for("new pages", || world.pages(replica).len() > pages.len());
-    let now = world.pages(replica);
-    assert!(pages.iter().zip(&now).all(|(a, b)| a.page == b.page));
-    world.deliver("ana", "after");
-}
-
-#[test]
-fn with_the_pages_gone_from_both_it_waits_and_a_repair_says_what_is_lost() {
+fn a_lone_replica_with_an_old_disk_waits_and_a_repair_says_what_is_lost() {
     let (mut world, replica) = lone();
     save_after_a_snapshot(&mut world, replica);
     let other = 1 - replica.0;

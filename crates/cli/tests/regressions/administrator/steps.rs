@@ -77,8 +77,10 @@ fn a_volunteer_who_is_later_than_another_shards_first_page_can_still_found() {
         "fed found --name Mutual --buckets 4 --round-ms 500 {relays} ana/request.json"
     ));
     world.ok("fed recovery-key recovery.key --in 1");
-    for relay in 0..4 {
-        if relay == 3 {
+    let mut order = [0, 1, 2, 3];
+    order.sort_by_key(|it| !world.newest().shards[0].contains(&RelayId(*it as u16)));
+    for relay in order {
+        if relay == order[3] {
             world.wait_for("pages", || !world.pages(RelayId(0)).is_empty());
         }
         world.hand_directories_to(relay);
@@ -105,7 +107,7 @@ fn a_relay_listens_on_the_ports_that_are_in_force() {
 
 #[test]
 fn after_growth_one_relays_key_certifies_nothing() {
-    let mut world = World::founded_with(2, "--buckets 1");
+    let mut world = World::founded_earlier(2, 1, "--buckets 1");
     world.init_relay(2);
     world.change("add-relay r2/request.json");
     world.hand_directories_to(2);

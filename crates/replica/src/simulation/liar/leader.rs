@@ -14,7 +14,7 @@ use crate::simulation::world::{DAY_MS, ROUND_MS, World};
 pub const DAY_ROUNDS: u64 = DAY_MS as u64 / ROUND_MS;
 
 /// The numbers of replicas that each lie is told to.
-pub const SIZES: [u8; 2] = [5, 6];
+pub const SIZES: [u8; 3] = [5, 6, 4];
 
 pub struct Liar {
     pub world: World,

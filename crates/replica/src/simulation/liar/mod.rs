@@ -2,10 +2,10 @@
 //! still do.
 
 mod attested;
+mod even;
 mod forks;
+mod late;
 mod leader;
-mod open;
 mod random;
 mod screened;
-mod six;
 mod stalls;

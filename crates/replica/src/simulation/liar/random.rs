@@ -143,9 +143,9 @@ fn run(replicas: u8, seed: u64) -> Result<bool, Violation> {
             liar.world.repair(end, 0);
             liar.world.settle().map(|()| true)
         }
-        // The checker looks for this last. Six may end a dispute by themselves.
-        Err(Violation::Dissent) if replicas == 6 => {
-            let mut statuses = (1..=6).filter_map(|index| liar.world.status(index));
+        // The checker looks for this last. An even number may end a dispute by themselves.
+        Err(Violation::Dissent) if replicas.is_multiple_of(2) => {
+            let mut statuses = (1..=replicas.into()).filter_map(|index| liar.world.status(index));
             let is_over = statuses.all(|it| it.dissenters.is_empty());
             is_over.then_some(false).ok_or(Violation::Dissent)
         }
@@ -161,6 +161,16 @@ fn shards_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
 #[test]
 fn shards_of_six_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
     assert_little_harm(6);
+}
+
+#[test]
+fn shards_of_four_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
+    assert_little_harm(4);
+}
+
+#[test]
+fn shards_of_two_that_were_told_random_lies_lose_nothing() {
+    crate::simulation::assert_each_passes(seeds(), |seed| run(2, seed).map(drop));
 }
 
 fn assert_little_harm(replicas: u8) {

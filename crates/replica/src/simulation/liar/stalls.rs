@@ -52,7 +52,8 @@ fn rounds_that_were_held_past_a_revocation_are_not_published() {
     for replicas in SIZES {
         let as_released = [Flaw::KeepsIdleLeader, Flaw::TakesHeldRounds];
         assert_eq!(held_rounds_published(replicas, &as_released, 0), 16);
-        for early in [0, 1] {
+        // A majority must be left that lacks them.
+        for early in 0..=usize::from(replicas > 4) {
             assert_eq!(held_rounds_published(replicas, &[], early), 0);
             // The liar is also passed over, which could hide that its rounds would be taken.
             assert_eq!(held_rounds_published(replicas, &as_released[..1], early), 0);
@@ -134,7 +135,7 @@ fn replicas_that_were_passed_over_lead_again_when_no_other_can() -> Outcome {
         world.run_for(16_000)?;
         assert_eq!(world.leader(), Some(2));
         world.proposing = true;
-        (2..4).for_each(|index| world.kill(index));
+        (2..2 + usize::from(replicas - 1) / 2).for_each(|index| world.kill(index));
         world.publish(3, 8_000)?;
         world.settle()
     })
@@ -158,14 +159,15 @@ fn a_replica_that_was_passed_over_and_stood_in_vain_follows_again() -> Outcome {
         let term = world.machines[2].node.as_ref().unwrap().report().term;
         let message = RaftMessage::TakeOver;
         envelope.body = Body::Raft { term, message };
-        let (from, to, bytes) = (2, 0, envelope.encode());
+        // Of four, only the last leader is passed over.
+        let (from, to, bytes) = (2, usize::from(replicas == 4), envelope.encode());
         world.network.deliver_at(Packet { from, to, bytes }, 0);
         world.run_for(5_000)?;
-        assert!(!world.status(0).unwrap().current);
+        assert!(!world.status(to).unwrap().current);
         let before = world.checker.pages();
         world.run_for(30_000)?;
-        assert!(world.status(0).unwrap().current);
-        assert_ne!(world.leader(), Some(0));
+        assert!(world.status(to).unwrap().current);
+        assert_ne!(world.leader(), Some(to));
         assert!(world.checker.pages() - before >= 28_000 / ROUND_MS);
         Ok(())
     })

@@ -25,7 +25,7 @@ struct Run {
 /// Organizer -5 sends "hello" at 100 ms to members 1 and 2, and to 9, who is not on her roster.
 fn stage() -> Stage {
     let mut settings = Settings::sized_for(4, 10);
-    (settings.buckets, settings.shards) = (1, 1);
+    (settings.buckets, settings.shards, settings.replicas) = (1, 1, 3);
     let addresses = vec![(String::new(), String::new()); 4];
     let federation = founding::local(settings, &addresses, &[1], &mut rand::rng()).unwrap();
     let send = Send {

@@ -1,6 +1,4 @@
-//! Six replicas, of which any four go on.
-
-use lantern_protocol::RelayId;
+//! Shards of two, four and six, in which any two majorities share two replicas.
 
 use super::checker::Violation;
 use super::faults::{self, Clocks, Damage};
@@ -21,6 +19,83 @@ fn random_fault_schedules_of_six_lose_nothing_and_end_healthy() {
 #[test]
 fn four_connected_replicas_publish_while_the_rest_stay_faulty() {
     assert_each_passes(seeds(), |seed| outlast_a_minority_of(6, seed));
+}
+
+#[test]
+fn random_fault_schedules_of_four_lose_nothing_and_end_healthy() {
+    for clocks in [Clocks::Minority, Clocks::Any] {
+        assert_each_passes(seeds(), |seed| faults::run_among(4, seed, clocks).map(drop));
+    }
+}
+
+#[test]
+fn random_fault_schedules_of_two_lose_nothing_and_end_healthy() {
+    for clocks in [Clocks::Minority, Clocks::Any] {
+        assert_each_passes(seeds(), |seed| faults::run_among(2, seed, clocks).map(drop));
+    }
+}
+
+#[test]
+fn three_of_four_publish_while_the_other_stays_faulty() {
+    assert_each_passes(seeds(), |seed| outlast_a_minority_of(4, seed));
+}
+
+#[test]
+fn three_of_four_go_on_after_one_or_all_of_them_reboot() -> Outcome {
+    for rebooted in [0..1, 2..3, 0..3] {
+        let mut world = running_among(4, 1);
+        world.kill(3);
+        world.publish(4, 5_000)?;
+        rebooted.clone().for_each(|index| world.cut_power(index));
+        rebooted.for_each(|index| world.start(index));
+        world.publish(4, 9_000)?;
+        world.settle()?;
+    }
+    Ok(())
+}
+
+/// No other relay runs, and the peer is off when the old disk starts.
+#[test]
+fn one_of_two_notices_an_old_disk_though_no_relay_followed_its_pages() -> Outcome {
+    for damage in [Damage::Wipe, Damage::Restore, Damage::Rollback] {
+        for (old, peer) in [(0, 1), (1, 0)] {
+            let mut world = running_among(2, 3);
+            world.network.isolate(&[0, 1], world.machines.len());
+            world.back_up(old);
+            world.publish(10, 30_000)?;
+            world.cut_power(peer);
+            world.damage(old, damage);
+            world.start(old);
+            world.run_for(20_000)?;
+            assert_eq!(world.status(old).unwrap().role, Role::Recovering);
+            world.start(peer);
+            world.publish(4, 10_000)?;
+            world.settle()?;
+        }
+    }
+    Ok(())
+}
+
+/// The one that is left can vote nobody in.
+#[test]
+fn a_repair_gives_one_of_two_a_new_peer_and_the_dead_one_may_return() -> Outcome {
+    for dead in 0..2 {
+        let mut world = running_among(2, 1);
+        world.proposing = false;
+        world.run_for(ROUND_MS)?;
+        world.cut_power(dead);
+        world.repair(world.checker.pages(), dead);
+        [1 - dead, 2]
+            .into_iter()
+            .for_each(|index| world.spread_directories(index));
+        world.start(2);
+        world.proposing = true;
+        world.publish(8, 15_000)?;
+        world.start(dead);
+        world.publish(8, 5_000)?;
+        world.settle()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -83,22 +158,6 @@ fn two_lost_disks_wait_while_two_peers_are_down_and_without_the_gate_fork() -> O
     BUG.set(Some(Bug::TrustsItsDisk));
     let outcome = lose_disks_with_two_peers_down(Damage::Restore, &[2, 3]).map(drop);
     assert!(matches!(outcome, Err(Violation::Fork(_))), "{outcome:?}");
-    Ok(())
-}
-
-#[test]
-fn a_shard_grows_to_six_and_shrinks_again_without_a_gap() -> Outcome {
-    let mut world = running_among(5, 1);
-    for listed in [0..6, 1..6] {
-        let listed = Vec::from_iter(listed.map(RelayId));
-        world.amend(|next| {
-            (next.settings.replicas, next.shards) = (listed.len() as u8, vec![listed])
-        });
-        world.start_all();
-        world.proposing = true;
-        world.publish(20, 23 * ROUND_MS)?;
-        world.settle()?;
-    }
     Ok(())
 }
 

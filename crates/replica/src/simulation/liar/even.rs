@@ -1,4 +1,4 @@
-//! Among six replicas a liar forks nothing, even with the network and the power on its side.
+//! Among two, four or six replicas a liar forks nothing, even with the network and the power on its side.
 
 use lantern_protocol::{Certificate, Hash, RelayId, Shard};
 use rand::RngExt;
@@ -114,7 +114,11 @@ fn equivocate(replicas: u8, seed: u64) -> Outcome {
         liar.learn_of_restarts();
         let world = &mut liar.world;
         followers.shuffle(&mut world.rng);
-        let audience = &followers[..world.rng.random_range(2..5)];
+        let sizes = match replicas {
+            5.. => 2..5,
+            _ => 1..followers.len() + 1,
+        };
+        let audience = &followers[..world.rng.random_range(sizes)];
         world.network.heal();
         if world.rng.random_bool(0.7) {
             world.network.isolate(audience, count);
@@ -157,6 +161,53 @@ fn no_split_of_six_forks_whatever_is_cut_or_restarted() {
 }
 
 #[test]
+fn nor_does_any_split_of_four_or_two() {
+    assert_each_passes(seeds(), |seed| equivocate(4, seed));
+    assert_each_passes(seeds(), |seed| equivocate(2, seed));
+    let forks = |seed| matches!(equivocate(3, seed), Err(Violation::Fork(_)));
+    assert!((0..1_000).any(forks), "the same liar forks three");
+}
+
+/// Some are told of a page under the old version, and the others of one under the new.
+#[test]
+fn no_step_from_an_even_size_makes_a_second_majority() {
+    const STEPS: [(usize, usize); 6] = [(2, 3), (2, 4), (4, 2), (4, 3), (4, 6), (6, 4)];
+    assert_each_passes(seeds(), |seed| {
+        let (from, to) = STEPS[seed as usize % STEPS.len()];
+        let mut liar = Liar::among(from as u8, seed);
+        let (world, count) = (&mut liar.world, from.max(to));
+        // Newcomers have the log, as learners would.
+        let log = world.machines[1].disk.0.borrow().contents.clone();
+        (from..to)
+            .for_each(|index| world.machines[index].disk.0.borrow_mut().contents = log.clone());
+        let (mut old, mut new) = (Vec::from_iter(1..from), Vec::from_iter(from..count));
+        old.shuffle(&mut world.rng);
+        new.extend(old.split_off(world.rng.random_range(1..from)));
+        world.network.isolate(&old, world.machines.len());
+        liar.signs = liar.world.rng.random();
+        liar.branch(&old)?;
+        let listed = Vec::from_iter((0..to as u16).map(RelayId));
+        (liar.world).amend(|it| (it.settings.replicas, it.shards) = (to as u8, vec![listed]));
+        liar.world.start_all();
+        liar.hold_for(600)?;
+        if !new.is_empty() {
+            liar.branch_under(2, &new)?;
+        }
+        liar.hold_for(LONG_MS)?;
+        match liar.certifiable() {
+            0 | 1 => Ok(()),
+            _ => Err(Violation::Fork(liar.chain.next_page)),
+        }
+    });
+}
+
+#[test]
+fn three_of_four_that_were_told_different_pages_go_on_by_themselves() {
+    let splits: [&[&[usize]]; 3] = [&[&[1], &[2], &[3]], &[&[1, 2], &[3]], &[&[1], &[2, 3]]];
+    assert_each_passes(seeds(), |seed| go_on_after(4, &splits, seed));
+}
+
+#[test]
 fn followers_that_were_told_different_pages_go_on_by_themselves() {
     let splits: [&[&[usize]]; 5] = [
         &[&[1], &[2], &[3], &[4], &[5]],
@@ -165,24 +216,27 @@ fn followers_that_were_told_different_pages_go_on_by_themselves() {
         &[&[1], &[2, 3, 4], &[5]],
         &[&[1], &[2, 3, 4, 5]],
     ];
-    assert_each_passes(seeds(), |seed| {
-        let mut liar = Liar::among(6, seed);
-        liar.signs = seed % 2 == 0;
-        for audience in splits[seed as usize % splits.len()] {
-            liar.branch(audience)?;
-        }
-        liar.world.proposing = true;
-        liar.world.publish(8, 20_000)?;
-        let is_well =
-            |status: Status| status.current && status.dissenters.iter().all(|it| it.0 == 0);
-        (liar.world).run_until(20_000, "all five", |it| {
-            (1..6).filter_map(|n| it.status(n)).all(is_well)
-        })?;
-        match liar.certifiable() {
-            0 | 1 => Ok(()),
-            _ => Err(Violation::Fork(liar.chain.next_page)),
-        }
-    });
+    assert_each_passes(seeds(), |seed| go_on_after(6, &splits, seed));
+}
+
+fn go_on_after(replicas: u8, splits: &[&[&[usize]]], seed: u64) -> Outcome {
+    let mut liar = Liar::among(replicas, seed);
+    liar.signs = seed.is_multiple_of(2);
+    for audience in splits[seed as usize % splits.len()] {
+        liar.branch(audience)?;
+    }
+    liar.world.proposing = true;
+    liar.world.publish(8, 20_000)?;
+    let is_well = |status: Status| status.current && status.dissenters.iter().all(|it| it.0 == 0);
+    (liar.world).run_until(20_000, "all followers", |it| {
+        (1..replicas.into())
+            .filter_map(|n| it.status(n))
+            .all(is_well)
+    })?;
+    match liar.certifiable() {
+        0 | 1 => Ok(()),
+        _ => Err(Violation::Fork(liar.chain.next_page)),
+    }
 }
 
 /// Had the pair signed, they could not drop their page, and the other three would be too few.
@@ -307,16 +361,21 @@ fn pages_go_on_while_a_follower_keeps_unseating_leaders() {
 
 #[test]
 fn a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement() {
-    assert_each_passes(seeds(), |seed| {
-        let mut liar = Liar::among(SIZES[seed as usize % 2], seed);
+    let cut_off = |replicas, within_ms, seed: u64| {
+        let mut liar = Liar::among(replicas, seed);
         let lie = HECKLES[seed as usize % 3];
         liar.world.network.drops_replaced = true;
         heckle(&mut liar, lie, 10_000)?;
         liar.denounce(0);
-        heckle(&mut liar, lie, 20_000)?;
+        heckle(&mut liar, lie, within_ms)?;
         match heckle(&mut liar, lie, 20_000)? {
             38.. => liar.world.settle(),
             _ => Err(Violation::Stuck(liar.world.describe())),
         }
+    };
+    assert_each_passes(seeds(), |seed| {
+        cut_off(SIZES[seed as usize % 2], 20_000, seed)
     });
+    // With no vote to spare, three of four first try whether it helps to take it back.
+    assert_each_passes(seeds(), |seed| cut_off(4, 30_000, seed));
 }
