@@ -5,6 +5,7 @@ import {
   answer,
   button,
   card,
+  compared,
   copies,
   demo,
   go,
@@ -44,7 +45,7 @@ step("her text goes to her audience, and the question names the colleague's", as
   await now();
   org("edit", alert, "--group", "south");
   await button("Send").click();
-  await see(/It is now for the group .south., and was for the group .north/);
+  assert.deepEqual(await compared("south"), ["the group north", "the group south", "the group north"]);
   await answer("Yes, use mine");
   await reaches("ada", "your rent arrears");
   await settle();
@@ -58,8 +59,9 @@ step("the question shows a mended translation, and she can start again from it",
   await now();
   org("edit", alert, "--one-text", ...spanish("A las seis."));
   await button("Send").click();
-  await see(/The text for .*Spanish.* is now .*A las seis/);
+  assert.deepEqual(await compared("Spanish"), ["A las siete.", "A las seis.", "A las siete."]);
   await answer("Start again from theirs");
+  await page.locator("#samples").getByText("A las seis").waitFor();
   await now();
   await button("Send").click();
   await reaches("ada", "A las seis.");
@@ -175,7 +177,11 @@ step("a change to an alert that a colleague has sent to others stays with her au
   org("edit", alert, "--group", "south", "--at", "1s");
   await reaches("chen", "Keys on Monday.");
   await message().fill("North: your keys.");
-  await see(/Your draft is now a new alert.*It is now for the group .south/s);
+  await see("Your draft is now a new alert");
+  assert.deepEqual(await compared("south", page.locator("#send-notice")), [
+    "the group north",
+    "the group south",
+  ]);
   await now();
   await button("Send").click();
   await reaches("ada", "North: your keys.");
@@ -262,9 +268,13 @@ step("a change for one person does not become a correction of a replacement for 
   const theirs = send("--corrects", alert, "--all", "Debts in general.");
   await message().fill("Ada's debt.");
   await see("Your draft is now");
-  assert.match(await page.locator("#send-notice").innerText(), /a new alert.*It is now for everyone/s);
-  await see("Choose who it is for");
-  await message().fill("");
+  assert.match(await page.locator("#send-notice").innerText(), /a new alert.*everyone/s);
+  await see("Goes to 1 person");
+  await now();
+  await button("Send").click();
+  await reaches("ada", "Ada's debt.");
+  await settle();
+  assert.doesNotMatch(inbox("chen"), /Ada's debt/);
   org("cancel", theirs);
 });
 
@@ -284,7 +294,7 @@ step("nor does a correction for one person, and she can start again from theirs"
     else send("--corrects", second, "--all", `${room} three.`);
     await button("Send").click();
     const dialog = page.getByRole("alertdialog");
-    await dialog.getByText("It is now for everyone").waitFor();
+    assert.equal((await compared("everyone"))[1], "everyone");
     assert.deepEqual(await dialog.getByRole("button").allInnerTexts(), [
       "Go back",
       "Start again from theirs",
@@ -329,10 +339,11 @@ step("someone whom she chose and then gave up does not become her audience", asy
   org("cancel", alert);
   await message().fill("Fence for Ada alone.");
   await see("Your draft is now a new alert");
-  await see(/Choose who it is for|Goes to/);
-  assert.equal(await page.locator("#send-person").inputValue(), "");
-  await message().fill("");
   await now();
+  await button("Send").click();
+  await reaches("ada", "Fence for Ada alone.");
+  await settle();
+  assert.doesNotMatch(inbox("chen"), /Fence/);
 });
 
 /** Presses a button of a card that Sent has had no time to bring up to date.
@@ -360,14 +371,13 @@ step("she is asked about an edit that came just before she pressed Edit", async 
   await reaches("ada", "Hall four.");
 });
 
-step("and about one that came just before she pressed Correct", async () => {
+step("and Correct starts from one that came just before she pressed it", async () => {
   const first = send("--to", "ada", "--wait", "Path one.");
   const alert = send("--corrects", first, "--at", "2h", "Path two.");
   await pressJustAfter(() => org("edit", alert, "Path three."), "Path one", "Correct:");
+  await page.locator("#sample").getByText("Path three").waitFor();
   await message().fill("Path four.");
   await button("Send").click();
-  await page.getByRole("alertdialog").getByText("Path three").waitFor();
-  await answer("Yes, use mine");
   await card("Path four").waitFor();
 });
 

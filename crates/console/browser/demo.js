@@ -57,7 +57,7 @@ export async function startDemo() {
         .map(Number),
     /** A new phone's reply code. @param {string} phone @param {string} invitation */
     join: (phone, invitation) =>
-      lantern("member", "join", "--dir", phone, "--federation", "directories", invitation),
+      lantern("member", "join", "--dir", phone, "--federation", "directories", "--someone-else", invitation),
     /** Runs a phone that has joined, until the demo stops. @param {string} phone */
     run: (phone) =>
       phones.push(spawn(LANTERN, ["member", "run", "--dir", phone], { cwd: root, stdio: "ignore" })),

@@ -2,7 +2,21 @@
 
 import assert from "node:assert/strict";
 import { PASSPHRASE } from "./demo.js";
-import { answer, button, card, copies, go, inspect, logIn, org, page, see, step, write } from "./session.js";
+import {
+  answer,
+  button,
+  card,
+  compared,
+  copies,
+  go,
+  inspect,
+  logIn,
+  org,
+  page,
+  see,
+  step,
+  write,
+} from "./session.js";
 
 const HERS = "a passphrase of her own";
 const message = () => page.getByLabel("Message");
@@ -30,7 +44,11 @@ step("a form that was left open asks before it replaces a colleague's edit", asy
   await see("Goes to 1 person");
   org("edit", alert, "Meet at seven.");
   await button("Save changes").click();
-  await see(/Since you began, it was changed.*The text is now .*Meet at seven/s);
+  assert.deepEqual(await compared("seven"), [
+    "Meet at six.",
+    "Meet at seven.",
+    "Meet at six, and bring chairs.",
+  ]);
   await inspect("stale");
   await answer("Go back");
   assert.deepEqual([copies("Meet at seven"), copies("bring chairs")], [1, 0]);
@@ -50,7 +68,7 @@ step("so does a correction, and an urgent alert's stays urgent", async () => {
   await message().fill("Use the east stairs.");
   send("--corrects", alert, "Use the south stairs.");
   await button("Send").click();
-  await see(/it was corrected.*The text is now .*south stairs/s);
+  assert.equal((await compared("south stairs"))[1], "Use the south stairs.");
   await answer("Yes, use mine");
   await card("south stairs")
     .getByText(/Corrected by .*east stairs/)

@@ -5,14 +5,14 @@ import {
   answer,
   button,
   card,
+  compared,
   demo,
   go,
-  inbox,
   logIn,
   org,
   page,
   paste,
-  reaches,
+  reachesOnly,
   see,
   step,
 } from "./session.js";
@@ -48,17 +48,6 @@ async function rewrite(from, to) {
   await page.getByRole("radio", { name: "Now" }).check();
 }
 
-/** @param {string} text @param {string[]} readers @param {string[]} others */
-async function reachesOnly(text, readers, others) {
-  for (const phone of readers) await reaches(phone, text);
-  const mark = `Mark ${Date.now()}.`;
-  org("send", "--all", "--yes", "--wait", mark);
-  for (const phone of others) {
-    await reaches(phone, mark);
-    assert.ok(!inbox(phone).includes(text), `${phone} has it`);
-  }
-}
-
 step("her text does not go to the id's next holder, and the question names both", async () => {
   await logIn();
   enrol("12", "Ines");
@@ -68,15 +57,8 @@ step("her text does not go to the id's next holder, and the question names both"
   swap("12", "13");
   org("edit", alert, "--to", "12");
   await button("Send").click();
-  await page
-    .getByRole("alertdialog")
-    .getByText(/It is now for .Jon., and was for .Ines/)
-    .waitFor();
+  assert.deepEqual(await compared("Jon"), ["Ines (13)", "Jon (12)", "Ines (13)"]);
   await answer("Yes, use mine");
-  await see("Choose who it is for");
-  await page.locator("#find-person").fill("Ines");
-  await see("Goes to 1 person");
-  await button("Send").click();
   await reachesOnly("Your arrears.", ["Ines"], ["Jon"]);
 });
 
@@ -86,7 +68,8 @@ step("another id for the same person is no change of audience", async () => {
   swap("12", "13");
   org("edit", alert, "Keys at two.");
   await button("Send").click();
-  assert.doesNotMatch(await page.getByRole("alertdialog").innerText(), /It is now for/);
+  assert.deepEqual(await compared("Keys at two"), ["Keys at one.", "Keys at two.", "Keys at three."]);
+  assert.equal(await page.getByRole("cell", { name: "To", exact: true }).count(), 0);
   await answer("Yes, use mine");
   await reachesOnly("Keys at three.", ["Ines"], ["Jon"]);
 });

@@ -8,7 +8,7 @@ import axe from "axe-core";
 import jsqr from "jsqr";
 import { PASSPHRASE, startBrowser, startDemo } from "./demo.js";
 
-const TIMEOUT_MS = 60_000;
+const TIMEOUT_MS = Number(process.env.TIMEOUT_MS ?? 60_000);
 
 const browser = await startBrowser();
 export const demo = await startDemo();
@@ -28,16 +28,37 @@ export function step(name, work) {
   test(name, async (context) => {
     if (failed) return context.skip();
     failed = true;
-    await work().catch(async (error) => {
-      if (process.env.SCREENSHOTS)
-        await page.screenshot({
-          path: `${process.env.SCREENSHOTS}/failed-${process.pid}.png`,
-          fullPage: true,
-        });
-      throw error;
-    });
+    await work().catch(picture);
     failed = false;
   });
+}
+
+/** A test that needs no other, and begins newly logged in. @param {string} name @param {() => Promise<void>} work */
+export function scene(name, work) {
+  test(name, async () => {
+    // The page's own code would write its drafts back.
+    await page.goto(`${demo.url}/icon.svg`);
+    await page.evaluate("sessionStorage.clear()");
+    await logIn();
+    await work().catch(picture);
+  });
+}
+
+/** @param {Error} error */
+async function picture(error) {
+  const folder = process.env.SCREENSHOTS;
+  if (folder) await page.screenshot({ path: `${folder}/failed-${Date.now()}.png`, fullPage: true });
+  throw error;
+}
+
+/** A tab of another login. @param {string} name */
+export async function colleague(name) {
+  const passphrase = "a passphrase of her own";
+  await demo.api("logins", { name, passphrase });
+  const tab = await (await browser.newContext()).newPage();
+  tab.setDefaultTimeout(TIMEOUT_MS);
+  await logIn(demo.url, name, passphrase, tab);
+  return tab;
 }
 
 /** @param {string} name */
@@ -47,8 +68,8 @@ export const see = (text) => page.getByText(text).filter({ visible: true }).firs
 /** @param {string} name */
 export const go = (name) => page.getByRole("link", { name, exact: true }).click();
 /** @param {string} text */
-export const card = (text) =>
-  page.locator("#sent-lists li.card", { has: page.locator(".message", { hasText: text }) });
+export const card = (text, tab = page) =>
+  tab.locator("#sent-lists li.card", { has: tab.locator(".message", { hasText: text }) });
 /** @param {string} text */
 export const copies = (text) =>
   demo.lantern("org", "sent", "--json", "--dir", "organizer").split(text).length - 1;
@@ -62,6 +83,17 @@ export async function reaches(phone, text) {
   while (!inbox(phone).includes(text)) {
     assert.ok(Date.now() < deadline, `${phone} never showed ${text}`);
     await sleep(250);
+  }
+}
+
+/** Once the others have read past it. @param {string} text @param {string[]} readers @param {string[]} others */
+export async function reachesOnly(text, readers, others) {
+  for (const phone of readers) await reaches(phone, text);
+  const mark = `Mark ${Date.now()}.`;
+  org("send", "--all", "--yes", "--wait", mark);
+  for (const phone of others) {
+    await reaches(phone, mark);
+    assert.ok(!inbox(phone).includes(text), `${phone} has it`);
   }
 }
 
@@ -92,12 +124,13 @@ export async function write(audience, text) {
   await page.getByLabel("Message").fill(text);
 }
 
-/** Presses Print, and waits until the browser is asked to. A real print dialog would never close. */
-export async function printSlips(answer = "Printed") {
-  const asked = page.evaluate(() => new Promise((resolve) => Object.assign(window, { print: resolve })));
-  await button("Print").click();
-  await asked;
-  await page.getByRole("alertdialog").getByRole("button", { name: answer, exact: true }).click();
+/** Presses Print, waits until the browser is asked to, and gives any answer. A real print dialog would
+ * never close. */
+export async function printSlips(reply = "Printed", tab = page) {
+  await tab.evaluate("void (printed = new Promise((resolve) => (window.print = resolve)))");
+  await tab.getByRole("button", { name: "Print", exact: true }).click();
+  await tab.evaluate("printed");
+  if (reply) await answer(reply, tab);
 }
 
 /** What a camera would read from a slip. @param {string} name */
@@ -115,9 +148,15 @@ export async function scan(name) {
   return jsqr.default(Uint8ClampedArray.from(pixels.split(","), Number), size, size)?.data ?? "";
 }
 
+export const question = (tab = page) => tab.getByRole("alertdialog");
 /** @param {string} name */
-export const answer = (name) =>
-  page.getByRole("alertdialog").getByRole("button", { name, exact: true }).click();
+export const answer = (name, tab = page) => question(tab).getByRole("button", { name, exact: true }).click();
+/** The cells of a row of a comparison, after its heading. @param {string} what */
+export async function compared(what, place = question()) {
+  const cells = place.locator(".comparison tr", { hasText: what }).locator("td");
+  await cells.first().waitFor();
+  return (await cells.allInnerTexts()).slice(1).map((it) => it.replaceAll(/[\u2068\u2069]/g, "").trim());
+}
 
 /** @param {string} text */
 export async function chooseList(text) {

@@ -15,9 +15,9 @@
  * @typedef {{values: string[], text: string}} Variant
  * @typedef {{field: string, variants: Variant[]}} Texts
  * @typedef {{value: string, people: number}} Tally
- * @typedef {{to?: Audience, kind: string, text: string, merge: boolean, urgent: boolean, key?: string,
+ * @typedef {{to?: Audience, kind: string, text: string, merge: boolean, urgent: boolean, key?: string, confirm?: string,
  *   send_ms: number | null, expires_ms: number | null, corrects: string | null, texts: Texts | null}} Draft
- * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null,
+ * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null, ended_ms: number | null,
  *   to_uids: Audience, to_hash: string,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
  *   corrected_by: string | null, latest: string | null, expected_ms: number | null, slowed: boolean,
@@ -31,6 +31,7 @@
  */
 
 const TOKEN = "lantern-session";
+const MOST_IN_A_LIST = 10_000;
 
 export class Problem extends Error {
   /** @param {{status: number, error: string, refusal?: object | null, people?: Affected}} answer */
@@ -86,13 +87,17 @@ function find(path) {
 /** @param {string} uid @returns {Promise<Listed | null>} */
 export const findPerson = (uid) => find(`people/${encodeURIComponent(uid)}`);
 
-/** What to call one of an alert's `to_uids`. An alert from before release 0.4 may have words in its place.
- * @param {string} uid */
-export async function calledNow(uid) {
-  if (!uid.startsWith("uid:")) return uid;
-  const person = (await findPerson(uid))?.person;
-  return person ? person.name || person.id : "someone who has left";
+/** Each of these people, or null for one who has left. @param {string[]} uids @returns {Promise<(Listed | null)[]>} */
+export async function lookUp(uids) {
+  const pages = [];
+  for (let done = 0; done < uids.length; done += MOST_IN_A_LIST)
+    pages.push(await post("lookups", uids.slice(done, done + MOST_IN_A_LIST)));
+  return pages.flat();
 }
+
+/** Everyone else on her phone. A list of people has only the first few. @param {Listed} listed @returns {Promise<Named[]>} */
+export const sharers = async ({ uid, shares_phone_with }) =>
+  shares_phone_with.length > 0 ? get(`people/${encodeURIComponent(uid)}/sharers`) : [];
 
 /** Names her only while she is as she was read. @param {{uid: string, version: string}} it */
 export const asSeen = ({ uid, version }) => `${uid}@${version}`;

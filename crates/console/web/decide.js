@@ -100,7 +100,7 @@ export const wholeList = (title, lines, tone = "bubble") =>
   lines.length > 0 &&
   make("div", { className: tone }, make("strong", {}, title), scrolling(title, inLines(lines)));
 
-/** The same for a list that is fetched as she reads on.
+/** The same for a list that is fetched as she reads on. Its `count` is infinite if that is not known.
  * @param {string} title @param {number} count @param {string[]} first @param {() => Promise<string[]>} nextPage */
 export function pagedList(title, count, first, nextPage) {
   const [box, rest] = [
@@ -110,7 +110,10 @@ export function pagedList(title, count, first, nextPage) {
   let left = count;
   const note = (/** @type {string[]} */ page) => {
     left = page.length > 0 ? left - page.length : 0;
-    [rest.textContent, rest.hidden] = [`Show more of the other ${number(left)}`, left <= 0];
+    [rest.textContent, rest.hidden] = [
+      left < Infinity ? `Show more of the other ${number(left)}` : "Show more",
+      left <= 0,
+    ];
   };
   note(first);
   act(rest, async () => {
@@ -120,7 +123,7 @@ export function pagedList(title, count, first, nextPage) {
     note(page);
   });
   const failure = make("p", { className: "error", role: "alert" });
-  return make("div", { className: "bubble answering" }, make("strong", {}, title), box, rest, failure);
+  return make("div", { className: "bubble answering paged" }, make("strong", {}, title), box, rest, failure);
 }
 
 /** @param {string[]} headings @param {(Node | string)[][]} rows */

@@ -35,7 +35,9 @@ export function smallButton(label, subject, work) {
 export function complain(place, problem) {
   const text = problem instanceof Error ? problem.message : String(problem);
   const around = place.closest(":is(form, dialog, section, .answering):has([role=alert])");
-  const alert = around?.querySelector("[role=alert]");
+  const alert = around?.querySelector(
+    around.matches(".paged") ? "[role=alert]" : "[role=alert]:not(.paged *)",
+  );
   alert?.replaceChildren(text.charAt(0).toUpperCase() + text.slice(1));
   return alert;
 }
@@ -82,8 +84,9 @@ export function coalesced(place, work) {
  * @param {HTMLSelectElement} menu @param {string[][]} choices values and labels */
 export function offer(menu, choices) {
   const chosen = menu.value;
-  const option = (/** @type {string[]} */ [value, label]) =>
-    new Option(label, value, false, value === chosen);
+  const at = choices.findIndex(([value]) => value === chosen);
+  const option = (/** @type {string[]} */ [value, label], /** @type {number} */ index) =>
+    new Option(label, value, false, index === at);
   menu.replaceChildren(...choices.map(option));
 }
 

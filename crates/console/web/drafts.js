@@ -1,9 +1,13 @@
 // What she has written and not yet sent. It lasts as long as this tab, reloads and logins included.
-// A new alert, each correction and each change to a scheduled alert have a draft of their own.
+// Each new alert, correction and change to a scheduled alert has a draft of its own.
 // Browsers write a tab's storage to disk, so drafts are sealed with a key that only her login gets.
 
 /** @import {Alert, Draft} from "./api.js" */
 import { findAlert, get } from "./api.js";
+import { excerpt, make } from "./dom.js";
+import { differing } from "./merge.js";
+import { chosen, content, keepsAudience } from "./send-values.js";
+import { labelled } from "./texts.js";
 
 /**
  * @typedef {object} Written
@@ -11,9 +15,11 @@ import { findAlert, get } from "./api.js";
  *   first try, since a copy of the tab may go on to another alert
  * @property {"new" | "correct" | "edit"} purpose
  * @property {Alert} [original]
- * @property {Alert} [seen] the original's last correction when she began, if it had any
- * @property {string} [mix] the original's mix as the form had it when she began
- * @property {number} [wasFor] how many that mix was for, once it has been put back in the form
+ * @property {Alert} [seen] the newest version of it that she has been shown
+ * @property {string} [mix] the original's audience, as the form's box for several would hold it
+ * @property {Record<string, string>} [begun] the values that she began from
+ * @property {boolean} [ownAudience] it is a correction for people of her own choosing
+ * @property {number} [wasFor] how many it was for when she began, unless she has chosen others since
  * @property {Record<string, string>} values of the form's controls, by name
  * @property {string} [person] how the chosen person is listed
  * @property {Draft} [tried] what was posted, until the answer comes
@@ -94,33 +100,30 @@ export function active() {
   return state.all[state.active];
 }
 
-/** Turns to the draft about `original`, which begins with `values` unless it was begun before.
- * @param {"correct" | "edit"} purpose @param {{original: Alert, seen?: Alert, mix?: string}} about
- * @param {Record<string, string>} values */
-export function turnTo(purpose, about, values) {
-  state.active = `${purpose} ${about.original.alert}`;
-  const begun = state.all[state.active];
-  if (!begun || !isWritten(begun)) state.all[state.active] = { purpose, ...about, values };
+/** Makes it the draft in the form. Others stay, if they have anything of hers. @param {Written} written */
+export function turnTo(written) {
+  for (const [name, it] of Object.entries(state.all))
+    if (it !== written && !isWritten(it)) delete state.all[name];
+  state.active = nameOf(written) || freeName(written);
+  state.all[state.active] = written;
   save();
+}
+
+/** The same after a reload, so that a try's bare key is found again. @param {Written} written */
+function freeName({ purpose, original }) {
+  let name = original ? `${purpose} ${original.alert}` : NEW;
+  while (name in state.all) name += "+";
+  return name;
 }
 
 /** Makes a change to an alert that is no longer scheduled into a correction of it, or else into a new alert.
  * @param {Written} written @param {Alert | undefined} original */
 export function repurpose(written, original) {
-  const name = original ? `correct ${original.alert}` : NEW;
   // What she saw stays, so that she is asked about whatever has changed since.
   const seen = original && (written.seen ?? written.original);
-  Object.assign(written, { purpose: original ? "correct" : "new", original, seen });
-  if (!(name in state.all && isWritten(state.all[name]))) {
-    delete state.all[nameOf(written)];
-    [state.all[name], state.active] = [written, name];
-  }
-  return forgetTry(written);
-}
-
-export function turnToNew() {
-  state.active = NEW;
-  save();
+  forgetTry(written);
+  delete state.all[nameOf(written)];
+  turnTo(Object.assign(written, { purpose: original ? "correct" : "new", original, seen }));
 }
 
 /** @param {Written} written */
@@ -140,26 +143,48 @@ export function forgetRefusals(test) {
   save();
 }
 
-/** Whether it has words of her own, or a try whose answer was lost. @param {Written} written */
-const isWritten = ({ values, original, tried }) =>
-  Boolean(
-    tried ||
-      (values.text?.trim() && values.text !== original?.text) ||
-      (values.texts && values.texts !== JSON.stringify(original?.texts)),
+/** Whether it has anything of her own, or a try whose answer was lost. @param {Written} written */
+function isWritten(written) {
+  const { values, original, begun, tried } = written;
+  if (tried) return true;
+  if (original && begun)
+    return differing(content(begun), content(values)).length > 0 || !keepsAudience(written);
+  return Boolean(values.text?.trim() || values.texts || (values.to === "mix" && chosen(values).length > 0));
+}
+
+/** @param {Written} written */
+export function title({ purpose, values: { text } }) {
+  const what = { new: "A new alert", correct: "A correction", edit: "A change to a scheduled alert" }[
+    purpose
+  ];
+  return text?.trim() ? `${what}: ${excerpt(text)}` : `${what}, with no message yet`;
+}
+
+/** Its title, and any texts that are not whole in that. @param {Written} written */
+export function whole(written) {
+  const { text = "", texts } = written.values;
+  const rest = labelled({ text, texts: JSON.parse(texts || "null") }).filter(
+    (it) => !title(written).includes(it.text),
   );
+  return [
+    title(written),
+    ...rest.map((it) => make("p", { className: "bubble message", dir: "auto" }, it.text)),
+  ];
+}
 
 export const unsent = () => Object.values(state.all).filter(isWritten);
 
 export const canBeKept = () => key !== undefined;
 
 /** Discards the drafts about alerts that have been erased, by anyone, since they hold those texts.
- * Returns whether the active draft was one. */
+ * Returns whether there were any. */
 export async function discardErased() {
-  let wasActive = false;
+  let hasDiscarded = false;
   for (const written of Object.values(state.all)) {
-    if (!written.original || (await findAlert(written.original.alert))) continue;
-    wasActive ||= written === active();
+    const quoted = new Set([written.original, written.seen].flatMap((it) => it?.alert ?? []));
+    if ((await Promise.all([...quoted].map(findAlert))).every(Boolean)) continue;
+    hasDiscarded = true;
     discard(written);
   }
-  return wasActive;
+  return hasDiscarded;
 }

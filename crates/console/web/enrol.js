@@ -1,14 +1,15 @@
 // Enrolment: invitations out on paper, and reply codes back.
 
 /** @import {Identified, Listed, Named, PeoplePage, Status} from "./api.js" */
-import { asSeen, findPerson, get, Problem, post } from "./api.js";
-import { asked, confirmed } from "./decide.js";
-import { $, act, complain, make, names, number, own, people } from "./dom.js";
+import { asSeen, findPerson, get, Problem, post, sharers } from "./api.js";
+import { confirmed, guardUnload, insisted, paragraphs, wholeList } from "./decide.js";
+import { $, act, complain, make, nameAndId, names, number, own, people } from "./dom.js";
 
 /** Twenty sheets of paper. */
 const BATCH = 120;
 const CODES_IN_A_REQUEST = 2000;
-const SHOWN_OUTCOMES = 20;
+/** More people than this are named in a list, and not in a line. */
+const IN_A_LINE = 20;
 const [dialog, nextBatch, note] = [
   $("dialog", "invitations"),
   $("button", "invitations-next"),
@@ -16,10 +17,11 @@ const [dialog, nextBatch, note] = [
 ];
 const [codes, result] = [$("textarea", "codes"), $("div", "replies-result")];
 const [renewal, slips] = [$("button", "invitations-renew"), $("ul", "slips")];
-/** Those whose slips are shown, as they were then. @type {string[]} */
+const kept = $("div", "invitations-kept");
+/** Those whose slips are shown, as they were then. @type {(Identified & {version: string})[]} */
 let shown = [];
-/** The uids of those of the batch who had no invitation before. @type {Set<string>} */
-let uninvited = new Set();
+/** Its slips are for the printer, whereas one person's can be handed over on the screen. */
+let isBatch = false;
 let showNext = async () => {};
 /** Reads the batch that is shown again. */
 let showAgain = async () => {};
@@ -27,10 +29,10 @@ let showAgain = async () => {};
 /** @param {Named} it */
 const slipHead = ({ id, name }) => make("p", {}, make("strong", {}, own(name)), " ", own(id));
 
-/** Makes their invitations, which marks them as invited. @param {string[]} ids */
-async function show(ids, renew = false) {
-  /** @type {(Named & {uid: string, version: string, invitation: string})[]} */
-  const invited = await post("invitations", { ids, renew }).catch(async (problem) => {
+/** Makes their invitations, which marks them as invited.
+ * @param {"invitations" | "prints"} route @param {{uid: string, version: string}[]} some @param {boolean} renew */
+const invite = (route, some, renew) =>
+  post(route, { ids: some.map(asSeen), renew }).catch(async (problem) => {
     if (!(problem instanceof Problem) || ![404, 409].includes(problem.status)) throw problem;
     if (renew)
       throw new Error(
@@ -39,6 +41,9 @@ async function show(ids, renew = false) {
     await showAgain();
     throw new Error("Someone changed the list meanwhile. Check it, and try again.");
   });
+
+/** @param {(Identified & {version: string, invitation: string})[]} invited */
+async function show(invited) {
   /** @type {string[]} */
   const pictures = await post(
     "qr",
@@ -68,14 +73,15 @@ async function show(ids, renew = false) {
       make("code", {}, invitation),
     ),
   );
-  open(invited.map(asSeen), made, true);
-  return invited;
+  open(invited, made, true);
 }
 
-/** @param {string[]} ids @param {HTMLLIElement[]} items @param {boolean} areMade */
-function open(ids, items, areMade) {
+/** @param {typeof shown} some @param {HTMLLIElement[]} items @param {boolean} areMade */
+function open(some, items, areMade) {
   slips.replaceChildren(...items);
-  [shown, renewal.hidden] = [ids, !areMade];
+  [shown, renewal.hidden] = [some, !areMade];
+  $("button", "invitations-print").hidden = some.length === 0;
+  kept.replaceChildren();
   complain(dialog, "");
   dialog.showModal();
 }
@@ -84,21 +90,20 @@ function open(ids, items, areMade) {
 export async function inviteOne(listed) {
   // The list may have been on the screen for hours.
   const now = (await findPerson(listed.uid)) ?? listed;
-  const { person, standing, shares_phone_with } = now;
-  const shared = `It is shared with ${names(shares_phone_with)}, and you will then be asked about that. `;
-  const text =
-    "The old phone gets alerts until you enter the new phone's reply code. " +
-    (shares_phone_with.length > 0 ? shared : "") +
-    "If it was stolen, cut it off first, under Edit.";
+  const { person, standing } = now;
+  const text = [
+    "The old phone gets alerts until you enter the new phone's reply code. If it was stolen, cut it off first, under Edit.",
+    wholeList("You will then be asked about those who share it", (await sharers(now)).map(nameAndId)),
+  ];
   if (
     standing === "enrolled" &&
     !(await confirmed(`Invite a new phone for ${names([person])}?`, text, "Invite"))
   )
     return;
-  nextBatch.hidden = true;
+  [nextBatch.hidden, isBatch] = [true, false];
   note.textContent = "Hand it over in person: it works for whoever answers it first.";
   showAgain = async () => {};
-  await show([asSeen(now)]);
+  await show(await invite("invitations", [now], false));
 }
 
 /** Those whom the list's filter leaves and who have not enrolled, a batch at a time. Nobody is
@@ -120,9 +125,9 @@ export async function inviteEveryone(filter, from = 0, done = 0) {
   nextBatch.hidden = end === all;
   showNext = () => inviteEveryone(filter, page.next ?? 0, end);
   showAgain = () => inviteEveryone(filter, from, done);
-  uninvited = new Set(page.people.filter((it) => !it.has_invitation).map((it) => it.uid));
+  isBatch = true;
   open(
-    page.people.map(asSeen),
+    page.people.map(({ uid, version, person }) => ({ uid, version, ...person })),
     page.people.map((it) => make("li", {}, slipHead(it.person))),
     false,
   );
@@ -150,34 +155,26 @@ function called(it) {
 
 /** @param {string} start @param {string[]} who */
 function summary(start, who) {
-  const listed = [...who.slice(0, SHOWN_OUTCOMES), ...(who.length > SHOWN_OUTCOMES ? ["…"] : [])];
-  return make(
-    "p",
-    { className: "notice", hidden: !who.length },
-    `${start} ${people(who.length)}: ${listed.join(", ")}`,
-  );
+  const title = `${start} ${people(who.length)}`;
+  if (who.length > IN_A_LINE) return wholeList(title, who, "notice");
+  return who.length > 0 && make("p", { className: "notice" }, `${title}: ${who.join(", ")}`);
 }
 
-/** @param {Outcome[]} outcomes */
+/** Returns the codes that were rejected. @param {Outcome[]} outcomes */
 function showOutcomes(outcomes) {
   const of = (/** @type {string[]} */ ...kinds) => outcomes.filter((it) => kinds.includes(it.outcome));
   const rejected = of("rejected");
-  const reasons = rejected
-    .slice(0, SHOWN_OUTCOMES)
-    .map((it) => make("li", {}, `${it.code.slice(0, 26)}…: ${it.reason}`));
+  const reasons = rejected.map((it) => `${it.code.slice(0, 26)}…: ${it.reason}`);
   const leavers = of("opted_out").flatMap((it) => it.people.map((one) => names([one])));
   result.replaceChildren(
-    summary("Enrolled", of("enrolled", "replaced").map(called)),
-    summary("Already enrolled,", of("already_enrolled").map(called)),
-    summary("Marked as opted out,", leavers),
-    make(
-      "div",
-      { className: "warning", hidden: !rejected.length },
-      `${number(rejected.length)} not accepted, and left in the box:`,
-      make("ul", {}, ...reasons),
-    ),
+    ...paragraphs([
+      summary("Enrolled", of("enrolled", "replaced").map(called)),
+      summary("Already enrolled,", of("already_enrolled").map(called)),
+      summary("Marked as opted out,", leavers),
+      wholeList(`${number(rejected.length)} not accepted, and left in the box`, reasons, "warning"),
+    ]),
   );
-  codes.value = rejected.map((it) => it.code).join("\n");
+  return rejected.map((it) => it.code);
 }
 
 /** Those who shared a phone that was replaced, and have not moved with it. @param {Outcome[]} outcomes */
@@ -188,19 +185,23 @@ async function askAboutOldPhones(outcomes) {
     const left = moved.left_on_old_phone?.filter((it) => !settled.has(it.id)) ?? [];
     if (left.length === 0) continue;
     for (const { id } of left) settled.add(id);
-    const title = `The old phone of ${names([moved])} still gets alerts for ${names(left)}`;
+    const title = `The old phone of ${names([moved])} still gets alerts for ${left.length > 3 ? people(left.length) : names(left)}`;
     const text = "If it is lost or has changed hands, cut it off, and invite them to a new one.";
-    if (!(await asked(title, text, ["Cut it off"], "They still use it"))) continue;
+    const body = [text, left.length > 3 && wholeList("They are", left.map(nameAndId))];
+    if ((await insisted(title, body, ["They still use it", "Cut it off"])) !== "Cut it off") continue;
     const isDone = await cutsOff(left.map((it) => ({ uid: it.uid, version: it.phone_version })));
     const refusal = `Not cut off, since something changed meanwhile: ${names(left)}. Look at them under People.`;
     const who = left.map((it) => names([it]));
-    result.append(isDone ? summary("Cut off", who) : make("p", { className: "warning" }, refusal));
+    result.append(
+      ...paragraphs(isDone ? summary("Cut off", who) : make("p", { className: "warning" }, refusal)),
+    );
   }
 }
 
 async function accept() {
   // The agent finds the codes. A long text is only cut into requests where one begins.
-  const pieces = codes.value.split(/(?=lantern:)/i);
+  const entered = codes.value;
+  const pieces = entered.split(/(?=lantern:)/i);
   /** @type {Outcome[]} */
   const outcomes = [];
   for (let done = 0; done < pieces.length; done += CODES_IN_A_REQUEST) {
@@ -209,7 +210,8 @@ async function accept() {
     outcomes.push(...(await post("replies", [text]).finally(() => result.replaceChildren())));
   }
   if (!outcomes.some((it) => it.code)) throw new Error("There is no code here. Each begins with lantern:");
-  showOutcomes(outcomes);
+  const typedSince = codes.value === entered ? [] : [codes.value.replace(entered, "")];
+  codes.value = [...showOutcomes(outcomes), ...typedSince].join("\n");
   await askAboutOldPhones(outcomes);
 }
 
@@ -223,23 +225,49 @@ const cutsOff = (some) =>
     },
   );
 
-act($("form", "replies-form"), accept);
-act(nextBatch, () => showNext());
-act($("button", "invitations-print"), async () => {
-  const made = renewal.hidden ? (await show(shown)).filter((it) => uninvited.has(it.uid)) : [];
+async function printShown() {
   await Promise.all([...slips.querySelectorAll("img")].map((it) => it.decode()));
   print();
+}
+
+/** Makes the batch's codes, prints them, and takes them back if she says that they did not print.
+ * @param {boolean} renew */
+async function printBatch(renew) {
+  const made = await invite("prints", shown, renew);
+  try {
+    await show(made.slips);
+    await printShown();
+  } catch (problem) {
+    await takeBack(made.print);
+    throw problem;
+  }
   // A page hears the same of a print that is cancelled as of one that is made.
-  const text = `If not, the new codes of ${people(made.length)} are withdrawn, and they count as not invited.`;
-  if (made.length === 0 || !(await asked("Did the slips print?", text, ["Not printed"], "Printed"))) return;
-  const kept = [];
-  if (!(await cutsOff(made))) for (const one of made) if (!(await cutsOff([one]))) kept.push(one);
-  await showAgain();
-  if (kept.length > 0)
-    throw new Error(`Not withdrawn, since they answered or were changed meanwhile: ${names(kept)}.`);
-});
+  const body = [
+    "If not, their codes are withdrawn and they count as not invited. Any code that has also been printed or shown another time still works.",
+    wholeList(`The slips of ${people(shown.length)}`, shown.map(nameAndId)),
+  ];
+  if ((await insisted("Did the slips print?", body, ["Not printed", "Printed"])) !== "Printed")
+    await takeBack(made.print);
+}
+
+/** @param {number} run */
+async function takeBack(run) {
+  /** @type {{kept: (Named & {reason: string})[]}} */
+  const outcome = await post(`prints/${run}`, {}, "DELETE");
+  await showAgain().catch(() => open([], [], false));
+  const lines = outcome.kept.map((it) => `${nameAndId(it)}: ${it.reason}`);
+  kept.replaceChildren(...paragraphs(wholeList(`Not withdrawn: ${people(lines.length)}`, lines, "warning")));
+}
+
+act($("form", "replies-form"), accept);
+act(nextBatch, () => showNext());
+act($("button", "invitations-print"), () => (renewal.hidden ? printBatch(false) : printShown()));
 act(renewal, async () => {
-  const text = "Copies that you have already handed out stop working. Do this if one was lost.";
-  if (await confirmed(`Withdraw the invitations of ${people(shown.length)}?`, text, "Withdraw"))
-    await show(shown, true);
+  const body = [
+    "Copies that you or anyone else has handed out stop working. Do this if one was lost.",
+    wholeList("Their slips", shown.map(nameAndId)),
+  ];
+  if (!(await confirmed(`Withdraw the invitations of ${people(shown.length)}?`, body, "Withdraw"))) return;
+  await (isBatch ? printBatch(true) : show(await invite("invitations", shown, true)));
 });
+guardUnload(() => $("dialog", "replies").open && codes.value.trim() !== "");

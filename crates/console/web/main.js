@@ -2,7 +2,7 @@
 
 import { get, hasSession, logIn, logOut, session } from "./api.js";
 import { asked, resumeDialogs, suspendDialogs } from "./decide.js";
-import { $, act, complain, excerpt } from "./dom.js";
+import { $, act, complain } from "./dom.js";
 import * as drafts from "./drafts.js";
 import { showPeople } from "./people.js";
 import { showReview } from "./review.js";
@@ -75,14 +75,11 @@ act($("form", "login-form"), async () => {
 act($("button", "logout"), async () => {
   const unsent = drafts.unsent();
   if (unsent.length > 0) {
-    const what = unsent.map((it) => excerpt(it.values.text ?? "")).join(", ");
     const answers = drafts.canBeKept() ? ["Discard", "Keep"] : ["Discard"];
-    const keeping = drafts.canBeKept()
-      ? " If you keep it, it waits in this tab for your own login only."
-      : "";
+    const keeping = drafts.canBeKept() ? "If you keep it, it waits in this tab for your own login only." : "";
     const answer = await asked(
       "Log out with an unsent draft?",
-      `You were writing ${what}.${keeping}`,
+      [...unsent.flatMap(drafts.whole), keeping],
       answers,
     );
     if (!answer) return;

@@ -1,23 +1,15 @@
 // The part of Send that combines groups and people, leaves some out, and narrows by a field.
 // Its choices are JSON in an unseen box of the form, so that they are kept with the rest of a draft.
 
-/** @import {Group, Listed, Mix, PeoplePage} from "./api.js" */
-import { calledNow, findPerson, get } from "./api.js";
-import { $, act, coalesced, isolated, make, offer, smallButton } from "./dom.js";
-import { anyOf, offerFields, offerValues, worded } from "./values.js";
+/** @import {Group, PeoplePage} from "./api.js" */
+/** @import {Choice} from "./audience.js" */
+import { get } from "./api.js";
+import { EVERYONE, ofGroup, ofPerson, only, ROLES, subject } from "./audience.js";
+import { $, act, coalesced, make, offer, smallButton } from "./dom.js";
+import { offerFields, offerValues } from "./values.js";
 
-/**
- * @typedef {object} Choice
- * @property {"in" | "out" | "only"} role
- * @property {string} label
- * @property {boolean} [everyone]
- * @property {string} [group]
- * @property {string} [uid] so that a draft never goes to her id's next holder
- * @property {string} [field]
- * @property {string} [value]
- */
-
-const ROLES = { in: "To", only: "Only", out: "Not" };
+/** Ends a menu that does not have everyone who matches. */
+export const MORE_MATCHES = ["", "…and more: type more of the name"];
 const [form, box, list] = [$("form", "send-form"), $("input", "mix"), $("ul", "mix-chosen")];
 const [find, match] = [$("input", "mix-find"), $("select", "mix-match")];
 const [field, value] = [$("select", "mix-field"), $("select", "mix-value")];
@@ -26,76 +18,6 @@ let groups = [];
 
 /** @returns {Choice[]} */
 const chosen = () => JSON.parse(box.value || "[]");
-const EVERYONE = { everyone: true, label: "everyone" };
-/** @param {string} group */
-const ofGroup = (group) => ({ group, label: `the group ${isolated(group)}` });
-/** @param {Listed} listed */
-const ofPerson = ({ uid, person: { id, name } }) => ({
-  uid,
-  label: name ? `${isolated(name)} (${isolated(id)})` : id,
-});
-/** @param {string} field @param {string} value @returns {Choice} */
-const only = (field, value) => ({
-  role: "only",
-  field,
-  value,
-  label: `${isolated(field)}: ${worded(value)}`,
-});
-
-/** `null` while it takes in nobody. @returns {Mix | null} */
-export function mix() {
-  const [taken, out, narrowing] = ["in", "out", "only"].map((role) =>
-    chosen().filter((it) => it.role === role),
-  );
-  const byField = (/** @type {string} */ name) => ({
-    field: name,
-    values: narrowing.filter((it) => it.field === name).flatMap((it) => it.value ?? []),
-  });
-  if (taken.length === 0) return null;
-  return {
-    everyone: taken.some((it) => it.everyone),
-    groups: taken.flatMap((it) => it.group ?? []),
-    people: taken.flatMap((it) => it.uid ?? []),
-    only: [...new Set(narrowing.flatMap((it) => it.field ?? []))].map(byField),
-    except_groups: out.flatMap((it) => it.group ?? []),
-    except_people: out.flatMap((it) => it.uid ?? []),
-  };
-}
-
-/** What the box holds for an alert's mix, less those who have left. @param {Mix} mix */
-export async function choicesOf(mix) {
-  /** @param {string} role @param {string[]} groups @param {string[]} uids */
-  const named = async (role, groups, uids) => {
-    const people = [];
-    for (const uid of uids) people.push(await findPerson(uid));
-    return [...groups.map(ofGroup), ...people.flatMap((it) => (it ? ofPerson(it) : []))].map((it) => ({
-      ...it,
-      role,
-    }));
-  };
-  return JSON.stringify([
-    ...(mix.everyone ? [{ ...EVERYONE, role: "in" }] : []),
-    ...(await named("in", mix.groups, mix.people)),
-    ...mix.only.flatMap((it) => it.values.map((value) => only(it.field, value))),
-    ...(await named("out", mix.except_groups, mix.except_people)),
-  ]);
-}
-
-/** @param {Mix} mix */
-export async function inWords(mix) {
-  /** @param {string[]} groups @param {string[]} uids */
-  const named = async (groups, uids) => {
-    const first = uids.slice(0, 3).map(calledNow);
-    const names = [...groups, ...(await Promise.all(first))].map(isolated);
-    return new Intl.ListFormat("en").format(uids.length > 3 ? [...names, `${uids.length - 3} more`] : names);
-  };
-  const others = await named(mix.except_groups, mix.except_people);
-  return [
-    mix.everyone ? "everyone" : await named(mix.groups, mix.people),
-    ...mix.only.map((it) => `only if ${isolated(it.field)} is ${anyOf(it.values)}`),
-    ...(others ? [`except ${others}`] : []),
-  ].join(", ");
-}
 
 export function showMix() {
   const chip = (/** @type {Choice} */ it) =>
@@ -119,8 +41,6 @@ export function showMix() {
 
 /** A group or a person has one role at a time. @param {Choice} old @param {Choice[]} instead */
 function choose(old, instead) {
-  const subject = (/** @type {Choice} */ it) =>
-    JSON.stringify([it.everyone, it.group, it.uid, it.field, it.value]);
   box.value = JSON.stringify([...chosen().filter((it) => subject(it) !== subject(old)), ...instead]);
   showMix();
   box.dispatchEvent(new Event("input", { bubbles: true }));
@@ -128,8 +48,8 @@ function choose(old, instead) {
 
 const showMatches = coalesced(form, async () => {
   const search = find.value.trim();
-  /** @type {Listed[]} */
-  const people = search ? /** @type {PeoplePage} */ (await get("people", { search, limit: 50 })).people : [];
+  /** @type {Pick<PeoplePage, "people" | "next">} */
+  const { people, next } = search ? await get("people", { search, limit: 50 }) : { people: [], next: null };
   if (search !== find.value.trim()) return;
   const isNamed = (/** @type {{label: string}} */ it) =>
     it.label.toLowerCase().includes(search.toLowerCase());
@@ -138,6 +58,7 @@ const showMatches = coalesced(form, async () => {
     ...people.map(ofPerson),
   ];
   const choices = found.map((it) => [JSON.stringify(it), it.label]);
+  if (next !== null) choices.push(MORE_MATCHES);
   offer(
     match,
     found.length === 1 ? choices : [["", found.length ? "Choose…" : "Nothing matches"], ...choices],

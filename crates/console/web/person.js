@@ -1,9 +1,11 @@
 // One person: her details, her phone, and whether she has opted out.
 
 /** @import {Listed, Person} from "./api.js" */
-import { asSeen, findPerson, get, Problem, post } from "./api.js";
-import { asked, confirmed } from "./decide.js";
-import { $, act, complain, isolated, make, names, own } from "./dom.js";
+import { asSeen, findPerson, get, Problem, post, sharers } from "./api.js";
+import { asked, confirmed, guardTyped, paragraphs, wholeList } from "./decide.js";
+import { $, act, complain, isolated, make, nameAndId, names, own, people } from "./dom.js";
+import { differing, merged } from "./merge.js";
+import { colleaguesChanges, detailsOf, personOf } from "./person-conflict.js";
 
 const [editor, fields, newField] = [
   $("dialog", "person"),
@@ -17,6 +19,10 @@ const [SAME, NEW] = ["The same person", "Someone new"];
 let shown;
 /** She has said that the form is someone new's, who takes the id of the one that is shown. */
 let isNewcomer = false;
+/** The details that her changes were made to: as shown, but for any that she and a colleague both changed
+ * and that she has yet to choose between. */
+let base = detailsOf(undefined);
+const [news, notice] = [$("div", "person-news"), $("p", "person-notice")];
 
 /** @param {string} field @param {string} value */
 const fieldBox = (field, value) =>
@@ -29,6 +35,9 @@ export async function edit(listed) {
   if (now === null) throw gone(listed);
   isNewcomer = false;
   await fill(now, now?.person);
+  base = detailsOf(now?.person);
+  newField.value = "";
+  for (const it of [news, notice]) it.replaceChildren();
   complain(editor, "");
   editor.showModal();
 }
@@ -46,7 +55,7 @@ async function fill(listed, person) {
     : listed
       ? "Edit a person"
       : "Add a person";
-  [id.value, name.value, newField.value] = [person?.id ?? "", person?.name ?? "", ""];
+  [id.value, name.value] = [person?.id ?? "", person?.name ?? ""];
   groups.value = person?.groups.map(quoted).join(", ") ?? "";
   $("button", "person-remove").hidden = $("div", "person-actions").hidden = !listed || isNewcomer;
   [cutOff.hidden, withdraw.hidden] = [listed?.standing !== "enrolled", !listed?.has_invitation];
@@ -75,23 +84,8 @@ function typed() {
   };
 }
 
-/** What she changed from `before` to `after`, done to `onto`.
- * @param {Person} before @param {Person} after @param {Person} onto @returns {Person} */
-function reapplied(before, after, onto) {
-  const pick = (/** @type {(it: Person) => string | undefined} */ value) =>
-    (value(before)?.trim() === value(after)?.trim() ? value(onto) : value(after)) ?? "";
-  const isIn = (/** @type {string} */ group) => pick((it) => (it.groups.includes(group) ? "in" : ""));
-  const values = Object.keys({ ...onto.fields, ...after.fields }).map((field) => [
-    field,
-    pick((it) => new Map(Object.entries(it.fields)).get(field)),
-  ]);
-  return {
-    id: pick((it) => it.id),
-    name: pick((it) => it.name),
-    groups: [...new Set([...onto.groups, ...after.groups])].filter(isIn),
-    fields: Object.fromEntries(values.filter(([, value]) => value)),
-  };
-}
+const hasChanges = () =>
+  differing(detailsOf(shown?.person), detailsOf(typed())).length > 0 || newField.value.trim() !== "";
 
 /** Asks whose name this is.
  * @param {Person} person @param {string} newName @returns {Promise<string | null>} */
@@ -111,7 +105,8 @@ async function decide(person, newName) {
   if (answer !== NEW) return answer ? "same" : null;
   if (!before) return "new";
   // What she has left in the form may be the last holder's, or true of both. Only she knows.
-  const hers = { ...reapplied(before, person, { ...person, groups: [], fields: {} }), name: newName };
+  const bare = detailsOf({ ...person, groups: [], fields: {} });
+  const hers = { ...personOf(merged(detailsOf(before), bare, detailsOf(person)).all), name: newName };
   const isInName = (/** @type {string} */ field) => ` ${newName} `.includes(` ${person.fields[field]} `);
   for (const field of Object.keys(person.fields).filter(isInName)) hers.fields[field] = person.fields[field];
   const leftOut = [
@@ -149,15 +144,42 @@ async function catchUp(problem, outcome, advice) {
   const now = await findPerson(shown.uid);
   if (!now) return gone(shown);
   if (now.version === shown.version) return problem;
-  const [before, phone] = [shown, phoneInWords(now)];
-  const person = isNewcomer ? typed() : reapplied(before.person, typed(), now.person);
+  const hasSameDetails = differing(detailsOf(shown.person), detailsOf(now.person)).length === 0;
+  const what = hasSameDetails ? `the phone or the invitation of ${names([now.person])}` : "this person";
+  await refresh(now);
+  return new Error(
+    `${outcome}: someone changed ${what} while the form was open. ${phoneInWords(now)} ${advice}`,
+  );
+}
+
+/** Puts the person as she now is into the form, keeps what has been typed, and shows what others changed.
+ * @param {Listed} now */
+async function refresh(now) {
+  const [was, theirs, hers] = [base, detailsOf(now.person), detailsOf(typed())];
+  const { all, clashes } = isNewcomer ? { all: hers, clashes: [] } : merged(was, theirs, hers);
+  /** @param {string} key @param {string} value */
+  const choose = (key, value) => {
+    if (theirs.has(key)) base.set(key, theirs.get(key) ?? "");
+    else base.delete(key);
+    const box = { Name: name, Id: id }[key] ?? boxOf(key.slice(key.indexOf(" ") + 1));
+    box.value = value;
+  };
+  base = new Map([...theirs].filter(([key]) => !clashes.includes(key)));
+  for (const key of clashes) if (was.has(key)) base.set(key, was.get(key) ?? "");
   isNewcomer = false;
-  await fill(now, person);
-  const hasSameDetails = JSON.stringify(before.person) === JSON.stringify(now.person);
-  const what = hasSameDetails
-    ? `someone changed the phone or the invitation of ${names([now.person])} while the form was open. ${phone}`
-    : `someone changed this person while the form was open. It now has their changes, with yours on top. ${phone}`;
-  return new Error(`${outcome}: ${what} ${advice}`);
+  await fill(now, personOf(all));
+  const advice =
+    clashes.length > 0 &&
+    "You both changed some details. Choose which to keep, or choose one and then change it.";
+  news.replaceChildren(...paragraphs([advice, colleaguesChanges([was, theirs, hers], clashes, choose)]));
+}
+
+/** The box for a detail, which is added if the form lacks it. @param {string} field */
+function boxOf(field) {
+  const find = () =>
+    [...fields.querySelectorAll("textarea")].find((it) => it.title.toLowerCase() === field.toLowerCase());
+  if (!find()) fields.append(fieldBox(field, ""));
+  return /** @type {HTMLTextAreaElement} */ (find());
 }
 
 /** @param {Listed} listed */
@@ -169,10 +191,18 @@ function phoneInWords({ standing, has_invitation, opted_out, shares_phone_with }
     : `${phone}, and ${has_invitation ? "an" : "no"} invitation is open.`;
 }
 
-/** @param {string} notice */
-function done(notice) {
+/** @param {string} what */
+function done(what) {
   editor.close();
-  $("p", "people-notice").textContent = notice;
+  $("p", "people-notice").textContent = what;
+}
+
+/** After a button that saves nothing, the form stays open if something has been typed in it. @param {string} what */
+async function doneBesides(what) {
+  const now = shown && hasChanges() && (await findPerson(shown.uid));
+  if (!now) return done(what);
+  await refresh(now);
+  notice.textContent = `${what} What you have typed is not saved yet.`;
 }
 
 /** A button that acts on the person only while she is as the form shows her.
@@ -185,35 +215,47 @@ const actOnPerson = (button, work) =>
     }),
   );
 
-act($("form", "person-form"), () => save(typed(), isNewcomer ? "new" : undefined));
+act($("form", "person-form"), () => {
+  notice.replaceChildren();
+  const undecided = news.querySelector("tr:has(input):not(:has(:checked))");
+  undecided?.querySelector("input")?.focus();
+  if (undecided)
+    throw new Error(
+      `Not saved: choose theirs or yours for ${isolated(undecided.firstChild?.textContent ?? "")}.`,
+    );
+  if (newField.value.trim())
+    throw new Error(
+      `Not saved: press Add to give ${isolated(newField.value.trim())} a value, or clear that box.`,
+    );
+  return save(typed(), isNewcomer ? "new" : undefined);
+});
 act($("button", "person-add-field"), () => {
   const field = newField.value.trim();
   if (!field) throw new Error("Give the detail a name first.");
-  const isIt = (/** @type {HTMLTextAreaElement} */ it) => it.title.toLowerCase() === field.toLowerCase();
-  const find = () => [...fields.querySelectorAll("textarea")].find(isIt);
-  if (!find()) fields.append(fieldBox(field, ""));
   newField.value = "";
-  find()?.focus();
+  boxOf(field).focus();
 });
+guardTyped(editor, hasChanges);
 actOnPerson(cutOff, async (listed, called) => {
-  const { has_invitation, shares_phone_with } = listed;
+  const [{ has_invitation }, sharing] = [listed, await sharers(listed)];
   const [all, one] = ["Cut it off for all", `Only for ${called}`];
-  const isShared = shares_phone_with.length > 0;
+  const isShared = sharing.length > 0;
   const text =
     "It gets no more alerts. The person stays on your list, and can be invited again." +
-    (has_invitation
-      ? " Their open invitation is withdrawn too, since that phone may have answered it."
-      : "") +
-    (isShared ? ` It also gets alerts for ${names(shares_phone_with)}.` : "");
-  const answer = await asked(`Cut off the phone of ${called}?`, text, isShared ? [one, all] : ["Cut it off"]);
+    (has_invitation ? " Their open invitation is withdrawn too, since that phone may have answered it." : "");
+  const body = [
+    text,
+    wholeList(`It also gets alerts for ${people(sharing.length)}`, sharing.map(nameAndId), "warning"),
+  ];
+  const answer = await asked(`Cut off the phone of ${called}?`, body, isShared ? [one, all] : ["Cut it off"]);
   if (!answer) return;
   const others = isShared ? (answer === all ? "cut_off" : "keep") : null;
   const { cut_off } = await post("cut-offs", { ids: [asSeen(listed)], others });
-  done(`Cut off the phone of ${names(cut_off)}.`);
+  await doneBesides(`Cut off the phone of ${names(cut_off)}.`);
 });
 actOnPerson(withdraw, async (listed, called) => {
   await post("invitations", [asSeen(listed)], "DELETE");
-  done(`The invitation of ${called} no longer works.`);
+  await doneBesides(`The invitation of ${called} no longer works.`);
 });
 actOnPerson(opt, async (listed, called) => {
   const { opted_out } = listed;
@@ -230,7 +272,7 @@ actOnPerson(opt, async (listed, called) => {
       ];
   if (!(await confirmed(title, text, yes))) return;
   await post("opt-outs", { ids: [asSeen(listed)], opted_out: !opted_out });
-  done(opted_out ? `${called} can be invited again.` : `${called} has opted out.`);
+  await doneBesides(opted_out ? `${called} can be invited again.` : `${called} has opted out.`);
 });
 actOnPerson($("button", "person-remove"), async (listed, called) => {
   const text = listed.opted_out

@@ -1,12 +1,12 @@
 // The review after a restore. Nothing is sent until each open alert and invitation is decided.
 
-/** @import {Alert, Identified} from "./api.js" */
+/** @import {Alert, Identified, PeoplePage} from "./api.js" */
 import { get, post } from "./api.js";
+import { addressee } from "./audience.js";
 import { $, act, coalesced, make, number, own, radioGroup } from "./dom.js";
-import { allTexts } from "./sent.js";
+import { allTexts, wholeAudience } from "./sent.js";
 import { showStatus } from "./status.js";
 import { time } from "./time.js";
-import { addressee } from "./versions.js";
 
 /**
  * @typedef {{backup_ms: number | null, redo: string[], alerts: Alert[], alerts_total: number,
@@ -16,25 +16,63 @@ import { addressee } from "./versions.js";
 const ALERT_CHOICES = { send: "Send it", cancel: "Cancel it" };
 const INVITATION_CHOICES = { keep: "Keep it", withdraw: "Withdraw it" };
 const form = $("form", "review-form");
+const PAGE = 2000;
 let shown = "";
 
 /** @param {Alert} alert */
 async function alertChoice(alert) {
   const about = `To ${await addressee(alert)}, due ${time(alert.send_ms)}`;
-  return radioGroup(
+  const choice = radioGroup(
     `alert ${alert.alert}`,
     ALERT_CHOICES,
     make("span", { className: "hint" }, about),
     ...allTexts(alert),
   );
+  choice.firstChild?.after(...wholeAudience(alert));
+  return choice;
 }
+
+/** @param {Identified} person */
+const invitationChoice = ({ uid, id, name }) =>
+  radioGroup(`invitation ${uid}`, INVITATION_CHOICES, own(name ? `${name} (${id})` : id));
+
+/** Each gives a page of choices, and where the next begins.
+ * @type {Record<string, (from: number | null) => Promise<[HTMLFieldSetElement[], number | null]>>} */
+const PAGES = {
+  async alerts(before) {
+    const { alerts, next } = await get("alerts", { open: true, before, limit: PAGE });
+    return [await Promise.all(alerts.map(alertChoice)), next];
+  },
+  async invitations(from) {
+    /** @type {PeoplePage} */
+    const { people, next } = await get("people", { invited: true, from, limit: PAGE });
+    return [people.map(({ uid, person }) => invitationChoice({ uid, ...person })), next];
+  },
+};
 
 /** @param {string} id @param {HTMLElement[]} listed @param {number} total @param {Record<string, string>} choices */
 function fill(id, listed, total, choices) {
-  const rest = total - listed.length;
-  const others = rest > 0 ? [radioGroup(`other_${id}`, choices, `Each of the other ${number(rest)}`)] : [];
-  const list = $("div", `review-${id}`);
-  list.replaceChildren(...listed, ...others);
+  const [list, rest] = [$("div", `review-${id}`), make("span")];
+  const others = radioGroup(`other_${id}`, choices, rest);
+  const nameOf = (/** @type {HTMLElement} */ it) => it.querySelector("input")?.name;
+  const known = new Set(listed.map(nameOf));
+  /** @type {number | null} */
+  let next = null;
+  const count = () => {
+    rest.textContent = `Each of the other ${number(total - known.size)}`;
+    if (known.size >= total) others.remove();
+  };
+  const showMore = async () => {
+    const [page, after] = await PAGES[id](next);
+    const added = page.filter((it) => !known.has(nameOf(it)));
+    for (const it of added) known.add(nameOf(it));
+    others.before(...added);
+    next = after;
+    count();
+  };
+  others.append(act(make("button", { type: "button", className: "small" }, "Show more of them"), showMore));
+  list.replaceChildren(...listed, others);
+  count();
   list.parentElement?.toggleAttribute("hidden", total === 0);
 }
 
@@ -48,13 +86,10 @@ export const showReview = coalesced(form, async () => {
   const answers = [...new FormData(form)];
   $("p", "review-date").textContent = review.backup_ms
     ? `This backup or copy was made on ${time(review.backup_ms)}. Whatever you did after that is undone.`
-    : "Recent changes may be undone: the disk lost a write, or this is a backup or copy with no date.";
+    : "Recent changes may be undone: the disk lost a write, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.";
   $("ul", "review-redo").replaceChildren(...review.redo.map((it) => make("li", {}, it)));
   fill("alerts", await Promise.all(review.alerts.map(alertChoice)), review.alerts_total, ALERT_CHOICES);
-  const invitations = review.invitations.map(({ uid, id, name }) =>
-    radioGroup(`invitation ${uid}`, INVITATION_CHOICES, own(name ? `${name} (${id})` : id)),
-  );
-  fill("invitations", invitations, review.invitations_total, INVITATION_CHOICES);
+  fill("invitations", review.invitations.map(invitationChoice), review.invitations_total, INVITATION_CHOICES);
   for (const radio of form.querySelectorAll("input"))
     radio.checked = answers.some(([name, value]) => name === radio.name && value === radio.value);
 });

@@ -2,13 +2,14 @@
 
 /** @import {Alert} from "./api.js" */
 import { findAlert, get, post, session } from "./api.js";
-import { confirmed } from "./decide.js";
+import { addressee, audienceLines, hasLongList } from "./audience.js";
+import { confirmed, paragraphs, wholeList } from "./decide.js";
 import { $, act, coalesced, excerpt, isolated, make, number, own, people, smallButton } from "./dom.js";
 import { forgetRefusals, refusals } from "./drafts.js";
 import { dropErased, rewrite } from "./send.js";
 import { labelled } from "./texts.js";
 import { time } from "./time.js";
-import { addressee, lastWord, news } from "./versions.js";
+import { differences, lastWord, whoChanged } from "./versions.js";
 
 const PAGE = 20;
 const PAGE_OF_OPEN = 200;
@@ -46,14 +47,35 @@ function isCorrectable({ state, saved, unsure }, later) {
   return state === "queued" || saved > 0 || unsure;
 }
 
+/** For a question about it. @param {Alert} alert */
+const inFull = async (alert) => [
+  make("p", { className: "hint" }, `To ${await addressee(alert)} · ${when(alert)}`),
+  hasLongList(alert) && wholeList("Whom it is for", await audienceLines(alert)),
+  make("div", { className: "bubble stack" }, ...allTexts(alert)),
+];
+
+/** Whom its title leaves unnamed, looked up when she asks. @param {Alert} alert */
+export function wholeAudience(alert) {
+  if (!hasLongList(alert)) return [];
+  const details = make("details", {}, make("summary", {}, "Whom it is for"));
+  const look = coalesced(details, async () => {
+    const lines = details.open ? await audienceLines(alert) : [];
+    details.replaceChildren(details.children[0], ...paragraphs(wholeList("All that it names", lines)));
+  });
+  details.addEventListener("toggle", look);
+  return [details];
+}
+
 /** @param {Alert} seen */
 async function cancel(seen) {
   const text = "What is already saved stays on people's phones. To take that back, send a correction.";
-  if (!(await confirmed("Cancel what is unsent?", text, "Yes, cancel it"))) return;
+  if (!(await confirmed("Cancel what is unsent?", [...(await inFull(seen)), text], "Yes, cancel it"))) return;
   const now = (await findAlert(seen.alert)) ?? seen;
   const alert = now.state === "replaced" ? await lastWord(now) : now;
   const isAsSeen = alert.alert === seen.alert;
-  if (!isAsSeen && !(await confirmed("Cancel that too?", await news(seen, alert), "Yes, cancel it"))) return;
+  /** @type {import("./decide.js").Part[]} */
+  const news = isAsSeen ? [] : [whoChanged(seen, alert), await differences(seen, alert)];
+  if (!isAsSeen && !(await confirmed("Cancel that too?", news, "Yes, cancel it"))) return;
   /** @type {Alert} */
   const after = await post(`alerts/${alert.alert}/cancel`);
   await showSent();
@@ -76,8 +98,8 @@ async function renew(alert) {
 
 /** @param {Alert} alert */
 async function erase(alert) {
-  const text = "It goes from this computer for good, and cannot be corrected afterwards. Phones keep it.";
-  if (!(await confirmed(`Erase ${excerpt(alert.text)}?`, text, "Erase"))) return;
+  const text = "Lantern erases it from its files, and it cannot be corrected afterwards. Phones keep it.";
+  if (!(await confirmed("Erase this alert?", [...(await inFull(alert)), text], "Erase"))) return;
   await post("erasures", { alerts: [alert.alert] });
   forgetRefusals((it) => it.text === alert.text);
   await dropErased();
@@ -132,6 +154,9 @@ function missing({ missing, state }) {
 function heldTexts({ count, first }) {
   const why = `Held for ${people(count)}. It goes by itself once you fill in what is missing, under People.`;
   const who = first.map((it) => make("li", {}, own(it.name || it.id), ": ", own(it.reason)));
+  const rest = count - first.length;
+  if (rest > 0)
+    who.push(make("li", {}, `…and ${number(rest)} more, who are named here as these are put right.`));
   return make("div", { className: "warning" }, why, make("ul", {}, ...who));
 }
 
@@ -149,6 +174,7 @@ async function card(alert, quoted) {
   const title = `${what} to ${await addressee(alert)}`;
   const element = frame(STATES[alert.state], title, when(alert), alert.text);
   if (alert.texts) element.lastElementChild?.replaceWith(...allTexts(alert));
+  element.append(...wholeAudience(alert));
   if (alert.missing.length > 0) element.append(missing(alert));
   if (alert.corrects) element.append(reference("Corrects the alert", quoted[0]));
   if (alert.corrected_by) element.append(reference("Corrected by the alert", quoted[1]));

@@ -1,13 +1,14 @@
 // The Settings screen: backups, logins, exports and erasing. A named login can only export.
 
-/** @import {Status} from "./api.js" */
+/** @import {Alert, Status} from "./api.js" */
 import { download, get, post, session } from "./api.js";
-import { confirmed } from "./decide.js";
+import { confirmed, pagedList } from "./decide.js";
 import { $, act, coalesced, isolated, make, number, own, smallButton } from "./dom.js";
 import { forgetRefusals } from "./drafts.js";
 import { showStatus } from "./status.js";
-import { time } from "./time.js";
+import { DAY_MS, time } from "./time.js";
 
+const ERASED_IN_A_PAGE = 1000;
 const [backups, folder] = [$("form", "backups"), $("input", "backup-folder")];
 const [logins, name, passphrase] = [
   $("form", "logins"),
@@ -53,16 +54,25 @@ async function showLogins() {
   $("ul", "login-list").replaceChildren(...all.map(line));
 }
 
+/** Leaves alone what she has typed and not yet set. @param {HTMLInputElement} box @param {string | number | null} stored */
+function offerSetting(box, stored) {
+  if (box.value === box.defaultValue) box.value = String(stored ?? "");
+  box.defaultValue = String(stored ?? "");
+}
+
 export const showSettings = coalesced(backups, async () => {
   if (session.name !== null) return;
   const settings = await get("settings");
-  [folder.value, days.value] = [settings.backup_folder ?? "", settings.erase_after_days ?? ""];
-  $("p", "erasing-notice").replaceChildren();
+  offerSetting(folder, settings.backup_folder);
+  offerSetting(days, settings.erase_after_days);
+  $("p", "erasing-notice").textContent =
+    days.value === days.defaultValue ? "" : "That number is not set yet.";
   await Promise.all([showBackups(), showLogins()]);
 });
 
 act(backups, async () => {
   await change({ backup_folder: folder.value.trim() || null });
+  folder.defaultValue = folder.value;
   await showBackups();
 });
 // A page cannot see whether the browser has saved a download, so she says.
@@ -97,15 +107,40 @@ for (const what of ["people", "alerts"])
 
 const FOR_GOOD = "Nothing brings them back. Phones and earlier backups keep their copies.";
 
+/** The alerts that erasing would take now, newest first. @param {number} before_ms */
+async function endedBefore(before_ms) {
+  /** @type {number | null | undefined} */
+  let before;
+  const nextPage = async () => {
+    const lines = [];
+    while (before !== null && lines.length < ERASED_IN_A_PAGE) {
+      /** @type {{alerts: Alert[], next: number | null}} */
+      const { alerts, next } = await get("alerts", { before: before ?? null, limit: ERASED_IN_A_PAGE });
+      const old = alerts.filter((it) => it.ended_ms !== null && it.ended_ms < before_ms);
+      lines.push(...old.map((it) => `${time(it.send_ms)}: ${isolated(it.text)}`));
+      before = next;
+    }
+    return lines;
+  };
+  const first = await nextPage();
+  if (first.length === 0) return "No alert is that old yet.";
+  return pagedList("These go now", before === null ? first.length : Infinity, first, nextPage);
+}
+
 act($("form", "erasing"), async () => {
   const erase_after_days = days.value ? days.valueAsNumber : null;
   const after = `${days.value} ${erase_after_days === 1 ? "day" : "days"}`;
   if (
     days.value &&
-    !(await confirmed(`Erase alerts after ${after}?`, `Older ones go now. ${FOR_GOOD}`, "Erase"))
+    !(await confirmed(
+      `Erase alerts after ${after}?`,
+      [await endedBefore(Date.now() - days.valueAsNumber * DAY_MS), FOR_GOOD],
+      "Erase",
+    ))
   )
     return;
   await change({ erase_after_days });
+  days.defaultValue = days.value;
   $("p", "erasing-notice").textContent = days.value
     ? `Alerts are erased after ${after}.`
     : "Alerts are kept.";
@@ -113,7 +148,14 @@ act($("form", "erasing"), async () => {
 act($("button", "erase-now"), async () => {
   const before_ms = new Date(`${before.value}T00:00`).getTime();
   if (Number.isNaN(before_ms)) throw new Error("Choose a day first.");
-  if (!(await confirmed(`Erase the alerts from before ${time(before_ms)}?`, FOR_GOOD, "Erase"))) return;
+  if (
+    !(await confirmed(
+      `Erase the alerts from before ${time(before_ms)}?`,
+      [await endedBefore(before_ms), FOR_GOOD],
+      "Erase",
+    ))
+  )
+    return;
   const { erased } = await post("erasures", { before_ms });
   forgetRefusals((it) => it.ms < before_ms);
   $("p", "erasing-notice").textContent = `Alerts erased: ${number(erased)}.`;

@@ -28,9 +28,10 @@ function say(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
-async function eraseDamaged() {
+/** @param {string} damage what the agent says of it */
+async function eraseDamaged(damage) {
   const text = "A backup may still have them. Without one, import those people again and invite them.";
-  if (await confirmed("Erase the damaged entries?", text, "Erase")) await post("damage/dismiss");
+  if (await confirmed("Erase the damaged entries?", [damage, text], "Erase")) await post("damage/dismiss");
 }
 
 /** @param {HTMLElement} place @param {string} className @param {Trouble[]} troubles */
@@ -43,7 +44,9 @@ function list(place, className, troubles) {
     const [href, label] = REMEDIES[kind] ?? [];
     if (href) element.append(make("a", { href, className: href === "#sent" ? "" : "owner" }, label));
     if (kind === "damage")
-      element.append(act(make("button", { type: "button", className: "owner" }, "Erase them"), eraseDamaged));
+      element.append(
+        act(make("button", { type: "button", className: "owner" }, "Erase them"), () => eraseDamaged(text)),
+      );
     return element;
   };
   place.replaceChildren(...troubles.map(line));

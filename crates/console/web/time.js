@@ -1,6 +1,6 @@
 // Times, always with their zone, and reading one that was typed.
 
-const DAY_MS = 86_400_000;
+export const DAY_MS = 86_400_000;
 
 /** @param {number} ms */
 export const time = (ms) =>

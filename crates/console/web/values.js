@@ -11,10 +11,7 @@ export const worded = (value) => (value.trim() ? isolated(value) : "blank");
 export const anyOf = (values) => values.map(worded).join(" or ");
 
 /** @param {Tally} tally */
-const counted = ({ value, people }) => `${worded(value)} (${number(people)})`;
-
-/** @param {Tally[]} tallies */
-export const allCounted = (tallies) => tallies.map(counted).join(", ");
+export const counted = ({ value, people }) => `${worded(value)} (${number(people)})`;
 
 /** Offers the list's fields, and `chosen` even if nobody has it now.
  * @param {HTMLSelectElement} menu @param {string[]} fields @param {string} chosen */

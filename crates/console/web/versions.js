@@ -1,24 +1,16 @@
-// What has become of an alert since she last saw it.
+// The versions of an alert: which is the newest, and how they differ.
 
-/** @import {Alert} from "./api.js" */
-import { calledNow, findAlert } from "./api.js";
-import { isolated, number, people } from "./dom.js";
-import { inWords } from "./mix.js";
+/** @import {Alert, Audience, Draft} from "./api.js" */
+import { findAlert } from "./api.js";
+import { audienceOf, choicesOf, hasSameAudience, inWords, subject } from "./audience.js";
+import { comparison } from "./decide.js";
+import { isolated, make, number, own } from "./dom.js";
+import { differing, parts } from "./merge.js";
 import { labelled } from "./texts.js";
 import { time } from "./time.js";
 
-/** A draft from before release 0.5 has only the ids. @param {Alert} alert */
-export async function addressee({ to: byIds, to_uids: to = byIds, recipients }) {
-  if (to === "everyone") return "everyone";
-  if ("mix" in to) return inWords(to.mix);
-  if ("group" in to) return `the group ${isolated(to.group)}`;
-  if ("recipients_of" in to || to.people.length === 0) return people(recipients);
-  const first = isolated(await calledNow(to.people[0]));
-  return recipients > 1 ? `${first} and ${number(recipients - 1)} more` : first;
-}
-
-/** @param {Alert} one @param {Alert} other */
-export const hasSameAudience = (one, other) => one.to_hash === other.to_hash;
+/** Lines of an audience that every version has are folded if they are more than this. */
+const UNFOLDED_LINES = 6;
 
 /** The last in the line of corrections that begins at `alert`, or else that itself.
  * @param {Alert} alert @returns {Promise<Alert>} */
@@ -37,16 +29,6 @@ export async function toCorrect(alert) {
   return follows || hasSameAudience(alert, next) ? toCorrect(next) : undefined;
 }
 
-/** Whom her correction is for, if that is not plain from `last`, the newest version.
- * @param {Alert} chosen @param {Alert | undefined} about what it is to name @param {Alert} last */
-export function whomFor(chosen, about, last) {
-  if (!about) return "Yours cannot take its place, because you wrote it for other people.";
-  if (about.recipients > chosen.recipients)
-    return `Yours would go to ${people(about.recipients)}, and the alert that you chose was for ${people(chosen.recipients)}.`;
-  if (about.alert === last.alert) return "";
-  return "Yours goes to those who got the alert that you chose. Anyone else who has theirs keeps it.";
-}
-
 /** The newest version in its series, whomever that is for. @param {Alert} alert */
 export const newest = async (alert) => (alert.latest && (await findAlert(alert.latest))) || alert;
 
@@ -57,27 +39,83 @@ export async function newestSeen(alert) {
   return last.alert === alert.latest ? last : alert;
 }
 
-/** Who changed it, and everything in which `now` differs from what she saw, a line each.
- * @param {Alert} seen @param {Alert} now */
-export async function news(seen, now) {
-  const [before, after] = [labelled(seen), labelled(now)];
-  const whose = (/** @type {string} */ whom) => (before.length + after.length > 2 ? ` for ${whom}` : "");
-  const changed = after.filter((it) => before.find(({ whom }) => whom === it.whom)?.text !== it.text);
-  const removed = before.filter((it) => !after.some(({ whom }) => whom === it.whom));
-  const isCorrected = now.corrects !== null && now.corrects !== seen.corrects;
-  const isForOthers = !hasSameAudience(seen, now) && !(isCorrected && "recipients_of" in Object(now.to));
-  const by = now.sent_by ? ` by ${isolated(now.sent_by)}` : "";
-  const lines = [
-    `Since you began, it was ${isCorrected ? "corrected" : "changed"}${by}.`,
-    isForOthers && `It is now for ${await addressee(now)}, and was for ${await addressee(seen)}.`,
-    ...changed.map((it) => `The text${whose(it.whom)} is now “${isolated(it.text)}”.`),
-    ...removed.map((it) => `The text for ${it.whom} is gone.`),
-    now.send_ms !== seen.send_ms && `Its time is now ${time(now.send_ms)}.`,
-    now.expires_ms !== seen.expires_ms &&
-      (now.expires_ms === null ? "It no longer expires." : `It stops mattering on ${time(now.expires_ms)}.`),
-    now.kind !== seen.kind && `Its kind is now ${now.kind}.`,
-    now.urgent !== seen.urgent && `It is ${now.urgent ? "now" : "no longer"} urgent.`,
-    now.merge !== seen.merge && `Personal details are ${now.merge ? "now" : "no longer"} filled in.`,
+/** @param {Alert} seen @param {Alert} now */
+const isCorrected = (seen, now) => now.corrects !== null && now.corrects !== seen.corrects;
+
+/** @param {Alert} seen @param {Alert} now */
+export const whoChanged = (seen, now) =>
+  `It has been ${isCorrected(seen, now) ? "corrected" : "changed"}${now.sent_by ? ` by ${isolated(now.sent_by)}` : ""}.`;
+
+/** All that she can set but the audience, in words. @param {Draft} version @param {boolean} hasTexts */
+function described(version, hasTexts) {
+  const { send_ms, corrects, expires_ms, kind, urgent, merge } = version;
+  return parts([
+    ...labelled(version).map((it) => [hasTexts ? `Text for ${it.whom}` : "Text", it.text]),
+    ["Time", send_ms === null ? (corrects ? "In its place" : "Now") : time(send_ms)],
+    ["Stops mattering", expires_ms === null ? "Never" : time(expires_ms)],
+    ["About", kind],
+    ["Urgent", urgent ? "Yes" : "No"],
+    ["Personal details", merge ? "Filled in" : "Not filled in"],
+  ]);
+}
+
+/** A cell for each audience, with what tells it from the others first. None if they are alike.
+ * @param {(Audience | string)[]} audiences a string is shown as it is, but for "everyone" */
+async function audienceCells(audiences) {
+  /** @param {Audience | string} to */
+  const lines = async (to) => {
+    if (typeof to === "string" && to !== "everyone") return parts([[to, to]]);
+    const choices = await choicesOf(to);
+    if (!choices) return parts([["earlier", "those who got the earlier version"]]);
+    return parts(choices.map((it) => [it.role + subject(it), inWords(it)]));
+  };
+  const all = await Promise.all(audiences.map(lines));
+  const apart = new Set(differing(...all));
+  if (apart.size === 0) return [];
+  return all.map((version) => {
+    const [telling, alike] = [true, false].map((isApart) =>
+      [...version].flatMap(([key, line]) => (apart.has(key) === isApart ? line : [])),
+    );
+    const summary = make("summary", {}, `${number(alike.length)} more, the same in each`);
+    const rest = alike.join("\n");
+    return make(
+      "div",
+      {},
+      make("div", {}, make("mark", {}, telling.join("\n"))),
+      alike.length > UNFOLDED_LINES ? make("details", {}, summary, rest) : rest,
+    );
+  });
+}
+
+/** All in which a newer version differs from the one that she saw, and from her draft if she has one.
+ * @param {Alert} seen @param {Alert} now @param {Draft & {whom: Audience | string}} [hers] */
+export async function differences(seen, now, hers) {
+  const versions = [seen, now, ...(hers ? [hers] : [])];
+  const all = versions.map((it) =>
+    described(
+      it,
+      versions.some(({ texts }) => texts),
+    ),
+  );
+  const isFollowing = isCorrected(seen, now) && "recipients_of" in Object(now.to);
+  const audiences = [audienceOf(seen), audienceOf(now), ...(hers ? [hers.whom] : [])];
+  const hasOwn = hers && typeof hers.whom === "object" && !("recipients_of" in hers.whom);
+  const isAlike = (isFollowing || hasSameAudience(seen, now)) && !hasOwn && hers?.whom !== "everyone";
+  const to = isAlike ? [] : await audienceCells(audiences);
+  // Every correction has a time of its own, which matters only while it is still to come.
+  const matters = (/** @type {string} */ key) => key !== "Time" || now.state === "scheduled";
+  const row = (/** @type {string} */ key) => [
+    key,
+    ...all.map((it, at) => {
+      const words = own(it.get(key) ?? "(none)");
+      return at > 0 && it.get(key) !== all[0].get(key) ? make("mark", {}, words) : words;
+    }),
   ];
-  return lines.filter(Boolean).join("\n");
+  const rows = [
+    ...(to.length > 0 ? [["To", ...to]] : []),
+    ...differing(...all)
+      .filter(matters)
+      .map(row),
+  ];
+  return comparison(hers ? ["Was", "Theirs", "Yours"] : ["Was", "Now"], rows);
 }

@@ -1,0 +1,58 @@
+// What a colleague changed of a person while her form was open, and the choice wherever both changed a detail.
+
+/** @import {Person} from "./api.js" */
+/** @import {Parts} from "./merge.js" */
+import { comparison } from "./decide.js";
+import { make, own } from "./dom.js";
+import { differing, parts } from "./merge.js";
+
+const [GROUP, FIELD] = ["group ", "field "];
+
+/** @param {Person | undefined} person */
+export const detailsOf = (person) =>
+  parts([
+    ["Name", person?.name.trim()],
+    ["Id", person?.id],
+    ...(person?.groups ?? []).map((it) => [GROUP + it, "In it"]),
+    ...Object.entries(person?.fields ?? {}).map(([name, it]) => [
+      FIELD + name,
+      it.trim().replaceAll(/\r\n?/g, "\n"),
+    ]),
+  ]);
+
+/** @param {Parts} details @returns {Person} */
+export function personOf(details) {
+  const under = (/** @type {string} */ kind) =>
+    [...details].flatMap(([key, it]) => (key.startsWith(kind) ? [[key.slice(kind.length), it]] : []));
+  return {
+    id: details.get("Id") ?? "",
+    name: details.get("Name") ?? "",
+    groups: under(GROUP).map(([name]) => name),
+    fields: Object.fromEntries(under(FIELD)),
+  };
+}
+
+/** Each detail that they changed. Where she changed it too there is a choice, with no answer chosen.
+ * @param {Parts[]} versions as it was, theirs and hers @param {string[]} clashes
+ * @param {(key: string, value: string) => void} choose */
+export function colleaguesChanges([was, theirs, hers], clashes, choose) {
+  const row = (/** @type {string} */ key) => {
+    const what = key.startsWith(GROUP) ? `Group ${key.slice(GROUP.length)}` : key.replace(FIELD, "");
+    const words = (/** @type {Parts} */ it) =>
+      it.get(key) ?? (key.startsWith(GROUP) ? "Not in it" : "(blank)");
+    const option = (/** @type {Parts} */ version, /** @type {string} */ whose) => {
+      const onchange = () => choose(key, version.get(key) ?? "");
+      const radio = make("input", {
+        type: "radio",
+        name: key,
+        ariaLabel: `${whose}: ${words(version)}`,
+        onchange,
+      });
+      return make("label", { className: "check" }, radio, own(words(version)));
+    };
+    if (clashes.includes(key))
+      return [what, words(was), option(theirs, "Keep theirs"), option(hers, "Keep yours")];
+    return [what, words(was), words(theirs), "Now as theirs"];
+  };
+  return comparison(["Was", "Theirs", "Yours"], differing(was, theirs).map(row));
+}
