@@ -43,6 +43,12 @@ pub struct Answer {
 #[serde(try_from = "String", into = "String")]
 pub struct Answers(pub Vec<Answer>);
 
+impl Answers {
+    pub fn to_query(&self) -> String {
+        serde_urlencoded::to_string([("answers", self)]).expect("it is one text")
+    }
+}
+
 impl TryFrom<String> for Answers {
     type Error = serde_json::Error;
 

@@ -104,10 +104,8 @@ impl Roles {
     pub(super) fn view<'a>(&self, person: &'a Person, key: &str) -> Option<Vec<&'a str>> {
         let gave = |it: &Heading, group: &str| matches!(&it.meaning, Meaning::Groups(given) if given.contains(group));
         let heading = self.headings.iter().find(|it| it.key == key)?;
-        // A plain "Group" follows a move to a group that was made by hand. Beside the column's own,
-        // those are the organizer's labels, which a merge must not show.
-        let has_given = || person.groups.iter().any(|it| gave(heading, &group_key(it)));
-        let takes_free = key == "groups" || (key == "group" && !has_given());
+        // Groups that were made by hand are the organizer's labels, which only "Groups" may show.
+        let takes_free = key == "groups";
         let is_under = |group: &&String| {
             let group = group_key(group);
             let is_free = || !self.headings.iter().any(|it| gave(it, &group));
@@ -429,11 +427,11 @@ mod tests {
     }
 
     #[test]
-    fn a_plain_group_gives_those_made_by_hand_only_to_whom_the_column_gave_none() {
+    fn a_plain_group_never_gives_those_made_by_hand() {
         let (mut roles, mut mary) = (Roles::default(), mary());
         roles.set("Group", Some(Meaning::Groups(["elm".into()].into())), false);
         assert_eq!(roles.shown(&mary, "group").unwrap(), "Elm");
         mary.groups = ["Yew".into()].into();
-        assert_eq!(roles.shown(&mary, "group").unwrap(), "Yew");
+        assert_eq!(roles.shown(&mary, "group").unwrap(), "");
     }
 }

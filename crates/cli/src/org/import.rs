@@ -11,12 +11,14 @@ use indicatif::ProgressBar;
 use lantern_agent::http::Client;
 use lantern_agent::{Person, Renamed};
 use lantern_console::import::{
-    Cause, Counted, CutOff, Error, MAX_FILE_BYTES, Options, Report, Role,
+    Cause, Counted, CutOff, Error, MAX_FILE_BYTES, Options, Report, Role, Update,
 };
 
+use super::answers;
 use crate::terminal::{answer, plain};
 
-const SHOWN_GROUPS: usize = 20;
+/// How many entries of each list are shown before an import.
+const PREVIEWED: u64 = 10_000;
 const CHOOSE: &str = "Name each with --field, --name, --groups, --opt-out or --skip.";
 const DECIDE: &str = "Decide with --same-person ID, which keeps the phone, or --new-person ID, which removes the earlier holder; \
     or for all with --renamed same or --renamed new.";
@@ -30,6 +32,8 @@ pub struct Args {
     preview: bool,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    answers: answers::Args,
 }
 
 pub fn run(args: &Args, client: &Client, json: bool) -> Result<ExitCode> {
@@ -39,8 +43,16 @@ pub fn run(args: &Args, client: &Client, json: bool) -> Result<ExitCode> {
         .with_context(|| format!("cannot read {}", args.file.display()))?;
     ensure!(file.len() <= MAX_FILE_BYTES, Error::file_too_large());
     let mut options = args.options.clone();
+    options.answers = Some(args.answers.answers());
     if !args.preview && !json && options.confirm.is_none() && stdin().is_terminal() {
-        options.confirm = Some(confirm(upload(client, true, &options, file.clone())?)?);
+        let whole = Options {
+            listed: options.listed.or(Some(PREVIEWED)),
+            ..options.clone()
+        };
+        options.confirm = Some(confirm(upload(client, true, &whole, file.clone())?)?);
+    }
+    if args.preview && !json {
+        options.listed.get_or_insert(PREVIEWED);
     }
     let report = upload(client, args.preview, &options, file)?;
     if json || !report.columns.is_empty() {
@@ -75,6 +87,7 @@ fn confirm(preview: Report) -> Result<String> {
     if let Some(problem) = &preview.problem {
         eprintln!("{}", lines(preview.skipped_because.clone()));
         eprintln!("{}", lines(describe_renamed(&preview)));
+        eprintln!("{}", lines(answers::describe(&preview.departures)));
         bail!(plain(problem));
     }
     if preview.removed > 0 || !preview.cut_off.is_empty() {
@@ -94,8 +107,8 @@ fn lines(lines: Vec<String>) -> String {
 
 fn describe(report: &Report, preview: bool) -> String {
     let mut lines = describe_columns(report);
-    if report.problem.is_none() || report.renamed.count > 0 {
-        if preview {
+    if report.problem.is_none() || report.renamed.count > 0 || !report.departures.is_empty() {
+        if preview && report.added.count == 0 {
             lines.extend(report.sample.iter().map(describe_person));
         }
         lines.extend(describe_file(report));
@@ -151,7 +164,7 @@ fn describe_columns(report: &Report) -> Vec<String> {
 fn describe_file(report: &Report) -> Vec<String> {
     let mut lines = Vec::new();
     if !report.groups.is_empty() {
-        let groups = report.groups.iter().take(SHOWN_GROUPS);
+        let groups = report.groups.iter();
         let groups = Vec::from_iter(groups.map(|(name, people)| format!("{name} ({people})")));
         lines.push(format!(
             "{} groups: {}",
@@ -177,16 +190,35 @@ fn describe_file(report: &Report) -> Vec<String> {
 }
 
 fn describe_changes(report: &Report, preview: bool) -> Vec<String> {
-    let mut lines = section("Updated", &report.updates, |update| {
-        let differences = update.differences.iter();
-        let differences =
-            differences.map(|it| format!("{}: “{}” -> “{}”", it.what, it.old, it.new));
-        let differences = Vec::from_iter(differences).join("; ");
-        format!("{}  {}  {differences}", update.id, update.name)
+    let mut lines = section("Not in the earlier preview", &report.unforeseen, |it| {
+        format!("{}: {}", it.what, describe_update(&it.change))
     });
+    lines.extend(section("New", &report.added, |it| {
+        let details = it
+            .differences
+            .iter()
+            .map(|it| format!("{}={}", it.what, it.new));
+        format!(
+            "{}  {}  {}",
+            it.id,
+            it.name,
+            Vec::from_iter(details).join("  ")
+        )
+    }));
+    lines.extend(section("Updated", &report.updates, describe_update));
+    let others = "Not in the file, and changed too";
+    lines.extend(section(others, &report.others, describe_update));
     lines.extend(describe_renamed(report));
+    lines.extend(answers::describe(&report.departures));
     lines.extend(describe_losses(report, preview));
     lines
+}
+
+fn describe_update(update: &Update) -> String {
+    let differences = update.differences.iter();
+    let differences = differences.map(|it| format!("{}: “{}” -> “{}”", it.what, it.old, it.new));
+    let differences = Vec::from_iter(differences).join("; ");
+    format!("{}  {}  {differences}", update.id, update.name)
 }
 
 fn describe_renamed(report: &Report) -> Vec<String> {
@@ -214,12 +246,11 @@ fn describe_losses(report: &Report, preview: bool) -> Vec<String> {
         let phone = if it.enrolled { "  (enrolled)" } else { "" };
         format!("{}  {}{phone}", it.id, it.name)
     });
-    let everyone = Counted {
-        count: report.cut_off.len() as u64,
-        first: Vec::from_iter(&report.cut_off),
-    };
-    let title = if preview { "To be cut off" } else { "Cut off" };
-    lines.extend(section(title, &everyone, |it| describe_cut_off(it)));
+    if !report.cut_off.is_empty() {
+        let title = if preview { "To be cut off" } else { "Cut off" };
+        lines.push(format!("{title}: {}", report.cut_off.len()));
+        lines.extend((report.cut_off.iter()).map(|it| format!("  {}", describe_cut_off(it))));
+    }
     lines
 }
 
@@ -237,7 +268,8 @@ fn section<T>(title: &str, counted: &Counted<T>, line: impl Fn(&T) -> String) ->
     let title = (counted.count > 0).then(|| format!("{title}: {}", counted.count));
     let entries = counted.first.iter().map(|it| format!("  {}", line(it)));
     let rest = counted.count - counted.first.len() as u64;
-    let rest = (rest > 0).then(|| format!("  and {rest} more"));
+    let rest = (rest > 0)
+        .then(|| format!("  and {rest} more, which a preview shows with --from and --listed"));
     title.into_iter().chain(entries).chain(rest).collect()
 }
 

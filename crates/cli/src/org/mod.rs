@@ -1,6 +1,7 @@
 //! `lantern org`: the organizer's commands. Most are clients of the agent that `run` starts.
 
 mod alerts;
+mod answers;
 mod audience;
 mod import;
 mod passphrase;
@@ -73,6 +74,9 @@ pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
         |error| match (error.downcast_ref(), error.downcast_ref::<std::io::Error>()) {
             (Some(ClientError::Problem(problem)), _) => {
                 eprintln!("lantern: {}", crate::terminal::plain(&problem.error));
+                for line in answers::describe(&problem.departures) {
+                    eprintln!("{line}");
+                }
                 Ok(problem
                     .refusal
                     .as_ref()

@@ -13,7 +13,7 @@ use lantern_agent::{
 use lantern_notification::find_codes;
 use serde_json::Value;
 
-use super::show;
+use super::{answers, show};
 use crate::terminal::{answer, plain};
 
 /// Entries in one request.
@@ -67,6 +67,9 @@ pub enum Command {
     },
     /// List the groups.
     Groups,
+    /// Rename a group, a field or a value, for all who have it and in scheduled alerts.
+    #[command(subcommand)]
+    Rename(answers::Rename),
     /// Print single-use invitations. Invite someone again to replace their phone.
     Invite(Invite),
     /// Enrol people from their reply codes, or opt them out from their leave codes. Fails if any is rejected.
@@ -97,6 +100,8 @@ pub struct Add {
     /// Take them out of a group.
     #[arg(long, value_name = "GROUP")]
     leave: Vec<String>,
+    #[command(flatten)]
+    answers: answers::Args,
 }
 
 #[derive(clap::Args)]
@@ -189,6 +194,7 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
                 .iter()
                 .try_for_each(|it| answer(it, json, describe))?;
         }
+        Command::Rename(what) => answers::rename(what, client, json)?,
         Command::Invite(args) => invite(client, args, json)?,
         Command::Accept { codes, file } => return accept(client, codes, file, json),
     }
@@ -245,7 +251,7 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
         // A slip in the old id must not add someone under the new one.
         person(client, &args.id)?;
     }
-    let counts = edit(client, &args.id, args.naming, |person| {
+    let counts = edit(client, &args.id, args.naming, &args.answers, |person| {
         if let Some(id) = args.new_id {
             person.id = id;
         }
@@ -271,7 +277,7 @@ fn invite(client: &Client, args: Invite, json: bool) -> Result<()> {
     let Some(id) = args.id else {
         return invite_all(client, args, json);
     };
-    edit(client, &id, args.naming, |_| ())?;
+    edit(client, &id, args.naming, &Default::default(), |_| ())?;
     let (ids, renew) = (vec![id], args.renew);
     let [invited]: [Invited; 1] = client.post("invitations", &Invitations { ids, renew })?;
     if !invited.shares_phone_with.is_empty() {
@@ -293,6 +299,7 @@ fn edit(
     client: &Client,
     id: &str,
     Naming { name, renamed }: Naming,
+    answers: &answers::Args,
     change: impl FnOnce(&mut Person),
 ) -> Result<Upserted> {
     ensure!(!id.is_empty(), "an id cannot be empty");
@@ -316,7 +323,7 @@ fn edit(
         version: Some(version),
         renamed,
     };
-    let posted = client.post("people", &[upsert]);
+    let posted = client.post(&answers.route(), &[upsert]);
     Ok(posted.map_err(advise(", with `--renamed same` or `--renamed new`"))?)
 }
 

@@ -4,9 +4,25 @@ use std::collections::BTreeSet;
 
 use lantern_agent::Person;
 
-use super::Difference;
+use super::{Difference, Update};
 
-pub fn between(before: &Person, after: &Person, opts_out: bool) -> Vec<Difference> {
+pub fn describe(before: &Person, after: &Person, opts_out: bool) -> Update {
+    Update {
+        id: after.id.clone(),
+        name: before.name.clone(),
+        differences: between(before, after, opts_out),
+    }
+}
+
+pub fn describe_newcomer(person: &Person, is_out: bool) -> Update {
+    let bare = Person {
+        name: person.name.clone(),
+        ..Person::with_id(person.id.clone())
+    };
+    describe(&bare, person, is_out)
+}
+
+fn between(before: &Person, after: &Person, opts_out: bool) -> Vec<Difference> {
     let groups = |it: &Person| Vec::from_iter(it.groups.iter().cloned()).join(", ");
     let field = |it: &Person, name| it.fields.get(name).cloned().unwrap_or_default();
     let differ = |(what, old, new): (&str, String, String)| {

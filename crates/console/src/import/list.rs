@@ -12,7 +12,6 @@ use super::groups::{self, Spellings};
 use super::headings::Consent;
 use super::layout::Layout;
 use super::options::Choices;
-use super::report::LISTED;
 use super::rows::{Kind, Survey};
 use super::table::{Row, Table};
 use super::{Error, MAX_GROUPS, Options, Repeats, Report, cell, consent, headings, quote};
@@ -212,10 +211,7 @@ impl List {
                 }
                 false => drop(index.bad_row.get_or_insert(row.number)),
             }
-            report.skipped += 1;
-            if report.skipped_because.len() < LISTED {
-                (report.skipped_because).push(format!("row {}: {reason}", row.number));
-            }
+            report.skip(|| format!("row {}: {reason}", row.number));
             if is_asked && !options.skip_bad_rows {
                 let (_, _, _, count) = stop.get_or_insert((question, row.number, reason, 0));
                 *count += 1;

@@ -1,6 +1,6 @@
 //! The organizer's choices. The defaults read a tidy file.
 
-use lantern_agent::{Renamed, Roles};
+use lantern_agent::{Answers, Renamed, Roles};
 use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,18 @@ pub struct Options {
     /// Import only if it does exactly what the preview with this plan showed.
     #[arg(long, value_name = "PLAN")]
     pub confirm: Option<String>,
+    /// Name the changes that the preview with this plan did not have.
+    #[arg(long, value_name = "PLAN")]
+    pub since: Option<String>,
+    /// How many entries each list in the answer may have, up to 50,000.
+    #[arg(long, value_name = "N")]
+    pub listed: Option<u64>,
+    /// How many entries of each list to pass over first.
+    #[arg(long, value_name = "N")]
+    pub from: Option<u64>,
+    /// What is renamed, and what people have left.
+    #[arg(skip)]
+    pub answers: Option<Answers>,
     /// Which row wins when two give one id different details.
     #[arg(long)]
     pub repeats: Option<Repeats>,

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
-use lantern_agent::{Person, Renamed, Upserted};
+use lantern_agent::{Departure, Person, Renamed, Upserted};
 use serde::{Deserialize, Serialize};
 
-use super::{Column, quote};
+use super::{Column, Options, quote};
 
-/// The most entries in one of a report's lists.
-pub const LISTED: usize = 200;
+/// How many entries each of a report's lists has, unless more are asked for, and at most.
+const LISTED: u64 = 200;
+const MOST_LISTED: u64 = 50_000;
 
 /// How a file was read, as far as reading got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,7 +37,15 @@ pub struct Report {
     /// The first few people.
     pub sample: Vec<Person>,
     pub changes: Upserted,
+    /// The people who are not on the roster yet. Their differences are from nothing.
+    pub added: Counted<Update>,
     pub updates: Counted<Update>,
+    /// Those who are not in the file and change all the same, as by a renaming.
+    pub others: Counted<Update>,
+    /// The changes that the preview named by [`Options::since`] did not have.
+    pub unforeseen: Counted<Unforeseen>,
+    /// What a scheduled alert names and people lose, if no answer covers that.
+    pub departures: Vec<Departure>,
     /// Ids that have another name, or another spelling. The undecided come first.
     pub renamed: Counted<Rename>,
     /// How many of the file's people have opted out, by its word or the roster's.
@@ -49,11 +59,22 @@ pub struct Report {
     pub plan: String,
 }
 
-/// How many there are, and the first of them.
+/// How many there are, and the first of them after [`Options::from`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Counted<T> {
     pub count: u64,
     pub first: Vec<T>,
+    /// The places of those that are listed.
+    #[serde(skip)]
+    pub(super) window: Range<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unforeseen {
+    /// `added`, `changed` or `removed`.
+    pub what: String,
+    #[serde(flatten)]
+    pub change: Update,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,7 +109,7 @@ pub struct Missing {
     pub enrolled: bool,
 }
 
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CutOff {
     pub id: String,
     pub name: String,
@@ -120,18 +141,57 @@ impl fmt::Display for Rename {
     }
 }
 
+impl Report {
+    pub(super) fn new(options: &Options) -> Self {
+        let from = options.from.unwrap_or(0);
+        let window = from..from.saturating_add(options.listed.unwrap_or(LISTED).min(MOST_LISTED));
+        Self {
+            unread: Counted::of(&window),
+            added: Counted::of(&window),
+            updates: Counted::of(&window),
+            others: Counted::of(&window),
+            unforeseen: Counted::of(&window),
+            renamed: Counted::of(&window),
+            missing: Counted::of(&window),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn skip(&mut self, reason: impl FnOnce() -> String) {
+        let is_listed = self.unread.window.contains(&self.skipped);
+        self.skipped_because.extend(is_listed.then(reason));
+        self.skipped += 1;
+    }
+}
+
 impl<T> Default for Counted<T> {
     fn default() -> Self {
-        Self {
-            count: 0,
-            first: Vec::new(),
-        }
+        Self::of(&(0..LISTED))
     }
 }
 
 impl<T> Counted<T> {
+    fn of(window: &Range<u64>) -> Self {
+        Self {
+            count: 0,
+            first: Vec::new(),
+            window: window.clone(),
+        }
+    }
+
+    /// For entries that are found meanwhile, and are to come after all of these.
+    pub(super) fn sequel(&self) -> Self {
+        Self::of(&(0..self.window.end))
+    }
+
+    pub(super) fn append(&mut self, sequel: Self) {
+        let count = self.count + sequel.count;
+        sequel.first.into_iter().for_each(|it| self.add(|| it));
+        self.count = count;
+    }
+
     pub(super) fn add(&mut self, entry: impl FnOnce() -> T) {
+        (self.first).extend(self.window.contains(&self.count).then(entry));
         self.count += 1;
-        self.first.extend((self.first.len() < LISTED).then(entry));
     }
 }

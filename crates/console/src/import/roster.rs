@@ -2,18 +2,18 @@
 //!
 //! An id says whom a row is about only while the name stays. Otherwise the organizer says.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use lantern_agent::{
-    Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Renamed, Roles, Stage,
-    group_key,
+    Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Regrouping, Renamed,
+    Roles, Stage, group_key,
 };
 
+use super::differences::{describe, describe_newcomer};
 use super::identity::Twins;
 use super::list::{Entry, List};
 use super::others::own_value;
-use super::report::{Cause, CutOff, LISTED, Missing, Rename, Update};
-use super::{Error, Report, differences, id_column, quote};
+use super::previews::{Plan, Previews};
+use super::report::{Cause, Counted, CutOff, Missing, Rename, Unforeseen, Update};
+use super::{Error, Report, id_column, quote};
 
 /// People who are held unpacked at one time.
 pub(super) const SLICE: usize = 4_000;
@@ -26,8 +26,17 @@ struct Comparison<'a> {
     import: Option<Import>,
     /// Those of the present slice.
     changes: Vec<Change>,
-    /// Of every change, and of whom it is made to.
-    plan: DefaultHasher,
+    plan: Plan,
+    /// The preview that this one is to be held against.
+    earlier_plan: Option<&'a Plan>,
+    regrouping: Regrouping,
+    /// What headings stand for until this import.
+    earlier_roles: Roles,
+    /// Those that will no longer give everyone's id or name.
+    ended_headings: Vec<&'a String>,
+    /// The questions about ids that have an answer, which are listed after the others.
+    decided: Counted<Rename>,
+    undecided: Option<Rename>,
     /// For each of the file's people, whether she has been found on the roster.
     is_known: Vec<bool>,
     twins: Twins,
@@ -41,6 +50,7 @@ pub async fn import(
     mut list: List,
     write: bool,
     report: &mut Report,
+    previews: &mut Previews,
 ) -> Result<(), Error> {
     let import = match write {
         true => Some(agent.begin_import().await?),
@@ -53,7 +63,12 @@ pub async fn import(
     }
     list.keep_fields(agent, &earlier).await?;
     list.end_other_ids(agent, some.total, report.people).await?;
-    let list = &list;
+    let (list, columns) = (&list, &list.layout.columns);
+    let answers = list.options.answers.clone().unwrap_or_default().0;
+    let mut regrouping = agent.regrouping(answers.clone()).await?;
+    regrouping.set_roles(list.roles.clone());
+    let ended = (0..columns.len()).filter(|it| list.ends(&earlier, *it));
+    let decided = report.renamed.sequel();
     let mut it = Comparison {
         is_known: vec![false; report.people as usize],
         agent,
@@ -61,62 +76,78 @@ pub async fn import(
         report,
         import,
         changes: Vec::new(),
-        plan: DefaultHasher::new(),
+        plan: Plan::default(),
+        earlier_plan: (list.options.since.as_ref()).and_then(|it| previews.find(it)),
+        regrouping,
+        ended_headings: ended.map(|it| &columns[it].heading).collect(),
+        earlier_roles: earlier,
+        decided,
+        undecided: None,
         twins: Twins::default(),
         successors: 0,
     };
     if let Some(import) = &mut it.import
-        && list.roles != earlier
+        && list.roles != it.earlier_roles
     {
         import.push(vec![Change::Roles(list.roles.clone())]).await?;
     }
     if some.total > 0 {
-        it.keep_shown(&earlier).await?;
         let found = it.update_known().await?;
         if found < some.total {
             it.note_missing().await?;
         }
     }
     it.add_the_rest().await?;
-    it.report.plan = format!("{:016x}", it.plan.finish());
-    check_room(it.report.changes.added + it.successors, agent.room().await?)?;
-    check_whole(list, it.report)?;
-    if let Some(import) = it.import {
-        import.commit().await?;
+    it.report.renamed.append(it.decided);
+    it.report.plan = it.plan.finish();
+    let (import, undecided, successors) = (it.import, it.undecided, it.successors);
+    let plan = it.plan;
+    let regrouped = agent.check_regrouping(it.regrouping).await;
+    if let Err(lantern_agent::Error::Departures(all)) = &regrouped {
+        report.departures.clone_from(all);
+    }
+    if !write {
+        previews.keep(plan);
+    }
+    check_room(report.changes.added + successors, agent.room().await?)?;
+    check_whole(list, report, undecided)?;
+    regrouped?;
+    if let Some(import) = import {
+        import.commit_answering(answers).await?;
     }
     Ok(())
 }
 
 impl Comparison<'_> {
-    /// Where a heading stops giving everyone's id or name, those who are not in the file keep what
-    /// it gave as a field.
-    async fn keep_shown(&mut self, earlier: &Roles) -> Result<(), Error> {
-        let (list, columns) = (self.list, &self.list.layout.columns);
-        let ended = (0..columns.len()).filter(|it| list.ends(earlier, *it));
-        let ended = Vec::from_iter(ended.map(|it| &columns[it].heading));
-        let mut next = Some(0);
-        while let Some(from) = next.filter(|_| !ended.is_empty()) {
-            let others;
-            (others, next) = list.others(self.agent, from).await?;
-            for before in others {
-                let mut after = before.clone();
-                for heading in &ended {
-                    let key = group_key(heading);
-                    let shown = earlier.shown(&before, &key);
-                    let shown =
-                        shown.filter(|it| !it.is_empty() && own_value(&before, &key).is_none());
-                    after
-                        .fields
-                        .extend(shown.map(|it| ((*heading).clone(), it)));
-                }
-                if after != before {
-                    after.check()?;
-                    self.changes.push(Change::Put(after));
-                }
-            }
-            self.push().await?;
+    /// Someone who is not in the file and stays. Where a heading stops giving everyone's id or name,
+    /// she keeps what it gave as a field.
+    fn keep(&mut self, known: &Listed) -> Result<(), Error> {
+        let (before, mut after) = (&known.person, known.person.clone());
+        for &heading in &self.ended_headings {
+            let key = group_key(heading);
+            let shown = self.earlier_roles.shown(before, &key);
+            let shown = shown.filter(|it| !it.is_empty() && own_value(before, &key).is_none());
+            after.fields.extend(shown.map(|it| (heading.clone(), it)));
+        }
+        self.regrouping.follow(before, &mut after)?;
+        if after != *before {
+            after.check()?;
+            let shown = || describe(before, &after, false);
+            self.report.others.add(shown);
+            self.note("changed", (&known.version, &after), shown);
+            self.changes.push(Change::Put(after));
         }
         Ok(())
+    }
+
+    /// Every change comes here, so that the plan stands for all of them.
+    fn note(&mut self, what: &str, change: impl std::hash::Hash, shown: impl FnOnce() -> Update) {
+        if self.plan.add((what, change), self.earlier_plan) {
+            self.report.unforeseen.add(|| Unforeseen {
+                what: what.into(),
+                change: shown(),
+            });
+        }
     }
 
     /// Returns how many of the file's ids are on the roster.
@@ -224,7 +255,6 @@ impl Comparison<'_> {
 
     async fn push(&mut self) -> Result<(), Error> {
         let changes = std::mem::take(&mut self.changes);
-        changes.iter().for_each(|it| it.hash(&mut self.plan));
         match &mut self.import {
             Some(import) if !changes.is_empty() => Ok(import.push(changes).await?),
             _ => Ok(()),
@@ -233,10 +263,16 @@ impl Comparison<'_> {
 
     fn add(&mut self, entry: Entry, how: fn(Person) -> Change, was_out: bool) -> Result<(), Error> {
         let opts_out = entry.opted_out;
-        let person = self.list.newcomer(&Person::default(), entry)?;
+        let nobody = Person::default();
+        let mut person = self.list.newcomer(&nobody, entry)?;
+        self.regrouping.follow(&nobody, &mut person)?;
         person.check()?;
+        let is_out = was_out || opts_out;
+        let shown = || describe_newcomer(&person, is_out);
+        self.report.added.add(shown);
+        self.note("added", (&person, is_out), shown);
         self.report.changes.added += 1;
-        self.report.opted_out += u64::from(was_out || opts_out);
+        self.report.opted_out += u64::from(is_out);
         let opt_out = opts_out.then(|| person.id.clone());
         self.changes.push(how(person));
         self.changes.extend(opt_out.map(Change::OptOut));
@@ -252,22 +288,23 @@ impl Comparison<'_> {
         };
         let opts_out = entry.opted_out && !was_out;
         self.report.opted_out += u64::from(was_out || opts_out);
-        let after = match same {
+        let mut after = match same {
             Some(after) => after,
             None => self.list.newcomer(before, entry)?,
         };
+        let nobody = Person::default();
+        let earlier = if is_successor { &nobody } else { before };
+        self.regrouping.follow(earlier, &mut after)?;
         after.check()?;
         if after == *before && !opts_out {
             self.report.changes.unchanged += 1;
             return Ok(());
         }
-        known.version.hash(&mut self.plan);
         self.report.changes.updated += 1;
-        self.report.updates.add(|| Update {
-            differences: differences::between(before, &after, opts_out),
-            name: before.name.clone(),
-            id: id.clone(),
-        });
+        let shown = || describe(before, &after, opts_out);
+        self.report.updates.add(shown);
+        let change = (&known.version, &after, opts_out, is_successor);
+        self.note("changed", change, shown);
         match () {
             () if is_successor => self.cut_off(&known, Cause::NewPerson),
             () if opts_out => self.cut_off(&known, Cause::OptedOut),
@@ -289,12 +326,15 @@ impl Comparison<'_> {
     /// Exports often leave out those who have opted out, so their absence is no news.
     fn miss(&mut self, known: Listed) -> Result<(), Error> {
         if known.opted_out {
-            return Ok(());
+            return self.keep(&known);
         }
         if self.list.opts_out(&known.person) {
+            self.keep(&known)?;
             self.report.opted_out += 1;
             self.cut_off(&known, Cause::OptedOut);
-            known.version.hash(&mut self.plan);
+            let shown = || describe(&known.person, &known.person, true);
+            self.report.others.add(shown);
+            self.note("changed", (&known.version, "opted out"), shown);
             self.changes.push(Change::OptOut(known.uid));
             return Ok(());
         }
@@ -308,8 +348,11 @@ impl Comparison<'_> {
             }
             self.report.removed += 1;
             self.cut_off(&known, Cause::Removed);
-            known.version.hash(&mut self.plan);
+            let shown = || describe(&known.person, &known.person, false);
+            self.note("removed", &known.version, shown);
             self.changes.push(Change::Remove(known.uid));
+        } else {
+            self.keep(&known)?;
         }
         let (Person { id, name, .. }, enrolled) = (known.person, known.stage == Stage::Enrolled);
         self.report.missing.add(|| Missing { id, name, enrolled });
@@ -324,7 +367,6 @@ impl Comparison<'_> {
                 enrolled: known.stage == Stage::Enrolled,
                 cause,
             };
-            cut_off.hash(&mut self.plan);
             self.report.cut_off.push(cut_off);
         }
     }
@@ -367,14 +409,12 @@ impl Comparison<'_> {
             new,
             decision,
         };
-        let listed = &mut self.report.renamed.first;
-        let place = match decision {
-            None => listed.partition_point(|it| it.decision.is_none()),
-            Some(_) => listed.len(),
-        };
-        listed.insert(place, rename);
-        listed.truncate(LISTED);
-        self.report.renamed.count += 1;
+        if decision.is_some() {
+            self.decided.add(|| rename);
+        } else {
+            self.undecided.get_or_insert_with(|| rename.clone());
+            self.report.renamed.add(|| rename);
+        }
         decision.unwrap_or(Renamed::Same)
     }
 }
@@ -395,14 +435,14 @@ fn check_room(added: u64, room: u64) -> Result<(), Error> {
 }
 
 /// What only the whole comparison can show.
-fn check_whole(list: &List, report: &Report) -> Result<(), Error> {
+fn check_whole(list: &List, report: &Report, undecided: Option<Rename>) -> Result<(), Error> {
     if let Some(row) = list.skipped_bad_row().filter(|_| report.removed > 0) {
         return Err(Error::Ambiguous(format!(
             "bad rows were skipped, from row {row}, so someone who seems to be missing may be in \
              the file; correct them before removing anyone"
         )));
     }
-    if let Some(first) = (report.renamed.first.first()).filter(|it| it.decision.is_none()) {
+    if let Some(first) = undecided {
         let alone = match list.options.renamed {
             Some(_) => ", for this id by itself,",
             None => "",

@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use super::previews::Previews;
 use super::{Error, MAX_FILE_BYTES, Options, Report, roster};
 
 /// An upload that stalls would keep out every other.
@@ -25,7 +26,7 @@ const LONGEST_UPLOAD: Duration = Duration::from_secs(300);
 struct Importer {
     agent: Agent,
     /// One file is in memory at a time. The others wait, unread.
-    lock: Arc<Mutex<()>>,
+    lock: Arc<Mutex<Previews>>,
 }
 
 pub fn routes(agent: Agent) -> Router {
@@ -68,10 +69,11 @@ impl Importer {
         let (groups, roles) = (self.agent.groups().await?, self.agent.roles().await?);
         // On a thread of its own, an import also finishes when its caller hangs up.
         let work = tokio::task::spawn_blocking(move || {
-            let (_lock, mut report) = (lock, Report::default());
+            let (mut previews, mut report) = (lock, Report::new(&options));
             let list = super::read(file, &options, &groups, &roles, &mut report);
-            let outcome = Handle::current()
-                .block_on(async { roster::import(&self.agent, list?, write, &mut report).await });
+            let outcome = Handle::current().block_on(async {
+                roster::import(&self.agent, list?, write, &mut report, &mut previews).await
+            });
             (report, outcome)
         });
         Ok(work.await.or(Err(lantern_agent::Error::Stopped))?)

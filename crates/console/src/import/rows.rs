@@ -11,7 +11,7 @@ use lantern_agent::headings::{is_among, name_heading, simplify};
 use super::headings::{same, usual_id_rank};
 use super::layout::Layout;
 use super::table::{Row, Table};
-use super::{Error, cell, dates, quote};
+use super::{Error, cell, dates, gaps, quote};
 
 /// How totals and notes begin, as `simplify` leaves them.
 const LABELS: &str = "total totals subtotal grandtotal count sum note notes footnote footnotes key \
@@ -56,10 +56,12 @@ pub struct Survey<'a> {
     footer: u32,
     /// The number of the first row from there on that says "Notes" or the like.
     notes: u32,
+    /// The numbers of the rows below a gap that do not fit those above it.
+    misfits: Vec<u32>,
 }
 
 /// Whether a text has digits, letters, spaces, an `@`, and anything else.
-type Shape = [bool; 5];
+pub type Shape = [bool; 5];
 
 impl<'a> Survey<'a> {
     pub fn of(table: &'a Table, layout: &'a Layout) -> Self {
@@ -95,6 +97,7 @@ impl<'a> Survey<'a> {
         let notes = below.find(|row| row.filled().next().is_some_and(is_label));
         Self {
             notes: notes.map_or(u32::MAX, |row| row.number),
+            misfits: gaps::misfits(table, layout),
             table,
             layout,
             shapes,
@@ -160,6 +163,7 @@ impl<'a> Survey<'a> {
         let Some(is_doubted) = is_doubted else {
             return Ok(Kind::Aside(format!("{} is a note", quote(label))));
         };
+        let is_doubted = is_doubted || self.misfits.binary_search(&row.number).is_ok();
         let separator = self.table.separator;
         // A separator at the end of every row shifts nothing, but may hide that "Li, Bo" does.
         let is_spaced = |number| self.table.spaced.binary_search(&number).is_ok();

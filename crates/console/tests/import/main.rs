@@ -1,5 +1,6 @@
 //! Reading spreadsheets, without an agent.
 
+mod gaps;
 mod meaning;
 mod ordinary;
 mod questions;

@@ -95,9 +95,11 @@ fn a_note_of_two_cells_is_no_person_and_a_person_is_no_note() {
     for note in ["12,Rent,April,,,", "2027,Rents go up,ask,Maria,or,Jo"] {
         assert_stops(format!("{TOP}\n{note}\n"), "", "may be a note");
     }
-    let late =
-        format!("{TOP},,,,,\nNotes:,,,,,\nRent is per month,,,,,\n504,Siti,binti Ali,North,,\n");
-    assert_eq!(people(late, "")[3], "504/Siti binti Ali/North");
+    let late = |id| {
+        format!("{TOP},,,,,\nNotes:,,,,,\nRent is per month,,,,,\n{id},Siti,binti Ali,North,,\n")
+    };
+    assert_eq!(people(late("046"), "")[3], "046/Siti binti Ali/North");
+    assert_stops(late("504"), "", "may be a note");
     for note in [
         "Revised,3 January",
         "\nSecretary,Maria",

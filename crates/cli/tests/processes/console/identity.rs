@@ -39,7 +39,7 @@ fn roles_that_she_chose_are_remembered() {
 
 impl Organizer {
     #[track_caller]
-    fn assert_merges(&self, id: &str, text: &str, expected: &str) {
+    pub(super) fn assert_merges(&self, id: &str, text: &str, expected: &str) {
         if self.person(id).stage != Stage::Enrolled {
             self.enrol(id);
         }
@@ -243,7 +243,6 @@ fn headings_for_the_id_the_name_and_groups_follow_every_edit() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: blank-group-shows-labels")]
 fn a_merge_shows_no_group_made_by_hand_to_someone_whose_cell_was_blank() {
     let her = Organizer::start();
     her.import("ID,Name,Group\n1,Ana Ruiz,North\n2,Bo Li,\n", "")
@@ -254,10 +253,12 @@ fn a_merge_shows_no_group_made_by_hand_to_someone_whose_cell_was_blank() {
     }
     her.assert_merges("1", "{{Group}}", "North");
     let draft = json!({"to": {"people": ["2"]}, "text": "{{Group}}", "merge": true});
-    // A refusal for her missing value would be right too.
-    let preview = her.client.post::<Value>("previews", &draft);
-    let is_shown = preview.is_ok_and(|it| it["sample"] == "Informers");
-    assert!(!is_shown, "open bug: blank-group-shows-labels");
+    let refusal = her.client.post::<Value>("previews", &draft).unwrap_err();
+    assert!(refusal.to_string().contains("no value for {{Group}}"));
+    // Nor to someone who has left the group that the column gave her.
+    her.run("add 1 --leave North");
+    let draft = json!({"to": {"people": ["1"]}, "text": "{{Group}}", "merge": true});
+    assert!(her.client.post::<Value>("previews", &draft).is_err());
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod exports;
 mod identity;
 mod other_lists;
+mod renamings;
 mod sequences;
 
 use std::io::{Read, Write};

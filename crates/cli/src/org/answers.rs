@@ -1,0 +1,118 @@
+//! Saying what is renamed, and that people have left what a scheduled alert names.
+
+use anyhow::Result;
+use lantern_agent::http::Client;
+use lantern_agent::{Answer, Answers, Departure, Label, Upsert, Upserted};
+
+use crate::terminal::{answer, plain};
+
+#[derive(Default, clap::Args)]
+struct Renamings {
+    /// Rename a group, for all who are in it and in scheduled alerts.
+    #[arg(long, num_args = 2, value_names = ["OLD", "NEW"])]
+    rename_group: Vec<String>,
+    /// Rename a field in the same way.
+    #[arg(long, num_args = 2, value_names = ["OLD", "NEW"])]
+    rename_field: Vec<String>,
+    /// Rename one value of a field in the same way.
+    #[arg(long, num_args = 3, value_names = ["FIELD", "OLD", "NEW"])]
+    rename_value: Vec<String>,
+}
+
+#[derive(Default, clap::Args)]
+#[group(id = "answers")]
+pub struct Args {
+    #[command(flatten)]
+    renamings: Renamings,
+    /// Whoever loses a group or a value that a scheduled alert names has left it, unless it is renamed.
+    #[arg(long)]
+    left: bool,
+}
+
+/// `lantern org rename`.
+#[derive(clap::Subcommand)]
+pub enum Rename {
+    /// Rename a group.
+    Group { old: String, new: String },
+    /// Rename a field.
+    Field { old: String, new: String },
+    /// Rename one value of a field.
+    Value {
+        field: String,
+        old: String,
+        new: String,
+    },
+}
+
+impl Args {
+    pub fn answers(&self) -> Answers {
+        let renaming = |group: Option<&String>,
+                        field: Option<&String>,
+                        value: Option<&String>,
+                        new: &String| Answer {
+            group: group.cloned(),
+            field: field.cloned(),
+            value: value.cloned(),
+            renamed_to: Some(new.clone()),
+            left: false,
+        };
+        let all = &self.renamings;
+        let groups = (all.rename_group.as_chunks().0.iter())
+            .map(|[old, new]| renaming(Some(old), None, None, new));
+        let fields = (all.rename_field.as_chunks().0.iter())
+            .map(|[old, new]| renaming(None, Some(old), None, new));
+        let values = (all.rename_value.as_chunks().0.iter())
+            .map(|[field, old, new]| renaming(None, Some(field), Some(old), new));
+        let left = self.left.then(|| Answer {
+            left: true,
+            ..Answer::default()
+        });
+        Answers(groups.chain(fields).chain(values).chain(left).collect())
+    }
+
+    /// The route that takes people with these answers.
+    pub fn route(&self) -> String {
+        format!("people?{}", self.answers().to_query())
+    }
+}
+
+pub fn rename(command: Rename, client: &Client, json: bool) -> Result<()> {
+    let mut args = Args::default();
+    match command {
+        Rename::Group { old, new } => args.renamings.rename_group = vec![old, new],
+        Rename::Field { old, new } => args.renamings.rename_field = vec![old, new],
+        Rename::Value { field, old, new } => args.renamings.rename_value = vec![field, old, new],
+    }
+    let counts: Upserted = client.post(&args.route(), &Vec::<Upsert>::new())?;
+    answer(&counts, json, |it| {
+        format!("Renamed for {} people.", it.updated)
+    })
+}
+
+/// Each question, with the options that answer it.
+pub fn describe(departures: &[Departure]) -> Vec<String> {
+    let question = |it: &Departure| {
+        let (option, old) = match &it.about {
+            Label::Group { group } => ("group", format!("{group:?}")),
+            Label::Field { field } => ("field", format!("{field:?}")),
+            Label::Value { field, value } => ("value", format!("{field:?} {value:?}")),
+        };
+        let new = (it.candidates.first()).map_or("NEW".into(), |it| format!("{it:?}"));
+        let others = match it.others {
+            0 => String::new(),
+            count => format!(", which renames it for the other {count} too"),
+        };
+        let renamed = (it.renamed_to.is_none())
+            .then(|| format!("  If it is renamed, add `--rename-{option} {old} {new}`{others}."));
+        let alert = format!("  The alert is {}: {}", it.alert.id, it.alert.text);
+        let left = "  If they have left it, add `--left`.".into();
+        [format!("Question: {}.", it.text), alert, left]
+            .into_iter()
+            .chain(renamed)
+    };
+    departures
+        .iter()
+        .flat_map(question)
+        .map(|it| plain(&it))
+        .collect()
+}

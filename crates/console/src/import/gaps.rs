@@ -1,0 +1,198 @@
+//! Rows below a gap, where a sheet often goes on with something else: a log, totals or useful numbers.
+//!
+//! A gap is a blank row, or a line of one cell such as a heading. Each row below one is held against the
+//! people above it, and is a question if it does not fit them.
+
+use std::collections::HashSet;
+
+use super::headings::same;
+use super::layout::Layout;
+use super::rows::{Shape, is_code, shape};
+use super::table::{Row, Table};
+use super::{cell, dates};
+
+/// A row of no more cells than this says little besides its id.
+const FEW_CELLS: usize = 3;
+/// Fewer do not show what everyone has.
+const ENOUGH_PEOPLE: usize = 3;
+
+/// What the rows that fit have in common.
+#[derive(Default)]
+struct People {
+    rows: usize,
+    /// The shape of each id, and whether it is a date.
+    ids: HashSet<(Shape, bool)>,
+    shortest_id: Option<usize>,
+    /// The highest number that an id ends in.
+    highest: Option<u64>,
+    columns: Vec<Cells>,
+}
+
+#[derive(Clone, Default)]
+struct Cells {
+    filled: usize,
+    /// `None` once two have differed.
+    sort: Option<Sort>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Sort {
+    Address,
+    Numbered,
+    Words,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fit {
+    Whole,
+    /// Nothing in it is unlike theirs, but it has too little to tell.
+    Slight,
+    /// It leaves much blank that all of them fill.
+    Sparse,
+    Unlike,
+}
+
+/// The numbers of the rows that do not fit, in rising order.
+pub fn misfits(table: &Table, layout: &Layout) -> Vec<u32> {
+    let header = layout.first.checked_sub(1).map(|it| table.row(it));
+    let is_entry = |row: &Row| {
+        let id = row.cell(layout.id);
+        (layout.headed == 1 || !row.is_lone() || is_code(id))
+            && header.is_none_or(|it| !same(id, it.cell(layout.id)))
+    };
+    let entries = table.rows().skip(layout.first).filter(is_entry);
+    let is_gap = |above: Row, below: Row| below.number - above.number > 1;
+    if !(entries.clone().zip(entries.clone().skip(1))).any(|it| is_gap(it.0, it.1)) {
+        return Vec::new();
+    }
+    let (mut people, mut misfits) = (People::default(), Vec::new());
+    let (mut entries, mut block) = (entries.peekable(), Vec::new());
+    while let Some(row) = entries.next() {
+        block.push(row);
+        if (entries.peek()).is_none_or(|next| is_gap(row, *next)) {
+            misfits.extend(people.take(layout, &std::mem::take(&mut block)));
+        }
+    }
+    misfits
+}
+
+impl People {
+    /// Takes in those rows of a block that fit, and returns the numbers of the others.
+    fn take(&mut self, layout: &Layout, block: &[Row]) -> Vec<u32> {
+        let (mut fits, mut highest) = (Vec::new(), self.highest);
+        for row in block {
+            let fit = self.fit(layout, *row, highest);
+            if matches!(fit, Fit::Whole | Fit::Slight) {
+                highest = highest.max(number(cell::value(row.cell(layout.id))));
+            }
+            fits.push(fit);
+        }
+        let (has_stranger, has_person) = (fits.contains(&Fit::Unlike), fits.contains(&Fit::Whole));
+        let mut misfits = Vec::new();
+        for (row, fit) in block.iter().zip(fits) {
+            let number = number(cell::value(row.cell(layout.id)));
+            let is_next = number.is_some() && number == self.highest.map(|it| it + 1);
+            let is_doubted = match fit {
+                Fit::Whole => false,
+                Fit::Slight => has_stranger && !is_next,
+                Fit::Sparse => (has_stranger || !has_person) && !is_next,
+                Fit::Unlike => true,
+            };
+            match is_doubted {
+                true => misfits.push(row.number),
+                false => self.add(layout, *row),
+            }
+        }
+        misfits
+    }
+
+    fn add(&mut self, layout: &Layout, row: Row) {
+        let id = cell::value(row.cell(layout.id));
+        self.rows += 1;
+        self.ids.insert(form(id));
+        self.shortest_id = Some(self.shortest_id.map_or(id.len(), |it| it.min(id.len())));
+        self.highest = self.highest.max(number(id));
+        self.columns.resize(layout.columns.len(), Cells::default());
+        for (column, cells) in self.columns.iter_mut().enumerate() {
+            if let Some(sort) = sort(row.cell(column)) {
+                cells.sort = Some(sort).filter(|it| cells.filled == 0 || cells.sort == Some(*it));
+                cells.filled += 1;
+            }
+        }
+    }
+
+    /// `highest` counts the rows of its own block too.
+    fn fit(&self, layout: &Layout, row: Row, highest: Option<u64>) -> Fit {
+        if self.rows == 0 {
+            return Fit::Whole;
+        }
+        let (mut expected, mut blank, mut compared, mut unlike) = (0, 0, 0, 0);
+        for (column, cells) in self.columns.iter().enumerate() {
+            let sort = sort(row.cell(column));
+            let is_detail = column != layout.id && !layout.names.contains(&column);
+            // A column that nine in ten fill.
+            if is_detail && 10 * cells.filled >= 9 * self.rows {
+                expected += 1;
+                blank += usize::from(sort.is_none());
+            }
+            if column != layout.id && sort.is_some() && cells.sort.is_some() {
+                compared += 1;
+                unlike += usize::from(sort != cells.sort);
+            }
+        }
+        let id = cell::value(row.cell(layout.id));
+        let is_sparse = blank > 0 && 2 * blank >= expected;
+        let is_slight = is_sparse || row.filled().count() <= FEW_CELLS;
+        let is_full = !is_slight && unlike == 0;
+        let has_their_id = self.ids.contains(&form(id)) || (is_full && self.may_vary(id));
+        let is_known = self.rows >= ENOUGH_PEOPLE;
+        match () {
+            () if !has_their_id => Fit::Unlike,
+            () if unlike > 0 && (is_slight || 3 * unlike >= compared) => Fit::Unlike,
+            () if (is_sparse || (is_slight && is_known)) && self.is_out_of_series(id, highest) => {
+                Fit::Unlike
+            }
+            () if is_sparse && is_known => Fit::Sparse,
+            () if is_slight => Fit::Slight,
+            () => Fit::Whole,
+        }
+    }
+
+    /// Whether it differs from their ids only as one name does from another, or `12A` from `12`.
+    fn may_vary(&self, id: &str) -> bool {
+        let basis = |(shape, is_date): &(Shape, bool)| (shape[0], shape[3], *is_date);
+        self.ids.iter().any(|it| basis(it) == basis(&form(id)))
+    }
+
+    /// Its number is far above theirs, or it is shorter than any.
+    fn is_out_of_series(&self, id: &str, highest: Option<u64>) -> bool {
+        let (Some(number), Some(highest)) = (number(id), highest) else {
+            return false;
+        };
+        number / 2 > highest + 5 || Some(id.len()) < self.shortest_id
+    }
+}
+
+/// Ids that are names differ in their spaces and marks.
+fn form(id: &str) -> (Shape, bool) {
+    match shape(id) {
+        [false, true, _, false, _] => ([false, true, false, false, false], false),
+        shape => (shape, !cell::is_number(id) && dates::read(id).is_some()),
+    }
+}
+
+fn number(id: &str) -> Option<u64> {
+    let digits = &id[id.trim_end_matches(|it: char| it.is_ascii_digit()).len()..];
+    digits.parse::<u32>().ok().map(u64::from)
+}
+
+/// `None` for a cell that says nothing.
+fn sort(text: &str) -> Option<Sort> {
+    let value = cell::value(text);
+    match shape(value) {
+        _ if value.is_empty() || cell::is_placeholder(value) || cell::is_fault(text) => None,
+        [_, _, _, true, _] => Some(Sort::Address),
+        [true, ..] => Some(Sort::Numbered),
+        _ => Some(Sort::Words),
+    }
+}

@@ -1,0 +1,104 @@
+//! What comes below a gap is a person only if it fits the people above.
+
+use crate::support::{KEEP, SKIP, assert_stops, people};
+
+const NAMES: [&str; 8] = [
+    "Ana Ruiz", "Bo Li", "Cy Dale", "Di Wu", "Eve Fox", "Fay Orr", "Gus Ek", "Hal Ng",
+];
+const GAPS: [&str; 4] = ["\n", ",,\n,,\n", "\nUseful to know\n", "Useful to know\n"];
+/// Headings after the id's, and how many of them have the name.
+const LAYOUTS: [(&str, usize); 5] = [
+    ("Name,Group", 1),
+    ("Name,Group,Phone", 1),
+    ("Name,Email,Flat,Phone", 1),
+    ("First name,Last name,Flat", 2),
+    ("First name,Last name,Group,Flat,Joined,Phone,Rent", 2),
+];
+const IDS: [fn(usize) -> String; 5] = [
+    |it| (it + 1).to_string(),
+    |it| (it + 101).to_string(),
+    |it| format!("{:05}", 7 + 31 * it),
+    |it| format!("M-{:02}", it + 1),
+    |it| format!("t{it}@example.org"),
+];
+
+/// These members' rows.
+fn rows(headings: &str, id: fn(usize) -> String, members: std::ops::Range<usize>) -> String {
+    let row = |it: usize| {
+        let (first, last) = NAMES[it].split_once(' ').unwrap();
+        let cell = |heading| match heading {
+            "Name" => NAMES[it].into(),
+            "First name" => first.into(),
+            "Last name" => last.into(),
+            "Group" => ["North", "South"][it % 2].into(),
+            "Email" => format!("{first}@example.org"),
+            "Flat" => format!("{it}B"),
+            "Joined" => format!("2{it}/03/2019"),
+            _ => format!("900 12{it}"),
+        };
+        let cells = Vec::from_iter(headings.split(',').map(cell));
+        format!("{},{}\n", id(it), cells.join(","))
+    };
+    members.map(row).collect()
+}
+
+#[test]
+fn logs_numbers_and_totals_below_a_gap_are_questions() {
+    let notes: [[&[&str]; 2]; 6] = [
+        [
+            &["05/01/2027", "Maria", "Added Tom"],
+            &["06/01/2027", "Bo", "Removed Kim"],
+        ],
+        [
+            &["2027-01-05", "Maria Vega", "Agreed"],
+            &["2027-01-06", "Bo Li", "Agreed"],
+        ],
+        [&["999", "Fire Brigade"], &["111", "NHS Direct"]],
+        [&["111", "NHS Direct"], &["105", "Power Cuts"]],
+        [&["North", "4", "50%"], &["South", "4", "50%"]],
+        [
+            &["07700 900555", "Jo Plumber"],
+            &["07700 900556", "Al Locksmith"],
+        ],
+    ];
+    for ((headings, name_cells), id) in LAYOUTS.into_iter().flat_map(|it| IDS.map(|id| (it, id))) {
+        let list = format!("ID,{headings}\n{}", rows(headings, id, 0..8));
+        for (note, gap) in notes.iter().flat_map(|it| GAPS.map(|gap| (it, gap))) {
+            let row = |cells: &[&str]| {
+                let mut cells = cells.to_vec();
+                if let Some((first, last)) = cells[1].split_once(' ').filter(|_| name_cells == 2) {
+                    cells.splice(1..2, [first, last]);
+                }
+                cells.resize(1 + headings.split(',').count(), "");
+                cells.join(",") + "\n"
+            };
+            let file = format!("{list}{gap}{}{}", row(note[0]), row(note[1]));
+            assert_stops(&file, "", "row ");
+            assert_eq!(people(&file, SKIP), people(&list, ""), "{file}");
+        }
+    }
+}
+
+#[test]
+fn people_below_a_gap_who_are_like_those_above_are_no_question() {
+    for ((headings, _), id) in LAYOUTS.into_iter().flat_map(|it| IDS.map(|id| (it, id))) {
+        for (at, gap) in [1, 4, 7]
+            .into_iter()
+            .flat_map(|it| GAPS.map(|gap| (it, gap)))
+        {
+            let [above, below] = [0..at, at..8].map(|it| rows(headings, id, it));
+            let file = format!("ID,{headings}\n{above}{gap}{below}");
+            assert_eq!(people(&file, "").len(), 8, "{file}");
+        }
+    }
+}
+
+#[test]
+fn a_row_that_does_not_fit_can_be_kept() {
+    let file = format!(
+        "ID,Name,Group\n{}\nX9,Guest Member,\n",
+        rows("Name,Group", IDS[0], 0..8)
+    );
+    assert_stops(&file, "", "row 11: “X9” may be a note or a person");
+    assert_eq!(people(&file, KEEP)[8], "X9/Guest Member");
+}
