@@ -1,5 +1,7 @@
 # An edit let in the people of a left-out group that was partly renamed
 
+**Closed in 0.6.0**, where [the organizer is asked](renamings.md) and the guessing described here is gone.
+
 **Found by** a model testing the console.
 
 **How it showed.** An alert was scheduled for north, except landlords, and an import renamed landlords for two of three. They stayed out until she added one person to the audience, or answered "Yes, use mine" after a colleague had changed it.

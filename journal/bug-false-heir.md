@@ -1,4 +1,6 @@
-# A new group can be taken for one that a scheduled alert leaves out (open)
+# A new group can be taken for one that a scheduled alert leaves out
+
+**Closed in 0.6.0**, where [the organizer is asked](renamings.md) and the guessing described here is gone.
 
 **Found by** a model testing the clients. An alert was scheduled for everyone but `stewards`. One import emptied that group and had `--add-to "paid 2027"`. Everyone in the file was then left out: 5 recipients became 2. The status warned that `stewards` was gone.
 

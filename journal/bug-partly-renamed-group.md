@@ -1,5 +1,7 @@
 # No warning came when a scheduled alert's group was renamed for all but one
 
+**Closed in 0.6.0**, where [the organizer is asked](renamings.md) and the guessing described here is gone.
+
 **Found by** a model testing the console and imports.
 
 **How it showed.** An import renamed a group and a language for 20 people, and left one who had been added by hand. A scheduled alert went to him alone, and another gave the 20 the wrong text. Release 0.4.0 does the same.

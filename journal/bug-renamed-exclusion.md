@@ -1,5 +1,7 @@
 # K4: a left-out group that was renamed let its new members in
 
+**Closed in 0.6.0**, where [the organizer is asked](renamings.md) and the guessing described here is gone.
+
 **Found by** the project's own review, and shown by a model testing the whole system. A model testing the clients found the same for a field.
 
 **How it showed.** A scheduled alert left out the landlords. They became "owners" and gained a member, who got it. One for those who were blank under "Paid" went to everyone once that was "Paid on".
