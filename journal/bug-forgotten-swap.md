@@ -18,3 +18,5 @@ Five and six wait for a successor only with at least two or three disks lost.
 Or the swap's version was withdrawn so late that the swap had happened. Each has a test that is expected to fail, named `forgotten-successor`. No fix was tried.
 
 **Tests.** `simulation/forgotten_swaps.rs`. Its first three fork without the fix, and 664 seeds of the random one pass with it. The case on real processes passes with an empty and with an old second disk.
+
+**Closed** by [even shards](even-shards.md) for four replicas and six, and for a withdrawn swap among three. The other two cases are a stated limit, with the proof there.

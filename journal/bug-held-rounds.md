@@ -11,3 +11,5 @@ With five replicas the liar need not give it to anyone in time.
 **What bounds it.** The columns were offered before the revocation, and an honest leader would have published them then. With all replicas in touch they are refused.
 
 **Tests.** `rounds_held_past_a_revocation_are_refused_…` in `liar/open.rs`, with five and with six, are expected to fail.
+
+**Later.** The argument was too wide: see [late rounds](late-rounds.md). Among four and six the test now passes, and the rest is a stated limit.

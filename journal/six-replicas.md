@@ -50,3 +50,5 @@ certificates. No witness helps, since the promise lets a majority publish withou
 number is used again. Pages that they hold are served meanwhile (`a_page_that_was_served_outlasts_a_power_cut_while_the_gate_is_shut`).
 
 Four replicas would close both for four or five cooperatives, but only one could then be down. `fork-by-a-liar` and `reboot-with-two-down` stay open for five or fewer.
+
+**Later,** [four and two](even-shards.md) closed both for every number of cooperatives but three.

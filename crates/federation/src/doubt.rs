@@ -56,8 +56,8 @@ pub enum Doubt {
     )]
     NewSize(u8),
     #[error(
-        "shards would go from {} replicas to {}, and then survive {} failures, where they now survive {}",
-        .replicas[0], .replicas[1], .failures[1], .failures[0]
+        "shards would go from {} replicas to {}, and the relays that can fail without stopping one from {} to {}",
+        .replicas[0], .replicas[1], .failures[0], .failures[1]
     )]
     FewerFailures {
         replicas: [u8; 2],

@@ -86,7 +86,10 @@ impl<S: Store> Node<S> {
             overdue
                 .iter()
                 .for_each(|&number| self.ask_witnesses(number));
-            self.broadcast(&Body::Fetch(overdue));
+            // After a lost disk, a relay that has been replaced may have the only certificates.
+            let fetch = Body::Fetch(overdue);
+            (self.outgoing).extend(self.former.keys().map(|it| (*it, fetch.clone())));
+            self.broadcast(&fetch);
         }
     }
 

@@ -35,6 +35,12 @@ fn random_fault_schedules_of_two_lose_nothing_and_end_healthy() {
     }
 }
 
+/// The relay that stays loses its last pages just after a swap, before the newcomer has them.
+#[test]
+fn two_get_certificates_back_from_the_relay_that_was_replaced() -> Outcome {
+    faults::run_among(2, 274, Clocks::Minority).map(drop)
+}
+
 #[test]
 fn three_of_four_publish_while_the_other_stays_faulty() {
     assert_each_passes(seeds(), |seed| outlast_a_minority_of(4, seed));

@@ -130,7 +130,7 @@ fn three_of_four_go_on_when_one_of_them_reboots_or_loses_its_disk() {
 
 #[test]
 fn rebalance_asks_before_a_shard_survives_less() {
-    for (relays, old, question, new) in [(5, 5, "survive 1 failures", 4), (2, 1, "either", 2)] {
+    for (relays, old, question, new) in [(5, 5, "from 2 to 1", 4), (2, 1, "either", 2)] {
         let mut world = World::founded_earlier(relays, old, "--buckets 1");
         world.deliver("ana", "before");
         let pages = world.pages(world.newest().shards[0][0]);
