@@ -17,6 +17,7 @@ mod buffered;
 mod chain;
 mod clock;
 mod error;
+mod halves;
 #[cfg(unix)]
 mod handover;
 mod keeper;
@@ -44,6 +45,7 @@ mod verdict;
 
 pub use chain::VerifiedPage;
 pub use error::{Error, Trouble};
+pub use halves::{Clocks, KeeperHalf, ReaderHalf, RowChanges};
 pub use keeper::{
     Alert, EnrolmentState, EnrolmentStatus, Event, Fork, InboxEntry, Joined, Left, Member,
     OrganizerState, OrganizerStatus, Preferences, QuietHours, Status, Who, Window,

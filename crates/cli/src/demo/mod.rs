@@ -3,6 +3,7 @@
 //! After founding, every step is a command that a user could type.
 
 mod relay_view;
+mod web;
 
 use std::env::current_exe;
 use std::fs::{self, File};
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use lantern_agent::http::Endpoint;
 use lantern_agent::{Agent, Lock};
-use lantern_cluster::{Cluster, Plan, catch_interrupts};
+use lantern_cluster::{Cluster, Plan, catch_interrupts, folder};
 use lantern_phone::{Alert, Phone};
 use lantern_protocol::Directories;
 
@@ -33,6 +34,9 @@ pub struct Args {
     /// Stop after the alert, instead of staying up for your own.
     #[arg(long)]
     once: bool,
+    /// The member's app, as `cargo run -p build-app` leaves it. It is served if it is there.
+    #[arg(long, value_name = "FOLDER", default_value = "dist/app")]
+    app: PathBuf,
 }
 
 struct Demo<'a> {
@@ -46,8 +50,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let interrupted = catch_interrupts()?;
     let root = tempfile::Builder::new().prefix("lantern-demo-").tempdir()?;
     let lantern = current_exe()?;
+    let web = (args.app.join("index.html").exists().then(web::Web::new)).transpose()?;
+    let (directories, mut served) = (folder::directories(root.path()), Ok(()));
+    let cluster = Cluster::found_with(&lantern, root.path(), Plan::small(1), |first| {
+        served = (web.iter()).try_for_each(|it| it.serve(&args.app, &directories, first));
+    })?;
+    served?;
     let mut demo = Demo {
-        cluster: Cluster::found(&lantern, root.path(), Plan::small(1))?,
+        cluster,
         lantern,
         root: root.path(),
         interrupted,
@@ -161,6 +171,15 @@ impl Demo<'_> {
         let (lantern, root) = (self.lantern.display(), self.root.display());
         println!("\nThe federation stays up until Ctrl-C. Open the organizer's console:\n");
         println!("  {url} with the passphrase: {PASSPHRASE}");
+        if self.cluster.federation().directory.app_address.is_some() {
+            let link = self.output("org", "organizer", &["invite", "you"])?;
+            println!("\nJoin as a member, and give the console your reply code, under People:\n");
+            println!("  {link}");
+        } else {
+            println!(
+                "\nTo try the member's app too, run `cargo run -p build-app` before the demo."
+            );
+        }
         println!("\nOr, in another terminal:\n");
         println!("  {lantern} org send --dir {root}/organizer --all 'Meeting moved to Friday'");
         println!("  {lantern} member inbox --dir {root}/{}", MEMBERS[2]);

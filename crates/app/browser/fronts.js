@@ -1,0 +1,46 @@
+// A web server in front of each relay, which a test can make die or lie.
+
+import { once } from "node:events";
+import { createServer, get } from "node:http";
+
+/** @typedef {"sound" | "dead" | "lying"} Mode */
+
+/** @param {string} relay its web address */
+export async function startFront(relay) {
+  /** @type {Mode} */
+  let mode = "sound";
+  const counts = { feeds: 0, lies: 0 };
+  const server = createServer((request, response) => {
+    if (mode === "dead") return response.destroy();
+    const isFeed = Number(request.url?.includes("/feed"));
+    const asking = get(relay + request.url, { headers: request.headers, agent: false }, (answer) => {
+      response.writeHead(answer.statusCode ?? 502, answer.headers);
+      answer.on("data", (/** @type {Buffer} */ bytes) => {
+        // Past a page's header, and before its certificate.
+        if (mode === "lying" && bytes.length > 400) {
+          bytes.write("Forged: leave your home.", 100);
+          counts.lies += 1;
+        }
+        response.write(bytes);
+      });
+      answer.on("close", () => response.end());
+    });
+    asking.on("error", () => response.destroy());
+    counts.feeds += isFeed;
+    response.on("close", () => {
+      counts.feeds -= isFeed;
+      asking.destroy();
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return {
+    address: `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`,
+    counts,
+    /** @param {Mode} next */
+    become(next) {
+      mode = next;
+      if (mode === "dead") server.closeAllConnections();
+    },
+    stop: () => server.close().closeAllConnections(),
+  };
+}

@@ -1,0 +1,301 @@
+//! The keeper. What it shows goes to JavaScript as JSON, in the shapes of web/types.d.ts.
+
+use std::collections::BTreeMap;
+
+use lantern_notification::{Invitation, MemberKey};
+use lantern_phone::{
+    AlertId, Clocks, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences, RowChanges,
+    Trouble, Who,
+};
+use lantern_protocol::{Directories, OrganizerId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use wasm_bindgen::prelude::*;
+
+use crate::fault::fault;
+
+const CLOCKS: Clocks = Clocks {
+    steady_ms: || steady_ms() as u64,
+    wall_ms: || wall_ms() as u64,
+    zone_offset_s: |unix_ms| zone_offset_s(unix_ms as f64),
+};
+
+#[wasm_bindgen(raw_module = "./clocks.js")]
+extern "C" {
+    #[wasm_bindgen(js_name = wallMs)]
+    fn wall_ms() -> f64;
+    #[wasm_bindgen(js_name = steadyMs)]
+    fn steady_ms() -> f64;
+    #[wasm_bindgen(js_name = zoneOffsetS)]
+    fn zone_offset_s(unix_ms: f64) -> i32;
+}
+
+#[wasm_bindgen]
+extern "C" {
+    /// An IndexedDB object store, in a transaction.
+    #[wasm_bindgen(typescript_type = "IDBObjectStore")]
+    pub type Table;
+    #[wasm_bindgen(method)]
+    fn put(this: &Table, value: Vec<u8>, key: &str);
+    #[wasm_bindgen(method)]
+    fn delete(this: &Table, key: &str);
+}
+
+/// It has no phone until the first join.
+#[wasm_bindgen]
+#[derive(Default)]
+pub struct Keeper {
+    phone: Option<KeeperHalf>,
+    loaded: Vec<((i64, i64), Vec<u8>)>,
+    writing: Option<RowChanges>,
+}
+
+/// An invitation, on its way to being taken.
+#[wasm_bindgen]
+pub struct Joining {
+    invitation: Invitation,
+    lookup: Option<Lookup>,
+    directories: Option<Directories>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "do", rename_all = "camelCase")]
+enum Change {
+    Block {
+        organizer: OrganizerId,
+        blocked: bool,
+    },
+    Leave {
+        organizer: OrganizerId,
+        enrolment: Option<u32>,
+    },
+    Delete {
+        ids: Vec<AlertId>,
+    },
+    Prefer {
+        muted: Vec<Kind>,
+        quiet_hours: Option<String>,
+        keep_ms: Option<u64>,
+    },
+}
+
+#[wasm_bindgen]
+impl Keeper {
+    #[wasm_bindgen(constructor)]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn format() -> u32 {
+        KeeperHalf::FORMAT
+    }
+
+    /// One stored row. All come before `open`.
+    pub fn load(&mut self, key: &str, value: Vec<u8>) {
+        let key = serde_json::from_str(key).ok();
+        self.loaded.extend(key.map(|key| (key, value)));
+    }
+
+    pub fn open(&mut self, format: u32) -> Result<(), JsError> {
+        let rows = std::mem::take(&mut self.loaded);
+        self.phone = Some(KeeperHalf::open(format, rows, CLOCKS).map_err(fault)?);
+        Ok(())
+    }
+
+    /// The start of a new reader, if one must begin.
+    #[wasm_bindgen(js_name = newRun)]
+    pub fn new_run(&mut self) -> Option<Vec<u8>> {
+        self.phone.as_mut()?.new_run()
+    }
+
+    #[wasm_bindgen(js_name = goBack)]
+    pub fn go_back(&mut self) -> Option<Vec<u8>> {
+        self.phone.as_mut()?.go_back()
+    }
+
+    /// `made_ms` is by the wall clock.
+    pub fn give(&mut self, reports: &[u8], made_ms: f64) {
+        (self.phone.iter_mut()).for_each(|it| it.give(reports, made_ms as u64));
+    }
+
+    #[wasm_bindgen(getter = isBehind)]
+    pub fn is_behind(&self) -> bool {
+        self.phone.as_ref().is_some_and(KeeperHalf::is_behind)
+    }
+
+    /// Returns the news.
+    pub fn step(&mut self) -> Result<String, JsError> {
+        let events = self.phone.as_mut().map(KeeperHalf::step);
+        let events = events.transpose().map_err(fault)?.into_iter().flatten();
+        Ok(Value::from_iter(events.filter_map(news)).to_string())
+    }
+
+    pub fn announced(&mut self) {
+        self.phone.iter_mut().for_each(KeeperHalf::announced);
+    }
+
+    /// Whether there is something to write. If so, `write` and `written` must follow.
+    #[wasm_bindgen(js_name = beginWrite)]
+    pub fn begin_write(&mut self) -> bool {
+        self.writing = self.phone.as_ref().and_then(KeeperHalf::changes);
+        self.writing.is_some()
+    }
+
+    pub fn write(&self, table: &Table) {
+        for (key, value) in self.writing.iter().flat_map(RowChanges::iter) {
+            let key = json!(key).to_string();
+            match value {
+                Some(value) => table.put(value.into(), &key),
+                None => table.delete(&key),
+            }
+        }
+    }
+
+    pub fn written(&mut self, failure: Option<String>) {
+        if let Some((phone, changes)) = self.phone.as_mut().zip(self.writing.take()) {
+            phone.stored(changes, failure);
+        }
+    }
+
+    /// A phone that knows the organizer asks nobody, so that joining shows nowhere.
+    pub fn consider(&self, text: &str) -> Result<Joining, JsError> {
+        let invitation: Invitation = text.parse().map_err(Error::Invitation).map_err(fault)?;
+        let directories = self.phone.as_ref().map(|it| it.directories().clone());
+        let lookup = Lookup::if_needed(&invitation, directories.as_ref(), |it| {
+            it.web_address.is_some()
+        });
+        Ok(Joining {
+            lookup: lookup.map_err(fault)?,
+            invitation,
+            directories,
+        })
+    }
+
+    /// Those of whom to ask "Is this Ana, or someone else?"
+    pub fn candidates(&self, joining: &Joining) -> String {
+        let candidates = self
+            .phone
+            .as_ref()
+            .map(|it| it.candidates(&joining.invitation));
+        json!(candidates.unwrap_or_default()).to_string()
+    }
+
+    /// `same_as` is her answer: an enrolment's number, or 0 for someone else.
+    pub fn join(&mut self, joining: &Joining, same_as: Option<u32>) -> Result<(), JsError> {
+        let who = same_as.map(|enrolment| match enrolment {
+            0 => Who::SomeoneElse,
+            _ => Who::SameAs { enrolment },
+        });
+        let rng = &mut rand::rng();
+        let directories =
+            (joining.directories.as_ref()).ok_or_else(|| fault(Error::NoDirectory))?;
+        let Some(phone) = &mut self.phone else {
+            let member = Member::new(MemberKey::generate(rng));
+            let mut phone = KeeperHalf::create(directories.clone(), member, CLOCKS);
+            phone.join(&joining.invitation, who, rng).map_err(fault)?;
+            self.phone = Some(phone);
+            return Ok(());
+        };
+        phone.add_directories(directories).map_err(fault)?;
+        phone.join(&joining.invitation, who, rng).map_err(fault)?;
+        Ok(())
+    }
+
+    pub fn change(&mut self, change: &str) -> Result<(), JsError> {
+        let phone = self.phone.as_mut().ok_or_else(|| JsError::new("failed"))?;
+        let changed = match serde_json::from_str(change)? {
+            Change::Block { organizer, blocked } => phone.set_blocked(organizer, blocked),
+            Change::Leave {
+                organizer,
+                enrolment,
+            } => phone.leave(organizer, enrolment).map(drop),
+            Change::Delete { ids } => phone.delete(&ids).map(drop),
+            Change::Prefer {
+                muted,
+                quiet_hours,
+                keep_ms,
+            } => (quiet_hours.map(|it| it.parse()).transpose()).map(|quiet_hours| {
+                phone.set_preferences(Preferences {
+                    muted,
+                    quiet_hours,
+                    keep_ms,
+                    proxy: None,
+                })
+            }),
+        };
+        changed.map_err(fault)
+    }
+
+    pub fn phone(&self) -> Option<String> {
+        let phone = self.phone.as_ref()?;
+        let preferences = phone.preferences();
+        let replies = phone.replies().map(|(number, it)| (number, it.to_string()));
+        let view = json!({
+            "status": phone.status(),
+            "has_verdict": phone.has_verdict(),
+            "replies": BTreeMap::from_iter(replies),
+            "preferences": {
+                "muted": preferences.muted,
+                "quiet_hours": preferences.quiet_hours.map(|it| it.to_string()),
+                "keep_ms": preferences.keep_ms,
+            },
+        });
+        Some(view.to_string())
+    }
+
+    pub fn inbox(&self) -> String {
+        let inbox = self.phone.as_ref().map(KeeperHalf::inbox);
+        json!(inbox.unwrap_or_default()).to_string()
+    }
+}
+
+#[wasm_bindgen]
+impl Joining {
+    /// What to fetch next, if anything. An address without a host is under the app's own.
+    pub fn question(&self) -> Option<String> {
+        let question = self.lookup.as_ref()?.question()?;
+        let relay = question.relay.and_then(|it| it.web_address.as_deref());
+        Some([relay.unwrap_or("."), &question.path].concat())
+    }
+
+    /// A status of 0 is no answer.
+    pub fn answer(&mut self, status: u16, body: Vec<u8>) {
+        let answer = (status == 200).then_some(body.into());
+        if let Some(lookup) = &mut self.lookup {
+            lookup.answer(answer.ok_or(Trouble::Status(status)), &mut rand::rng());
+        }
+    }
+
+    /// Whose invitation it is, once no question is left.
+    pub fn offer(&mut self) -> Result<String, JsError> {
+        if let Some(lookup) = self.lookup.take() {
+            self.directories = Some(lookup.finish().map_err(fault)?);
+        }
+        let id = self.invitation.organizer();
+        let versions = self.directories.iter().flat_map(|it| it.iter().rev());
+        let mut names = versions.filter_map(|it| Some((&it.name, &it.organizer(id)?.name)));
+        let (federation, organizer) = names
+            .next()
+            .ok_or_else(|| fault(Error::UnknownOrganizer(id)))?;
+        Ok(json!({ "federation": federation, "organizer": organizer }).to_string())
+    }
+}
+
+/// What may raise a notification. The status has all else.
+fn news(event: Event) -> Option<Value> {
+    Some(match event {
+        Event::Shown(alert) => json!({ "is": "alert", "alert": alert }),
+        Event::Silent(_) => json!({ "is": "silent" }),
+        Event::Enrolment {
+            organizer_name,
+            enrolment,
+            ..
+        } => json!({ "is": "enrolment", "organizer": organizer_name, "enrolment": enrolment }),
+        Event::Revoked { organizer_name, .. } | Event::Unreadable { organizer_name, .. } => {
+            json!({ "is": "unreachable", "organizer": organizer_name })
+        }
+        Event::CutOff => json!({ "is": "cutOff" }),
+        Event::Current => json!({ "is": "current" }),
+        _ => return None,
+    })
+}

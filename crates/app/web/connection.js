@@ -1,0 +1,73 @@
+// A tab's side of the keeper, which may run in another tab.
+
+export const NAME = `lantern ${new URL(".", location.href).pathname}`;
+/** After so many silent seconds, the tab that has the keeper counts as frozen. */
+const PATIENCE_S = 8;
+const RESTART_MS = 1000;
+
+const tabs = new BroadcastChannel(NAME);
+/** @type {Map<string, {resolve: (value: unknown) => void, reject: (error: Error) => void}>} */
+const waiting = new Map();
+
+/** The page's policy lets no other string become a script. */
+const scripts = window.trustedTypes?.createPolicy("workers", {
+  createScriptURL: (name) => (["keeper.js", "service-worker.js"].includes(name) ? name : null),
+});
+/** @param {string} name */
+export const script = (name) => scripts?.createScriptURL(name) ?? name;
+
+/** @param {Command} command */
+export function ask(command) {
+  const id = crypto.randomUUID();
+  tabs.postMessage({ id, command });
+  return new Promise((resolve, reject) => waiting.set(id, { resolve, reject }));
+}
+
+/** Nobody waits for the answer. @param {Command} command */
+const hint = (command) => tabs.postMessage({ id: "hint", command });
+
+/** @param {(message: FromKeeper | ToOwnTab) => void} hear */
+export function connect(hear) {
+  /** @type {Worker | undefined} */
+  let worker;
+  let [isReady, silentS, keeper] = [false, 0, ""];
+
+  /** @param {boolean} steal */
+  function start(steal) {
+    worker?.terminate();
+    [isReady, silentS] = [false, 0];
+    const own = new Worker(script("keeper.js"), { type: "module" });
+    /** @param {ToOwnTab} message */
+    const onMessage = (message) => {
+      isReady = message.is !== "ended";
+      if (!isReady) setTimeout(() => worker === own && start(false), RESTART_MS);
+      hear(message);
+    };
+    own.onmessage = ({ data }) => onMessage(data);
+    own.onerror = (event) => onMessage({ is: "ended", error: event.message ?? "the keeper did not load" });
+    own.postMessage({ steal });
+    worker = own;
+  }
+
+  /** @param {MessageEvent<FromKeeper & {from?: string}>} message */
+  tabs.onmessage = ({ data: { from, ...data } }) => {
+    // Other tabs' commands come here too.
+    if (!from) return;
+    silentS = 0;
+    if (from !== keeper) {
+      // What the last keeper was asked may or may not have been done.
+      for (const { reject } of waiting.values()) reject(new Error("interrupted"));
+      waiting.clear();
+      keeper = from;
+      hint({ do: "show" });
+    }
+    if (data.is !== "answer") return hear(data);
+    const asker = waiting.get(data.id);
+    waiting.delete(data.id);
+    data.error ? asker?.reject(new Error(data.error)) : asker?.resolve(data.value);
+  };
+  setInterval(() => isReady && !document.hidden && ++silentS > PATIENCE_S && start(true), 1000);
+  addEventListener("online", () => hint({ do: "changeNetwork" }));
+  start(false);
+  hint({ do: "show" });
+}

@@ -1,0 +1,85 @@
+// Building the page. Strings only ever become text nodes.
+
+import { words, wordsFor } from "./words.js";
+
+/** @template {keyof HTMLElementTagNameMap} T @param {T} tag @param {string} id */
+export const $ = (tag, id) =>
+  /** @type {HTMLElementTagNameMap[T]} */ (document.querySelector(`${tag}#${id}`));
+
+/** Children that are false or empty are left out.
+ * @template {keyof HTMLElementTagNameMap} T
+ * @param {T} tag @param {NoInfer<Partial<HTMLElementTagNameMap[T]>>} properties
+ * @param {(Node | string | false | null | undefined)[]} children @returns {HTMLElementTagNameMap[T]} */
+export function make(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.flatMap((it) => it || []));
+  return element;
+}
+
+/** Leaves the children that have not changed in place, with her focus, selection and place in a screen reader.
+ * @param {Element} parent @param {Element[]} children */
+export function fill(parent, children) {
+  const old = new Map(Array.from(parent.children, (it) => [it.outerHTML, it]));
+  const focused = parent.contains(document.activeElement) ? document.activeElement : null;
+  const wanted = children.map((fresh) => {
+    const same = old.get(fresh.outerHTML);
+    old.delete(fresh.outerHTML);
+    return same ?? fresh;
+  });
+  const kept = new Set(wanted);
+  for (const child of [...parent.children]) if (!kept.has(child)) child.remove();
+  let next = parent.firstElementChild;
+  for (const child of wanted)
+    if (child === next) next = child.nextElementSibling;
+    else parent.insertBefore(child, next);
+  if (focused && !focused.isConnected)
+    (document.getElementById(focused.id) ?? parent.closest("section")?.querySelector("h2"))?.focus();
+}
+
+/** @param {Element} place @param {unknown} [problem] */
+export function complain(place, problem) {
+  const text = problem instanceof Error ? (wordsFor(problem.message) ?? words.failed(problem.message)) : "";
+  const alert = place.closest("form, section")?.querySelector("[role=alert]");
+  alert?.replaceChildren(text);
+  if (text) alert?.scrollIntoView({ block: "nearest" });
+}
+
+/** Runs `work` when a button is pressed or a form submitted, but never twice at once.
+ * @template {HTMLElement} T @param {T} element @param {() => unknown} work */
+export function act(element, work) {
+  element.addEventListener(element instanceof HTMLFormElement ? "submit" : "click", async (event) => {
+    event.preventDefault();
+    if (element.ariaBusy) return;
+    const place = element.closest("form, section") ?? element;
+    element.ariaBusy = "true";
+    complain(place);
+    try {
+      await work();
+    } catch (problem) {
+      complain(place, problem);
+    }
+    element.ariaBusy = null;
+  });
+  return element;
+}
+
+/** `id` must name all that `work` acts on, since `fill` keeps a button that looks the same.
+ * @param {string} id @param {string} label @param {string} subject for screen readers @param {() => unknown} work */
+export const button = (id, label, subject, work) =>
+  act(make("button", { id, type: "button", ariaLabel: `${label}: ${subject}` }, label), work);
+
+/** @param {string} text */
+export const announce = (text) => $("p", "announcer").replaceChildren(text);
+
+/** @param {string} title @param {string} text @param {string} yes @returns {Promise<boolean>} */
+export function confirmed(title, text, yes) {
+  const dialog = $("dialog", "confirm");
+  $("h2", "confirm-title").textContent = title;
+  $("p", "confirm-text").textContent = text;
+  $("button", "confirm-yes").textContent = yes;
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.onclose = () => resolve(dialog.returnValue === "yes");
+  });
+}

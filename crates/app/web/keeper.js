@@ -1,0 +1,225 @@
+// The keeper's worker. Each tab has one, but only the one that holds the lock runs, and serves them all.
+
+import { wallMs } from "./clocks.js";
+import { initSync, Keeper } from "./core.js";
+import { ANONYMOUS } from "./line.js";
+import { NotOwner, Storage } from "./storage.js";
+
+const NAME = `lantern ${new URL(".", location.href).pathname}`;
+const WORKER = crypto.randomUUID();
+const BEAT_MS = 1000;
+/** Alerts expire without news. */
+const INBOX_REVIEW_MS = 5000;
+const LOOKUP_SILENCE_MS = 5000;
+const MAX_DIRECTORY_BYTES = 16 << 20;
+
+const tabs = new BroadcastChannel(NAME);
+/** @param {FromKeeper} message */
+const tell = (message) => tabs.postMessage({ ...message, from: WORKER });
+/** @param {ToOwnTab} message */
+const tellOwn = (message) => postMessage(message);
+
+/** The tab starts another worker, which reads the storage afresh. @param {unknown} [error] */
+function end(error) {
+  tellOwn({ is: "ended", error: error && String(error) });
+  close();
+}
+
+/** A big directory on a thin link may take any time, as long as it keeps coming. @param {string} address */
+async function download(address) {
+  const abort = new AbortController();
+  const watch = () => setTimeout(() => abort.abort(), LOOKUP_SILENCE_MS);
+  let [timer, size] = [watch(), 0];
+  const progress = new TransformStream({
+    transform(chunk, next) {
+      clearTimeout(timer);
+      [timer, size] = [watch(), size + chunk.length];
+      size > MAX_DIRECTORY_BYTES ? next.error() : next.enqueue(chunk);
+    },
+  });
+  const { status, body } = await fetch(address, { ...ANONYMOUS, signal: abort.signal });
+  return { status, body: new Uint8Array(await new Response(body?.pipeThrough(progress)).arrayBuffer()) };
+}
+
+class Run {
+  keeper = new Keeper();
+  reader = new Worker("reader.js", { type: "module" });
+  readerRun = 0;
+  /** @type {Usage} */
+  usage = { sinceMs: wallMs(), bytes: 0, day: "", dayBytes: 0 };
+  /** Why what is stored cannot be opened. @type {string | undefined} */
+  unusable;
+  cannotStore = false;
+  told = { beatMs: 0, inboxMs: 0, inbox: "" };
+  /** The invitation last looked at. @type {{text: string, joining: import("./core.js").Joining} | undefined} */
+  considered;
+  /** All that changes the keeper takes its turn here. @type {Promise<unknown>} */
+  turns = Promise.resolve();
+  isDue = false;
+
+  /** @param {Storage} storage @param {WebAssembly.Module} module */
+  constructor(storage, module) {
+    this.storage = storage;
+    this.module = module;
+    this.reader.onerror = (event) => end(event.message ?? "the reader did not load");
+    this.reader.onmessage = ({ data: { run, reports, madeMs, bytes } }) => {
+      this.count(bytes);
+      if (run === this.readerRun) this.keeper.give(reports, madeMs);
+      this.wake();
+    };
+  }
+
+  async load() {
+    const { format = 0, usage, rows } = await this.storage.take();
+    this.usage = usage ?? this.usage;
+    for (const { key, value } of rows) this.keeper.load(key, value);
+    try {
+      if (rows.length > 0) this.keeper.open(format);
+    } catch (error) {
+      this.unusable = /** @type {Error} */ (error).message;
+    }
+  }
+
+  /** @param {number} bytes */
+  count(bytes) {
+    const day = new Date().toDateString();
+    const dayBytes = (day === this.usage.day ? this.usage.dayBytes : 0) + bytes;
+    this.usage = { ...this.usage, bytes: this.usage.bytes + bytes, day, dayBytes };
+  }
+
+  /** @template T @param {() => T} work */
+  inTurn(work) {
+    const done = this.turns.then(work);
+    this.turns = done.catch(() => {});
+    return done;
+  }
+
+  /** The timer lets waiting reports into the keeper's queue, which has a bound. */
+  wake() {
+    if (this.isDue) return;
+    this.isDue = true;
+    setTimeout(() => this.inTurn(() => this.step()).catch(end));
+  }
+
+  /** @param {ToReader} message */
+  tellReader(message) {
+    this.reader.postMessage(message);
+  }
+
+  async step(isChanged = false) {
+    this.isDue = false;
+    const start = this.keeper.newRun();
+    if (start) this.tellReader({ do: "begin", run: ++this.readerRun, start, module: this.module });
+    /** @type {News[]} */
+    const news = JSON.parse(this.keeper.step());
+    const back = this.keeper.goBack();
+    if (back) this.tellReader({ do: "goBack", run: this.readerRun, start: back });
+    await this.store();
+    this.show(isChanged || news.length > 0);
+    if (news.length > 0) tellOwn({ is: "news", news });
+    if (news.some((it) => it.is === "alert" || it.is === "silent")) {
+      this.keeper.announced();
+      await this.store();
+    }
+    if (this.keeper.isBehind) this.wake();
+  }
+
+  async store() {
+    if (!this.keeper.beginWrite()) return;
+    const head = { format: Keeper.format(), usage: this.usage };
+    const failure = await this.storage
+      .write(head, (rows) => this.keeper.write(rows))
+      .catch((error) => {
+        if (error instanceof NotOwner) throw error;
+        return String(error);
+      });
+    this.keeper.written(failure ?? undefined);
+    this.cannotStore = Boolean(failure);
+  }
+
+  /** @param {boolean} isChanged */
+  show(isChanged) {
+    const [nowMs, { told, usage, unusable, cannotStore }] = [performance.now(), this];
+    // The inbox goes first, so that no tab says "up to date" above an old one.
+    if (isChanged || nowMs > told.inboxMs + INBOX_REVIEW_MS) {
+      const inbox = this.keeper.inbox();
+      if (inbox !== told.inbox) tell({ is: "inbox", inbox: JSON.parse(inbox) });
+      Object.assign(told, { inbox, inboxMs: nowMs });
+    }
+    if (isChanged || nowMs > told.beatMs + BEAT_MS / 2) {
+      const phone = JSON.parse(this.keeper.phone() ?? "null");
+      tell({ is: "view", view: { atMs: wallMs(), phone, usage, unusable, cannotStore } });
+      told.beatMs = nowMs;
+    }
+  }
+
+  /** The only requests that the keeper makes, and only when the member has brought an invitation.
+   * @param {string} text */
+  async consider(text) {
+    const joining = this.considered?.text === text ? this.considered.joining : this.keeper.consider(text);
+    for (let address = joining.question(); address; address = joining.question()) {
+      const { status, body } = await download(address).catch(() => ({ status: 0, body: new Uint8Array() }));
+      joining.answer(status, body);
+    }
+    const offer = { ...JSON.parse(joining.offer()), candidates: JSON.parse(this.keeper.candidates(joining)) };
+    this.considered = { text, joining };
+    return { offer, joining };
+  }
+
+  /** @param {Command} command */
+  async obey(command) {
+    if (command.do === "changeNetwork") return this.tellReader(command);
+    if (command.do === "erase") return this.inTurn(() => this.erase());
+    if (command.do !== "show" && this.unusable) throw new Error(this.unusable);
+    if (command.do === "consider") return (await this.consider(command.text)).offer;
+    const joining = command.do === "join" && (await this.consider(command.text)).joining;
+    await this.inTurn(async () => {
+      if (joining) this.keeper.join(joining, command.sameAs);
+      else if (command.do === "show") this.told.inbox = "";
+      else this.keeper.change(JSON.stringify(command));
+      await this.step(true).catch(end);
+    });
+    if (joining) this.considered = undefined;
+    if (this.cannotStore && command.do !== "show") throw new Error("notStored");
+  }
+
+  async erase() {
+    await this.storage.write({}, (rows) => rows.clear());
+    tell({ is: "erased" });
+    end();
+  }
+}
+
+/** @param {WebAssembly.Module} module */
+async function keep(module) {
+  const run = new Run(await Storage.open(NAME, () => end()), module);
+  await run.load();
+  /** @param {MessageEvent<{id?: string, command: Command}>} message */
+  tabs.onmessage = ({ data: { id, command } }) => {
+    if (!id || !command) return;
+    run.obey(command).then(
+      (value) => tell({ is: "answer", id, value }),
+      (error) => {
+        tell({ is: "answer", id, error: error.message });
+        if (error instanceof WebAssembly.RuntimeError) end(error);
+      },
+    );
+  };
+  await run.inTurn(() => run.step(true));
+  setInterval(() => run.wake(), BEAT_MS);
+  // The lock is held until the worker ends.
+  await new Promise(() => {});
+}
+
+/** @param {MessageEvent<{steal: boolean}>} message */
+self.onmessage = async ({ data: { steal } }) => {
+  try {
+    const module = await WebAssembly.compile(await (await fetch("core_bg.wasm")).arrayBuffer());
+    initSync({ module });
+    tellOwn({ is: "ready" });
+    await navigator.locks.request(NAME, { steal }, () => keep(module));
+  } catch (error) {
+    const isTakenOver = error instanceof DOMException && error.name === "AbortError";
+    end(isTakenOver ? undefined : error);
+  }
+};

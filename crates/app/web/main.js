@@ -1,0 +1,81 @@
+// A tab: it shows what the keeper says.
+
+import { connect, NAME, script } from "./connection.js";
+import { $, act } from "./dom.js";
+import { showInbox } from "./inbox.js";
+import { considerLink, isJoining, showOffer } from "./joining.js";
+import { followInbox, raise, showPermission } from "./notices.js";
+import { showOrganizers } from "./organizers.js";
+import { showSettings } from "./settings.js";
+import { showStatus } from "./status.js";
+import { switchLanguage, translatePage, words } from "./words.js";
+
+/** Outlasts the loss of the keeper's rows alone. A browser that erases everything takes this too. */
+const HAD_PHONE = `${NAME} joined`;
+
+/** @type {View | undefined} */
+let view;
+/** Why this tab's keeper stopped, unless one has been heard since. @type {unknown} */
+let failure;
+let [hadPhone, hasInbox] = [localStorage.getItem(HAD_PHONE) !== null, false];
+
+function show() {
+  const phone = view?.phone;
+  showStatus(hasInbox ? view : undefined, failure, hadPhone);
+  showPermission(Boolean(phone));
+  $("div", "standing").hidden = isJoining() && !phone && !hadPhone && !failure;
+  for (const id of ["inbox", "organizers"]) $("section", id).hidden = !phone || !hasInbox;
+  $("form", "settings").hidden = !phone;
+  $("form", "paste").hidden = !view || isJoining();
+  $("section", "device").hidden = !phone && !view?.unusable;
+  if (!phone) $("section", "replies").hidden = true;
+  if (!view || !phone) return;
+  showOrganizers(phone);
+  showSettings(phone.preferences, view.usage);
+}
+
+/** @param {FromKeeper | ToOwnTab} message */
+function hear(message) {
+  if (message.is === "view") {
+    const isFirst = !view;
+    if (message.view.phone?.status.too_old && !view?.phone?.status.too_old)
+      navigator.serviceWorker?.ready.then((it) => it.update()).catch(reportError);
+    [view, failure] = [message.view, undefined];
+    if (isFirst) considerLink();
+    if (view.phone && !hadPhone) {
+      hadPhone = true;
+      localStorage.setItem(HAD_PHONE, "");
+    }
+  } else if (message.is === "inbox") {
+    hasInbox = true;
+    showInbox(message.inbox);
+    followInbox(message.inbox);
+  } else if (message.is === "news") {
+    message.news.forEach(raise);
+  } else if (message.is === "ended") {
+    failure = message.error;
+  } else if (message.is === "erased") {
+    localStorage.removeItem(HAD_PHONE);
+    location.replace(location.pathname);
+  }
+  show();
+}
+
+translatePage();
+act($("button", "language"), () => {
+  switchLanguage();
+  showInbox();
+  showOffer();
+  show();
+});
+addEventListener("hashchange", () => view && considerLink());
+// A view goes stale without a word.
+setInterval(show, 1000);
+document.addEventListener("visibilitychange", show);
+if (navigator.locks && "WebAssembly" in window) {
+  connect(hear);
+  navigator.serviceWorker?.register(script("service-worker.js")).catch(reportError);
+} else {
+  failure = words.unfitBrowser;
+}
+show();

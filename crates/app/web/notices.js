@@ -1,0 +1,82 @@
+// Notifications. None has an icon, since fetching one would show the network that an alert had come.
+
+import { $, act, announce } from "./dom.js";
+import { marks, original, recipient } from "./inbox.js";
+import { askToPersist } from "./settings.js";
+import { own, personOf, words } from "./words.js";
+
+const CUT_OFF = "cut off";
+
+const permission = () => ("Notification" in window ? Notification.permission : "denied");
+/** @param {Alert} alert */
+const tagOf = ({ organizer, enrolment, id }) => `alert ${organizer} ${enrolment} ${id}`;
+/** Showing and closing happen in the order in which they are asked for. @type {Promise<unknown>} */
+let turns = Promise.resolve();
+
+/** @param {(registration: ServiceWorkerRegistration) => unknown} work */
+function inTurn(work) {
+  if (permission() !== "granted") return;
+  turns = turns.then(async () => work(await navigator.serviceWorker.ready)).catch(reportError);
+}
+
+/** @param {string} title @param {NotificationOptions} options */
+const notify = (title, options) => inTurn((it) => it.showNotification(title, { dir: "auto", ...options }));
+
+/** @param {(tag: string) => boolean} isStale */
+const withdraw = (isStale) =>
+  inTurn(async (registration) => {
+    for (const it of await registration.getNotifications()) if (isStale(it.tag)) it.close();
+  });
+
+/** @param {Alert} alert */
+function titleOf(alert) {
+  return [...marks(alert), words[alert.kind], own(alert.organizer_name)].join(" · ");
+}
+
+/** Only the tab that has the keeper hears news, so nothing is raised twice. @param {News} news */
+export function raise(news) {
+  if (news.is === "alert" && !news.alert.corrected_by) {
+    const { alert } = news;
+    const body = [recipient(alert), original(alert), alert.text].filter(Boolean).join("\n");
+    notify(titleOf(alert), { body, tag: tagOf(alert), requireInteraction: alert.urgent && !alert.expired });
+  } else if (news.is === "enrolment" && ["removed", "replaced"].includes(news.enrolment.state)) {
+    const body = words.ended(own(news.organizer), personOf(news.enrolment));
+    notify("Lantern", { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
+  } else if (news.is === "unreachable") {
+    notify(words.notAll, { body: own(news.organizer), tag: `organizer ${news.organizer}`, silent: true });
+  } else if (news.is === "cutOff") {
+    notify(words.cutOff, { body: words.cutOffText, tag: CUT_OFF, silent: true });
+  } else if (news.is === "current") {
+    withdraw((tag) => tag === CUT_OFF);
+  }
+}
+
+/** @type {Set<string> | undefined} */
+let known;
+
+/** Tells a screen reader of new alerts, and takes back the notifications of deleted and corrected ones.
+ * @param {Alert[]} inbox */
+export function followInbox(inbox) {
+  const fresh = inbox.filter((it) => known?.has(tagOf(it)) === false);
+  if (fresh.length > 0) announce(words.newAlerts(fresh.map(titleOf).join("; ")));
+  known = new Set(inbox.map(tagOf));
+  standing = new Set(inbox.filter((it) => !it.corrected_by).map(tagOf));
+  withdraw((tag) => tag.startsWith("alert ") && !standing.has(tag));
+}
+/** @type {Set<string>} */
+let standing = new Set();
+
+/** @param {boolean} hasPhone */
+export function showPermission(hasPhone) {
+  $("section", "permission").hidden = !hasPhone || permission() === "granted";
+  $("p", "permission-text").textContent = permission() === "denied" ? words.denied : words.permitText;
+  $("button", "permit").hidden = permission() === "denied";
+}
+
+act($("button", "permit"), async () => {
+  await Notification.requestPermission();
+  showPermission(true);
+  $("h2", "inbox-title").focus();
+  // Some browsers keep the storage of a site that may notify.
+  askToPersist();
+});

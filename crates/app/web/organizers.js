@@ -1,0 +1,89 @@
+// Her organizers, and the codes that she has yet to hand to them.
+
+import { ask } from "./connection.js";
+import { $, announce, button, confirmed, fill, make } from "./dom.js";
+import { warnings } from "./status.js";
+import { own, personOf, words } from "./words.js";
+
+/** @param {string} code @param {string} subject */
+function handOver(code, subject) {
+  const copy = async () => {
+    await navigator.clipboard.writeText(code);
+    announce(words.copied);
+  };
+  // She may close the sheet without choosing.
+  const share = () => navigator.share({ text: code }).catch(() => {});
+  return [
+    make("code", { translate: false }, code),
+    make(
+      "div",
+      { className: "row" },
+      button(`copy-${code}`, words.copy, subject, copy),
+      "share" in navigator && button(`share-${code}`, words.share, subject, share),
+    ),
+  ];
+}
+
+/** @param {Organizer} organizer @param {Enrolment} [only] */
+function leaveButton({ id, name }, only) {
+  const whose = only ? `${own(name)}, ${personOf(only)}` : own(name);
+  const leave = async () =>
+    (await confirmed(words.leaveTitle(whose), words.leaveText, words.leave)) &&
+    ask({ do: "leave", organizer: id, enrolment: only?.number });
+  return button(`leave-${id}-${only?.number ?? "all"}`, words.leave, whose, leave);
+}
+
+/** @param {Organizer} organizer */
+function card(organizer) {
+  const { id, name, standing, superseded, left } = organizer;
+  const enrolments = organizer.enrolments.filter((it) => !superseded.includes(it.number));
+  const blocked = standing !== "blocked";
+  const block = () => ask({ do: "block", organizer: id, blocked });
+  /** @param {Enrolment} it */
+  const person = (it) =>
+    make(
+      "div",
+      { className: "row apart" },
+      make("p", {}, `${personOf(it)}: ${words.states[it.state]}`),
+      enrolments.length > 1 && leaveButton(organizer, it),
+    );
+  return make(
+    "li",
+    { className: "card stack" },
+    make("h3", {}, own(name)),
+    standing === "blocked" && make("p", {}, words.blocked),
+    ...warnings(organizer).map((it) => make("p", {}, it)),
+    ...enrolments.map(person),
+    ...left.flatMap(({ person, code }) => [
+      make("p", {}, person ? `${own(person)}: ${words.left}` : words.left),
+      ...handOver(code, own(name)),
+    ]),
+    standing !== "left" &&
+      make(
+        "div",
+        { className: "row" },
+        button(`block-${id}`, blocked ? words.block : words.unblock, own(name), block),
+        leaveButton(organizer),
+      ),
+  );
+}
+
+/** @param {Phone} phone */
+export function showOrganizers({ status: { organizers }, replies }) {
+  fill($("ul", "organizer-list"), organizers.map(card));
+  /** @param {string} name @param {string} code */
+  const reply = (name, code) =>
+    make(
+      "li",
+      { className: "card stack" },
+      make("p", {}, words.giveReply(own(name))),
+      ...handOver(code, own(name)),
+    );
+  const due = organizers.flatMap(({ name, enrolments, superseded }) =>
+    enrolments
+      .filter((it) => replies[it.number] && !superseded.includes(it.number))
+      .map((it) => reply(name, replies[it.number])),
+  );
+  fill($("ul", "reply-list"), due);
+  $("section", "replies").hidden = due.length === 0;
+}

@@ -1,0 +1,33 @@
+// Keeps the app's files, so that it opens without a network. It reads no pages: a closed browser hears nothing.
+
+const BUILD = { version: "", files: [""] };
+
+const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
+const { scope } = worker.registration;
+const CACHE = `${scope} ${BUILD.version}`;
+const FILES = ["", ...BUILD.files.filter((it) => it !== "index.html")].map((name) => scope + name);
+
+worker.addEventListener("install", (event) => {
+  const requests = FILES.map((address) => new Request(address, { cache: "no-cache" }));
+  event.waitUntil(caches.open(CACHE).then((cache) => cache.addAll(requests)));
+});
+
+// A new one waits until every tab is closed, so no tab mixes two builds.
+worker.addEventListener("activate", (event) => {
+  const isOld = (/** @type {string} */ name) => name.startsWith(`${scope} `) && name !== CACHE;
+  const sweep = caches.keys().then((all) => Promise.all(all.filter(isOld).map((it) => caches.delete(it))));
+  event.waitUntil(sweep);
+});
+
+worker.addEventListener("fetch", (event) => {
+  const address = event.request.url.replace(/(index\.html)?([?#].*)?$/, "");
+  if (!FILES.includes(address)) return;
+  event.respondWith(caches.match(address, { cacheName: CACHE }).then((kept) => kept ?? fetch(event.request)));
+});
+
+worker.addEventListener("notificationclick", (event) => {
+  event.notification.close();
+  const tabs = worker.clients.matchAll({ type: "window", includeUncontrolled: true });
+  const own = tabs.then((all) => all.find((it) => it.url.startsWith(scope)));
+  event.waitUntil(own.then((tab) => tab?.focus() ?? worker.clients.openWindow(scope)));
+});

@@ -1,0 +1,124 @@
+// What the tabs and the workers send each other. Fields in snake case are the phone library's.
+
+type Kind = "vote" | "eviction" | "safety";
+
+interface Alert {
+  id: string;
+  organizer: number;
+  organizer_name: string;
+  enrolment: number;
+  person: string | null;
+  kind: Kind;
+  urgent: boolean;
+  text: string;
+  sent_ms: number;
+  published_ms: number | null;
+  expires_ms: number | null;
+  expired: boolean;
+  corrects: string | null;
+  corrected_by: string | null;
+  original_sent_ms: number | null;
+  lacks_original: boolean;
+  original_may_follow: boolean;
+  shared: boolean;
+}
+
+interface Enrolment {
+  number: number;
+  person: string | null;
+  state: "waiting" | "enrolled" | "removed" | "replaced";
+}
+
+interface Organizer {
+  id: number;
+  name: string;
+  standing: "active" | "blocked" | "removed" | "waiting" | "unenrolled" | "left" | "unreadable";
+  enrolments: Enrolment[];
+  superseded: number[];
+  left: { person: string | null; code: string }[];
+}
+
+interface Preferences {
+  muted: string[];
+  quiet_hours: string | null;
+  keep_ms: number | null;
+}
+
+interface Phone {
+  status: {
+    federation: string;
+    as_of_ms: number | null;
+    cut_off: boolean;
+    too_old: boolean;
+    clock_ahead_ms: number | null;
+    pruned_pages: number;
+    overflowed: boolean;
+    forked_pages: number[];
+    damaged: boolean;
+    organizers: Organizer[];
+  };
+  has_verdict: boolean;
+  /** By enrolment. */
+  replies: Record<number, string>;
+  preferences: Preferences;
+}
+
+interface Usage {
+  sinceMs: number;
+  bytes: number;
+  day: string;
+  dayBytes: number;
+}
+
+interface View {
+  atMs: number;
+  phone: Phone | null;
+  usage: Usage;
+  unusable?: string;
+  cannotStore: boolean;
+}
+
+interface Offer {
+  federation: string;
+  organizer: string;
+  candidates: Enrolment[];
+}
+
+type News =
+  | { is: "alert"; alert: Alert }
+  | { is: "enrolment"; organizer: string; enrolment: Enrolment }
+  | { is: "unreachable"; organizer: string }
+  | { is: "silent" | "cutOff" | "current" };
+
+type Command =
+  | { do: "show" }
+  | { do: "erase" }
+  | { do: "changeNetwork" }
+  | { do: "consider"; text: string }
+  | { do: "join"; text: string; sameAs?: number }
+  | { do: "block"; organizer: number; blocked: boolean }
+  | { do: "leave"; organizer: number; enrolment?: number }
+  | { do: "delete"; ids: string[] }
+  | ({ do: "prefer" } & Preferences);
+
+type FromKeeper =
+  | { is: "view"; view: View }
+  | { is: "inbox"; inbox: Alert[] }
+  | { is: "erased" }
+  | { is: "answer"; id: string; value?: unknown; error?: string };
+
+type ToOwnTab = { is: "ready" } | { is: "ended"; error?: unknown } | { is: "news"; news: News[] };
+
+type ToReader =
+  | { do: "begin"; run: number; start: Uint8Array; module: WebAssembly.Module }
+  | { do: "goBack"; run: number; start: Uint8Array }
+  | { do: "changeNetwork" };
+
+interface Window {
+  trustedTypes?: {
+    createPolicy(
+      name: string,
+      rules: { createScriptURL(name: string): string | null },
+    ): { createScriptURL(name: string): string };
+  };
+}

@@ -1,0 +1,168 @@
+// Everything that the app says, in English. Names and times come ready to be put in.
+
+/** @typedef {(first: string) => string} One @typedef {(first: string, second: string) => string} Two */
+
+export const en = {
+  otherLanguage: "Español",
+  /** @type {One} */
+  unnamed: (number) => `Member ${number}`,
+  goBack: "Go back",
+
+  starting: "Starting…",
+  current: "Up to date",
+  checking: "Checking for alerts…",
+  checkingText: "There may be some that have not come yet.",
+  cutOff: "Cut off",
+  cutOffText: "There may be alerts that you have not got. Check your connection. Lantern keeps trying.",
+  tooOld: "Lantern must be updated",
+  tooOldText: "No alert can reach you until then. Close all its tabs, and open it again.",
+  notAll: "Alerts may not reach you",
+  /** @type {One} */
+  asOf: (time) => `All that reached the relays by ${time} is here.`,
+  keepOpen:
+    "Keep Lantern open. When it is closed or the device sleeps it hears nothing, and catches up later.",
+  notJoined: "This browser gets no alerts",
+  notJoinedText:
+    "Scan the slip from your organizer, or open her link. If you had joined here before, the browser has erased your keys and alerts: ask for a new invitation.",
+  evicted: "The browser erased your keys and alerts",
+  evictedText: "No alert can reach you here. Ask each organizer for a new invitation, and what she sent.",
+  stopped: "Lantern is not running",
+  stoppedText: "No alert can reach you until it is. Reload the page, or try another browser.",
+  unfitBrowser: "It needs a recent browser, and an address that begins with https.",
+  storeDamaged: "What this browser stored is damaged. Erase everything, and ask for a new invitation.",
+  storeNewer: "Another version of Lantern wrote what is stored. Close all its tabs, and open it again.",
+  cannotStore: "The browser cannot store anything more. Make room on this device.",
+  fork: "The relays have signed two different histories. Tell your organizer.",
+  overflowed: "More came at once than this device could take. It is reading that again.",
+  missed: "You were away for longer than the relays keep alerts. Ask your organizers what they sent.",
+  damaged: "Part of what was stored was damaged. Ask your organizers about earlier alerts.",
+  wrongClock: "This device's clock is wrong. Lantern goes by the relays' time.",
+  nobody: "You have blocked or left every organizer.",
+  /** @type {One} */
+  waiting: (name) => `Not yet enrolled: ${name} has not accepted your reply code.`,
+  /** @type {One} */
+  inDoubt: (name) => `It is not certain that ${name} still sends to this phone. Ask, if this lasts.`,
+  /** @type {One} */
+  unenrolled: (name) => `No longer enrolled: ${name} does not send to this phone. Ask for a new invitation.`,
+  /** @type {Two} */
+  oneUnenrolled: (name, person) => `${person}: no longer enrolled here with ${name}.`,
+  /** @type {Two} */
+  ended: (name, person) => `${person}: an enrolment with ${name} has ended.`,
+  /** @type {One} */
+  revoked: (name) => `The federation no longer lists ${name}, so no alert can come from there.`,
+  /** @type {One} */
+  unreadable: (name) => `Wrong clocks erased today's key for ${name}. Ask for a new invitation.`,
+
+  pasteTitle: "Have an invitation?",
+  pasteLabel: "Paste its link or code",
+  goOn: "Continue",
+  checkingInvitation: "Checking the invitation…",
+  cannotJoin: "This invitation cannot be used",
+  /** @type {One} */
+  joinTitle: (name) => `Get alerts from ${name}?`,
+  /** @type {One} */
+  joinText: (federation) => `The federation ${federation} lists this organizer.`,
+  joinCost:
+    "To hide who gets alerts, Lantern downloads as much on a quiet day as on a busy one. That can be 200 MB a day, so use Wi-Fi if your data is limited.",
+  join: "Join",
+  whoIsIt: "This phone has joined that organizer before. Whom is this invitation for?",
+  /** @type {One} */
+  joinAs: (person) => `Join as ${person}`,
+  joinAsOther: "Join as someone else",
+  notNow: "Not now",
+  tryAgain: "Try again",
+  repliesTitle: "One more step",
+  /** @type {One} */
+  giveReply: (name) => `Give this reply code to ${name}. Alerts come once it is accepted.`,
+  copy: "Copy",
+  copied: "Copied",
+  share: "Share",
+  badCode: "The link or code is incomplete, or is not an invitation. Scan or copy it again.",
+  newerCode: "It needs a newer Lantern. Close all its tabs, and open the link again.",
+  otherFederation: "It is for another federation. Open its own link, or use another browser.",
+  unknownOrganizer: "The federation does not list this organizer, or could not be reached.",
+  noDirectory: "Its federation could not be reached from this address. Check your connection and the link.",
+  notStored: "The browser could not store that. Make room on this device before you close Lantern.",
+  interrupted: "Lantern restarted meanwhile. Look whether it was done, and try again if not.",
+  /** @type {One} */
+  failed: (cause) => `That did not work: ${cause}`,
+
+  notificationsOff: "Notifications are off",
+  permitText: "Without them, you see an alert only when you look at this page.",
+  denied:
+    "This browser does not allow them. Allow them in its settings for this site. On an iPhone, add Lantern to the Home Screen and join there.",
+  permit: "Turn on notifications",
+
+  alerts: "Alerts",
+  noAlerts: "There are none in your inbox.",
+  /** @type {One} */
+  newAlerts: (titles) => `New: ${titles}`,
+  eviction: "Eviction",
+  safety: "Safety",
+  vote: "Vote",
+  urgent: "Urgent",
+  correction: "Correction",
+  correctedLater: "Corrected later",
+  expired: "Expired",
+  originalMissing: "It corrects an alert that is not on this phone, and no other.",
+  originalMayFollow: "It corrects an alert that may still come.",
+  /** @type {One} */
+  correctsAlertOf: (time) => `It corrects the alert of ${time}.`,
+  /** @type {One} */
+  for: (person) => `For: ${person}.`,
+  /** @type {One} */
+  verified: (time) => `Verified · Sent ${time}`,
+  /** @type {One} */
+  wentOut: (time) => `Went out ${time}`,
+  /** @type {One} */
+  expiresAt: (time) => `Expires ${time}`,
+  /** @type {One} */
+  expiredAt: (time) => `Expired ${time}`,
+  delete: "Delete",
+  deleteTitle: "Delete this alert?",
+  deleteText: "Any that it corrects go with it. They cannot be brought back.",
+  deleteAll: "Delete all alerts",
+  deleteAllTitle: "Delete all alerts?",
+  deleteAllText: "They cannot be brought back. You stay enrolled.",
+
+  organizers: "Organizers",
+  states: {
+    waiting: "not yet enrolled",
+    enrolled: "enrolled",
+    removed: "no longer enrolled",
+    replaced: "moved to a newer enrolment",
+  },
+  block: "Block",
+  unblock: "Unblock",
+  blocked: "Blocked. Alerts sent meanwhile are skipped for good, and the organizer cannot tell.",
+  leave: "Leave",
+  /** @type {One} */
+  leaveTitle: (name) => `Leave ${name}?`,
+  leaveText: "No more of these alerts will come. To come back, you need a new invitation.",
+  left: "You have left. Give the organizer this code to be taken off the list.",
+
+  settings: "Settings",
+  quietHint: "Quiet and muted alerts go to the inbox without a notification. Urgent ones always notify.",
+  quietHours: "Quiet hours",
+  from: "From",
+  until: "Until",
+  quietOff: "Turn off",
+  badQuietHours: "Quiet hours need two different times.",
+  mute: "Mute",
+  keep: "Delete alerts",
+  keepAlways: "Never",
+  keepWeek: "After 7 days",
+  keepMonth: "After 30 days",
+  save: "Save",
+  saved: "Saved",
+
+  device: "This device",
+  /** @type {(today: string, all: string, since: string) => string} */
+  usage: (today, all, since) => `Data used: about ${today} today, and ${all} since ${since}.`,
+  evictable:
+    "The browser may erase your keys and alerts if it runs short of room, or if you stay away. Installing Lantern from its menu makes that less likely.",
+  erase: "Erase everything",
+  eraseTitle: "Erase your keys and alerts?",
+  eraseText:
+    "No more alerts will come here, and your organizers will not know. Leave each first to tell her.",
+};

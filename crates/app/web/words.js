@@ -1,0 +1,53 @@
+// The member's language, and times and amounts in it.
+
+import { NAME } from "./connection.js";
+import { en } from "./words-en.js";
+import { es } from "./words-es.js";
+
+const CHOICE = `${NAME} language`;
+const LANGUAGES = { en, es };
+
+const known = [localStorage.getItem(CHOICE) ?? "", ...navigator.languages].filter((it) =>
+  /^e[ns]\b/.test(it),
+);
+/** @type {"en" | "es"} */
+let language = known[0]?.startsWith("es") ? "es" : "en";
+export let words = LANGUAGES[language];
+
+/** With the browser's region, if it has one for the language. */
+const locale = () => navigator.languages.find((it) => it.startsWith(`${language}-`)) ?? language;
+
+export function translatePage() {
+  document.documentElement.lang = language;
+  for (const element of document.querySelectorAll("[data-words]"))
+    element.textContent = wordsFor(element.getAttribute("data-words") ?? "") ?? "";
+  document.querySelector("#language")?.setAttribute("lang", language === "en" ? "es" : "en");
+}
+
+export function switchLanguage() {
+  language = language === "en" ? "es" : "en";
+  words = LANGUAGES[language];
+  translatePage();
+  localStorage.setItem(CHOICE, language);
+}
+
+/** @param {string} name */
+export function wordsFor(name) {
+  const found = Object.getOwnPropertyDescriptor(words, name)?.value;
+  return typeof found === "string" ? found : undefined;
+}
+
+/** Someone's own name, kept from reordering our words when it runs right to left. @param {string} name */
+export const own = (name) => `\u2068${name.replace(/[\u202a-\u202e\u2066-\u2069]/g, "")}\u2069`;
+
+/** Until the organizer has sent her name, only a number tells her from others who share the phone.
+ * @param {{person: string | null, number: number}} enrolment */
+export const personOf = ({ person, number }) => (person ? own(person) : words.unnamed(String(number)));
+
+/** @param {number} ms @param {"short" | "medium"} timeStyle */
+export const time = (ms, timeStyle = "short") =>
+  new Date(ms).toLocaleString(locale(), { dateStyle: "medium", timeStyle });
+
+/** @param {number} bytes */
+export const megabytes = (bytes) =>
+  (bytes / 1e6).toLocaleString(locale(), { style: "unit", unit: "megabyte", maximumFractionDigits: 1 });

@@ -1,0 +1,254 @@
+//! The half that holds the keys and the inbox.
+
+use std::collections::VecDeque;
+
+use lantern_notification::{AlertId, Invitation, Reply};
+use lantern_protocol::{Directories, Hash, OrganizerId};
+use rand::CryptoRng;
+
+use super::clocks::{Clocks, Timekeeper};
+use super::wire::{self, Sent};
+use crate::clock::Moment;
+use crate::error::Error;
+use crate::keeper::{
+    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Left, Member, Preferences, Record,
+    State, Status, Who,
+};
+use crate::options::Reads;
+use crate::report::Report;
+use crate::rows::{FORMAT, Key, Rows};
+use crate::verdict::Verdict;
+
+/// A page is closed without warning, so every run ends like a crash, and is read again from here.
+const CHECKPOINT_PAGES: u64 = 32;
+/// About 20 s of a backlog. More is dropped, and read again.
+const QUEUED_REPORTS: usize = 12_000;
+/// So that a step leaves the shell time for the member.
+const STEP_REPORTS: usize = 64;
+
+/// One member's state. Only one may exist for what is stored.
+pub struct KeeperHalf {
+    state: State,
+    stored: Rows,
+    /// Each with when the reader made it.
+    queue: VecDeque<(Sent, Moment)>,
+    verdict: Verdict,
+    time: Timekeeper,
+    /// The boot in which the reader began. `None` if a new one must begin anyway.
+    run: Option<Hash>,
+}
+
+/// One write, which must be atomic.
+pub struct RowChanges {
+    rows: Rows,
+    changed: Vec<Key>,
+}
+
+impl RowChanges {
+    /// A row without a value is deleted.
+    pub fn iter(&self) -> impl Iterator<Item = ((i64, i64), Option<&[u8]>)> {
+        (self.changed.iter()).map(|key| (*key, self.rows.0.get(key).map(|it| &it[..])))
+    }
+}
+
+impl KeeperHalf {
+    /// To be stored with the rows.
+    pub const FORMAT: u32 = FORMAT;
+
+    /// It will read every page from now on.
+    pub fn create(directories: Directories, member: Member, clocks: Clocks) -> Self {
+        let time = Timekeeper::new(clocks);
+        let mut state = State::new(directories, member, Record::new(None, time.now()));
+        state.unsaved = true;
+        Self::new(state, Rows::default(), time)
+    }
+
+    pub fn open(
+        format: u32,
+        rows: impl IntoIterator<Item = ((i64, i64), Vec<u8>)>,
+        clocks: Clocks,
+    ) -> Result<Self, Error> {
+        let rows = Rows(rows.into_iter().map(|(key, it)| (key, it.into())).collect());
+        if format != FORMAT {
+            return Err(Error::UnknownFormat(format));
+        }
+        let mut state = rows.state()?;
+        if !rows.is_whole() {
+            state.note_damage();
+        }
+        Ok(Self::new(state, rows, Timekeeper::new(clocks)))
+    }
+
+    fn new(state: State, stored: Rows, time: Timekeeper) -> Self {
+        Self {
+            state,
+            stored,
+            queue: VecDeque::new(),
+            verdict: Verdict::default(),
+            time,
+            run: None,
+        }
+    }
+
+    /// Call it before each step. It returns the start of a [`crate::ReaderHalf`] if one must begin, as after a
+    /// sleep. Reports of any earlier one must not be given afterwards.
+    pub fn new_run(&mut self) -> Option<Vec<u8>> {
+        let now = self.time.now();
+        if self.run.replace(now.boot) == Some(now.boot) {
+            return None;
+        }
+        self.queue.clear();
+        self.verdict = Verdict::default();
+        let start = self.state.begin_run(Reads::Stream, now);
+        self.state.set_zone(self.time.zone());
+        Some(wire::encode(&start))
+    }
+
+    /// Takes what the reader made at that time by the wall clock. It does no work on it.
+    pub fn give(&mut self, reports: &[u8], made_ms: u64) {
+        let at = self.time.then(made_ms);
+        for sent in wire::decode::<Vec<Sent>>(reports) {
+            if self.queue.len() < QUEUED_REPORTS || matches!(sent, Sent::WentBack) {
+                self.queue.push_back((sent, at));
+            } else if !matches!(self.queue.back(), Some((Sent::Dropped, _))) {
+                self.queue.push_back((Sent::Dropped, at));
+            }
+        }
+    }
+
+    /// Whether another step has work at once.
+    pub fn is_behind(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    /// Try to store the changes, announce the events, and then call [`KeeperHalf::announced`].
+    pub fn step(&mut self) -> Result<Vec<Event>, Error> {
+        let (state, mut events, now) = (&mut self.state, Vec::new(), self.time.now());
+        state.announce(now, &mut events);
+        for (sent, at) in self.queue.drain(..self.queue.len().min(STEP_REPORTS)) {
+            let before = state.next_page();
+            let report = sent.into_report(state).unwrap_or(Report::Dropped);
+            state.apply(report, at, &mut events)?;
+            let moved_to = state.next_page().filter(|it| Some(*it) != before);
+            if moved_to.is_some_and(|it| it.0 % CHECKPOINT_PAGES == 0) {
+                state.checkpoint();
+            }
+        }
+        state.renew_entries(&mut events, now);
+        state.delete_old_alerts(now);
+        events.extend(self.verdict.review(state, now).0);
+        events.extend(state.storage_event());
+        Ok(events)
+    }
+
+    /// The alerts of the steps so far will not be announced again.
+    pub fn announced(&mut self) {
+        self.state.announcements.heard_all();
+        self.state.unsaved = true;
+    }
+
+    /// The start of a reader that must replace the present one, because reports were dropped. It must do
+    /// so at a time of its own, or relays could see how long the keeper took.
+    pub fn go_back(&mut self) -> Option<Vec<u8>> {
+        self.state
+            .go_back(self.time.now())
+            .map(|start| wire::encode(&start))
+    }
+
+    /// What must be stored. Call nothing else that changes it until [`KeeperHalf::stored`].
+    pub fn changes(&self) -> Option<RowChanges> {
+        let generation = self.stored.generation().map_or(0, |it| it + 1);
+        let rows = (self.state.unsaved).then(|| Rows::of(&self.state, generation))?;
+        let gone = self.stored.0.keys().filter(|it| !rows.0.contains_key(it));
+        let new = (rows.0.keys()).filter(|it| rows.0.get(it) != self.stored.0.get(it));
+        let changed = gone.chain(new).copied().collect();
+        Some(RowChanges { rows, changed })
+    }
+
+    /// After a failure it goes on from memory, and has the same changes again.
+    pub fn stored(&mut self, changes: RowChanges, failure: Option<String>) {
+        if failure.is_none() {
+            (self.stored, self.state.unsaved) = (changes.rows, false);
+        }
+        self.state.unstored = failure;
+    }
+
+    pub fn directories(&self) -> &Directories {
+        &self.state.directories
+    }
+
+    /// If they bring a version, a new run begins with it.
+    pub fn add_directories(&mut self, newer: &Directories) -> Result<(), Error> {
+        if newer.latest().version > self.directories().latest().version {
+            self.change(|state| state.add_directories(newer))?;
+            self.run = None;
+        }
+        Ok(())
+    }
+
+    /// As [`crate::Phone::candidates`], for an invitation of this federation.
+    pub fn candidates(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
+        self.state.member.candidates(invitation)
+    }
+
+    pub fn join(
+        &mut self,
+        invitation: &Invitation,
+        who: Option<Who>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Joined, Error> {
+        let now = self.time.now();
+        self.change(|state| state.join(invitation, who, now, rng))
+    }
+
+    /// By enrolment, the replies that no organizer has been heard to accept. None while the storage
+    /// fails, since the keys behind one may not last.
+    pub fn replies(&self) -> impl Iterator<Item = (u32, &Reply)> {
+        (self.state.member.enrolments.iter())
+            .filter(|it| self.state.member.people.state(it.number) == EnrolmentState::Waiting)
+            .filter(|_| self.state.unstored.is_none())
+            .filter_map(|it| Some((it.number, &it.answer.as_ref()?.1)))
+    }
+
+    pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
+        self.change(|state| state.member.leave(organizer, only))
+    }
+
+    pub fn set_blocked(&mut self, id: OrganizerId, blocked: bool) -> Result<(), Error> {
+        let now = self.time.now();
+        self.change(|state| state.set_blocked(id, blocked, now))
+    }
+
+    pub fn delete(&mut self, ids: &[AlertId]) -> Result<usize, Error> {
+        self.change(|state| state.delete(ids))
+    }
+
+    pub fn preferences(&self) -> &Preferences {
+        &self.state.preferences
+    }
+
+    pub fn set_preferences(&mut self, preferences: Preferences) {
+        (self.state.preferences, self.state.unsaved) = (preferences, true);
+    }
+
+    pub fn status(&self) -> Status {
+        self.state.status(self.time.now())
+    }
+
+    /// Until then, a status that is cut off only means that the run is catching up.
+    pub fn has_verdict(&self) -> bool {
+        self.verdict.is_given()
+    }
+
+    /// Newest first.
+    pub fn inbox(&self) -> Vec<InboxEntry> {
+        self.state.entries(self.time.now())
+    }
+
+    fn change<T>(
+        &mut self,
+        change: impl FnOnce(&mut State) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        change(&mut self.state).inspect(|_| self.state.unsaved = true)
+    }
+}

@@ -1,0 +1,51 @@
+//! The half that reads. It is never given a key.
+
+use rand::Rng;
+
+use super::wire::{self, Sent};
+use crate::options::Reads;
+use crate::pool::Pool;
+use crate::reader::{Reader, Resources};
+use crate::report::Start;
+use crate::transport::Network;
+
+/// One run of a reader. Dropping it hangs up.
+pub struct ReaderHalf {
+    reader: Reader,
+    owes_going_back: bool,
+}
+
+impl ReaderHalf {
+    /// `start` is from [`crate::KeeperHalf`]. Times are Unix milliseconds, and must not jump.
+    pub fn new(start: &[u8], network: Box<dyn Network>, rng: Box<dyn Rng>, now_ms: u64) -> Self {
+        let start: Start = wire::decode(start);
+        let resources = Resources {
+            reads: Reads::Stream,
+            cached: false,
+            network,
+            rng,
+            pool: Pool::NONE,
+        };
+        Self {
+            owes_going_back: start.goes_back,
+            reader: Reader::new(start, resources, now_ms),
+        }
+    }
+
+    /// Does all that can be done. Returns any reports for the keeper, and when to step again if no
+    /// connection has news before.
+    pub fn step(&mut self, now_ms: u64) -> (Option<Vec<u8>>, u64) {
+        let (reports, wake_ms) = self.reader.step(now_ms);
+        let went_back = std::mem::take(&mut self.owes_going_back).then_some(Sent::WentBack);
+        let sent = went_back
+            .into_iter()
+            .chain(reports.into_iter().flat_map(Sent::of));
+        let sent = Vec::from_iter(sent);
+        ((!sent.is_empty()).then(|| wire::encode(&sent)), wake_ms)
+    }
+
+    /// It hangs up and draws a new order of relays.
+    pub fn change_network(&mut self) {
+        self.reader.change_network();
+    }
+}

@@ -1,0 +1,96 @@
+//! What passes between the halves, as bytes. Both ends are of one build, so this is no format.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lantern_protocol::{CertifiedPage, PageNumber, SignedDirectory};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::chain::VerifiedPage;
+use crate::error::Trouble;
+use crate::keeper::State;
+use crate::report::Report;
+
+/// A [`Report`] of whole reads, with one page at most.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Sent {
+    Placed(PageNumber),
+    Time(u64),
+    Dated(u64),
+    Page(Bytes),
+    Preview(Bytes),
+    Searched(Bytes),
+    SearchSkipped(Range<u64>),
+    SearchEnded,
+    Pruned(Range<u64>),
+    Contradiction(Bytes),
+    Level,
+    Dropped,
+    WentBack,
+    Directory(Bytes),
+    LaterFormat(u8),
+}
+
+impl Sent {
+    pub fn of(report: Report) -> Vec<Self> {
+        let each = |pages: Vec<VerifiedPage>, sent: fn(Bytes) -> Self| {
+            Vec::from_iter(pages.iter().map(|page| sent(page.encoded())))
+        };
+        vec![match report {
+            Report::Pages(pages) => return each(pages, Self::Page),
+            Report::Preview(pages) => return each(pages, Self::Preview),
+            Report::Left(..) => return Vec::new(),
+            Report::Digests { .. } | Report::Columns { .. } => unreachable!("reads are whole"),
+            Report::Placed(first) => Self::Placed(first),
+            Report::Time { federation_ms } => Self::Time(federation_ms),
+            Report::Dated { source_ms } => Self::Dated(source_ms),
+            Report::Searched(page) => Self::Searched(page.encoded()),
+            Report::SearchSkipped(pages) => Self::SearchSkipped(pages),
+            Report::SearchEnded => Self::SearchEnded,
+            Report::Pruned(pages) => Self::Pruned(pages),
+            Report::Contradiction(page) => Self::Contradiction(page.encoded()),
+            Report::LaterFormat(format) => Self::LaterFormat(format),
+            Report::Level => Self::Level,
+            Report::Dropped => Self::Dropped,
+            Report::WentBack => Self::WentBack,
+            Report::Directory(directory) => Self::Directory(directory.bytes().clone()),
+        }]
+    }
+
+    /// Each page is verified again, so that no [`VerifiedPage`] rests on the shell's word.
+    pub fn into_report(self, state: &State) -> Result<Report, Trouble> {
+        let page = |bytes| {
+            VerifiedPage::new(
+                &state.directories,
+                state.bucket(),
+                CertifiedPage::decode(bytes)?,
+            )
+        };
+        Ok(match self {
+            Self::Placed(first) => Report::Placed(first),
+            Self::Time(federation_ms) => Report::Time { federation_ms },
+            Self::Dated(source_ms) => Report::Dated { source_ms },
+            Self::Page(bytes) => Report::Pages(vec![page(bytes)?]),
+            Self::Preview(bytes) => Report::Preview(vec![page(bytes)?]),
+            Self::Searched(bytes) => Report::Searched(page(bytes)?),
+            Self::SearchSkipped(pages) => Report::SearchSkipped(pages),
+            Self::SearchEnded => Report::SearchEnded,
+            Self::Pruned(pages) => Report::Pruned(pages),
+            Self::Contradiction(bytes) => Report::Contradiction(page(bytes)?),
+            Self::LaterFormat(format) => Report::LaterFormat(format),
+            Self::Level => Report::Level,
+            Self::Dropped => Report::Dropped,
+            Self::WentBack => Report::WentBack,
+            Self::Directory(file) => Report::Directory(SignedDirectory::parse_for_phone(file)?),
+        })
+    }
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("what is sent has a known length")
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("the other half wrote it")
+}
