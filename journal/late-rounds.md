@@ -27,6 +27,8 @@ The first honest replica to take a round had no honest second, so it had the rou
 | The second holder was rolled back, and the third is down. Seed 2 of the new schedules stuck so | A certified page at or past the round is proof, and is fetched from the sender |
 | The second holder's disk is empty | It takes the round on the leader's word. A lost disk counts as a second liar elsewhere too. A merely unproven disk does not, since a liar can make its peers unproven |
 
-A round that is committed and not certified, whose second holder is rolled back while the third is down, still waits for the third. That takes a revocation in the same seconds.
+**The price.** Take a round that is committed and not certified, whose second holder is rolled back without a trace while the third is down, with a revocation in the same seconds. If the leader knows of the commit, the shard waits
+for the third: 3 of 636 schedules that are full of revocations. If it does not, it drops the round: 1 of 636. No agent had a receipt for it, so its columns are offered again, but the third replica must then drop it too, or be repaired.
+Letting a replica that has just rebooted take the leader's word would end both, and would let the liar through at any reboot.
 
 **Tests.** `simulation/liar/late.rs`, which also shows the limit that is left.
