@@ -190,6 +190,12 @@ impl Store {
             }
         }
         self.reconcile_index()?;
+        // The first copy of the key has opened the store. A stale second would open with an old passphrase.
+        let key = self.wrapped_key()?;
+        if Vault::is_whole(&key) {
+            let sql = "UPDATE spare_vault SET wrapped_key = ?1 WHERE wrapped_key IS NOT ?1";
+            let _unwritten = self.write(&|db| db.execute(sql, [&key]).map(drop));
+        }
         let _unwritten = self.write_mended();
         self.fault().map_or(Ok(()), Err)
     }

@@ -276,3 +276,12 @@ fn a_change_of_key_that_the_first_copy_lost_is_taken_from_the_second() {
     drop(db);
     assert!(start(history.dir.path()).unwrap() == (history.model, false));
 }
+
+#[test]
+fn one_that_the_second_copy_lost_leaves_no_key_under_the_old_passphrase() {
+    let (_history, store) = History::new(&mut StdRng::seed_from_u64(1));
+    let (sql, old) = ("UPDATE spare_vault SET wrapped_key = ?", Lock::key([2; 32]));
+    store.db.execute(sql, [store.vault.wrap(&old)]).unwrap();
+    store.reconcile().unwrap();
+    assert!(crate::store::salvage::wrapped_keys(&store.db).all(|it| !old.opens(&it)));
+}

@@ -1,5 +1,7 @@
 //! A disk that flips bits harms only what it touches, and is reported.
 
+mod pages;
+
 use rand::RngExt;
 
 use super::*;
