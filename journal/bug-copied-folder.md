@@ -1,5 +1,7 @@
 # K2 and K3: a folder that was put back went unnoticed, or dialled round its proxy
 
+**Since 0.6.0** the count is in [the tally](whole-store.md), and `disk-snapshot` is [a stated limit](store-limits.md).
+
 **Found by** the model that built [stamps](copied-folders.md), and shown on real processes by a model testing under load.
 
 **How it showed.** A phone was cut off while no relay answered, and an older folder was put back. The phone got alerts again. A folder from before the proxy

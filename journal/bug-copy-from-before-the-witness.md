@@ -1,5 +1,7 @@
 # A copy of the folder from before the upgrade escaped the witness
 
+**Closed in 0.6.0,** with `early-copy-elsewhere`: [a store with no witness needs a review](whole-store.md). What follows is the mend of 0.5.0.
+
 **Found by** a model testing upgrades.
 
 **How it showed.** The folder was copied under 0.4.0. After the upgrade she set a proxy, and cut a phone off while no relay answered. The copy was put back. It dialled every relay directly, asked for no review, and sent to that phone.

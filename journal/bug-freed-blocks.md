@@ -1,6 +1,8 @@
 # K34: erased secrets stay in the disk's free blocks
 
-**Found by** a model in [the second review](second-review.md). **It is open.**
+**A stated limit since 0.6.0:** see [the check of its argument](store-limits.md). What follows is as of 0.5.0.
+
+**Found by** a model in [the second review](second-review.md).
 
 **How it shows.** Whoever has the disk and the passphrase can find erased rows, with old pair secrets, in blocks that the agent has freed.
 

@@ -1,5 +1,7 @@
 # One lost write beat the right second copy, and the status said "nothing lost"
 
+**Closed in 0.6.0,** with `write-lost-twice`, by [a sum of all rows](whole-store.md). What follows is the mend of 0.5.0.
+
 **Found by** a model testing damaged stores.
 
 **How it showed.** A scheduled alert was edited, and one block of the first copy kept its earlier content. The next start wrote that over the second copy, and sent the text from before the edit.

@@ -1,5 +1,7 @@
 # One flipped bit in a row's number stopped the agent
 
+**Closed in 0.6.0,** with `misplaced-row-in-a-rebuild`, by [a sum of all rows](whole-store.md). What follows is the mend of 0.5.0.
+
 **Found by** a model testing damaged stores.
 
 **How it showed.** In one copy, a row's number became that of the note of a lost write, and the agent asked for a review. Another became that of the keys' lineage, and the agent did not start.

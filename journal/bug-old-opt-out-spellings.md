@@ -1,5 +1,7 @@
 # K5: an older store's opt-out was tried in four spellings
 
+**A stated limit since 0.6.0:** see [the check of its argument](store-limits.md). What follows is as of 0.5.0.
+
 **Found by** a model, in earlier work: see [identity.md](identity.md).
 
 **How it showed.** `Noor.Khan@` came back as willing when added as `noor.khan@`.

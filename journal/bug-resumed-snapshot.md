@@ -1,4 +1,6 @@
-# K34: a machine that was resumed from a memory snapshot reused noise and packet numbers (the second is open)
+# K34: a machine that was resumed from a memory snapshot reused noise and packet numbers
+
+**Closed in 0.6.0** by [another cipher](resumed-links.md). What follows is as of 0.5.0.
 
 **Found by** the model that made [generators fresh](snapshots.md). No hypervisor was tried, then or now.
 

@@ -306,7 +306,7 @@ impl Worker {
         let mut text =
             String::from("This computer's disk has damaged the store, so check the disk.");
         if self.profile.salvaged {
-            text += " It was rebuilt from what could be read: check that your latest alerts are listed.";
+            text += " It was rebuilt from what could be read, so recent changes may be missing. Restore a backup that has them all, or else check your list and your latest alerts.";
         }
         if mended > 0 && !self.profile.salvaged {
             text += &format!(" Entries that were mended, with nothing lost: {mended}.");
