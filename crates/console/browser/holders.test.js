@@ -174,31 +174,29 @@ step("nor one that she got as the codes were answered, or along with new details
   await button("Close").click();
 });
 
-step("a mix that is put back keeps a partly renamed group out, or else asks", async () => {
+step("a mix that is put back keeps a renamed group out", async () => {
   for (const name of ["Abe", "Bea", "Cal"]) enrol(`${name}-id`, name, "--group", "west");
-  /** @param {string[]} groups of Bea and of Cal */
-  const regroup = (...groups) =>
-    demo.api(
-      "people",
-      ["Bea", "Cal"].map((name, index) => ({ id: `${name}-id`, name, groups: ["west", groups[index]] })),
-    );
-  for (const isCancelled of [false, true]) {
+  for (const name of ["Bea", "Cal"]) org("add", `${name}-id`, "--group", "west", "--group", "landlords");
+  for (const [group, renamed_to, isCancelled] of /** @type {const} */ ([
+    ["landlords", "owners", false],
+    ["owners", "lessors", true],
+  ])) {
     const [theirs, hers] = isCancelled ? ["March one.", "March two."] : ["Strike one.", "Strike two."];
-    await regroup("landlords", "landlords");
-    const alert = schedule("--group", "west", "--except-group", "landlords", theirs);
-    await regroup("owners", "landlords");
+    const alert = schedule("--group", "west", "--except-group", group, theirs);
     await rewrite(theirs, hers);
     await see("Goes to 1 person");
+    await demo.api(`people?${new URLSearchParams({ answers: JSON.stringify([{ group, renamed_to }]) })}`, [
+      { id: "Bea-id", name: "Bea", groups: ["west", renamed_to] },
+    ]);
     if (isCancelled) org("cancel", alert);
     else org("edit", alert, "--group", "east");
     await button("Send").click();
     if (isCancelled) {
-      await see("Goes to 2 people");
+      await see("Your draft is now a new alert");
+      await see("Goes to 1 person");
       await button("Send").click();
-      await see("The alert that you began from was for 1 person");
-    }
-    await answer(isCancelled ? "Yes, send" : "Yes, use mine");
-    await reachesOnly(hers, ["Abe"], isCancelled ? ["Cal"] : ["Bea", "Cal"]);
+    } else await answer("Yes, use mine");
+    await reachesOnly(hers, ["Abe"], ["Bea", "Cal"]);
   }
 });
 

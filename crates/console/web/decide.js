@@ -31,6 +31,12 @@ export function asked(title, body, answers, back = "Go back") {
   const buttons = [...(back ? [button(back, "")] : []), ...answers.map((it) => button(it, it))];
   $("div", "confirm-answers").replaceChildren(...buttons);
   dialog.returnValue = "";
+  // Left to the browser, Escape may also close the form below the question.
+  dialog.onkeydown = (event) => {
+    if (event.key !== "Escape") return;
+    event.preventDefault();
+    if (back) dialog.close();
+  };
   dialog.showModal();
   return new Promise((resolve) => {
     dialog.onclose = () => {
