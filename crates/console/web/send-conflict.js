@@ -4,14 +4,14 @@
 /** @import {Part} from "./decide.js" */
 /** @import {Written} from "./drafts.js" */
 /** @import {Foreseen} from "./send-preview.js" */
-import { findAlert } from "./api.js";
-import { audienceOf, hasSameAudience } from "./audience.js";
+import { findAlert, Problem } from "./api.js";
+import { audienceOf, hasSameAudience, mixOf } from "./audience.js";
 import { asked, paragraphs } from "./decide.js";
 import { people } from "./dom.js";
 import * as drafts from "./drafts.js";
 import { audience, message, Unfinished } from "./send-form.js";
-import { preview, recipientList, surprises } from "./send-preview.js";
-import { combined, keepsAudience, mixFor, pinned, valuesOf } from "./send-values.js";
+import { overlaps, preview, recipientList, surprises } from "./send-preview.js";
+import { chosen, combined, keepsAudience, mixFor, pinned, valuesOf } from "./send-values.js";
 import { differences, lastWord, newest, newestSeen, toCorrect, whoChanged } from "./versions.js";
 
 /**
@@ -139,34 +139,47 @@ export async function settle(written, { current, unseen, note, isBarred }) {
     drafts.discard(written);
     drafts.turnTo(await begin(purpose, purpose === "correct" ? await lastWord(original) : original));
   }
-  if (answer === MINE) Object.assign(written, current, { mix: theirMix });
+  if (answer === MINE) Object.assign(written, current, { mix: theirMix, begun: valuesOf(purpose, last) });
   if (answer === BOTH)
     Object.assign(written, current, { values: both, mix: theirMix, begun: valuesOf(purpose, original) });
   return (answer === MINE && foreseen) || Boolean(answer);
 }
 
-/** If she is changing an alert that is no longer scheduled, keeps her words as a draft of another kind,
- * and returns what to tell her. It is a correction if any whom she wrote for may have the alert.
- * @param {Written} written @param {Standing} standing @returns {Promise<Node[] | undefined>} */
-export async function missedItsTime(written, { current: { original: now }, unseen }) {
-  const began = written.original;
-  if (written.purpose !== "edit" || !began || !now || now.state === "scheduled") return undefined;
+/** The version that her change to an alert should now correct: one that any whom she wrote for may have.
+ * @param {Written} written @param {Alert} began @param {Alert} now */
+async function toMend(written, began, now) {
   const isLive = [now, await lastWord(now)].some(
     (it) => ["scheduled", "queued"].includes(it.state) || it.saved > 0 || it.unsure,
   );
-  const corrects = isLive && hasSameAudience(began, now) ? await toCorrect(now) : undefined;
+  const version = isLive ? await toCorrect(now) : undefined;
+  if (!version || hasSameAudience(began, now)) return version;
+  const mix = mixOf(chosen(pinned(written)));
+  // The agent refuses an audience that has nobody in it.
+  const isEmpty = (/** @type {unknown} */ problem) => {
+    if (!(problem instanceof Problem && [404, 422].includes(problem.status))) throw problem;
+  };
+  return mix && (await overlaps({ mix }, { recipients_of: now.alert }).catch(isEmpty)) ? version : undefined;
+}
+
+/** If she is changing an alert that is no longer scheduled, keeps her words as a draft of another kind,
+ * and returns what to tell her. @param {Written} written @param {Standing} standing
+ * @returns {Promise<Node[] | undefined>} */
+export async function missedItsTime(written, { current: { original: now }, unseen }) {
+  const began = written.original;
+  if (written.purpose !== "edit" || !began || !now || now.state === "scheduled") return undefined;
+  const corrects = await toMend(written, began, now);
   /** @type {Part[]} */
   const changes = [];
   for (const [was, is] of corrects ? [] : unseen)
     changes.push(whoChanged(was, is), await differences(was, is));
-  if (written.purpose !== "edit") return undefined;
+  // A preview and a press of Send may both have got here.
+  if (written.purpose !== "edit") return [];
   const isKept = keepsAudience(written);
-  Object.assign(
-    written,
-    corrects
-      ? { ownAudience: !isKept, values: { ...written.values, ...(isKept && { to: "same" }) } }
-      : { values: pinned(written), wasFor: isKept ? began.recipients : undefined },
-  );
+  if (corrects && isKept && hasSameAudience(began, now)) written.values.to = "same";
+  else Object.assign(written, { values: pinned(written), ownAudience: true });
+  if (corrects) for (const values of [written.values, written.begun ?? {}]) values.when = "now";
+  if (!hasSameAudience(began, now)) written.mix = undefined;
+  written.wasFor = isKept && !corrects ? began.recipients : undefined;
   drafts.repurpose(written, corrects);
   const what =
     { cancelled: "was cancelled", replaced: "was corrected" }[String(now.state)] ?? "is past its time";

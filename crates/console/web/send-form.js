@@ -107,6 +107,7 @@ export function keep() {
   const to = radios("to").value;
   $("h1", "send-title").textContent = HEADINGS[purpose];
   $("div", "original").hidden = !original;
+  $("button", "draft-to-new").hidden = !(purpose === "correct" && ownAudience && to !== "same");
   $("p", "original-text").textContent = aboutOriginal(written);
   $("fieldset", "audience").hidden =
     purpose === "correct" ? !ownAudience : Boolean(original?.corrects && to === "same");

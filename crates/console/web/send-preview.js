@@ -1,6 +1,6 @@
 // What a draft would do, as the agent foresees it: beside the form, and in the question before it goes.
 
-/** @import {Draft, Named, Tally} from "./api.js" */
+/** @import {Audience, Draft, Named, Tally} from "./api.js" */
 /** @import {Part} from "./decide.js" */
 /** @import {Written} from "./drafts.js" */
 import { post } from "./api.js";
@@ -38,6 +38,22 @@ const [facts, sample, samples, whom] = [
 export function preview({ purpose, original }, wanted, from = 0) {
   const shown = `people=${from ? MORE_NAMES : FIRST_NAMES}&from=${from}&values=${MOST_VALUES}`;
   return post(`${purpose === "edit" ? `alerts/${original?.alert}/` : ""}previews?${shown}`, wanted);
+}
+
+/** Whether anyone is in both. @param {Audience} one @param {Audience} other */
+export async function overlaps(one, other) {
+  /** @param {Audience} to */
+  async function* ids(to) {
+    for (let from = 0; from !== null; ) {
+      const page = await post(`previews?people=${MORE_NAMES}&from=${from}`, { to, text: "Who?" });
+      yield* page.people.map((/** @type {Named} */ it) => it.id);
+      from = page.next;
+    }
+  }
+  const first = new Set();
+  for await (const id of ids(one)) first.add(id);
+  for await (const id of ids(other)) if (first.has(id)) return true;
+  return false;
 }
 
 /** @param {string} title @param {Foreseen} foreseen */

@@ -82,7 +82,7 @@ function showOtherDrafts() {
 /** @param {Written} written @param {Standing} standing */
 async function hasMissedItsTime(written, standing) {
   const news = await missedItsTime(written, standing);
-  if (!news) return false;
+  if (!news?.length) return Boolean(news);
   restore();
   notice.replaceChildren(...news);
   notice.scrollIntoView({ block: "nearest" });
@@ -244,6 +244,11 @@ act(form, async () => {
 });
 act($("button", "drop-draft"), () => {
   drafts.discard(drafts.active());
+  restore();
+  showSend();
+});
+act($("button", "draft-to-new"), () => {
+  drafts.repurpose(Object.assign(drafts.active(), { wasFor: undefined }), undefined);
   restore();
   showSend();
 });
