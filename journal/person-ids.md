@@ -36,6 +36,8 @@ The agent's time is held down by its receipts, so a fast clock counts only befor
 - **"Enrolling again on the same phone sends no `Replaced`."** Sending nothing loses alerts silently. If she leaves the new enrolment before its reply is entered, or her folder is put back, the phone has only the dead pair, and says "enrolled".
   So that pair gets a fourth notice, `Renewed`. It is no news while the phone has her newer enrolment, and a warning otherwise. It also gives an old enrolment its id, which puts a wrong answer right.
 - **"Repeats are dropped by person."** One person may have two entries whose merged texts differ, and an answer can be wrong. So repeats are dropped by entry, and between entries only if the texts are equal.
+- **An entry that a restore forgets is never ended.** She is added again, says that she is the same person, and is later cut off. The first version then took her forgotten entry for one that still served her, and hid the warning.
+  The serial shows that a restore lies between the two, so her later entry now speaks for the earlier until that is heard of again. If both do exist and the later is removed, the warning is false.
 - **Old enrolments "need the same question",** but nobody is joining then. `identify` takes the answer later. Until then, two enrolments from before 0.5.0 that only a name had joined count as two people, and the ended one has a warning that says what to run.
 
 **Not done.** Telling every phone its id at the upgrade would spare one question, and cost a notice for each of up to 600,000 people.

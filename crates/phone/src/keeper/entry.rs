@@ -69,12 +69,22 @@ impl Entry {
                 || (self.token.is_some() && self.token == other.token))
     }
 
-    /// Whether `other`'s notices say how this one stands. Where the organizer has given nothing to
-    /// compare, the member's word that a later enrolment is the same person's is taken for hers.
+    /// Whether `other`'s notices say how this one stands.
+    ///
+    /// A later enrolment of the same person's does if it may be this very entry, or if a restore may
+    /// have forgotten this one. Nothing would ever end it then, and it would hide her removal.
     pub fn is_spoken_for_by(&self, other: &Self) -> bool {
-        let has_other_token = self.token.is_some() && other.token.is_some();
+        let may_be_same = self.id.is_none() && (self.token.is_none() || other.token.is_none());
+        let may_be_forgotten = self.restored_ms() < other.restored_ms();
         let is_later_hers = self.person == other.person && self.number < other.number;
-        self.is_same_entry(other) || (is_later_hers && self.id.is_none() && !has_other_token)
+        self.is_same_entry(other) || (is_later_hers && (may_be_same || may_be_forgotten))
+    }
+
+    fn restored_ms(&self) -> u64 {
+        match self.notice {
+            Some((Rank::Numbered(serial), _)) => serial.restored_ms,
+            _ => 0,
+        }
     }
 
     pub fn hear(&mut self, notice: Notice, content: &Content) {

@@ -137,7 +137,24 @@ impl Life {
     }
 
     fn judge_standings(&mut self) {
-        let serving = |id| self.last_word[id].as_ref();
+        let restored_ms = |number: u32| {
+            let hers = self.sent.iter().filter(|it| it.0 == number);
+            hers.filter_map(|it| Some(it.1.standing?.serial.restored_ms))
+                .max()
+        };
+        // Her next entry, after a restore, takes the place of one that has not been heard of since.
+        let may_be_forgotten = |number: u32| {
+            let mut later = self
+                .owners
+                .range(number..)
+                .filter(|it| it.1.0 == self.owners[&number].0);
+            later.any(|it| restored_ms(*it.0) > restored_ms(number))
+        };
+        let serving = |id| {
+            self.last_word[id]
+                .as_ref()
+                .filter(|it| !may_be_forgotten(it.0))
+        };
         let is_reached = |human| {
             self.owners
                 .values()

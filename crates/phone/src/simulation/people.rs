@@ -334,6 +334,33 @@ fn a_second_entry_hides_the_warning_for_the_first_only_if_she_says_that_it_is_he
 }
 
 #[test]
+fn an_entry_that_a_restore_may_have_forgotten_does_not_hide_the_end_of_her_next() {
+    let (first, end) = (said(7, Enrolled, 1, "Ana"), said(8, Removed, 3, ""));
+    for (history, state) in [
+        (
+            [first.clone(), restored(end.clone())],
+            OrganizerState::Unenrolled,
+        ),
+        // These are duplicate entries, of which the first is known to last.
+        ([first.clone(), end.clone()], OrganizerState::Active),
+        ([restored(first), restored(end)], OrganizerState::Active),
+    ] {
+        let history = Vec::from_iter((1..).zip(history));
+        in_any_order(
+            &[(Some(7), None), (Some(8), same_as(1))],
+            &history,
+            |phone| {
+                let is_active = state == OrganizerState::Active;
+                assert_eq!(
+                    (phone.status().state, phone.warnings().is_empty()),
+                    (state, is_active)
+                );
+            },
+        );
+    }
+}
+
+#[test]
 fn someone_who_left_her_removed_enrolment_and_is_added_again_has_no_warning() {
     let mut phone = Household::with(&ANA_TWICE);
     phone.read(1, said(7, Renewed, 2, ""));
