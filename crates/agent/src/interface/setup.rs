@@ -4,30 +4,18 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use lantern_protocol::{Directories, Identity, OrganizerId};
-use serde::{Deserialize, Serialize};
 
 use super::Agent;
 use crate::cohorts::Cohort;
 use crate::device::{directories, identity, profile, save_directories_from, save_identity};
-use crate::outbox::series::Copied;
-use crate::outbox::{Outbox, Stored};
+use crate::outbox::Outbox;
+use crate::outbox::inherited::Inherited;
 use crate::profile::{BackupMark, Profile, Route, Unreviewed};
 use crate::roster::Roster;
 use crate::roster::rows::Summary;
 use crate::sending::budget;
-use crate::store::{Row, Store, Table};
-use crate::{AlertId, Error, Lock, Options, State, links, now_ms};
-
-/// Row 0 of its table is [`Copied`].
-const UNNOTED: u32 = 1;
-
-/// Only in a backup, if the store that it is of does not know of it.
-#[derive(Serialize, Deserialize)]
-struct Unnoted;
-
-impl Row for Unnoted {
-    const TABLE: Table = Table::Copied;
-}
+use crate::store::Store;
+use crate::{Error, Lock, Options, links, now_ms};
 
 impl Agent {
     /// Makes an agent that can start at once.
@@ -103,11 +91,15 @@ impl Agent {
                     removals: roster.summary.removals,
                 });
             })?;
-            new_device.map_or(Ok(()), |identity| save_identity(store, identity))?;
+            if let Some(identity) = new_device {
+                let mut inherited = Inherited::load(store)?;
+                inherited.share(&Outbox::load(store, now_ms())?.open.numbers);
+                store.put(0, &inherited)?;
+                save_identity(store, identity)?;
+            }
             let entry = |id| directories.iter().rev().find_map(|it| it.organizer(id));
             Ok(Restored {
                 backup_ms,
-                expired: expire_if_unnoted(store)?,
                 organizer: profile.organizer,
                 name: profile.organizer.and_then(entry).map(|it| it.name.clone()),
                 people: roster.present().len() as u32,
@@ -118,18 +110,10 @@ impl Agent {
     /// A backup of an agent that is not running. If its disk is full or cannot be written, the
     /// work is done on a copy in the folder `spare`.
     pub fn backup_folder(dir: &Path, lock: &Lock, spare: &Path) -> Result<File, Error> {
-        let noted = Store::open(dir, lock).and_then(check_and_note);
-        let is_noted = noted.is_ok();
-        match noted.and_then(back_up) {
+        match Store::open(dir, lock).and_then(back_up) {
             Err(Error::Storage(_) | Error::Refused(crate::Refusal::DiskFull)) => {
                 let _turn = take_turn(dir);
-                Store::with_copy(dir, spare, lock, |copy| {
-                    let copy = check_and_note(copy)?;
-                    if !is_noted {
-                        copy.put(UNNOTED, &Unnoted)?;
-                    }
-                    back_up(copy)
-                })
+                Store::with_copy(dir, spare, lock, back_up)
             }
             outcome => outcome,
         }
@@ -152,36 +136,9 @@ impl Agent {
     }
 }
 
-fn check_and_note(store: Store) -> Result<Store, Error> {
-    store.check_structure()?;
-    Copied::note(&store).map(|_| store)
-}
-
 fn back_up(store: Store) -> Result<File, Error> {
+    store.check_structure()?;
     store.snapshot()?.into_backup(now_ms())
-}
-
-/// A store that knows of no backup sends a correction in the original's place as a plain alert. So
-/// whatever it may have started since must not go from here: phones would take it for the last word.
-fn expire_if_unnoted(store: &Store) -> Result<Vec<AlertId>, Error> {
-    let (now_ms, mut expired) = (now_ms(), Vec::new());
-    if store.find::<Unnoted>(UNNOTED)?.is_none() {
-        return Ok(expired);
-    }
-    for number in Outbox::load(store, now_ms)?.open.numbers {
-        let may_have_started = |it: &Stored| match it.state {
-            State::Scheduled => it.send_ms <= now_ms,
-            state => state.is_open(),
-        };
-        let alert = store.find(number)?.filter(may_have_started);
-        if let Some(mut alert) = alert.filter(|it| !it.is_notice) {
-            (alert.expires_ms, alert.waits.expires) = (Some(alert.send_ms.min(now_ms)), None);
-            store.put(number, &alert)?;
-            expired.push(alert.id);
-        }
-    }
-    store.delete::<Unnoted>(UNNOTED..=UNNOTED)?;
-    Ok(expired)
 }
 
 /// A rebuild replaces the file that SQLite locks, and a look at that lock takes it. So starts and
@@ -249,8 +206,6 @@ pub struct Restored {
     pub organizer: Option<OrganizerId>,
     pub name: Option<String>,
     pub people: u32,
-    /// Open alerts that will not go, since a correction that does not name them may have gone.
-    pub expired: Vec<AlertId>,
 }
 
 #[cfg(test)]

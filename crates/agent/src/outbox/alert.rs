@@ -112,7 +112,16 @@ pub struct AlertStatus {
     pub first_saved_ms: Option<u64>,
     pub ended_ms: Option<u64>,
     pub corrects: Option<AlertId>,
+    /// What took its place, or else its next correction that was not given up unsent.
+    pub correction: Option<AlertId>,
+    /// Its next correction that is saved for anyone.
     pub corrected_by: Option<AlertId>,
+    /// Once a correction has been written, how many may have this and have no later version saved.
+    pub uncorrected: u64,
+    /// The last in the line of its corrections that was not given up unsent, or else itself.
+    pub last_word: AlertId,
+    /// What a correction for the same people starts from. `None` if a version for others took its place.
+    pub to_correct: Option<AlertId>,
     /// The newest version in its series of corrections, if it is in one.
     pub latest: Option<AlertId>,
     /// The login that sent it, unless that was the agent's own passphrase or its token.
@@ -180,6 +189,8 @@ pub struct Preview {
     pub expires_ms: Option<u64>,
     /// For a correction, how many are still due the original and would get this in its place.
     pub in_place: u64,
+    /// For a correction, how many may have the original and would not get this.
+    pub uncorrected: u64,
     /// The idempotency key has been used for this draft, so nothing new would be queued.
     pub repeat: bool,
     /// Notifications already in this outbox, which the estimate leaves out.

@@ -6,7 +6,6 @@
 use std::fs::File;
 use std::io::ErrorKind;
 
-use super::table::Outbox;
 use crate::error::Error;
 use crate::store::Store;
 
@@ -34,19 +33,16 @@ impl Behind {
             self.is_missing = File::create(store.folder().join(SIGN)).is_err();
         }
     }
-}
 
-impl Outbox {
-    /// Flushes, or else takes the sign away. No offer may follow if it fails.
-    pub fn flush_ahead(&mut self, store: &Store) -> Result<(), Error> {
-        // The next flush reports a failure.
-        if self.flush(store).is_ok() || self.behind.is_missing {
+    /// Memory knows more than the disk will take.
+    pub(super) fn remove_sign(&mut self, store: &Store) -> Result<(), Error> {
+        if self.is_missing {
             return Ok(());
         }
         let folder = store.folder();
         match std::fs::remove_file(folder.join(SIGN)) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-            _ => self.behind.is_missing = true,
+            _ => self.is_missing = true,
         }
         // Without this only a power cut could bring the sign back, so it does not hold the alert.
         let _unsynced = File::open(folder).and_then(|it| it.sync_all());

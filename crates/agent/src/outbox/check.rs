@@ -1,20 +1,15 @@
 //! From a draft to an alert: whom it is for, when it goes, and whether it breaks a rule.
 
 use lantern_notification::AlertId;
-use lantern_protocol::fresh;
-use rand::RngExt;
 use roaring::RoaringBitmap;
 
 use super::alert::{Draft, State};
-use super::stored::Stored;
+use super::checker::Checker;
+use super::stored::{Origin, Stored};
 use super::submission::{Example, Submission};
-use super::table::Outbox;
 use super::texts::{self, check_text};
-use super::waits::{Basis, Waits};
+use super::waits::Waits;
 use crate::error::Error;
-use crate::roster::Roster;
-use crate::roster::person::check_label;
-use crate::store::Store;
 
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
@@ -22,19 +17,6 @@ const LATEST_MS: u64 = 221_845_392_000_000;
 const MERGE_SLICE: usize = 2_000;
 /// A text with more merge fields than this counts as several merges.
 const USUAL_FIELDS: usize = 8;
-
-/// All that a draft is checked against.
-pub struct Checker<'a> {
-    pub store: &'a Store,
-    pub roster: &'a Roster,
-    pub outbox: &'a Outbox,
-    /// Waits are counted from it.
-    pub now_ms: u64,
-    /// What that rests on, unless receipts bear it out.
-    pub basis: Option<Basis>,
-    /// The time that is certain to have come.
-    pub reached_ms: Option<u64>,
-}
 
 /// A draft that breaks no rule. Its alert is scheduled, if only for now, and may be for nobody.
 pub struct Checked {
@@ -49,83 +31,6 @@ pub struct Checked {
 }
 
 impl Checker<'_> {
-    /// The alert that this draft's idempotency key has already made, or that this very edit has.
-    pub fn earlier(&self, submission: &Submission) -> Result<Option<Stored>, Error> {
-        let draft = &submission.draft;
-        if let Some(old) = submission.edits {
-            let (_, alert) = self.outbox.find(self.store, old)?;
-            return Ok((alert.id == self.edit_id(old, draft)).then_some(alert));
-        }
-        let Some(key) = &draft.key else {
-            return Ok(None);
-        };
-        check_label("an idempotency key", key)?;
-        match self.outbox.find(self.store, self.key_id(key)) {
-            Ok((_, it)) if it.fingerprint == self.fingerprint(draft) => Ok(Some(it)),
-            Ok(_) => Err(Error::KeyReused),
-            // Phones would drop the same draft as a repeat of the one that is gone.
-            Err(Error::UnknownAlert)
-                if !self.store.alert_numbers(self.key_id(key).0)?.is_empty() =>
-            {
-                let reason = "that idempotency key was used for an alert that has been erased";
-                Err(Error::Conflict(reason.into()))
-            }
-            Err(Error::UnknownAlert) => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
-
-    fn key_id(&self, key: &str) -> AlertId {
-        self.keyed_id("alert id", key.as_bytes())
-    }
-
-    fn edit_id(&self, old: AlertId, draft: &Draft) -> AlertId {
-        self.keyed_id(
-            "edit",
-            &[&old.0.to_be_bytes()[..], &self.fingerprint(draft)].concat(),
-        )
-    }
-
-    /// Phones drop an alert whose id they have seen, and a memory snapshot repeats the generator. So an
-    /// id also rests on the clocks and on `content`, and only the same alert at the same instant has it.
-    pub fn new_id(&self, content: &[u8]) -> AlertId {
-        let salt: [u8; 16] = fresh::rng().random();
-        self.keyed_id("new alert", &[&salt, content].concat())
-    }
-
-    fn keyed_id(&self, purpose: &str, bytes: &[u8]) -> AlertId {
-        AlertId(u64::from_be_bytes(
-            self.store.tag(purpose, bytes).as_chunks().0[0],
-        ))
-    }
-
-    /// Waits and texts are left out when there are none, so that keys from before they existed still match.
-    fn fingerprint(&self, it: &Draft) -> [u8; 16] {
-        let content = (
-            &it.key,
-            &it.to,
-            it.own_kind(),
-            it.urgent,
-            &it.text,
-            it.merge,
-        );
-        let waits = Some((it.send_in_ms, it.expires_in_ms)).filter(|it| *it != (None, None));
-        let bytes = postcard::to_stdvec(&(content, it.send_ms, it.expires_ms, it.corrects))
-            .and_then(|bytes| {
-                waits
-                    .iter()
-                    .try_fold(bytes, |to, it| postcard::to_extend(it, to))
-            })
-            // No waits begin with that byte.
-            .and_then(|bytes| {
-                (it.texts.iter()).try_fold(bytes, |to, it| postcard::to_extend(&(u8::MAX, it), to))
-            });
-        let mut bytes = bytes.expect("a draft is plain data");
-        bytes.extend(it.never_expires.then_some(u8::MAX - 1));
-        let tag = (self.store).tag("draft", &bytes);
-        tag.as_chunks().0[0]
-    }
-
     pub fn check(&self, submission: Submission) -> Result<Checked, Error> {
         let (mut alert, original, audience) = self.plan(&submission)?;
         let outdated = match (&original, submission.edits) {
@@ -133,15 +38,17 @@ impl Checker<'_> {
             _ => Vec::new(),
         };
         check_limits(&alert)?;
-        alert.address(&audience & self.roster.enrolled());
+        let recipients = &audience & self.roster.enrolled();
         if let Some(texts) = &alert.texts
             && !self.roster.has_field(self.store, &texts.field)?
         {
             let reason = format!("nobody on the roster has the field {:?}", texts.field);
             return Err(Error::Invalid(reason));
         }
-        alert.readers = self.readers(alert.texts.as_ref(), &alert.recipients)?;
-        if (submission.draft.confirm).is_some_and(|it| it != alert.readers.plan(&alert.recipients))
+        let readers = self.readers(alert.texts.as_ref(), &recipients)?;
+        alert.replan(|it| (it.expected, it.readers) = (recipients, readers));
+        if (submission.draft.confirm)
+            .is_some_and(|it| it != alert.readers().plan(alert.recipients()))
         {
             let reason = "whom it would go to has changed since the preview; look at that again";
             return Err(Error::Conflict(reason.into()));
@@ -154,8 +61,8 @@ impl Checker<'_> {
             merges.try_on(
                 (self.store, &self.roster.roles),
                 alert.all_texts(),
-                &alert.readers,
-                &alert.recipients,
+                alert.readers(),
+                alert.recipients(),
             )?;
             if merges.failed.count > 0 {
                 return Err(Error::Unmergeable(merges.failed));
@@ -164,7 +71,7 @@ impl Checker<'_> {
         let example =
             |(number, text): (usize, &str)| merges.examples.remove(&number).unwrap_or(text.into());
         Ok(Checked {
-            not_enrolled: audience - &alert.recipients,
+            not_enrolled: audience - alert.recipients(),
             examples: alert.all_texts().enumerate().map(example).collect(),
             alert,
             original,
@@ -222,20 +129,27 @@ impl Checker<'_> {
             urgent: draft.urgent,
             merge: draft.merge,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
-            sent_by: submission.sent_by.clone(),
+            revision_ms: self.now_ms + self.basis.map_or(0, |it| it.lag_ms),
+            origin: Origin {
+                login: submission.sent_by.clone(),
+                key: (draft.key.as_ref()).map(|it| (self.key_id(it), fingerprint)),
+                ..Origin::default()
+            },
             waits: Waits {
                 send: self.basis,
                 expires: draft.expires_in_ms.and(self.basis),
             },
             ..Stored::new(self.new_id(&fingerprint), draft.text.clone(), self.now_ms)
         };
-        if let Some(key) = &draft.key {
+        if draft.key.is_some() {
             // After a restore, phones drop the same draft as a repeat, and show any other.
-            alert.fingerprint = fingerprint;
-            alert.id = AlertId(u64::from_be_bytes(alert.fingerprint.as_chunks().0[0]));
-            alert.aliases.push(self.key_id(key));
+            alert.id = AlertId(u64::from_be_bytes(fingerprint.as_chunks().0[0]));
         }
-        if let Some((_, earlier)) = &original {
+        if let Some((number, earlier)) = &original {
+            self.revise(
+                &mut alert,
+                &self.outbox.series(self.store, *number, earlier)?,
+            )?;
             self.inherit_left_out(&mut alert, earlier);
         }
         let audience = match &original {
@@ -274,26 +188,26 @@ impl Checker<'_> {
         Ok(at_ms.or(in_ms.map(|wait_ms| wait_ms.saturating_add(self.now_ms))))
     }
 
-    /// The new version has a new id, since a restored copy of the old one may go out too.
+    /// Makes `alert` take the row of a scheduled one, and returns its audience.
     fn edit(
         &self,
         alert: &mut Stored,
         old: &Stored,
         draft: &Draft,
     ) -> Result<RoaringBitmap, Error> {
-        if old.state != State::Scheduled {
+        if old.state() != State::Scheduled {
             let reason = "only a scheduled alert can be edited; correct this one instead";
             return Err(Error::Conflict(reason.into()));
         }
-        (alert.id, alert.aliases) = (self.edit_id(old.id, draft), old.ids().collect());
-        (alert.fingerprint, alert.send_ms) = (old.fingerprint, old.send_ms);
-        alert.waits.send = old.waits.send;
+        (alert.origin.key, alert.origin.stale_ids) = (old.origin.key, old.own_ids().collect());
+        alert.origin.last_edit = Some(self.fingerprint(draft));
+        (alert.send_ms, alert.waits.send) = (old.send_ms, old.waits.send);
         if draft.expires_ms.is_some() && draft.expires_ms == old.expires_ms {
             alert.waits.expires = old.waits.expires;
         }
-        (alert.corrects, alert.after_ms) = (old.corrects, old.after_ms);
         alert.place = old.place.clone();
-        alert.urgent |= old.urgent && old.corrects.is_some();
+        alert.place.next = None;
+        alert.urgent |= old.urgent && old.place.corrects.is_some();
         if !draft.to.is_unset() && self.by_todays_names(&draft.to) != self.worded(old) {
             (alert.place.line, alert.place.follows) = (None, false);
             return self.audience(&draft.to, &alert.left_out);

@@ -8,9 +8,9 @@ use roaring::RoaringBitmap;
 
 use super::alert::State;
 use super::audience::Audience;
-use super::check::Checker;
-use super::series::{Place, Series};
-use super::stored::Stored;
+use super::checker::Checker;
+use super::series::Series;
+use super::stored::{Place, Stored};
 use super::submission::Submission;
 use crate::error::Error;
 
@@ -31,20 +31,25 @@ impl Checker<'_> {
         let is_original = |id: &AlertId| original.ids().any(|known| known == *id);
         let follows = matches!(&draft.to, Audience::RecipientsOf(id) if is_original(id));
         let line = Some(original.place.line.unwrap_or(number));
-        alert.corrects = Some(original.id);
+        alert.place.corrects = Some(original.id);
+        if draft.kind.is_none() {
+            alert.kind = series.to_correct(original).unwrap_or(original).kind;
+        }
         // Quiet hours that let a wrong text through must not silence what puts it right.
         alert.urgent |= original.urgent || series.after(original.id).any(|it| it.urgent);
         alert.place.series = Some(series.number);
-        if original.state.is_open() && alert.expires_ms.is_none() && !draft.never_expires {
+        if original.is_open() && alert.expires_ms.is_none() && !draft.never_expires {
             (alert.expires_ms, alert.waits.expires) = (original.expires_ms, original.waits.expires);
         }
-        if original.state == State::Scheduled {
+        if original.state() == State::Scheduled {
             (alert.send_ms, alert.waits.send) = (original.send_ms, original.waits.send);
             alert.place = Place {
                 series: Some(series.number),
                 line: line.filter(|_| follows),
                 follows: follows && original.place.follows,
                 due: original.place.due.clone(),
+                corrects: Some(original.id),
+                next: None,
             };
             if follows {
                 alert.to = original.to.clone();
@@ -61,15 +66,15 @@ impl Checker<'_> {
             return self.audience_now(original);
         }
         let audience = self.audience(&draft.to, &alert.left_out)?;
-        if original.state.is_open() && !self.covers(&audience, original)? {
+        if original.is_open() && !self.covers(&audience, original)? {
             return Err(Error::Conflict(
                 "that alert is still to go to others; correct it for all of its recipients, or \
                  cancel it first"
                     .into(),
             ));
         }
-        if original.state == State::Queued {
-            alert.place.due = original.recipients.clone();
+        if original.state() == State::Queued {
+            alert.place.due = original.recipients().clone();
         }
         Ok(audience)
     }
@@ -78,7 +83,7 @@ impl Checker<'_> {
     fn still_due(&self, series: &Series) -> Result<RoaringBitmap, Error> {
         let mut due = RoaringBitmap::new();
         for version in series.versions.iter().flat_map(|it| &it.row) {
-            due |= match version.state {
+            due |= match version.state() {
                 State::Scheduled if version.place.follows => version.place.due.clone(),
                 State::Scheduled | State::Queued => self.audience_now(version)?,
                 _ => continue,
@@ -89,7 +94,7 @@ impl Checker<'_> {
 
     /// Whether `audience` has all who are due a version, or may have one that has ended.
     fn covers(&self, audience: &RoaringBitmap, version: &Stored) -> Result<bool, Error> {
-        let theirs = match version.state.is_open() {
+        let theirs = match version.is_open() {
             true => self.audience_now(version)?,
             false => version.reached(),
         };
@@ -110,7 +115,7 @@ impl Checker<'_> {
             let Some(row) = &version.row else {
                 continue;
             };
-            let is_standing = row.state.is_open() || corrector(&series, row).is_none();
+            let is_standing = row.is_open() || series.correction(row).is_none();
             if version.number == number || (is_standing && self.covers(audience, row)?) {
                 outdated.push((version.number, row.clone()));
             }
@@ -127,46 +132,27 @@ impl Checker<'_> {
         by: &Submission,
     ) -> Result<(u32, Stored), Error> {
         let (number, alert) = self.outbox.find(self.store, id)?;
-        let is_hers = alert.state != State::Scheduled
-            && alert.sent_by == by.sent_by
+        let is_hers = alert.state() != State::Scheduled
+            && alert.origin.login == by.sent_by
             && by.draft.seen.is_none_or(|it| it == alert.id);
         match alert.id == id || is_hers {
             true => Ok((number, alert)),
-            false => Err(unseen("changed", alert.id, &alert.sent_by)),
+            false => Err(unseen("changed", alert.id, &alert.origin.login)),
         }
     }
 
     /// Fails if an edit or a correction is still to go in its place.
     pub fn find_cancellable(&self, id: AlertId) -> Result<(u32, Stored), Error> {
         let (number, alert) = self.outbox.find(self.store, id)?;
-        if alert.id != id && alert.state.is_open() {
-            return Err(unseen("changed", alert.id, &alert.sent_by));
+        if alert.id != id && alert.is_open() {
+            return Err(unseen("changed", alert.id, &alert.origin.login));
         }
         let series = self.outbox.series_of(self.store, &alert)?;
-        match replacement(&series, &alert).filter(|it| it.state.is_open()) {
-            Some(it) => Err(unseen("corrected", it.id, &it.sent_by)),
+        match series.replacement(&alert).filter(|it| it.is_open()) {
+            Some(it) => Err(unseen("corrected", it.id, &it.origin.login)),
             None => Ok((number, alert)),
         }
     }
-}
-
-/// The id of what corrects a version, unless that was given up unsent.
-pub(super) fn corrector(series: &Series, version: &Stored) -> Option<AlertId> {
-    match series.find(version.corrected_by?) {
-        Some(it) if it.trace.is_void() && version.state != State::Replaced => None,
-        found => found.map(|it| it.trace.id).or(version.corrected_by),
-    }
-}
-
-/// The last of the corrections that have taken a version's place, or have corrected those.
-fn replacement<'a>(series: &'a Series, version: &'a Stored) -> Option<&'a Stored> {
-    let next = |it: &&Stored| series.find(corrector(series, it)?)?.row.as_ref();
-    let first = Some(version).filter(|it| it.state == State::Replaced);
-    // A restore can bring a keyed id back, so the links are not trusted to end.
-    (std::iter::successors(first, next)
-        .take(LONGEST_SERIES)
-        .skip(1))
-    .last()
 }
 
 fn check_correctable(
@@ -175,8 +161,8 @@ fn check_correctable(
     submission: &Submission,
 ) -> Result<(), Error> {
     // If what took its place was stopped in turn, some may have the original alone.
-    let stands = |it: &&Stored| it.state.is_open() || it.state == State::Saved;
-    if let Some(later) = replacement(series, original).filter(stands) {
+    let stands = |it: &&Stored| it.is_open() || it.state() == State::Saved;
+    if let Some(later) = series.replacement(original).filter(stands) {
         let reason = format!(
             "the correction {} took that alert's place; correct that",
             later.id
@@ -195,11 +181,11 @@ fn check_correctable(
     };
     // She knows what she wrote herself, unless she says how far she has seen.
     let seen = submission.draft.seen;
-    let is_hers = seen.is_none() && row.sent_by == submission.sent_by;
+    let is_hers = seen.is_none() && row.origin.login == submission.sent_by;
     let is_seen = |id: AlertId| id == latest || series.after(latest).any(|it| it.id == id);
     match is_hers || is_seen(original.id) || seen.is_some_and(is_seen) {
         true => Ok(()),
-        false => Err(unseen("corrected", latest, &row.sent_by)),
+        false => Err(unseen("corrected", latest, &row.origin.login)),
     }
 }
 

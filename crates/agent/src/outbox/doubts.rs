@@ -36,10 +36,10 @@ pub struct Doubts {
 impl Doubts {
     /// No receipt will clear those whom the row names, as after a restart.
     pub fn handle_forgotten(&mut self, number: u32, alert: &Stored) {
-        if alert.unsure == alert.unsaved {
+        if alert.unsure() == alert.unsaved() {
             self.wholly_lasting.insert(number);
-        } else if !alert.unsure.is_empty() {
-            self.handle_lasting(number, &alert.unsure);
+        } else if !alert.unsure().is_empty() {
+            self.handle_lasting(number, alert.unsure());
         }
     }
 
@@ -65,7 +65,7 @@ impl Doubts {
 
     pub fn handle_end(&mut self, number: u32, alert: &Stored) {
         self.written_ahead.remove(number);
-        match alert.unsure.is_empty() {
+        match alert.unsure().is_empty() {
             true => self.forget(number),
             false => _ = self.settling.insert(number, self.receipts),
         }

@@ -56,7 +56,7 @@ pub struct Allowance {
 impl Allowance {
     pub fn take(&mut self, alert: &Stored, per_minute: u32, now_ms: u64) -> bool {
         let routine = Some(alert.kind).filter(|_| !alert.urgent);
-        self.grant(alert.recipients.len(), routine, per_minute.into(), now_ms)
+        self.grant(alert.recipients().len(), routine, per_minute.into(), now_ms)
     }
 
     /// `routine` is the kind of an alert that is not urgent.

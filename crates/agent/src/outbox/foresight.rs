@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::check::Checker;
+use super::checker::Checker;
 use super::stored::Stored;
 
 /// How many of the soonest scheduled alerts are looked at: a few milliseconds' reading.

@@ -8,10 +8,7 @@ use std::collections::BTreeMap;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::audience::{Filter, Mix};
-use super::check::Checker;
-use super::stored::Stored;
-use crate::error::Error;
+use super::audience::Filter;
 use crate::roster::renamings::Renamings;
 use crate::{group_key, value_key};
 
@@ -32,6 +29,14 @@ impl LeftOut {
         self.fields.get(&group_key(name))
     }
 
+    pub(super) fn add_by_group(&mut self, name: &str, people: &RoaringBitmap) {
+        *self.groups.entry(group_key(name)).or_default() |= people;
+    }
+
+    pub(super) fn add_by_field(&mut self, name: &str, people: &RoaringBitmap) {
+        *self.fields.entry(group_key(name)).or_default() |= people;
+    }
+
     pub(super) fn follow(&mut self, renamings: &Renamings) {
         let rekey = |all: &mut BTreeMap<_, _>, new: &dyn Fn(&str) -> Option<String>| {
             for (key, people) in std::mem::take::<BTreeMap<String, RoaringBitmap>>(all) {
@@ -43,7 +48,7 @@ impl LeftOut {
         rekey(&mut self.fields, &|it| renamings.field(it).map(key));
     }
 
-    fn let_in(&mut self, people: &RoaringBitmap) {
+    pub(super) fn let_in(&mut self, people: &RoaringBitmap) {
         for all in [&mut self.groups, &mut self.fields] {
             all.retain(|_, theirs| {
                 *theirs -= people;
@@ -54,47 +59,7 @@ impl LeftOut {
 }
 
 impl Filter {
-    fn passes_blanks(&self) -> bool {
+    pub(super) fn passes_blanks(&self) -> bool {
         self.values.iter().any(|it| value_key(it).is_empty())
-    }
-}
-
-impl Checker<'_> {
-    /// For an alert that starts, and has its recipients.
-    pub fn note_left_out(&self, alert: &mut Stored) -> Result<(), Error> {
-        let left_out = &mut alert.left_out;
-        if let Some(Mix {
-            except_groups,
-            only,
-            ..
-        }) = alert.to.mix()
-        {
-            // Half of a list says nothing, so all who do not get it count as left out.
-            let all = (self.roster.summary.importing).then(|| self.roster.present());
-            for name in except_groups {
-                if let Some(people) = all.or(self.roster.group(name).ok()) {
-                    *left_out.groups.entry(group_key(name)).or_default() |= people;
-                }
-            }
-            for Filter { field, values } in only.iter().filter(|it| it.passes_blanks()) {
-                let passed = match all {
-                    Some(_) => RoaringBitmap::new(),
-                    None => self.roster.holders(self.store, field, values)?,
-                };
-                let people = self.roster.present() - passed;
-                *left_out.fields.entry(group_key(field)).or_default() |= people;
-            }
-        }
-        left_out.let_in(&alert.recipients);
-        Ok(())
-    }
-
-    /// What a new version takes over from the `earlier` one. Someone whom it adds by name is let in.
-    pub(super) fn inherit_left_out(&self, alert: &mut Stored, earlier: &Stored) {
-        let named = |it: &Stored| self.named(&[], it.to.mix().map_or(&[], |it| &it.people));
-        let added = named(alert) - named(earlier);
-        alert.left_out = earlier.left_out.clone();
-        alert.left_out.follow(&self.roster.renamings);
-        alert.left_out.let_in(&added);
     }
 }

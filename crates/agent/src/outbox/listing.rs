@@ -4,9 +4,9 @@ use sha2::{Digest, Sha256};
 
 use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
 use super::audience::Audience;
-use super::check::Checker;
-use super::correction::corrector;
+use super::checker::Checker;
 use super::merge::Template;
+use super::series::Version;
 use super::stored::Stored;
 use crate::error::{Affected, Error};
 use crate::roster::rows;
@@ -17,17 +17,57 @@ const PAGE_NAMES: u64 = 100_000;
 
 impl Checker<'_> {
     pub fn status(&self, number: u32, alert: &Stored) -> Result<AlertStatus, Error> {
-        let mut status = match alert.state {
-            State::Scheduled => self.looked_up(alert)?.status(),
-            _ => alert.status(),
-        };
-        status.to = self.worded(alert);
-        status.to_hash = self.audience_hash(alert);
+        let looked_up = (alert.state() == State::Scheduled).then(|| self.looked_up(alert));
+        let looked_up = looked_up.transpose()?;
+        let (now, delivery) = (looked_up.as_ref().unwrap_or(alert), alert.delivery());
         let series = self.outbox.series_of(self.store, alert)?;
-        status.corrected_by = corrector(&series, alert);
-        status.latest = series.latest().map(|it| it.trace.id);
-        status.held = self.held(number, alert)?;
-        Ok(status)
+        let id = |it: &Version| it.trace.id;
+        let saved = now.recipients().len() - now.unsaved().len();
+        let may_have = match alert.is_open() {
+            true => 0,
+            false => alert.reached().len() - saved,
+        };
+        Ok(AlertStatus {
+            alert: alert.id,
+            state: alert.state(),
+            saved,
+            recipients: now.recipients().len(),
+            held: self.held(number, alert)?,
+            dropped: delivery.map_or(0, |it| it.dropped),
+            unsure: may_have > 0,
+            may_have,
+            to: self.worded(alert),
+            to_uids: alert.to.clone(),
+            to_hash: self.audience_hash(alert),
+            kind: alert.kind,
+            urgent: alert.urgent,
+            express: alert.is_express(),
+            text: alert.text.clone(),
+            texts: alert.texts.clone(),
+            readers: (alert.texts.iter())
+                .flat_map(|_| now.readers().split(now.recipients()))
+                .map(|it| it.len())
+                .collect(),
+            missing: now.missing().into(),
+            merge: alert.merge,
+            send_ms: alert.send_ms,
+            expires_ms: alert.expires_ms,
+            started_ms: alert.started_ms(),
+            expected_ms: None,
+            slowed: self.outbox.undecided.contains(&(alert.send_ms, number)),
+            first_saved_ms: delivery.and_then(|it| it.first_saved_ms),
+            ended_ms: alert.ended_ms(),
+            corrects: alert.place.corrects,
+            correction: series.correction(alert).map(id),
+            corrected_by: series.corrected_by(alert).map(id),
+            uncorrected: series
+                .uncorrected(alert)
+                .intersection_len(self.roster.enrolled()),
+            last_word: series.last_word(alert).map_or(alert.id, id),
+            to_correct: series.to_correct(alert).map(|it| it.id),
+            latest: series.latest().map(id),
+            sent_by: alert.origin.login.clone(),
+        })
     }
 
     fn audience_hash(&self, alert: &Stored) -> String {
@@ -58,7 +98,7 @@ impl Checker<'_> {
                     held.add(id, &record.person.name, reason.into());
                 }
                 Some(record) => {
-                    let text = alert.text(alert.readers.text_of(person));
+                    let text = alert.text(alert.readers().text_of(person));
                     let person = self.roster.roles.expand(record.person);
                     let unfilled = Template::parse(text)?.fill(&person).err();
                     let reason = unfilled.map_or("about to go".into(), |it| it.to_string());
@@ -88,9 +128,9 @@ impl Checker<'_> {
                     return Ok(AlertsPage { alerts, next });
                 }
                 if let Audience::People(_) = alert.to {
-                    names += alert.recipients.len();
+                    names += alert.recipients().len();
                 }
-                if alert.state == State::Scheduled {
+                if alert.state() == State::Scheduled {
                     names += alert.look_up_cost();
                 }
                 alerts.push(self.status(number, &alert)?);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::alert::{Draft, State};
 use super::audience::{Audience, Filter};
-use super::check::Checker;
+use super::checker::Checker;
 use super::merge::Template;
 use super::stored::Stored;
 use super::texts::{Texts, check_text};
@@ -50,7 +50,7 @@ impl Texts {
 impl Stored {
     /// Whether it has yet to look people up by a group or a field.
     pub(super) fn is_watching(&self) -> bool {
-        self.state == State::Scheduled && self.to.groups().chain(self.fields()).next().is_some()
+        self.state() == State::Scheduled && self.to.groups().chain(self.fields()).next().is_some()
     }
 
     /// The same alert under the new names, or `None` if they leave it as it is.
@@ -62,7 +62,7 @@ impl Stored {
             *text = with_new_fields(text, renamings)?;
         }
         let is_reworded = !new.all_texts().eq(self.all_texts());
-        if self.state != State::Scheduled {
+        if self.state() != State::Scheduled {
             let reason =
                 "an alert that is going out has that field in its text; rename it afterwards";
             return match is_reworded {

@@ -4,7 +4,7 @@ use roaring::RoaringBitmap;
 
 use super::alert::State;
 use super::audience::{Audience, Filter, Mix};
-use super::check::Checker;
+use super::checker::Checker;
 use super::left_out::LeftOut;
 use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
@@ -24,7 +24,7 @@ impl Checker<'_> {
             Audience::People(ids) => ids.iter().map(|id| roster.enrolled_number(id)).collect(),
             Audience::RecipientsOf(earlier) => {
                 let (_, earlier) = self.outbox.find(self.store, *earlier)?;
-                Ok(earlier.recipients & roster.present())
+                Ok(earlier.recipients() & roster.present())
             }
             Audience::Mix(mix) => {
                 let mut groups = mix.groups.iter().chain(&mix.except_groups);
@@ -41,40 +41,40 @@ impl Checker<'_> {
 
     /// Whom an open alert is for, enrolled or not. That is decided when it starts.
     pub fn audience_now(&self, alert: &Stored) -> Result<RoaringBitmap, Error> {
-        if alert.state != State::Scheduled {
-            return Ok(&alert.recipients & self.roster.present());
+        if alert.state() != State::Scheduled {
+            return Ok(alert.recipients() & self.roster.present());
         }
         let series = self.outbox.series_of(self.store, alert)?;
         let audience = match &alert.to {
             _ if alert.follows() && !series.versions.is_empty() => Ok(series.owed(&alert.place)),
-            _ if alert.follows() => Ok(alert.recipients.clone()),
-            Audience::People(_) => Ok(alert.recipients.clone()),
+            _ if alert.follows() => Ok(alert.recipients().clone()),
+            Audience::People(_) => Ok(alert.recipients().clone()),
             // It was looked up before the list began.
-            _ if self.roster.summary.importing => Ok(alert.recipients.clone()),
+            _ if self.roster.summary.importing => Ok(alert.recipients().clone()),
             Audience::Mix(mix) => self.mixed(mix, &alert.left_out),
             to => self.audience(to, &alert.left_out),
         };
         let audience = match audience {
             Err(Error::UnknownGroup(_)) => RoaringBitmap::new(),
             // The earlier alert has been erased.
-            Err(Error::UnknownAlert | Error::Damaged(_)) => alert.recipients.clone(),
+            Err(Error::UnknownAlert | Error::Damaged(_)) => alert.recipients().clone(),
             audience => audience?,
         };
-        // Going after a newer version, it would pass for the last word.
+        // Those who may have a newer version need no older one.
         let newer = series.after(alert.id);
         Ok(newer.fold(audience, |rest, it| rest - &it.holders) & self.roster.present())
     }
 
     /// A scheduled alert as it would start now.
     pub fn looked_up(&self, alert: &Stored) -> Result<Stored, Error> {
-        let mut now = alert.clone();
-        now.address(self.audience_now(alert)? & self.roster.enrolled());
-        if !self.roster.summary.importing {
-            now.readers = self.readers(alert.texts.as_ref(), &now.recipients)?;
-        }
-        now.missing = self.missing(alert)?;
+        let (mut now, missing) = (alert.clone(), self.missing(alert)?);
+        let expected = self.audience_now(alert)? & self.roster.enrolled();
+        let readers = match self.roster.summary.importing {
+            true => alert.readers().clone(),
+            false => self.readers(alert.texts.as_ref(), &expected)?,
+        };
+        now.replan(|it| (it.expected, it.readers, it.missing) = (expected, readers, missing));
         self.note_left_out(&mut now)?;
-        self.outbox.series_of(self.store, alert)?.thread(&mut now);
         Ok(now)
     }
 
@@ -127,7 +127,7 @@ impl Checker<'_> {
     /// Those of a list of people whom its row has only among its recipients.
     pub(super) fn rest_of_list(&self, alert: &Stored) -> RoaringBitmap {
         match &alert.to {
-            Audience::People(uids) => &alert.recipients - self.named(&[], uids),
+            Audience::People(uids) => alert.recipients() - self.named(&[], uids),
             _ => RoaringBitmap::new(),
         }
     }
@@ -141,7 +141,7 @@ impl Checker<'_> {
     /// What an alert names that nobody on the roster has any more, in words.
     pub fn missing(&self, alert: &Stored) -> Result<Vec<String>, Error> {
         if self.roster.summary.importing {
-            return Ok(alert.missing.clone());
+            return Ok(alert.missing().into());
         }
         let mut missing = Vec::new();
         if let Some(mix) = alert.to.mix() {
@@ -198,5 +198,44 @@ impl Checker<'_> {
             .map(holders)
             .collect::<Result<_, _>>()
             .map(Readers)
+    }
+
+    /// For an alert that starts, and has its recipients.
+    pub fn note_left_out(&self, alert: &mut Stored) -> Result<(), Error> {
+        let recipients = alert.recipients().clone();
+        let left_out = &mut alert.left_out;
+        if let Some(Mix {
+            except_groups,
+            only,
+            ..
+        }) = alert.to.mix()
+        {
+            // Half of a list says nothing, so all who do not get it count as left out.
+            let all = (self.roster.summary.importing).then(|| self.roster.present());
+            for name in except_groups {
+                if let Some(people) = all.or(self.roster.group(name).ok()) {
+                    left_out.add_by_group(name, people);
+                }
+            }
+            for Filter { field, values } in only.iter().filter(|it| it.passes_blanks()) {
+                let passed = match all {
+                    Some(_) => RoaringBitmap::new(),
+                    None => self.roster.holders(self.store, field, values)?,
+                };
+                let people = self.roster.present() - passed;
+                left_out.add_by_field(field, &people);
+            }
+        }
+        left_out.let_in(&recipients);
+        Ok(())
+    }
+
+    /// What a new version takes over from the `earlier` one. Someone whom it adds by name is let in.
+    pub(super) fn inherit_left_out(&self, alert: &mut Stored, earlier: &Stored) {
+        let named = |it: &Stored| self.named(&[], it.to.mix().map_or(&[], |it| &it.people));
+        let added = named(alert) - named(earlier);
+        alert.left_out = earlier.left_out.clone();
+        alert.left_out.follow(&self.roster.renamings);
+        alert.left_out.let_in(&added);
     }
 }

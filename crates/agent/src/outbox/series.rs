@@ -1,4 +1,4 @@
-//! An alert and its corrections, of which phones take the newest as the right one.
+//! An alert and its corrections, of which phones take the last written as the right one.
 //!
 //! Its row lists the versions in the order in which they were written. Who may have each is in that
 //! version's own row, [ahead of every offer](super::write_ahead), and moves here when that is erased.
@@ -8,25 +8,10 @@ use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
 use super::alert::State;
-use super::stored::Stored;
-use super::table::Outbox;
+use super::stored::{Place, Stored};
 use super::threads::Threads;
 use crate::error::Error;
-use crate::profile::Profile;
 use crate::store::{Row, Store, Table, unless_damaged};
-
-/// An alert's place in its series.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Place {
-    /// The number of the series' first alert. `None` for an alert that is alone.
-    pub series: Option<u32>,
-    /// The number of the version whose audience it took over, if it has none of its own.
-    pub line: Option<u32>,
-    /// It is for those of that audience who may have any version, and for `due`.
-    pub follows: bool,
-    /// Those who get it in the place of a version that was still to go to them.
-    pub due: RoaringBitmap,
-}
 
 /// Each version's number, and what is left of it if it has been erased.
 #[derive(Default, Serialize, Deserialize)]
@@ -36,33 +21,6 @@ impl Row for Versions {
     const TABLE: Table = Table::Series;
 }
 
-/// The number of the first alert that no backup has.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Copied(u32);
-
-impl Row for Copied {
-    const TABLE: Table = Table::Copied;
-}
-
-impl Copied {
-    /// Releases up to 0.4 noted only that there was a backup.
-    pub(super) fn load(store: &Store) -> Result<Self, Error> {
-        Ok(match unless_damaged(store.find(0))?.flatten() {
-            Some(copied) => copied,
-            None if Profile::load(store)?.last_backup.is_some() => {
-                Self(store.next_number::<Stored>()?)
-            }
-            None => Self::default(),
-        })
-    }
-
-    /// Call it before the store is copied.
-    pub fn note(store: &Store) -> Result<Self, Error> {
-        let copied = Self(store.next_number::<Stored>()?);
-        store.put(0, &copied).map(|()| copied)
-    }
-}
-
 /// What later versions need to know of one. It has no text.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Trace {
@@ -70,12 +28,14 @@ pub struct Trace {
     pub state: State,
     pub urgent: bool,
     pub started_ms: Option<u64>,
-    line: u32,
+    pub(super) line: u32,
     /// Whom it was for.
     meant: RoaringBitmap,
     /// Who may have it, or is being sent it.
     pub holders: RoaringBitmap,
     threads: Threads,
+    pub(super) revision_ms: u64,
+    pub(super) saved: RoaringBitmap,
 }
 
 pub struct Version {
@@ -89,25 +49,25 @@ pub struct Version {
 pub struct Series {
     pub number: u32,
     pub versions: Vec<Version>,
-    /// A backup may have the alerts below this number.
-    copied_below: u32,
 }
 
 impl Trace {
     fn of(number: u32, alert: &Stored) -> Self {
-        let meant = &alert.recipients | &alert.former;
+        let meant = alert.recipients() | alert.reached();
         Self {
             id: alert.id,
-            state: alert.state,
+            state: alert.state(),
             urgent: alert.urgent,
-            started_ms: alert.started_ms,
+            started_ms: alert.started_ms(),
             line: alert.place.line.unwrap_or(number),
-            holders: match alert.state {
+            holders: match alert.state() {
                 State::Queued => meant.clone(),
                 _ => alert.reached(),
             },
             meant,
-            threads: alert.threads.clone(),
+            threads: (alert.delivery().map(|it| it.threads.clone())).unwrap_or_default(),
+            revision_ms: alert.revision_ms,
+            saved: alert.saved(),
         }
     }
 
@@ -118,46 +78,51 @@ impl Trace {
 
     /// It was given up before it reached anyone.
     pub fn is_void(&self) -> bool {
-        !self.stands() && self.state != State::Replaced && self.holders.is_empty()
+        !self.stands() && self.holders.is_empty()
     }
 }
 
-impl Outbox {
-    /// The series of the alert that has this number. Versions that are damaged are left out.
-    pub fn series(&self, store: &Store, number: u32, alert: &Stored) -> Result<Series, Error> {
-        let mut series = self.series_of(store, alert)?;
-        if series.versions.iter().all(|it| it.number != number) {
-            series.number = alert.place.series.unwrap_or(number);
-            series.versions.push(Version {
-                number,
-                trace: Trace::of(number, alert),
-                row: Some(alert.clone()),
-            });
+impl Version {
+    pub(super) fn of(number: u32, row: Stored) -> Self {
+        Self {
+            number,
+            trace: Trace::of(number, &row),
+            row: Some(row),
         }
-        Ok(series)
-    }
-
-    /// It has no versions if the alert is alone.
-    pub fn series_of(&self, store: &Store, alert: &Stored) -> Result<Series, Error> {
-        let listed = alert.place.series.map(|it| versions(store, it));
-        let mut found = Vec::new();
-        for (number, erased) in listed.transpose()?.unwrap_or_default().0 {
-            let row = match erased.is_none() && self.has(store, number)? {
-                true => unless_damaged(self.read(store, number))?,
-                false => None,
-            };
-            let trace = erased.or(row.as_ref().map(|it| Trace::of(number, it)));
-            found.extend(trace.map(|trace| Version { number, trace, row }));
-        }
-        Ok(Series {
-            number: alert.place.series.unwrap_or(0),
-            versions: found,
-            copied_below: self.copied.0,
-        })
     }
 }
 
 impl Series {
+    /// `row` gives a version that has not been erased, unless it is damaged.
+    pub(super) fn load(
+        store: &Store,
+        series: u32,
+        row: impl Fn(u32) -> Result<Option<Stored>, Error>,
+    ) -> Result<Self, Error> {
+        let mut found = Vec::new();
+        for (number, erased) in versions(store, series)?.0 {
+            found.extend(match erased {
+                Some(trace) => Some(Version {
+                    number,
+                    trace,
+                    row: None,
+                }),
+                None => row(number)?.map(|it| Version::of(number, it)),
+            });
+        }
+        Ok(Self {
+            number: series,
+            versions: found,
+        })
+    }
+
+    /// In a series from before release 0.6.0 the stems differ, and this is the one that most phones know.
+    pub(super) fn first_id(&self) -> Option<AlertId> {
+        let first = self.versions.iter().min_by_key(|it| it.number)?;
+        let unedited = first.row.as_ref().and_then(|it| it.own_ids().next());
+        unedited.or(Some(first.trace.id))
+    }
+
     /// Whom a correction is for, if it names no audience of its own.
     pub fn owed(&self, place: &Place) -> RoaringBitmap {
         let holders = self.traces().map(|it| &it.holders).union();
@@ -190,37 +155,33 @@ impl Series {
         self.versions.iter().rfind(|it| !it.trace.is_void())
     }
 
-    /// Settles how phones will know `alert` as a part of the series. Each knows that by the first version
-    /// that was sent to it, and one that gets this in the place of that takes it for a plain alert.
+    /// For an alert that starts, settles what it says that it corrects: on each phone the first version
+    /// that may be there. One that gets it in the place of its first takes it for a plain alert.
     pub fn thread(&self, alert: &mut Stored) {
-        if alert.corrects.is_none() || self.versions.is_empty() {
+        if alert.place.corrects.is_none() || self.versions.is_empty() {
             return;
         }
-        let others = || self.traces().filter(|it| it.id != alert.id);
-        let (mut rest, mut named) = (alert.recipients.clone(), Vec::new());
-        for it in self
-            .versions
-            .iter()
-            .rev()
-            .filter(|it| it.trace.id != alert.id)
-        {
-            let version = &it.trace;
-            // Whoever restores a backup of it can still send it to the rest.
-            let theirs = match it.number < self.copied_below && version.started_ms.is_some() {
-                true => &rest & &version.meant,
-                false => &rest & &version.holders,
-            };
+        let (id, due) = (alert.id, &alert.place.due);
+        let others = || self.traces().filter(move |it| it.id != id);
+        let (mut rest, mut named) = (alert.recipients().clone(), Vec::new());
+        let (started, planned): (Vec<_>, _) =
+            others().rev().partition(|it| it.started_ms.is_some());
+        for version in started.into_iter().chain(planned) {
+            let theirs = &rest & &version.holders;
             rest -= &theirs;
             let threads = version.threads.split(&theirs);
             named.extend(threads.map(|(it, people)| (it.or(Some(version.id)), people)));
         }
         let first = others().find(|it| it.started_ms.is_some() || !it.holders.is_empty());
         let first = first.map(|it| it.threads.usual().unwrap_or(it.id));
-        named.push((first, &rest - &alert.place.due));
-        named.push((None, rest & &alert.place.due));
-        let after_ms = others().filter_map(|it| it.started_ms).max();
-        alert.after_ms = alert.after_ms.max(after_ms.unwrap_or(0));
-        alert.threads = Threads::new(named);
+        named.push((first, &rest - due));
+        named.push((None, rest & due));
+        alert.progress(|delivery| {
+            delivery.threads = Threads::new(named);
+            // Phones list alerts by this time, and clocks can go back.
+            let starts = others().filter_map(|it| Some(it.started_ms? + 1));
+            delivery.started_ms = starts.fold(delivery.started_ms, u64::max);
+        });
     }
 }
 

@@ -56,14 +56,14 @@ impl lantern_sending::Source for Source<'_> {
             return Ok(Vec::new());
         }
         let stored = outbox.get(store, number)?;
-        if stored.state != State::Queued {
+        if stored.state() != State::Queued {
             return Ok(Vec::new());
         }
         let hers = |it: &Notification| stored.part_of(it.person);
         let parts = (run.chunk_by(|a, b| hers(a) == hers(b))).map(|run| (run, hers(&run[0])));
         let parts = Vec::from_iter(parts.map(|(run, it)| (run, it, stored.content_of(it))));
         let (is_notice, merge) = (stored.is_notice, stored.merge);
-        let is_shared = stored.recipients.len() > 1;
+        let is_shared = stored.recipients().len() > 1;
         drop(rows);
         let mut batches = Vec::new();
         for (run, text, content) in parts {
@@ -223,7 +223,7 @@ impl<'a> Source<'a> {
         let mut rows = self.rows.lock();
         let (store, outbox) = &mut *rows;
         let alert = outbox.get(store, number)?;
-        let all = &alert.parts(&alert.recipients)[text];
+        let all = &alert.parts(alert.recipients())[text];
         let places = (0..all.len()).step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
         let sampled = places.filter_map(|it| all.select(it as u32));
         let mut sample: Vec<Fields> = Vec::new();

@@ -1,69 +1,72 @@
-//! An alert as it is stored.
+//! One version of an alert, as it is stored.
 
 use lantern_notification::{AlertId, Content, Kind, Priority};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::alert::{AlertStatus, State};
+use super::alert::State;
 use super::audience::Audience;
 use super::left_out::LeftOut;
-use super::series::Place;
+use super::stage::{Delivery, Plan, Stage};
 use super::texts::{self, Readers, Texts};
-use super::threads::Threads;
-use super::waits::Waits;
+use super::waits::{Basis, Waits};
 use crate::store::{Row, Table};
 
-/// An alert to no more people than this is written ahead as it starts, which costs no sync.
-const FEW_PEOPLE: u64 = 16;
+/// A keyed hash of a draft.
+pub type Fingerprint = [u8; 16];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stored {
-    /// What phones know it by.
+    /// Its [stem](AlertId::stem) is that of all other versions.
     pub id: AlertId,
-    /// A keyed hash of the draft, to tell a repeat from a reused key.
-    pub fingerprint: [u8; 16],
+    /// When it was written, or else just after the version before it. Phones take the highest.
+    pub revision_ms: u64,
+    pub origin: Origin,
+    /// It is no alert, and tells each recipient's phone of its own enrolment.
+    pub is_notice: bool,
     pub to: Audience,
+    /// Until it starts, only what it has from earlier versions.
+    pub left_out: LeftOut,
     pub kind: Kind,
     pub urgent: bool,
     pub text: String,
+    pub texts: Option<Texts>,
     pub merge: bool,
     pub send_ms: u64,
     pub expires_ms: Option<u64>,
-    /// The version that the organizer named.
-    pub corrects: Option<AlertId>,
-    pub state: State,
-    pub express: bool,
-    pub ended_ms: Option<u64>,
-    /// While it is scheduled, those who were named, or else only a forecast.
-    pub recipients: RoaringBitmap,
-    pub unsaved: RoaringBitmap,
-    /// Other ids that lead here: its idempotency key's, and those that it had before an edit.
-    pub aliases: Vec<AlertId>,
-    /// It is no alert, and tells each recipient's phone of its own enrolment.
-    pub is_notice: bool,
-    pub corrected_by: Option<AlertId>,
-    pub started_ms: Option<u64>,
-    pub first_saved_ms: Option<u64>,
-    /// Recipients who lost their phone before it was saved for them.
-    pub dropped: u64,
-    /// Those in `unsaved` who may have it all the same.
-    pub unsure: RoaringBitmap,
-    pub sent_by: Option<String>,
-    /// When the last of its series started. Phones order a series by time, and clocks can go back.
-    pub after_ms: u64,
-    pub texts: Option<Texts>,
-    /// While it is scheduled, only a forecast.
-    pub readers: Readers,
-    /// While it is scheduled, only what it has from earlier versions.
-    pub left_out: LeftOut,
-    /// What it names that was gone when it started.
-    pub missing: Vec<String>,
     pub waits: Waits,
     pub place: Place,
-    /// While it is scheduled, only a forecast.
-    pub threads: Threads,
-    /// Those who are no longer among its recipients, and may have it.
-    pub former: RoaringBitmap,
+    pub stage: Stage,
+    /// How it ended, and when.
+    pub end: Option<(State, u64)>,
+}
+
+/// Who handed it in, and what tells a repeated call from a new one. None of it goes to phones.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Origin {
+    pub login: Option<String>,
+    /// The id that its idempotency key stands for, and the draft that came with that.
+    pub key: Option<(AlertId, Fingerprint)>,
+    /// The ids that it had before each edit. A caller who names one has not seen it as it is.
+    pub stale_ids: Vec<AlertId>,
+    pub last_edit: Option<Fingerprint>,
+}
+
+/// An alert's place in its [series](super::series).
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Place {
+    /// The number of the series' first alert. `None` for an alert that is alone.
+    pub series: Option<u32>,
+    /// The number of the version whose audience it took over, if it has none of its own.
+    pub line: Option<u32>,
+    /// It is for those of that audience who may have any version, and for `due`.
+    pub follows: bool,
+    /// Those who get it in the place of a version that was still to go to them.
+    pub due: RoaringBitmap,
+    /// The version that the organizer named.
+    pub corrects: Option<AlertId>,
+    /// The last that was written to correct it, whatever became of that.
+    pub next: Option<AlertId>,
 }
 
 impl Row for Stored {
@@ -71,76 +74,168 @@ impl Row for Stored {
 }
 
 impl Stored {
-    /// A scheduled alert to nobody.
-    pub fn new(id: AlertId, text: String, send_ms: u64) -> Self {
+    /// A scheduled alert to nobody, which is written and due now.
+    pub fn new(id: AlertId, text: String, now_ms: u64) -> Self {
         Self {
             id,
-            fingerprint: [0; 16],
+            revision_ms: now_ms,
+            origin: Origin::default(),
+            is_notice: false,
             to: Audience::People(Vec::new()),
+            left_out: LeftOut::default(),
             kind: Kind::Vote,
             urgent: false,
             text,
-            merge: false,
-            send_ms,
-            expires_ms: None,
-            corrects: None,
-            state: State::Scheduled,
-            express: false,
-            ended_ms: None,
-            recipients: RoaringBitmap::new(),
-            unsaved: RoaringBitmap::new(),
-            aliases: Vec::new(),
-            is_notice: false,
-            corrected_by: None,
-            started_ms: None,
-            first_saved_ms: None,
-            dropped: 0,
-            unsure: RoaringBitmap::new(),
-            sent_by: None,
-            after_ms: 0,
             texts: None,
-            readers: Readers::default(),
-            left_out: LeftOut::default(),
-            missing: Vec::new(),
+            merge: false,
+            send_ms: now_ms,
+            expires_ms: None,
             waits: Waits::default(),
             place: Place::default(),
-            threads: Threads::default(),
-            former: RoaringBitmap::new(),
+            stage: Stage::Planned(Plan::default()),
+            end: None,
         }
     }
 
-    pub fn address(&mut self, recipients: RoaringBitmap) {
-        self.former |= &self.unsure - &recipients;
-        self.unsure &= &recipients;
-        (self.unsaved, self.recipients) = (recipients.clone(), recipients);
+    pub fn state(&self) -> State {
+        match (self.end, &self.stage) {
+            (Some((state, _)), _) => state,
+            (None, Stage::Planned(_)) => State::Scheduled,
+            (None, Stage::Started(_)) => State::Queued,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.end.is_none()
+    }
+
+    pub fn ended_ms(&self) -> Option<u64> {
+        self.end.map(|it| it.1)
+    }
+
+    pub fn delivery(&self) -> Option<&Delivery> {
+        match &self.stage {
+            Stage::Planned(_) => None,
+            Stage::Started(delivery) => Some(delivery),
+        }
+    }
+
+    /// Changes an alert that has yet to start, and no other.
+    pub fn replan(&mut self, change: impl FnOnce(&mut Plan)) {
+        if let Stage::Planned(plan) = &mut self.stage {
+            change(plan);
+        }
+    }
+
+    /// Changes an alert that has started, and no other.
+    pub fn progress(&mut self, change: impl FnOnce(&mut Delivery)) {
+        if let Stage::Started(delivery) = &mut self.stage {
+            change(delivery);
+        }
     }
 
     pub fn start(&mut self, now_ms: u64) {
-        (self.state, self.started_ms) = (State::Queued, Some(now_ms.max(self.after_ms + 1)));
-        if self.recipients.len() <= FEW_PEOPLE {
-            self.unsure = self.recipients.clone();
+        if let Stage::Planned(plan) = &mut self.stage {
+            self.stage = Stage::Started(std::mem::take(plan).start(now_ms));
         }
     }
 
-    pub fn mark_corrected_by(&mut self, correction: &Self) {
-        (self.corrected_by, self.place.series) = (Some(correction.id), correction.place.series);
+    pub fn started_ms(&self) -> Option<u64> {
+        self.delivery().map(|it| it.started_ms)
     }
 
-    pub fn ids(&self) -> impl Iterator<Item = AlertId> {
-        self.aliases.iter().copied().chain([self.id])
+    pub fn is_express(&self) -> bool {
+        self.delivery().is_some_and(|it| it.express)
     }
 
-    pub fn priority(&self) -> Priority {
-        match (self.express, self.urgent) {
-            (true, _) => Priority::Express,
-            (false, true) => Priority::Urgent,
-            (false, false) => Priority::Bulk,
+    /// Whom it is for, or is expected to be for.
+    pub fn recipients(&self) -> &RoaringBitmap {
+        match &self.stage {
+            Stage::Planned(plan) => &plan.expected,
+            Stage::Started(delivery) => &delivery.recipients,
+        }
+    }
+
+    pub fn unsaved(&self) -> &RoaringBitmap {
+        self.delivery().map_or(self.recipients(), |it| &it.unsaved)
+    }
+
+    pub fn saved(&self) -> RoaringBitmap {
+        self.recipients() - self.unsaved()
+    }
+
+    /// Those who may have it although no receipt says so, but for former recipients.
+    pub fn unsure(&self) -> &RoaringBitmap {
+        match &self.stage {
+            Stage::Planned(plan) => &plan.doubted,
+            Stage::Started(delivery) => &delivery.unsure,
         }
     }
 
     /// Those whose phones may show it.
     pub fn reached(&self) -> RoaringBitmap {
-        (&self.recipients - &self.unsaved) | &self.unsure | &self.former
+        match &self.stage {
+            Stage::Planned(plan) => plan.doubted.clone(),
+            Stage::Started(it) => self.saved() | &it.unsure | &it.former,
+        }
+    }
+
+    /// Another copy of the store may have sent it to all of its recipients, or before its start to all
+    /// of today's `audience` too.
+    pub fn doubt(&mut self, audience: RoaringBitmap) {
+        match &mut self.stage {
+            Stage::Planned(plan) => {
+                plan.expected |= audience;
+                plan.doubted |= &plan.expected;
+            }
+            Stage::Started(delivery) => delivery.unsure = delivery.unsaved.clone(),
+        }
+    }
+
+    pub fn readers(&self) -> &Readers {
+        match &self.stage {
+            Stage::Planned(plan) => &plan.readers,
+            Stage::Started(delivery) => &delivery.readers,
+        }
+    }
+
+    pub fn missing(&self) -> &[String] {
+        match &self.stage {
+            Stage::Planned(plan) => &plan.missing,
+            Stage::Started(delivery) => &delivery.missing,
+        }
+    }
+
+    /// Counts its waits by the clock as it is `now`. Returns whether a time has moved.
+    pub fn follow_clock(&mut self, now: Basis, is_proved: bool) -> bool {
+        let (send, expires) = self.waits.follow(now, is_proved);
+        self.send_ms = self.send_ms.saturating_add_signed(send);
+        self.progress(|it| it.started_ms = it.started_ms.saturating_add_signed(send));
+        self.expires_ms = self.expires_ms.map(|it| it.saturating_add_signed(expires));
+        (send, expires) != (0, 0)
+    }
+
+    pub fn link_to(&mut self, correction: &Self) {
+        (self.place.next, self.place.series) = (Some(correction.id), correction.place.series);
+    }
+
+    /// All that lead here.
+    pub fn ids(&self) -> impl Iterator<Item = AlertId> {
+        let key = self.origin.key.map(|it| it.0);
+        key.into_iter().chain(self.own_ids())
+    }
+
+    /// The first that it had, and so on to its present one.
+    pub fn own_ids(&self) -> impl Iterator<Item = AlertId> {
+        self.origin.stale_ids.iter().copied().chain([self.id])
+    }
+
+    pub fn priority(&self) -> Priority {
+        match (self.is_express(), self.urgent) {
+            (true, _) => Priority::Express,
+            (false, true) => Priority::Urgent,
+            (false, false) => Priority::Bulk,
+        }
     }
 
     /// Whether it is a correction for whoever may have a wrong text.
@@ -158,73 +253,39 @@ impl Stored {
 
     /// Those who get the same bytes are a *part*: one for each text, in each thread.
     pub fn part_of(&self, person: u32) -> usize {
-        self.threads.number_of(person) * self.all_texts().count() + self.readers.text_of(person)
+        let thread = self.delivery().map_or(0, |it| it.threads.number_of(person));
+        thread * self.all_texts().count() + self.readers().text_of(person)
     }
 
     /// Those of `people` who are in each part.
     pub fn parts(&self, people: &RoaringBitmap) -> Vec<RoaringBitmap> {
-        let by_text = |(_, people): (_, RoaringBitmap)| {
-            let mut parts = self.readers.split(&people);
+        let by_text = |people: &RoaringBitmap| {
+            let mut parts = self.readers().split(people);
             parts.resize(self.all_texts().count(), RoaringBitmap::new());
             parts
         };
-        self.threads.split(people).flat_map(by_text).collect()
+        match self.delivery() {
+            Some(it) => (it.threads.split(people).flat_map(|it| by_text(&it.1))).collect(),
+            None => by_text(people),
+        }
     }
 
     pub fn content_of(&self, part: usize) -> Content {
         let texts = self.all_texts().count();
         Content {
-            corrects: self.threads.get(part / texts),
+            corrects: self.delivery().and_then(|it| it.threads.get(part / texts)),
             ..self.content(self.text(part % texts).into())
         }
     }
 
     pub fn content(&self, text: String) -> Content {
-        let sent_ms = self.started_ms.unwrap_or(self.send_ms);
+        let sent_ms = self.started_ms().unwrap_or(self.send_ms);
         Content {
             urgent: self.urgent,
+            revision_ms: Some(self.revision_ms).filter(|it| *it != sent_ms && !self.is_notice),
             expires_ms: self.expires_ms,
-            corrects: self.threads.usual(),
+            corrects: (self.delivery()).map_or(self.place.corrects, |it| it.threads.usual()),
             ..Content::new(self.id, self.kind, sent_ms, text)
-        }
-    }
-
-    pub fn status(&self) -> AlertStatus {
-        let unsure = self.unsure.union_len(&self.former) * u64::from(!self.state.is_open());
-        AlertStatus {
-            alert: self.id,
-            state: self.state,
-            saved: self.recipients.len() - self.unsaved.len(),
-            recipients: self.recipients.len(),
-            held: None,
-            dropped: self.dropped,
-            unsure: unsure > 0,
-            may_have: unsure,
-            to: self.to.clone(),
-            to_uids: self.to.clone(),
-            to_hash: String::new(),
-            kind: self.kind,
-            urgent: self.urgent,
-            express: self.express,
-            text: self.text.clone(),
-            texts: self.texts.clone(),
-            readers: (self.texts.iter())
-                .flat_map(|_| self.readers.split(&self.recipients))
-                .map(|it| it.len())
-                .collect(),
-            missing: self.missing.clone(),
-            merge: self.merge,
-            send_ms: self.send_ms,
-            expires_ms: self.expires_ms,
-            started_ms: self.started_ms,
-            expected_ms: None,
-            slowed: false,
-            first_saved_ms: self.first_saved_ms,
-            ended_ms: self.ended_ms,
-            corrects: self.corrects,
-            corrected_by: self.corrected_by,
-            latest: None,
-            sent_by: self.sent_by.clone(),
         }
     }
 }

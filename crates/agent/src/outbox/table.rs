@@ -13,7 +13,7 @@ use super::behind::Behind;
 use super::booked::{self, Booked, ClockSetting};
 use super::doubts::Doubts;
 use super::lately::Lately;
-use super::series::Copied;
+use super::series::{self, Series, Version};
 use super::stored::Stored;
 use crate::error::Error;
 use crate::store::{Row, Store, Table, unless_damaged};
@@ -75,7 +75,6 @@ pub struct Outbox {
     pub behind: Behind,
     pub booked: Booked,
     pub lately: Lately,
-    pub copied: Copied,
 }
 
 impl Outbox {
@@ -84,7 +83,7 @@ impl Outbox {
         store.scan(open.next_number, |number, alert: Option<Stored>| {
             // The number of a row that does not open cannot be trusted.
             open.next_number = 1 + alert.as_ref().map_or(open.next_number, |_| number);
-            if alert.is_none_or(|alert| alert.state.is_open()) {
+            if alert.is_none_or(|alert| alert.is_open()) {
                 open.numbers.insert(open.next_number - 1);
             }
             ControlFlow::Continue(())
@@ -92,7 +91,6 @@ impl Outbox {
         Ok(Self {
             open,
             lately: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
-            copied: Copied::load(store)?,
             behind: Behind::load(store),
             booked: Booked::load(store, now_ms)?,
             ..Self::default()
@@ -137,6 +135,25 @@ impl Outbox {
         Err(Error::UnknownAlert)
     }
 
+    /// The series of the alert that has this number. Versions that are damaged are left out.
+    pub fn series(&self, store: &Store, number: u32, alert: &Stored) -> Result<Series, Error> {
+        let mut series = self.series_of(store, alert)?;
+        if series.versions.iter().all(|it| it.number != number) {
+            series.number = alert.place.series.unwrap_or(number);
+            series.versions.push(Version::of(number, alert.clone()));
+        }
+        Ok(series)
+    }
+
+    /// It has no versions if the alert is alone.
+    pub fn series_of(&self, store: &Store, alert: &Stored) -> Result<Series, Error> {
+        let row = |number| match self.has(store, number)? {
+            true => unless_damaged(self.read(store, number)),
+            false => Ok(None),
+        };
+        (alert.place.series).map_or(Ok(Series::default()), |it| Series::load(store, it, row))
+    }
+
     /// Changes an alert, and keeps the counts and deadlines true.
     pub fn change<T>(
         &mut self,
@@ -147,9 +164,9 @@ impl Outbox {
         self.get(store, number)?;
         let mut alert = self.cache.remove(&number).expect("it was just read");
         self.uncount(number, &alert);
-        let was_open = alert.state.is_open();
+        let was_open = alert.is_open();
         let outcome = change(&mut alert);
-        if was_open && !alert.state.is_open() && !alert.is_notice {
+        if was_open && !alert.is_open() && !alert.is_notice {
             self.lately.handle_end(number);
         }
         self.count(number, &alert);
@@ -162,9 +179,9 @@ impl Outbox {
     pub fn count(&mut self, number: u32, alert: &Stored) {
         self.open.next_number = self.open.next_number.max(number + 1);
         if alert.is_notice {
-            self.open.notice_ms = self.open.notice_ms.max(alert.started_ms.unwrap_or(0));
+            self.open.notice_ms = self.open.notice_ms.max(alert.started_ms().unwrap_or(0));
         }
-        if !alert.state.is_open() {
+        if !alert.is_open() {
             self.open.numbers.remove(number);
             self.encoded.remove(&number);
             self.held.remove(&number);
@@ -175,7 +192,7 @@ impl Outbox {
         if let Some((deadlines, time_ms)) = self.deadline(alert) {
             deadlines.insert((time_ms, number));
         }
-        if alert.merge && alert.state == State::Queued {
+        if alert.merge && alert.state() == State::Queued {
             self.merging.insert(number);
         }
         if alert.is_watching() {
@@ -198,7 +215,7 @@ impl Outbox {
     }
 
     fn deadline(&mut self, alert: &Stored) -> Option<(&mut BTreeSet<(u64, u32)>, u64)> {
-        match alert.state {
+        match alert.state() {
             State::Scheduled => Some((&mut self.starts, alert.send_ms)),
             State::Queued => Some((&mut self.expiries, alert.expires_ms?)),
             _ => None,
@@ -235,10 +252,9 @@ impl Outbox {
             // The stored list may still name one of them, and a start would miss its row.
             store.put(0, &self.open)?;
             alerts.into_iter().try_fold(0, |erased, (number, alert)| {
-                // The first id of a keyed alert is its key's, which stays used.
-                let mut ids = alert.ids().skip((alert.fingerprint != [0; 16]).into());
-                ids.try_for_each(|id| store.unindex_alert(id.0))?;
-                super::series::keep_trace(store, number, &alert)?;
+                // Its idempotency key stays used.
+                (alert.own_ids()).try_for_each(|id| store.unindex_alert(id.0))?;
+                series::keep_trace(store, number, &alert)?;
                 delete(store, number).map(|()| erased + 1)
             })
         })
@@ -248,6 +264,12 @@ impl Outbox {
         !self.cache.is_empty() || self.booked.is_unwritten()
     }
 
+    /// Flushes, or else takes away the [sign](super::behind). No offer may follow if it fails.
+    pub fn flush_ahead(&mut self, store: &Store) -> Result<(), Error> {
+        // The next flush reports a failure.
+        (self.flush(store)).or_else(|_| self.behind.remove_sign(store))
+    }
+
     /// Writes what has changed. A notice that has ended is erased.
     pub fn flush(&mut self, store: &Store) -> Result<(), Error> {
         self.cache.retain(|number, _| self.changed.contains(number));
@@ -255,7 +277,7 @@ impl Outbox {
             store.marked_transaction(|| {
                 self.booked.write(store)?;
                 for (&number, alert) in self.changed.iter().map(|it| (it, &self.cache[it])) {
-                    match alert.is_notice && !alert.state.is_open() {
+                    match alert.is_notice && !alert.is_open() {
                         true => delete(store, number)?,
                         false => store.put(number, alert)?,
                     }
@@ -274,17 +296,17 @@ impl Outbox {
 
 impl Counts {
     pub fn add(&mut self, alert: &Stored) {
-        self.of(alert).for_each(|it| *it += alert.unsaved.len());
+        self.of(alert).for_each(|it| *it += alert.unsaved().len());
     }
 
     pub fn remove(&mut self, alert: &Stored) {
-        (self.of(alert)).for_each(|it| *it = it.saturating_sub(alert.unsaved.len()));
+        (self.of(alert)).for_each(|it| *it = it.saturating_sub(alert.unsaved().len()));
     }
 
     /// The counts that an alert's unsaved notifications belong to: none once it has ended.
     fn of(&mut self, alert: &Stored) -> impl Iterator<Item = &mut u64> {
-        let is_pressing = alert.state == State::Queued && alert.express && alert.urgent;
-        let count = match alert.state {
+        let is_pressing = alert.state() == State::Queued && alert.is_express() && alert.urgent;
+        let count = match alert.state() {
             State::Queued if alert.is_notice => Some(&mut self.notices),
             State::Queued => Some(&mut self.queued),
             State::Scheduled => Some(&mut self.scheduled),

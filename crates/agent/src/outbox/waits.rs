@@ -5,7 +5,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::booked::ClockSetting;
-use super::stored::Stored;
 
 /// The clock that a wait was counted from.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -25,11 +24,9 @@ impl Waits {
     pub fn is_empty(self) -> bool {
         self.send.is_none() && self.expires.is_none()
     }
-}
 
-impl Stored {
-    /// Counts its waits by the clock as it is `now`. Returns whether a time has moved.
-    pub fn follow_clock(&mut self, now: Basis, is_proved: bool) -> bool {
+    /// Counts them by the clock as it is `now`. Returns how far the time to send, and the expiry, move.
+    pub(super) fn follow(&mut self, now: Basis, is_proved: bool) -> (i64, i64) {
         let follow = |basis: &mut Option<Basis>| {
             let Some(then) = basis.take() else {
                 return 0;
@@ -41,14 +38,6 @@ impl Stored {
             *basis = (!is_proved).then_some(step_ms.map_or(then, |_| now));
             step_ms.unwrap_or(0)
         };
-        let (send, expires) = (
-            follow(&mut self.waits.send),
-            follow(&mut self.waits.expires),
-        );
-        self.send_ms = self.send_ms.saturating_add_signed(send);
-        self.started_ms =
-            (self.started_ms).map(|it| it.saturating_add_signed(send).max(self.after_ms + 1));
-        self.expires_ms = self.expires_ms.map(|it| it.saturating_add_signed(expires));
-        (send, expires) != (0, 0)
+        (follow(&mut self.send), follow(&mut self.expires))
     }
 }

@@ -30,26 +30,28 @@ impl Outbox {
                 continue;
             }
             let alert = self.get(store, number)?;
-            people &= &alert.unsaved;
+            people &= alert.unsaved();
             let is_written = match cohorts.is_empty() {
-                true => people.is_subset(&alert.unsure),
-                false => alert.unsure.len() == alert.unsaved.len(),
+                true => people.is_subset(alert.unsure()),
+                false => alert.unsure().len() == alert.unsaved().len(),
             };
             // What has ended is offered no more, and its row is narrowed once, by `settle_doubts`.
-            if alert.is_notice || is_written || !alert.state.is_open() {
+            if alert.is_notice || is_written || !alert.is_open() {
                 continue;
             }
             if cohorts.is_empty() {
                 let depths = roster.by_bucket(&people).map(|it| it.1.len());
                 let depth = depths.fold(LEAST_AHEAD, usize::max);
-                let buckets = roster.by_bucket(&alert.unsaved);
+                let buckets = roster.by_bucket(alert.unsaved());
                 people |=
                     RoaringBitmap::from_iter(buckets.flat_map(|it| it.1.into_iter().take(depth)));
             } else {
                 // Cohorts show it to nearly everyone in one round.
-                people = alert.unsaved.clone();
+                people = alert.unsaved().clone();
             }
-            self.change(store, number, |alert| alert.unsure |= people)?;
+            self.change(store, number, |alert| {
+                alert.progress(|it| it.unsure |= people)
+            })?;
             self.doubts.written_ahead.insert(number);
             is_wider = true;
         }
@@ -120,9 +122,11 @@ impl Outbox {
             .cloned()
             .unwrap_or_default();
         let is_final = unanswered.is_subset(&lasting);
-        let (unsure, kept) = (&self.get(store, number)?.unsure, lasting | unanswered);
+        let (unsure, kept) = (self.get(store, number)?.unsure(), lasting | unanswered);
         if !unsure.is_subset(&kept) {
-            self.change(store, number, |alert| alert.unsure &= kept)?;
+            self.change(store, number, |alert| {
+                alert.progress(|it| it.unsure &= kept)
+            })?;
         }
         Ok(!is_final)
     }
@@ -148,7 +152,7 @@ impl Outbox {
             .cloned();
             let alert = self.get(store, number)?;
             let places = cohorts.iter().map(|it| (it.0, alert.part_of(it.1)));
-            let (places, unsaved) = (BTreeSet::from_iter(places), &alert.unsaved);
+            let (places, unsaved) = (BTreeSet::from_iter(places), alert.unsaved());
             // The bucket of a phone that has just been cut off is no longer known.
             let is_there = |it: &u32| {
                 (roster.bucket(*it)).is_none_or(|at| places.contains(&(at, alert.part_of(*it))))

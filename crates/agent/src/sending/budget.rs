@@ -47,7 +47,7 @@ struct Started {
 impl Claims {
     /// Each of its texts counts as an alert, and a merged one as an alert for each recipient.
     pub fn note(&mut self, alert: &Stored) {
-        let parts = alert.readers.split(&alert.recipients);
+        let parts = alert.readers().split(alert.recipients());
         for (text, people) in alert.all_texts().zip(parts).filter(|it| !it.1.is_empty()) {
             let (alerts, recipients) = match alert.merge {
                 true => (people.len(), 1),

@@ -38,7 +38,7 @@ impl Filled {
         (roster, store): (&Roster, &Store),
         settings: &Settings,
     ) -> Result<Self, Error> {
-        let (layout, all, mut sampled) = (Layout::of(settings), &alert.unsaved, HashMap::new());
+        let (layout, all, mut sampled) = (Layout::of(settings), alert.unsaved(), HashMap::new());
         let templates = alert.all_texts().map(Template::parse);
         let templates: Vec<_> = templates.collect::<Result<_, _>>()?;
         let mut values = vec![Vec::new(); templates.len()];
@@ -50,7 +50,7 @@ impl Filled {
                 continue;
             };
             let person = roster.roles.expand(record.person);
-            let hers = alert.readers.text_of(number).min(templates.len() - 1);
+            let hers = alert.readers().text_of(number).min(templates.len() - 1);
             let template = &templates[hers];
             if let Ok(text) = template.fill(&person) {
                 let columns =

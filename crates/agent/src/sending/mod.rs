@@ -67,8 +67,8 @@ pub fn recipients(
         person,
     };
     let mut buckets = Buckets::new();
-    for (text, mut rest) in alert.parts(&alert.unsaved).into_iter().enumerate() {
-        if !(alert.merge || alert.is_notice || alert.express) && rest.len() > 1 {
+    for (text, mut rest) in alert.parts(alert.unsaved()).into_iter().enumerate() {
+        if !(alert.merge || alert.is_notice || alert.is_express()) && rest.len() > 1 {
             for (bucket, _) in (roster.by_bucket(&rest)).filter(|(_, people)| people.len() > 1) {
                 let recipients = buckets.entry(bucket).or_default().entry(text).or_default();
                 for (cohort, members) in cohorts.cover(bucket, &mut rest, now_ms) {
@@ -121,7 +121,7 @@ pub fn needs(
 
 /// Columns that are already offered may still be saved.
 pub fn withdraw(sender: &mut Sender, alert: &Stored, roster: &Roster, now_ms: u64) {
-    let buckets = BTreeSet::from_iter(alert.unsaved.iter().filter_map(|it| roster.bucket(it)));
+    let buckets = BTreeSet::from_iter(alert.unsaved().iter().filter_map(|it| roster.bucket(it)));
     sender.cancel(alert.id, &buckets, now_ms);
 }
 

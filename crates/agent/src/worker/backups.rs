@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::clock::{Clock, Stopwatch};
 use crate::Error;
 use crate::outbox::Outbox;
-use crate::outbox::series::Copied;
 use crate::profile::{BackupMark, Profile};
 use crate::roster::Roster;
 use crate::store::backup::{self, Snapshot};
@@ -105,7 +104,6 @@ impl Original<'_> {
             return Err(backup::damage_unresolved());
         }
         self.outbox.flush(self.store)?;
-        self.outbox.copied = Copied::note(self.store)?;
         let mark = BackupMark {
             at_ms: self.clock.now_ms(),
             edits: self.roster.summary.edits,

@@ -13,6 +13,7 @@ const DEADLINE_SLICE: usize = 2_000;
 impl Worker {
     pub(super) fn has_deadlines(&self) -> bool {
         (self.clock.certified()).is_some_and(|now| self.due(now).next().is_some())
+            || self.takeover_ms().is_some()
             || self.misjudged_expiries().next().is_some()
             || self.waits_are_outdated()
     }
@@ -23,7 +24,8 @@ impl Worker {
         let starts = (self.outbox.starts.range(until))
             .filter(|it| !self.outbox.doubts.waiting.contains(it.1))
             .filter(|it| !self.dispatch.held_back.contains_key(&it.1));
-        let starts = starts.take(DEADLINE_SLICE * usize::from(!self.dispatch.paused));
+        let may_start = !self.dispatch.paused && !self.inherited.awaits_takeover();
+        let starts = starts.take(DEADLINE_SLICE * usize::from(may_start));
         let expiries = self.outbox.expiries.range(until).take(DEADLINE_SLICE);
         starts.chain(expiries).map(|(_, number)| *number)
     }
@@ -32,6 +34,9 @@ impl Worker {
         self.follow_waits()?;
         if (self.outbox.doubts).is_due(self.round(), self.clock.instant()) {
             self.settle_doubts()?;
+        }
+        if let Some(takeover_ms) = self.takeover_ms() {
+            self.take_over(takeover_ms)?;
         }
         if let Some(now) = self.clock.certified() {
             self.start_and_expire(now)?;
@@ -45,7 +50,7 @@ impl Worker {
             let alert = self.outbox.read(&self.store, number)?;
             if alert.expires_ms.is_some_and(|it| it <= now.reached_ms()) {
                 self.end(number, State::Expired)?;
-            } else if alert.state == State::Scheduled && !self.hold_inherited(number, &alert)? {
+            } else if alert.state() == State::Scheduled && !self.hold_inherited(number, &alert) {
                 self.start(number, &alert, now)?;
             }
         }
@@ -102,7 +107,7 @@ impl Worker {
         let mut is_signed_wrongly = false;
         for number in self.outbox.with_waits.clone() {
             is_signed_wrongly |= self.outbox.change(&self.store, number, |alert| {
-                alert.follow_clock(now, is_proved) && alert.state == State::Queued
+                alert.follow_clock(now, is_proved) && alert.state() == State::Queued
             })?;
         }
         self.outbox.followed = Some(now.setting);

@@ -85,7 +85,7 @@ pub(super) fn erase_slice(
             return ControlFlow::Break(());
         }
         read += 1;
-        let is_old = |it: &Stored| it.ended_ms.is_some_and(|ended_ms| ended_ms < before_ms);
+        let is_old = |it: &Stored| it.ended_ms().is_some_and(|ended_ms| ended_ms < before_ms);
         old.extend(alert.filter(is_old).map(|alert| (number, alert)));
         ControlFlow::Continue(())
     })?;

@@ -1,292 +1,132 @@
 //! Scheduled alerts that a new device has from a backup.
 //!
-//! The old device sends those that fall due while it is listed, and may have edited or cancelled them
-//! since the review. Nothing tells this one, so each waits for its organizer to renew or cancel it.
-//!
-//! A plan can be put off, brought forward, withdrawn or published late, also while this device is off.
-//! So the alerts stay as they were inherited until a receipt shows the takeover. The old device may even
-//! get its place back after that, and then they wait for the next takeover in the same way.
+//! Nothing tells it what the old device did with them. So those that are overdue at its first receipt
+//! wait for the organizer to renew or cancel them, and the others are its own from then on.
 
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use super::Worker;
-use super::listing::Takeover;
 use crate::outbox::Stored;
 use crate::outbox::series::Version;
 use crate::status::{Concern, Finding};
-use crate::store::{Row, Store, Table, unless_damaged};
-use crate::{AlertId, Error, State};
-
-/// The last review of a restore.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Reviewed {
-    at_ms: u64,
-    /// Alerts from this number on were written here.
-    next_number: u32,
-    /// Those that were open, and that the old device has too.
-    inherited: RoaringBitmap,
-    /// Those of them that she has asked to go at the takeover.
-    renewed: RoaringBitmap,
-    /// The version that lists this device, if a relay sent it before its time.
-    in_time: Option<u32>,
-    /// The old device sent nothing from then on.
-    takeover_ms: u64,
-    settled: Option<Settled>,
-}
-
-/// The last takeover that settled whom the old device had the inherited alerts for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Settled {
-    version: u32,
-    /// The version that receipts named then. If that is earlier, the takeover's may be unpublished and
-    /// the old device may come back, so this holds only until they name another.
-    named: u32,
-}
-
-impl Row for Reviewed {
-    const TABLE: Table = Table::Reviewed;
-}
-
-impl Reviewed {
-    pub fn load(store: &Store) -> Result<Self, Error> {
-        Ok(unless_damaged(store.find(0))?.flatten().unwrap_or_default())
-    }
-}
+use crate::store::unless_damaged;
+use crate::{Error, State};
 
 impl Worker {
-    /// Whether it is unknown which device this alert's time belongs to.
+    /// Whether the old device may yet send this alert.
     pub(super) fn is_unsettled(&self, number: u32, alert: &Stored) -> bool {
-        self.reviewed.inherited.contains(number) && alert.started_ms.is_none() && !self.is_settled()
+        self.inherited.awaits_takeover()
+            && self.inherited.numbers.contains(number)
+            && alert.started_ms().is_none()
     }
 
-    /// Whether that is unknown of any version of it.
-    pub(super) fn is_series_unsettled(&self, number: u32, alert: &Stored) -> Result<bool, Error> {
+    /// Fails while the device that the backup came from may send a version of the alert. An edit, or a
+    /// correction in its place, would go to today's audience and forget who may have the old text.
+    pub(super) fn check_is_hers(&self, number: u32, alert: &Stored) -> Result<(), Error> {
         let is_unsettled =
             |it: &Version| (it.row.iter()).any(|row| self.is_unsettled(it.number, row));
         let series = self.outbox.series(&self.store, number, alert)?;
-        Ok(series.versions.iter().any(is_unsettled))
-    }
-
-    fn is_settled(&self) -> bool {
-        let Some(Settled { version, named }) = self.reviewed.settled else {
-            return false;
+        let reason = if series.versions.iter().any(is_unsettled) {
+            "until this device has taken over, the old one may send that alert, or a correction of it, as it was; change it then, or cancel it on both and write a new one"
+        } else if alert.state() == State::Scheduled && !alert.reached().is_empty() {
+            "that alert may have gone out as it was, from the device that the backup came from; cancel it, and then correct it"
+        } else {
+            return Ok(());
         };
-        self.takeover().is_some_and(|it| it.version == version)
-            && (named >= version || named == self.listing.named())
+        Err(Error::Conflict(reason.into()))
     }
 
-    fn takeover(&self) -> Option<Takeover> {
-        self.listing.takeover(self.clock.wall_ms())
-    }
-
-    fn change_reviewed(&mut self, change: impl FnOnce(&mut Reviewed)) -> Result<(), Error> {
-        let mut reviewed = self.reviewed.clone();
-        change(&mut reviewed);
-        self.store.put(0, &reviewed)?;
-        self.reviewed = reviewed;
+    /// What is overdue at a review, she decides there.
+    pub(super) fn note_review(&mut self) -> Result<(), Error> {
+        let overdue = self.outbox.starts.range(..=(self.clock.now_ms(), u32::MAX));
+        let mut inherited = self.inherited.clone();
+        inherited.numbers -= RoaringBitmap::from_iter(overdue.map(|it| it.1));
+        self.store.put(0, &inherited)?;
+        self.inherited = inherited;
         Ok(())
     }
 
-    /// Before its decisions end any alert.
-    pub(super) fn note_review(&mut self) -> Result<(), Error> {
-        let now_ms = self.clock.wall_ms();
-        let backup_ms = self.profile.unreviewed.and_then(|it| it.backup_ms);
-        let was_listed = |time_ms: u64| self.listing.joined_ms(time_ms.min(now_ms)).is_some();
-        let (mut inherited, mut settled) = (self.reviewed.inherited.clone(), self.reviewed.settled);
-        if !was_listed(backup_ms.unwrap_or(now_ms)) {
-            // That was the old device's own takeover.
-            if settled.take().is_some() {
-                inherited.clear();
-            }
-            inherited |= &self.outbox.open.numbers;
-        }
-        // Either device may have sent what is overdue, so the takeover's time settles nothing about it.
-        if was_listed(now_ms) {
-            let overdue = self.outbox.starts.range(..=(now_ms, u32::MAX));
-            inherited -= RoaringBitmap::from_iter(overdue.map(|it| it.1));
-        }
-        let reviewed = Reviewed {
-            at_ms: self.clock.now_ms(),
-            next_number: self.outbox.open.next_number,
-            inherited,
-            renewed: RoaringBitmap::new(),
-            settled,
-            ..self.reviewed
-        };
-        self.change_reviewed(|it| *it = reviewed)
-    }
-
-    /// Releases before 0.5.0 noted no review. If the old device is still listed, or was when a scheduled
-    /// alert fell due, any open alert may be from its backup.
-    pub(super) fn assume_review(&mut self) {
-        let Some(&(first_ms, _)) = self.outbox.starts.first() else {
-            return;
-        };
-        let time_ms = first_ms.min(self.clock.wall_ms());
-        let is_unnoted = self.reviewed.at_ms == 0 && self.profile.unreviewed.is_none();
-        if is_unnoted && self.listing.joined_ms(time_ms).is_none() && self.is_anothers(time_ms) {
-            self.reviewed.at_ms = time_ms.saturating_sub(1);
-            self.reviewed.next_number = self.outbox.open.next_number;
-            self.reviewed.inherited = self.outbox.open.numbers.clone();
-            // The next start would assume the same.
-            let _unwritten = self.store.put(0, &self.reviewed);
+    /// A recovery of the federation's key can give a device its place back. It takes over like a new one.
+    pub(super) fn note_return(&mut self) {
+        let rival = self
+            .listing
+            .last_rival(self.inherited.takeover_ms.is_some());
+        if let Some(rival) = rival.filter(|it| *it > self.inherited.rival) {
+            self.inherited.share(&self.outbox.open.numbers);
+            self.inherited.rival = rival;
+            // The next start would find the same.
+            let _unwritten = self.store.put(0, &self.inherited);
         }
     }
 
-    /// Whether a relay has told of a takeover that has yet to be noted, and is to come by both clocks.
-    pub(super) fn has_new_plan(&self) -> bool {
-        let may_inherit = !self.reviewed.inherited.is_empty() || self.profile.unreviewed.is_some();
-        let Some(now) = self.clock.certified().filter(|_| may_inherit) else {
-            return false;
-        };
-        let now_ms = now.present_ms().max(self.clock.wall_ms());
-        self.takeover().is_some_and(|it| {
-            it.planned_ms > now_ms
-                && self.listing.is_published(it.version)
-                && self.reviewed.in_time != Some(it.version)
-        })
+    /// The time, once a receipt has shown the takeover that alerts are waiting for.
+    pub(super) fn takeover_ms(&self) -> Option<u64> {
+        let has_come =
+            self.inherited.awaits_takeover() && self.listing.is_proved() && !self.dispatch.paused;
+        Some(self.clock.certified().filter(|_| has_come)?.reached_ms())
     }
 
-    pub(super) fn note_plan(&mut self) -> Result<(), Error> {
-        let version = self.takeover().map(|it| it.version);
-        self.change_reviewed(|it| it.in_time = version)
-    }
-
-    /// The takeover's version, and the latest that it can have come.
-    fn proved_takeover(&self) -> Option<(u32, u64)> {
-        let takeover = self.takeover()?;
-        let proved_ms = self.listing.proved_ms(takeover, self.reviewed.in_time)?;
-        // A plan that is void before its time has given no other device a turn since the last takeover.
-        let past = self.listing.past_takeover(self.clock.wall_ms())?.version;
-        let covers = |it: Settled| past <= it.version.min(it.named);
-        Some(match self.reviewed.settled.is_some_and(covers) {
-            true => (takeover.version, self.reviewed.takeover_ms),
-            false => (takeover.version, proved_ms),
-        })
-    }
-
-    pub(super) fn can_settle_inherited(&self) -> bool {
-        !self.reviewed.inherited.is_empty()
-            && !self.is_settled()
-            && self.proved_takeover().is_some()
-    }
-
-    /// The old device looked each audience up when its alert fell due, whatever was decided here. So at
-    /// the takeover, whoever has joined such an audience since the review may have the alert too. What
-    /// is due later has reached nobody. Corrections that waited to know this may now start.
-    pub(super) fn settle_inherited(&mut self) -> Result<(), Error> {
-        let Some((version, takeover_ms)) = self.proved_takeover() else {
-            return Ok(());
-        };
-        self.change_reviewed(|it| it.takeover_ms = takeover_ms)?;
-        for number in self.reviewed.inherited.clone() {
+    /// The old device looked each audience up when its alert fell due, whatever was decided here. So
+    /// whoever is in an overdue one's audience now may have it. What is due later has reached nobody.
+    pub(super) fn take_over(&mut self, takeover_ms: u64) -> Result<(), Error> {
+        for number in self.inherited.numbers.clone() {
             if !self.outbox.has(&self.store, number)? {
                 continue;
             }
             let alert = unless_damaged(self.outbox.read(&self.store, number))?;
-            let Some(alert) = alert.filter(|it| it.started_ms.is_none()) else {
-                continue;
-            };
-            let series = self.outbox.series_of(&self.store, &alert)?;
-            for version in series.versions {
-                let scheduled = version.row.filter(|it| it.state == State::Scheduled);
-                (self.outbox.starts).extend(scheduled.map(|it| (it.send_ms, version.number)));
-            }
-            // After a crash here, a renewed one has its new time already.
-            let is_renewed = self.reviewed.renewed.contains(number);
-            if alert.send_ms > takeover_ms && !is_renewed {
-                self.outbox.doubts.forget(number);
-                self.outbox.change(&self.store, number, |alert| {
-                    (alert.unsure, alert.former) = Default::default();
-                })?;
-                continue;
-            }
-            let is_to_go = is_renewed && alert.state.is_open();
-            self.doubt_audience(number, alert)?;
-            if is_to_go {
-                self.make_due(number)?;
+            match alert.filter(|it| it.started_ms().is_none()) {
+                Some(alert) if alert.send_ms <= takeover_ms => {
+                    self.doubt_audience(number, alert)?
+                }
+                Some(_) => {
+                    self.outbox.doubts.forget(number);
+                    self.outbox.change(&self.store, number, |alert| {
+                        alert.replan(|it| it.doubted.clear())
+                    })?;
+                }
+                None => {}
             }
         }
-        self.outbox.flush(&self.store)?;
-        let named = self.listing.named();
-        let settled = Some(Settled { version, named });
-        self.change_reviewed(|it| (it.settled, it.renewed) = (settled, RoaringBitmap::new()))
+        self.inherited.takeover_ms = Some(takeover_ms);
+        self.inherited.rival = (self.listing.last_rival(true))
+            .unwrap_or(0)
+            .max(self.inherited.rival);
+        // A full disk must not stop what was accepted. The next start would only hold more.
+        let flushed = self.outbox.flush(&self.store);
+        let _unwritten = flushed.and_then(|()| self.store.put(0, &self.inherited));
+        Ok(())
     }
 
     /// Notes that whoever is in its audience now may have it from the old device.
     fn doubt_audience(&mut self, number: u32, mut alert: Stored) -> Result<(), Error> {
-        alert.state = State::Scheduled;
+        alert.end = None;
         let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
         let alert = self.outbox.change(&self.store, number, |alert| {
-            alert.address(audience | &alert.recipients);
-            alert.unsure = alert.unsaved.clone();
+            alert.doubt(audience);
             alert.clone()
         })?;
         self.outbox.doubts.handle_forgotten(number, &alert);
         Ok(())
     }
 
-    /// Keeps back a due alert that waits for her word or for the takeover, and returns whether it did.
-    /// What was overdue at the review, she chose to send knowing that.
-    pub(super) fn hold_inherited(&mut self, number: u32, alert: &Stored) -> Result<bool, Error> {
-        let reviewed = &self.reviewed;
-        let is_own = number >= reviewed.next_number;
-        if !is_own && alert.send_ms <= reviewed.at_ms {
-            return Ok(false);
-        }
-        let needs_word =
-            !is_own && self.is_anothers(alert.send_ms) && !reviewed.renewed.contains(number);
-        if needs_word {
-            self.outbox.undecided.insert((alert.send_ms, number));
-        }
-        let is_held = match is_own {
-            true => self.is_series_unsettled(number, alert)?,
-            false => needs_word || self.is_unsettled(number, alert),
-        };
+    /// Keeps back a due alert that waits for her word, and returns whether it did.
+    pub(super) fn hold_inherited(&mut self, number: u32, alert: &Stored) -> bool {
+        let is_held = self.inherited.was_overdue(number, alert.send_ms);
         if is_held {
             self.outbox.starts.remove(&(alert.send_ms, number));
+            self.outbox.undecided.insert((alert.send_ms, number));
         }
-        Ok(is_held)
-    }
-
-    /// Whether another device may have been this organizer's at that time.
-    fn is_anothers(&self, time_ms: u64) -> bool {
-        if time_ms < self.reviewed.takeover_ms && self.listing.joined_ms(time_ms).is_some() {
-            return true;
-        }
-        let listed = self.listing.entry(self.clock.wall_ms()).map(|it| it.id);
-        (listed.or(self.profile.organizer))
-            .and_then(|mine| self.listing.directories.at_time(time_ms).organizer(mine))
-            .is_some_and(|it| it.card.signing != self.listing.key)
+        is_held
     }
 
     /// It keeps its id, so a phone that has it from the old device drops it.
-    pub(super) fn adopt(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
-        if !self.is_unsettled(number, alert) {
-            self.make_due(number)?;
-            return self.outbox.flush(&self.store);
-        }
-        self.change_reviewed(|it| _ = it.renewed.insert(number))?;
-        self.outbox.undecided.remove(&(alert.send_ms, number));
-        Ok(())
-    }
-
-    fn make_due(&mut self, number: u32) -> Result<(), Error> {
-        let send_ms = self.clock.now_ms().max(self.reviewed.takeover_ms);
+    pub(super) fn adopt(&mut self, number: u32) -> Result<(), Error> {
+        let after_ms = self.inherited.takeover_ms.map_or(0, |it| it + 1);
+        let send_ms = self.clock.now_ms().max(after_ms);
         self.outbox.change(&self.store, number, |alert| {
             (alert.send_ms, alert.waits.send) = (send_ms, None);
-        })
-    }
-
-    /// When an alert that she renewed before the takeover is to go, if that is planned.
-    pub(super) fn renewed_ms(&self, id: AlertId) -> Option<u64> {
-        let is_it = |number| {
-            let alert = self.outbox.read(&self.store, number);
-            alert.is_ok_and(|it| it.id == id && it.state.is_open())
-        };
-        let is_renewed = self.reviewed.renewed.iter().any(is_it);
-        is_renewed.then(|| self.takeover().map(|it| it.planned_ms))?
+        })?;
+        self.outbox.flush(&self.store)
     }
 
     pub(super) fn undecided(&self) -> Option<Finding> {

@@ -1,7 +1,8 @@
 //! Accepting or refusing drafts.
 
 use super::Worker;
-use crate::outbox::check::{Checked, Checker};
+use crate::outbox::check::Checked;
+use crate::outbox::checker::Checker;
 use crate::outbox::series::{self, Series, Version};
 use crate::outbox::submission::Submission;
 use crate::outbox::{Counts, Stored};
@@ -88,16 +89,17 @@ impl Worker {
         }
         let accepted = accepted(&alert, false);
         // An edit must not drop someone who was named and is between phones.
-        if alert.state == State::Scheduled && matches!(alert.to, Audience::People(_)) {
-            alert.address(checked.not_enrolled | &alert.recipients);
+        if alert.state() == State::Scheduled && matches!(alert.to, Audience::People(_)) {
+            alert.replan(|it| it.expected |= checked.not_enrolled);
         }
         let (mut allowance, per_minute) =
             (self.dispatch.express, self.settings().express_per_minute);
-        alert.express = alert.state == State::Queued
+        let express = alert.state() == State::Queued
             && !is_mailing
             && allowance.take(&alert, per_minute, self.clock.wall_ms());
+        alert.progress(|it| it.express = express);
         let stopped = original.as_ref().map(|it| &it.1);
-        self.take_room(&alert, stopped.filter(|it| it.state.is_open()), counts)?;
+        self.take_room(&alert, stopped.filter(|it| it.is_open()), counts)?;
         let number = match &original {
             Some((old, _)) if is_edit => *old,
             _ => self.outbox.open.next_number + written.len() as u32,
@@ -112,11 +114,10 @@ impl Worker {
         let mut corrected = Vec::new();
         for (old, mut version) in checked.outdated {
             self.outbox.get(&self.store, old)?;
-            if version.state.is_open() {
-                version.ended_ms = Some(self.ended_ms(&version));
-                version.state = State::Replaced;
+            if version.is_open() {
+                version.end = Some((State::Replaced, self.ended_ms(&version)));
             }
-            version.mark_corrected_by(&alert);
+            version.link_to(&alert);
             self.store.put(old, &version)?;
             corrected.push(old);
         }
@@ -131,23 +132,6 @@ impl Worker {
         Ok(accepted)
     }
 
-    /// Fails if the device that the backup came from may send the alert, or another of its series. An edit,
-    /// or a correction in its place, would go to today's audience and forget who may have the old text.
-    fn check_is_hers(&self, number: u32, alert: &Stored) -> Result<(), Error> {
-        let takeover_ms = self.listing.joined_ms(u64::MAX).unwrap_or(u64::MAX);
-        let reason = if self.is_series_unsettled(number, alert)? {
-            "until this device has taken over, the old one may send that alert, or a correction of it, as it was; change it then, or cancel it on both and write a new one"
-        } else if alert.state == State::Scheduled
-            && !alert.reached().is_empty()
-            && alert.send_ms <= takeover_ms.max(self.clock.now_ms())
-        {
-            "that alert may go out as it was, from the device that the backup came from; cancel it, and then correct it"
-        } else {
-            return Ok(());
-        };
-        Err(Error::Conflict(reason.into()))
-    }
-
     /// Scheduled alerts have a bound of their own, so that they crowd out nothing that goes now. Those
     /// that have started past the other bound still count against it. `stopped` gives way to the alert.
     fn take_room(
@@ -156,19 +140,20 @@ impl Worker {
         stopped: Option<&Stored>,
         counts: &mut Counts,
     ) -> Result<(), Error> {
-        let (recipients, bound) = (alert.recipients.len(), self.options.outbox_bound);
+        let (recipients, bound) = (alert.recipients().len(), self.options.outbox_bound);
         let mut others = *counts;
         stopped.inspect(|it| others.remove(it));
         // A full outbox still takes a minute's worth of express alerts.
-        let headroom = u64::from(alert.express) * u64::from(self.settings().express_per_minute);
-        let queued = match alert.state {
+        let headroom =
+            u64::from(alert.is_express()) * u64::from(self.settings().express_per_minute);
+        let queued = match alert.state() {
             State::Scheduled => others.scheduled + others.queued.saturating_sub(bound),
             _ => others.queued,
         };
         // A wrong text can always be put right.
         let is_no_more = |it: &Stored| {
-            recipients <= it.recipients.len()
-                && (it.state == State::Scheduled || alert.send_ms <= self.clock.now_ms())
+            recipients <= it.recipients().len()
+                && (it.state() == State::Scheduled || alert.send_ms <= self.clock.now_ms())
         };
         let has_room = queued + recipients <= bound + headroom
             || (alert.urgent && others.pressing + recipients <= headroom)
@@ -194,10 +179,10 @@ impl Worker {
         }
         for &old in written.corrected.iter().rev() {
             self.release(old)?;
-            (self.outbox).change(&self.store, old, |it| it.mark_corrected_by(&alert))?;
+            (self.outbox).change(&self.store, old, |it| it.link_to(&alert))?;
             self.end(old, State::Replaced)?;
         }
-        if alert.state == State::Queued {
+        if alert.state() == State::Queued {
             if !alert.place.due.is_empty() {
                 alert = self.thread_again(number, alert)?;
             }
@@ -217,7 +202,8 @@ impl Worker {
         series.thread(&mut narrowed);
         // Later versions go by what is on disk.
         self.outbox.get(&self.store, number)?;
-        if narrowed.threads == alert.threads || self.store.put(number, &narrowed).is_err() {
+        let threads = |it: &Stored| it.delivery().map(|it| it.threads.clone());
+        if threads(&narrowed) == threads(&alert) || self.store.put(number, &narrowed).is_err() {
             return Ok(alert);
         }
         (self.outbox).change(&self.store, number, |it| *it = narrowed.clone())?;
@@ -236,9 +222,8 @@ impl Worker {
             Some((number, it)) => self.outbox.series(&self.store, *number, it)?,
             None => Series::default(),
         };
-        series.thread(alert);
         let must_wait = self.awaits_original(alert, &series);
-        if alert.recipients.is_empty() && !must_wait {
+        if alert.recipients().is_empty() && !must_wait {
             return Err(Error::Invalid(match alert.follows() {
                 true => "nobody who is enrolled got that alert, so it needs no correction".into(),
                 false => "the alert is for nobody who has enrolled".into(),
@@ -246,6 +231,7 @@ impl Worker {
         }
         if checker.is_due(alert) && !must_wait {
             alert.start(checker.now_ms);
+            series.thread(alert);
         }
         Ok(checked)
     }
@@ -254,7 +240,7 @@ impl Worker {
     pub(super) fn awaits_original(&self, alert: &Stored, series: &Series) -> bool {
         let is_settling = |number| (self.outbox.doubts).is_settling(number, self.settings().shards);
         let is_in_doubt = |it: &Version| {
-            let unsure = it.row.as_ref().map(|it| &it.unsure & &alert.recipients);
+            let unsure = it.row.as_ref().map(|it| it.unsure() & alert.recipients());
             is_settling(it.number) && unsure.is_some_and(|it| !it.is_subset(&alert.place.due))
         };
         alert.follows() && series.versions.iter().any(is_in_doubt)
@@ -264,7 +250,7 @@ impl Worker {
 fn accepted(alert: &Stored, repeat: bool) -> Accepted {
     Accepted {
         alert: alert.id,
-        recipients: alert.recipients.len(),
+        recipients: alert.recipients().len(),
         repeat,
     }
 }

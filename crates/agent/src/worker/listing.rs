@@ -16,19 +16,10 @@ pub struct Listing {
     is_new: bool,
     /// A version could not be written.
     is_unsaved: bool,
-    /// The latest time at which a receipt has shown this device to be listed, since the newest version came.
-    proved_ms: Option<u64>,
-    /// The newest version that a relay has sent since the start. One that came by hand may be unpublished.
-    published: u32,
+    /// A receipt has shown this device to be listed, since the newest version came.
+    is_proved: bool,
     /// The newest version that a receipt has named since the start.
     named: u32,
-}
-
-/// The version by which this device takes its organizer's place, and the time that it names.
-#[derive(Clone, Copy)]
-pub struct Takeover {
-    pub version: u32,
-    pub planned_ms: u64,
 }
 
 impl Listing {
@@ -39,15 +30,14 @@ impl Listing {
             directories,
             is_new: false,
             is_unsaved: false,
-            proved_ms: None,
-            published: 0,
+            is_proved: false,
             named: 0,
         }
     }
 
     /// For a version from a relay.
     pub fn add(&mut self, next: SignedDirectory) {
-        (self.published, self.proved_ms) = (next.version, None);
+        self.is_proved = false;
         (self.directories.add(next)).expect("the links have added the same versions");
         self.is_new = true;
     }
@@ -88,42 +78,16 @@ impl Listing {
         self.directories.iter().filter(|it| !self.is_void(it))
     }
 
-    /// How this device gets its [entry](Self::entry) of that time, after the last other device to have it.
-    /// A void version counts for that one, since what made it void may have been published late.
-    pub fn takeover(&self, time_ms: u64) -> Option<Takeover> {
-        self.takeover_from(time_ms, |_| true)
-    }
-
-    /// The same without the other devices whose time has come by neither this clock nor a receipt.
-    pub fn past_takeover(&self, now_ms: u64) -> Option<Takeover> {
-        let latest_ms = now_ms.max(self.proved_ms.unwrap_or(0));
-        self.takeover_from(now_ms, |it| {
-            it.settings.round_start_ms(it.activation) <= latest_ms
-        })
-    }
-
-    fn takeover_from(
-        &self,
-        time_ms: u64,
-        counts: impl Fn(&SignedDirectory) -> bool,
-    ) -> Option<Takeover> {
-        let mut versions = self.directories.current_and_coming(time_ms);
-        let (listed, entry) =
-            versions.find_map(|it| Some((it.version, it.organizer_with_key(&self.key)?.id)))?;
-        let is_mine = |it: &SignedDirectory| Some(it.organizer(entry)?.card.signing == self.key);
-        let mut earlier = self.directories.iter().take(listed as usize);
-        let anothers = (earlier.rfind(|it| is_mine(it) == Some(false) && counts(it)))
-            .map_or(0, |it| it.version);
-        let mut later = self.directories.iter().skip(anothers as usize);
-        let first = later.find(|it| is_mine(it) == Some(true) && !self.is_void(it))?;
-        Some(Takeover {
-            version: first.version,
-            planned_ms: first.settings.round_start_ms(first.activation),
-        })
-    }
-
-    pub fn is_published(&self, version: u32) -> bool {
-        version <= self.published
+    /// If this device has had its entry back, the last version that gave that to another. A void one
+    /// counts, since what made it void may have been published late. So does a void listing of this
+    /// device, if it `has_taken_over`.
+    pub fn last_rival(&self, has_taken_over: bool) -> Option<u32> {
+        let id = self.directories.latest().organizer_with_key(&self.key)?.id;
+        let is_mine = |it: &SignedDirectory| Some(it.organizer(id)?.card.signing == self.key);
+        let mut own = (self.directories.iter()).filter(|it| is_mine(it) == Some(true));
+        let first = own.find(|it| has_taken_over || !self.is_void(it))?;
+        let rival = (self.directories.iter()).rfind(|it| is_mine(it) == Some(false))?;
+        (rival.version > first.version).then_some(rival.version)
     }
 
     /// When this device first joined the directory, if it has by now.
@@ -132,29 +96,19 @@ impl Listing {
         Some(first.settings.round_start_ms(first.activation)).filter(|ms| *ms <= now_ms)
     }
 
-    /// For a receipt of the round that began at that time, which names this version.
-    pub fn handle_receipt(&mut self, version: u32, round_ms: u64) {
+    /// For a receipt that names this version.
+    pub fn handle_receipt(&mut self, version: u32) {
         if version < self.named {
             return;
         }
         self.named = version;
         let entry =
             (self.directories.version(version)).and_then(|it| it.organizer_with_key(&self.key));
-        self.proved_ms = entry.and(self.proved_ms.max(Some(round_ms)));
+        self.is_proved = entry.is_some();
     }
 
-    pub fn named(&self) -> u32 {
-        self.named
-    }
-
-    /// The latest that a takeover can have come, once a receipt has shown that it has. A plan's time may
-    /// pass after it was withdrawn, or before it is published, unless a relay had it `in_time`.
-    pub fn proved_ms(&self, takeover: Takeover, in_time: Option<u32>) -> Option<u64> {
-        let proved_ms = self.proved_ms.filter(|ms| *ms >= takeover.planned_ms)?;
-        Some(match in_time == Some(takeover.version) {
-            true => takeover.planned_ms,
-            false => proved_ms,
-        })
+    pub fn is_proved(&self) -> bool {
+        self.is_proved
     }
 
     /// Whether this device has been replaced or revoked.

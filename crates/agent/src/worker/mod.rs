@@ -43,6 +43,7 @@ use tokio::sync::oneshot;
 
 use crate::links::Notice;
 use crate::outbox::Outbox;
+use crate::outbox::inherited::Inherited;
 use crate::outbox::source::Source;
 use crate::profile::Profile;
 use crate::roster::{Ratchet, Roster, import};
@@ -52,7 +53,6 @@ use backups::Backups;
 use clock::{Clock, Stopwatch};
 use dispatch::Dispatch;
 use erasing::{Compaction, Erasing};
-use handover::Reviewed;
 use health::Health;
 use keys::Keys;
 use listing::Listing;
@@ -82,7 +82,7 @@ pub struct Worker {
     health: Health,
     listing: Listing,
     profile: Profile,
-    reviewed: Reviewed,
+    inherited: Inherited,
     roster: Roster,
     ratchet: Ratchet,
     prints: Prints,
@@ -110,7 +110,7 @@ impl Worker {
         Ok(Self {
             health: Health::new(clock.instant()),
             profile: device::profile(&store, &listing.directories, &listing.key)?,
-            reviewed: Reviewed::default(),
+            inherited: Inherited::default(),
             roster: Roster::load(&store, &listing.directories.latest().settings)?,
             ratchet: Ratchet::load(&store)?,
             prints: Prints::default(),
@@ -132,7 +132,7 @@ impl Worker {
     pub fn begin(&mut self) -> Result<(), Error> {
         self.store.check_structure()?;
         self.store.reconcile()?;
-        self.reviewed = Reviewed::load(&self.store)?;
+        self.inherited = Inherited::load(&self.store)?;
         self.outbox = Outbox::load(&self.store, self.clock.wall_ms())?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
@@ -151,7 +151,7 @@ impl Worker {
         self.health.begun = true;
         self.follow_lost_write()?;
         self.requeue()?;
-        self.assume_review();
+        self.note_return();
         Ok(())
     }
 
@@ -167,7 +167,7 @@ impl Worker {
             Notice::Receipt(receipt) => {
                 let certified_ms = self.settings().round_start_ms(receipt.round);
                 self.clock.handle_receipt(certified_ms);
-                self.listing.handle_receipt(receipt.directory, certified_ms);
+                self.listing.handle_receipt(receipt.directory);
                 self.outbox.doubts.handle_receipt();
                 let settings = &self.listing.directories.at_time(certified_ms).settings;
                 (self.ratchet).handle_receipt(&receipt, settings, self.clock.wall_ms());
@@ -226,8 +226,6 @@ impl Worker {
             () if self.too_soon() != self.outbox.too_soon => Self::requeue,
             () if self.has_unread_repairs() => Self::follow_repairs,
             () if self.roster.summary.importing => Self::apply_import,
-            () if self.has_new_plan() => Self::note_plan,
-            () if self.can_settle_inherited() => Self::settle_inherited,
             () if self.owes_notices() => Self::queue_notices,
             () if self.keys.has_keys_before(self.ratchet.keep_from_ms) => Self::forget_keys,
             () if makes_keys && self.keys.cohorts.has_due(clock.wall_ms()) => Self::release_keys,
@@ -320,7 +318,7 @@ impl Worker {
         }
         let has_new_directory = self.listing.take_news(&self.store);
         if has_new_directory {
-            self.assume_review();
+            self.note_return();
         }
         self.health.write_outages(&self.store);
         self.attempt(Self::settle);

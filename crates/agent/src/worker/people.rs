@@ -281,10 +281,9 @@ impl Worker {
         );
         let mut edit = Edit::new(&mut self.roster, &self.store);
         notice.is_notice = true;
-        notice.address(edit.take_untold(NOTICE_BATCH));
+        notice.replan(|it| it.expected = edit.take_untold(NOTICE_BATCH));
         // Phones rank by its stamp the end of a pair that an older release took off the roster.
-        notice.after_ms = self.outbox.open.notice_ms;
-        notice.start(now.present_ms());
+        notice.start(now.present_ms().max(self.outbox.open.notice_ms + 1));
         edit.commit_with(|| self.store.put(number, &notice))?;
         self.outbox.count(number, &notice);
         self.resume(number, notice)

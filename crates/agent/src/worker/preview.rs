@@ -37,45 +37,51 @@ impl Worker {
         if !repeat {
             let (mut allowance, per_minute) =
                 (self.dispatch.express, self.settings().express_per_minute);
-            checked.alert.express =
-                allowance.take(&checked.alert, per_minute, self.clock.wall_ms());
+            let express = allowance.take(&checked.alert, per_minute, self.clock.wall_ms());
+            let alert = &mut checked.alert;
+            alert.start(alert.send_ms + 1);
+            alert.progress(|it| it.express = express);
         }
         let (alert, examples) = (&checked.alert, &checked.examples);
         let in_place = match &checked.original {
             _ if is_edit => 0,
-            Some((_, it)) if it.state == State::Queued => it.unsaved.len(),
-            Some((_, it)) if it.state == State::Scheduled => alert.recipients.len(),
+            Some((_, it)) if it.state() == State::Queued => it.unsaved().len(),
+            Some((_, it)) if it.state() == State::Scheduled => alert.recipients().len(),
             _ => 0,
         };
+        let corrected = checked.original.as_ref().filter(|_| !is_edit);
+        let holders = corrected.map(|it| it.1.reached()).unwrap_or_default();
+        let uncorrected = (holders & self.roster.enrolled()).difference_len(alert.recipients());
         let problems = self.problems(traffic);
         let stopped = self.stopped_buckets(&problems, traffic);
-        let buckets = (alert.recipients.iter()).filter_map(|it| self.roster.bucket(it));
+        let buckets = (alert.recipients().iter()).filter_map(|it| self.roster.bucket(it));
         let delayed = buckets.filter(|it| stopped.contains(it)).count() as u64;
         let is_going = delayed == 0
             && problems
                 .iter()
                 .all(|it| it.kind.is_partial() && it.kind != Concern::SecondCopy);
-        let parts = alert.readers.split(&alert.recipients);
-        let first = alert.recipients.min().unwrap_or(u32::MAX);
+        let parts = alert.readers().split(alert.recipients());
+        let first = alert.recipients().min().unwrap_or(u32::MAX);
         let taken_in = alert.to.mix().map(|it| self.checker().taken_in(it));
-        let left_out = (taken_in.unwrap_or_default() & self.roster.enrolled()) - &alert.recipients;
+        let left_out = (taken_in.unwrap_or_default() & self.roster.enrolled()) - alert.recipients();
         let replaces = checked.original.as_ref().map_or(alert.id, |it| it.1.id);
         let lengths = examples.iter().map(|it| it.longest.len());
         Ok(Preview {
-            recipients: alert.recipients.len(),
-            plan: alert.readers.plan(&alert.recipients),
-            people: self.names(alert.recipients.range(shown.from..).take(shown.people))?,
-            next: alert.recipients.range(shown.from..).nth(shown.people),
+            recipients: alert.recipients().len(),
+            plan: alert.readers().plan(alert.recipients()),
+            people: self.names(alert.recipients().range(shown.from..).take(shown.people))?,
+            next: alert.recipients().range(shown.from..).nth(shown.people),
             not_enrolled: checked.not_enrolled.len(),
             left_out: left_out.len(),
             text_bytes: lengths.max().unwrap_or(0),
             estimated_ms: Some(self.estimate_ms(alert, replaces)?).filter(|_| is_going),
-            sample: examples[alert.readers.text_of(first)].first.clone(),
+            sample: examples[alert.readers().text_of(first)].first.clone(),
             texts: self.texts(alert, &parts, examples, shown.values)?,
             unmatched: self.unmatched(alert, left_out, shown.values)?,
             send_ms: alert.send_ms,
             expires_ms: alert.expires_ms,
             in_place,
+            uncorrected,
             delayed,
             repeat,
             queued: self.outbox.counts.queued,

@@ -29,10 +29,9 @@ impl Worker {
     pub fn cancel(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, alert) = self.checker().find_cancellable(id)?;
         // On disk first, so that what is listed as cancelled never goes after a restart.
-        if alert.state.is_open() {
+        if alert.is_open() {
             let cancelled = Stored {
-                state: State::Cancelled,
-                ended_ms: Some(self.ended_ms(&alert)),
+                end: Some((State::Cancelled, self.ended_ms(&alert))),
                 ..alert
             };
             let written = self.outbox.get(&self.store, number).and_then(|_| {
@@ -65,7 +64,7 @@ impl Worker {
 
     pub(super) fn end(&mut self, number: u32, state: State) -> Result<(), Error> {
         let alert = self.outbox.get(&self.store, number)?;
-        if !alert.state.is_open() {
+        if !alert.is_open() {
             return Ok(());
         }
         sending::withdraw(
@@ -81,8 +80,11 @@ impl Worker {
             self.outbox.lately.expired = Some((number, ended_ms));
         }
         let (id, told) = self.outbox.change(&self.store, number, |alert| {
-            (alert.state, alert.ended_ms) = (state, Some(ended_ms));
-            (alert.id, alert.is_notice.then(|| alert.recipients.clone()))
+            alert.end = Some((state, ended_ms));
+            (
+                alert.id,
+                alert.is_notice.then(|| alert.recipients().clone()),
+            )
         })?;
         match told {
             Some(told) => self.roster.note_told(&self.store, &told, ended_ms)?,
@@ -93,7 +95,7 @@ impl Worker {
 
     /// Alerts are erased by it, so a slow clock must not make it early.
     pub(super) fn ended_ms(&self, alert: &Stored) -> u64 {
-        (self.clock.now_ms() + self.clock.lag_ms()).max(alert.started_ms.unwrap_or(0))
+        (self.clock.now_ms() + self.clock.lag_ms()).max(alert.started_ms().unwrap_or(0))
     }
 
     pub(super) fn settle_doubts(&mut self) -> Result<(), Error> {
@@ -133,22 +135,28 @@ impl Worker {
     ) -> Result<(), Error> {
         let now_ms = now.reached_ms();
         let found = self.checker().looked_up(alert)?;
-        if self.awaits_original(&found, &self.outbox.series_of(&self.store, alert)?) {
+        let series = self.outbox.series_of(&self.store, alert)?;
+        if self.awaits_original(&found, &series) {
             self.outbox.doubts.waiting.insert(number);
             return Ok(());
         }
         let (is_empty, per_minute) = (
-            found.recipients.is_empty(),
+            found.recipients().is_empty(),
             self.settings().express_per_minute,
         );
         let started = self.outbox.change(&self.store, number, |alert| {
-            let named = std::mem::replace(alert, found).recipients;
-            if matches!(alert.to, crate::Audience::People(_)) {
-                alert.dropped = named.len() - alert.recipients.len();
-            }
-            if !is_empty {
-                alert.express = self.dispatch.express.take(alert, per_minute, now_ms);
+            let planned = std::mem::replace(alert, found);
+            let dropped = match planned.to {
+                crate::Audience::People(_) => {
+                    planned.recipients().difference_len(alert.recipients())
+                }
+                _ => 0,
+            };
+            if !is_empty || dropped > 0 {
+                let express = !is_empty && self.dispatch.express.take(alert, per_minute, now_ms);
                 alert.start(now_ms);
+                alert.progress(|it| (it.express, it.dropped) = (express, dropped));
+                series.thread(alert);
                 alert.waits.send = None;
                 self.dispatch.claims.note(alert);
             }
@@ -191,11 +199,14 @@ impl Worker {
     fn note_saved(&mut self, number: u32, people: impl Iterator<Item = u32>) -> Result<(), Error> {
         let at_ms = self.clock.wall_ms();
         let (alert, people, finished) = self.outbox.change(&self.store, number, |alert| {
-            let people = Vec::from_iter(people.filter(|person| alert.unsaved.remove(*person)));
-            alert.unsure -= RoaringBitmap::from_iter(&people);
-            alert.first_saved_ms.get_or_insert(at_ms);
+            let mut saved = Vec::new();
+            alert.progress(|it| {
+                saved.extend(people.filter(|person| it.unsaved.remove(*person)));
+                it.unsure -= RoaringBitmap::from_iter(&saved);
+                it.first_saved_ms.get_or_insert(at_ms);
+            });
             let id = Some(alert.id).filter(|_| !alert.is_notice);
-            (id, people, alert.unsaved.is_empty())
+            (id, saved, alert.unsaved().is_empty())
         })?;
         if let Some(alert) = alert.filter(|_| self.options.events.is_some()) {
             let ids = people.into_iter().filter_map(|it| self.roster.id(it));
@@ -234,7 +245,7 @@ impl Worker {
             };
             self.outbox.count(number, &alert);
             let alert = self.doubt_if_restored(number, alert)?;
-            if alert.state == State::Queued {
+            if alert.state() == State::Queued {
                 self.resume(number, alert)?;
             }
         }
@@ -249,14 +260,12 @@ impl Worker {
     /// took no writes. Nor can a new device while the old one is still listed, since that sends what is due.
     fn doubt_if_restored(&mut self, number: u32, alert: Stored) -> Result<Stored, Error> {
         let now_ms = self.clock.wall_ms();
-        let is_to_come = alert.state == State::Scheduled && alert.send_ms > now_ms;
-        let is_hers_alone = is_to_come
-            && self.listing.joined_ms(now_ms).is_some()
-            && !self.is_unsettled(number, &alert);
-        if is_hers_alone && !alert.unsure.is_empty() {
+        let is_to_come = alert.state() == State::Scheduled && alert.send_ms > now_ms;
+        let is_hers_alone = is_to_come && !self.is_unsettled(number, &alert);
+        if is_hers_alone && !alert.unsure().is_empty() {
             self.outbox.doubts.forget(number);
             return self.outbox.change(&self.store, number, |alert| {
-                alert.unsure.clear();
+                alert.replan(|it| it.doubted.clear());
                 alert.clone()
             });
         }
@@ -266,10 +275,7 @@ impl Worker {
         }
         let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
         let alert = self.outbox.change(&self.store, number, |alert| {
-            if alert.state == State::Scheduled {
-                alert.address(audience | &alert.recipients);
-            }
-            alert.unsure = alert.unsaved.clone();
+            alert.doubt(audience);
             alert.clone()
         })?;
         self.outbox.doubts.handle_forgotten(number, &alert);
@@ -277,19 +283,15 @@ impl Worker {
     }
 
     pub(super) fn resume(&mut self, number: u32, mut alert: Stored) -> Result<(), Error> {
-        let gone = self.roster.unreachable(&alert.unsaved);
+        let gone = self.roster.unreachable(alert.unsaved());
         if !gone.is_empty() {
-            let shown = (self.outbox.doubts).lasting_among(number, &gone & &alert.unsure);
+            let shown = (self.outbox.doubts).lasting_among(number, &gone & alert.unsure());
             alert = self.outbox.change(&self.store, number, |alert| {
-                alert.former |= shown;
-                alert.recipients -= &gone;
-                alert.unsaved -= &gone;
-                alert.unsure -= &gone;
-                alert.dropped += gone.len();
+                alert.progress(|it| it.drop_people(&gone, shown));
                 alert.clone()
             })?;
         }
-        match (alert.recipients.is_empty(), alert.unsaved.is_empty()) {
+        match (alert.recipients().is_empty(), alert.unsaved().is_empty()) {
             (true, _) => self.end_unaddressed(number, &alert)?,
             (_, true) => self.end(number, State::Saved)?,
             _ if self.dispatch.paused => {}

@@ -50,15 +50,15 @@ impl Worker {
         };
         let reached_ms = self.clock.certified().map(|it| it.reached_ms());
         let is_wanted = |it: &Stored| {
-            matches!(it.state, State::Queued | State::Saved)
+            matches!(it.state(), State::Queued | State::Saved)
                 && it
-                    .ended_ms
+                    .ended_ms()
                     .is_none_or(|ended_ms| ended_ms + CLOCK_SLACK_MS >= since_ms)
                 && (it.expires_ms).is_none_or(|expires_ms| Some(expires_ms) > reached_ms)
         };
         let mut void = Vec::new();
         self.store.scan(0, |number, alert: Option<Stored>| {
-            let saved = alert.filter(is_wanted).map(|it| it.recipients - it.unsaved);
+            let saved = alert.filter(is_wanted).map(|it| it.saved());
             let people: RoaringBitmap = saved.into_iter().flatten().filter(is_there).collect();
             void.extend((!people.is_empty()).then_some((number, people)));
             ControlFlow::Continue(())
@@ -71,9 +71,12 @@ impl Worker {
                 continue;
             }
             let alert = self.outbox.change(&self.store, number, |alert| {
-                alert.unsure |= &people;
-                alert.unsaved |= people;
-                (alert.state, alert.ended_ms, alert.express) = (State::Queued, None, false);
+                alert.progress(|it| {
+                    it.unsure |= &people;
+                    it.unsaved |= people;
+                    it.express = false;
+                });
+                alert.end = None;
                 alert.clone()
             })?;
             self.outbox.doubts.handle_reopened(number, &alert);

@@ -26,7 +26,7 @@ impl Worker {
         for number in self.outbox.open.numbers.clone() {
             if let Some(alert) = self
                 .queued(number)?
-                .filter(|it| !it.unsaved.is_disjoint(lost))
+                .filter(|it| !it.unsaved().is_disjoint(lost))
             {
                 let places = |it| {
                     [
@@ -34,7 +34,8 @@ impl Worker {
                         changes.former_buckets.get(&it).copied(),
                     ]
                 };
-                let buckets = BTreeSet::from_iter(alert.unsaved.iter().flat_map(places).flatten());
+                let buckets =
+                    BTreeSet::from_iter(alert.unsaved().iter().flat_map(places).flatten());
                 (self.dispatch.sender).abandon(alert.id, &buckets, self.clock.wall_ms());
                 self.outbox.held.remove(&number);
                 outdated.insert(number);
@@ -58,7 +59,7 @@ impl Worker {
                 continue;
             };
             let stale = match changes.has_new_roles {
-                true => alert.unsaved,
+                true => alert.unsaved().clone(),
                 false => self.changed_texts(&alert, changes)?,
             };
             if !stale.is_empty() {
@@ -84,7 +85,7 @@ impl Worker {
             let Some(alert) = self.queued(number)?.filter(|_| !self.dispatch.paused) else {
                 continue;
             };
-            let (people, sender) = (people & &alert.unsaved, &mut self.dispatch.sender);
+            let (people, sender) = (people & alert.unsaved(), &mut self.dispatch.sender);
             let was_read = |(bucket, people): &(Bucket, Vec<u32>)| {
                 let unread = sender.unread(alert.id, *bucket).map(|it| it.person);
                 !RoaringBitmap::from_iter(people).is_subset(&unread.collect())
@@ -116,8 +117,8 @@ impl Worker {
             .map(Template::parse)
             .collect::<Result<_, _>>()?;
         let mut changed = RoaringBitmap::new();
-        for number in &changes.details & &alert.unsaved {
-            let template = &templates[alert.readers.text_of(number)];
+        for number in &changes.details & alert.unsaved() {
+            let template = &templates[alert.readers().text_of(number)];
             let text = |it: Person| template.fill(&self.roster.roles.expand(it));
             let before = changes.former_details.get(&number).cloned().map(text);
             let now = unless_damaged(rows::record(&self.store, number))?.map(|it| text(it.person));
@@ -142,6 +143,6 @@ impl Worker {
             return Ok(None);
         }
         let alert = unless_damaged(self.outbox.read(&self.store, number))?;
-        Ok(alert.filter(|it| it.state == State::Queued))
+        Ok(alert.filter(|it| it.state() == State::Queued))
     }
 }

@@ -58,11 +58,11 @@ impl Worker {
     /// Starts a queued alert's tries afresh, or lets one go that waits after a [handover](super::handover).
     pub fn renew(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, alert) = self.outbox.find(&self.store, id)?;
-        if self.outbox.undecided.contains(&(alert.send_ms, number)) {
-            self.adopt(number, &alert)?;
+        if alert.id == id && self.outbox.undecided.contains(&(alert.send_ms, number)) {
+            self.adopt(number)?;
             return self.alert(id);
         }
-        if alert.state != State::Queued {
+        if alert.state() != State::Queued {
             let reason = "only an alert that is being sent can be renewed";
             return Err(Error::Conflict(reason.into()));
         }
@@ -123,7 +123,7 @@ impl Worker {
             if self.outbox.has(&self.store, number)?
                 && let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))?
             {
-                let is_stopped = matches!(alert.state, State::Cancelled | State::Replaced);
+                let is_stopped = matches!(alert.state(), State::Cancelled | State::Replaced);
                 let until_ms = (is_stopped || alert.is_notice).then_some(0);
                 holders.push(((number, alert.id), until_ms.or(self.lapse_ms(&alert))));
             }
@@ -154,14 +154,6 @@ impl Worker {
         if let Some(forecast) = forecast.filter(|_| status.state == State::Queued) {
             (status.expected_ms, status.slowed) = (Some(forecast.offered_ms), forecast.is_slowed);
         }
-        let due = (status.send_ms, 0)..=(status.send_ms, u32::MAX);
-        let is_it = |it: &(u64, u32)| {
-            self.outbox
-                .read(&self.store, it.1)
-                .is_ok_and(|it| it.id == status.alert)
-        };
-        status.slowed |= self.outbox.undecided.range(due).any(is_it);
-        status.send_ms = self.renewed_ms(status.alert).unwrap_or(status.send_ms);
     }
 
     fn for_each_queued(
@@ -170,7 +162,7 @@ impl Worker {
     ) -> Result<(), Error> {
         for number in self.outbox.open.numbers.clone() {
             let alert = unless_damaged(self.outbox.read(&self.store, number))?;
-            if let Some(alert) = alert.filter(|it| it.state == State::Queued) {
+            if let Some(alert) = alert.filter(|it| it.state() == State::Queued) {
                 visit(self, number, &alert)?;
             }
         }
@@ -250,7 +242,7 @@ impl Worker {
 
 /// An alert that goes as it is accepted, or is renewed, starts at the very time that it is booked for.
 pub(super) fn opening(alert: &Stored, send_ms: u64) -> Opening {
-    match !alert.urgent && send_ms == alert.send_ms && alert.started_ms != Some(send_ms) {
+    match !alert.urgent && send_ms == alert.send_ms && alert.started_ms() != Some(send_ms) {
         true => Opening::Scheduled,
         false => Opening::Prompt,
     }

@@ -113,7 +113,7 @@ impl Worker {
     /// Erases these alerts, or none if one is still open.
     pub fn erase(&mut self, ids: &[AlertId]) -> Result<u64, Error> {
         let find = |id: &AlertId| match self.outbox.find(&self.store, *id)? {
-            (_, alert) if alert.state.is_open() => Err(Error::Conflict(format!(
+            (_, alert) if alert.is_open() => Err(Error::Conflict(format!(
                 "alert {id} has not ended; cancel it first"
             ))),
             found => Ok(found),

@@ -44,9 +44,9 @@ impl Worker {
             }
             let mut now = self.checker().looked_up(&alert)?;
             // It has yet to start.
-            now.left_out = alert.left_out;
+            now.left_out = alert.left_out.clone();
             if is_named {
-                now.address(alert.recipients);
+                now.replan(|it| it.expected = alert.recipients().clone());
             }
             self.outbox.change(&self.store, number, |it| *it = now)?;
         }

@@ -241,6 +241,11 @@ fn confirm(preview: &Preview) -> Result<()> {
 impl Send {
     fn draft(&self, client: &Client) -> Result<Draft> {
         let original = self.corrects.map(|it| status(client, it)).transpose()?;
+        let newest = original.as_ref().and_then(|it| it.to_correct);
+        let original = newest
+            .map(|it| status(client, it))
+            .transpose()?
+            .or(original);
         // Spelled out, so that a key from release 0.3 still finds the same draft.
         let kind = self.kind.or(original.as_ref().map(|it| it.kind));
         let texts = self.whom.texts(None)?;

@@ -148,12 +148,6 @@ fn restore(dir: &Path, from: &Path, new_device: bool) -> Result<()> {
         );
     }
     println!("Restored. {}", backup_date(restored.backup_ms));
-    if !restored.expired.is_empty() {
-        println!(
-            "It was made from a disk that could not be written. These alerts were due, and now expire unsent, since phones could show them above a later correction. Send a new alert for each that is still needed:"
-        );
-        restored.expired.iter().for_each(|id| println!("  {id}"));
-    }
     println!(
         "Start the agent with `lantern org run`. It sends nothing until you have reviewed the restore, in the console or with `lantern org review`."
     );

@@ -143,6 +143,9 @@ pub fn alert(status: &AlertStatus) -> String {
             .then(|| format!("Up to {} more may have it.", status.may_have)),
         status.corrects.map(|it| format!("It corrects {it}.")),
         status.corrected_by.map(|it| format!("Corrected by {it}.")),
+        (status.correction.filter(|it| status.corrected_by != Some(*it)))
+            .map(|it| format!("Its correction {it} is not saved for anyone.")),
+        (status.uncorrected > 0).then(|| format!("{} may have it with no correction.", count(status.uncorrected))),
         status.sent_by.as_ref().map(|it| format!("Sent by {it}.")),
     ];
     let notes = notes

@@ -129,7 +129,7 @@ fn a_series_of_corrections_is_urgent_in_order_and_known_by_its_first_alert() {
     bench.drain();
     let status = bench.alert(unsent);
     assert_eq!(
-        (status.state, status.corrected_by),
+        (status.state, status.correction),
         (State::Replaced, Some(south))
     );
     let last = bench.sent(correction(north, "stay"));
@@ -280,8 +280,8 @@ fn a_correction_is_a_plain_alert_for_those_who_get_it_in_the_originals_place() {
 }
 
 #[test]
-fn a_correction_names_an_original_that_a_backup_can_still_send() {
-    for (is_stopped, is_old) in [(true, false), (false, false), (false, true)] {
+fn a_correction_marks_an_original_that_a_backup_sends_later() {
+    for is_stopped in [true, false] {
         let mut bench = Bench::new(20);
         let (wrong, mut backup) = (bench.sent(to_all("wrong")), Vec::new());
         if is_stopped {
@@ -291,14 +291,6 @@ fn a_correction_names_an_original_that_a_backup_can_still_send() {
             std::io::copy(&mut file, &mut backup).unwrap();
         } else {
             backup = bench.backup().unwrap();
-        }
-        if is_old {
-            // As release 0.4.0 left it.
-            (bench
-                .worker()
-                .store
-                .delete::<crate::outbox::series::Copied>(0..=0))
-            .unwrap();
         }
         bench.restart();
         bench.sent(correction(wrong, "right"));
@@ -312,7 +304,7 @@ fn a_correction_names_an_original_that_a_backup_can_still_send() {
         bench.worker().confirm(decisions).unwrap();
         bench.drain();
         assert_eq!(bench.texts("0"), ["right", "wrong"]);
-        assert_eq!(bench.phones["0"].inbox[0].corrects, Some(wrong));
+        assert_eq!(bench.unmarked("0"), ["right"]);
     }
 }
 

@@ -202,21 +202,17 @@ fn restore_to_send(bench: &mut Bench, backup: &[u8]) {
 }
 
 #[test]
-#[should_panic(expected = "open bug: unnoted-correction")]
-fn an_alert_that_a_restore_expired_can_be_corrected_at_once() {
+fn an_alert_from_such_a_backup_can_be_corrected_at_once() {
     let mut bench = Bench::new(20);
     let wrong = bench.sent(to_all("wrong"));
     let backup = unnoted_backup(&mut bench);
     restore_to_send(&mut bench, &backup);
-    let draft = correction(wrong, "right");
-    if let Err(error) = bench.worker().accept(vec![draft]).remove(0) {
-        assert!(error.to_string().contains("would expire"), "{error}");
-        panic!("open bug: unnoted-correction");
-    }
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    assert!((bench.phones.keys()).all(|id| bench.unmarked(id) == ["right"]));
 }
 
 #[test]
-#[should_panic(expected = "open bug: unnoted-correction")]
 fn a_queued_correction_goes_from_a_backup_that_its_store_could_not_note() {
     let mut bench = Bench::new(20);
     let wrong = bench.sent(to_all("wrong"));
@@ -226,11 +222,11 @@ fn a_queued_correction_goes_from_a_backup_that_its_store_could_not_note() {
     restore_to_send(&mut bench, &backup);
     bench.drain();
     let phones = bench.phones_with("right");
-    assert_eq!(phones, 20, "open bug: unnoted-correction");
+    assert_eq!(phones, 20);
 }
 
 #[test]
-fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corrected() {
+fn a_backup_that_its_store_could_not_note_sends_no_old_text_unmarked() {
     let mut bench = Bench::new(20);
     let to_come = bench.sent(later(to_all("to come"), 3_600_000));
     let wrong = bench.sent(to_all("wrong"));
@@ -239,13 +235,13 @@ fn a_backup_that_its_store_could_not_note_sends_nothing_that_may_have_been_corre
     bench.drain();
     restore_to_send(&mut bench, &backup);
     bench.drain();
-    assert_eq!(bench.texts("0"), ["right"]);
+    assert!((bench.phones.keys()).all(|id| bench.unmarked(id) == ["right"]));
     let states = [wrong, to_come].map(|it| bench.alert(it).state);
-    assert_eq!(states, [crate::State::Expired, crate::State::Scheduled]);
+    assert_eq!(states, [crate::State::Saved, crate::State::Scheduled]);
     assert_eq!(bench.alert(to_come).expires_ms, None);
     bench.sent(correction(wrong, "again"));
     bench.drain();
-    assert_eq!(bench.phones_with("again"), 20);
+    assert!((bench.phones.keys()).all(|id| bench.unmarked(id) == ["again"]));
 }
 
 /// The old store runs on after the restore, and corrects an alert that has started meanwhile.
@@ -276,16 +272,16 @@ fn successor_sends_the_old_text_unmarked(back_up: fn(&mut Bench) -> Vec<u8>) -> 
     bench.worker().confirm(decisions).unwrap();
     bench.round(|_| true);
     bench.drain();
-    bench.phones_with("wrong") > 0 && bench.phones["0"].inbox[0].corrects != Some(wrong)
+    assert_eq!(bench.phones_with("wrong"), 20);
+    (bench.phones.keys()).any(|id| bench.unmarked(id) != ["right"])
 }
 
 #[test]
-#[should_panic(expected = "open bug: unnoted-backup")]
 fn a_correction_marks_what_falls_due_after_an_unnoted_backup_is_restored() {
     let noted = |bench: &mut Bench| bench.backup().unwrap();
     assert!(!successor_sends_the_old_text_unmarked(noted));
     let is_unmarked = successor_sends_the_old_text_unmarked(unnoted_backup);
-    assert!(!is_unmarked, "open bug: unnoted-backup");
+    assert!(!is_unmarked);
 }
 
 #[test]

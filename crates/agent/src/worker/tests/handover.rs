@@ -10,7 +10,7 @@ use super::*;
 use crate::worker::clock::SKIPPED_MS;
 use crate::{AlertId, Decisions, State};
 
-/// Between events. Plans take effect, and the alert falls due, at different times between two.
+/// Between events. The alert falls due between two.
 const STEP_MS: u64 = 600_000;
 const STEPS: u64 = 6;
 
@@ -24,11 +24,10 @@ enum Successor {
 
 #[derive(Clone, Copy, Debug)]
 enum Event {
-    /// Puts the takeover off or brings it forward, to so many steps and a half from now.
-    Plan(u64),
-    Withdraw,
-    /// Publishes a takeover whose time was half a step ago.
-    PublishLate,
+    /// The administrator lists the new device.
+    Replace,
+    /// The same, signed half a step before it is published.
+    ReplaceLate,
     Turn(Successor),
     Edit,
     Correct,
@@ -38,11 +37,9 @@ enum Event {
     Wait,
 }
 
-const EVENTS: [Event; 12] = [
-    Event::Plan(0),
-    Event::Plan(1),
-    Event::Withdraw,
-    Event::PublishLate,
+const EVENTS: [Event; 10] = [
+    Event::Replace,
+    Event::ReplaceLate,
     Event::Turn(Successor::Off),
     Event::Turn(Successor::Alone),
     Event::Turn(Successor::Linked),
@@ -63,10 +60,8 @@ struct Handover {
     inherited: (AlertId, u64),
     /// Its newest version here, and that one's text.
     newest: (AlertId, String),
-    /// She heard of the newest plan before its time.
-    knows_plan: bool,
-    /// If she did not, when she first saw that she had taken over.
-    unsure_until_ms: Option<u64>,
+    /// When she first saw that she had taken over.
+    first_receipt_ms: Option<u64>,
     is_renewed: bool,
     is_cancelled: bool,
     story: Vec<String>,
@@ -98,8 +93,7 @@ impl Handover {
             successor: Successor::Linked,
             inherited: (id, bench.alert(id).send_ms),
             newest: (id, "inherited".into()),
-            knows_plan: false,
-            unsure_until_ms: None,
+            first_receipt_ms: None,
             is_renewed: false,
             is_cancelled: false,
             story: vec![format!("due in {} min", wait_ms / 60_000)],
@@ -116,10 +110,9 @@ impl Handover {
     /// Returns whether it was possible, and was not refused.
     fn act(&mut self, event: Event) -> bool {
         let is_done = match event {
-            Event::Plan(_) | Event::Withdraw | Event::PublishLate if self.is_listed(now()) => false,
-            Event::Plan(steps) => self.plan(Some(now() + steps * STEP_MS + STEP_MS / 2)),
-            Event::PublishLate => SKIPPED_MS.get() > 0 && self.plan(Some(now() - STEP_MS / 2)),
-            Event::Withdraw => self.plan(None),
+            Event::Replace | Event::ReplaceLate if self.is_listed(now()) => false,
+            Event::Replace => self.replace(now()),
+            Event::ReplaceLate => SKIPPED_MS.get() > 0 && self.replace(now() - STEP_MS / 2),
             Event::Turn(to) => self.turn(to),
             Event::Wait => {
                 self.run();
@@ -137,22 +130,12 @@ impl Handover {
         is_done
     }
 
-    fn plan(&mut self, takeover_ms: Option<u64>) -> bool {
-        self.knows_plan = false;
-        let first = self.directories.version(1).unwrap().clone();
-        let mut sign = |time_ms: u64, card| {
-            let mut next = first.taking_effect(first.settings.round_at(time_ms));
-            next.organizers[0].card = card;
-            let next = self.directories.latest().successor_with(next);
-            (self.directories).add(next.sign(&self.bench.local.federation).unwrap())
-        };
-        if takeover_ms.is_none_or(|it| it > now()) {
-            sign(now(), first.organizers[0].card).unwrap();
-        }
-        if let Some(time_ms) = takeover_ms {
-            sign(time_ms, self.device.card()).unwrap();
-        }
-        true
+    fn replace(&mut self, time_ms: u64) -> bool {
+        let first = self.directories.latest();
+        let mut next = first.successor(first.settings.round_at(time_ms));
+        next.organizers[0].card = self.device.card();
+        let next = next.sign(&self.bench.local.federation).unwrap();
+        self.directories.add(next).unwrap()
     }
 
     fn turn(&mut self, to: Successor) -> bool {
@@ -170,9 +153,8 @@ impl Handover {
             for next in self.directories.iter().skip(known as usize) {
                 self.bench.worker().hear(Notice::Directory(next.clone()));
             }
-            self.knows_plan |= !self.is_listed(now());
-            if !self.knows_plan {
-                self.unsure_until_ms.get_or_insert(now());
+            if self.is_listed(now()) {
+                self.first_receipt_ms.get_or_insert(now());
             }
             let in_force = self.directories.at_time(now()).clone();
             self.bench.round = (self.bench.round).max(in_force.settings.round_at(now()));
@@ -214,11 +196,11 @@ impl Handover {
 
     /// She takes over first, if she has yet to.
     fn judge(&mut self) {
-        for event in [Event::Plan(0), Event::Turn(Successor::Linked), Event::Wait] {
+        for event in [Event::Replace, Event::Turn(Successor::Linked), Event::Wait] {
             self.act(event);
         }
         let (id, due_ms) = self.inherited;
-        let may_have_gone = !self.is_listed(due_ms) || Some(due_ms) < self.unsure_until_ms;
+        let may_have_gone = Some(due_ms) < self.first_receipt_ms;
         let inbox = self.bench.phones["0"].inbox.clone();
         for it in &inbox {
             let is_known = it.id == id && self.is_renewed || it.corrects == Some(id);
@@ -260,7 +242,6 @@ impl Handover {
 /// Judges `order`, and every way to go on from it. An event that did nothing leads to no new order.
 fn judge_all(order: &[Event], more: usize) -> usize {
     let mut handover = Handover::new(0);
-    handover.act(Event::Plan(0));
     handover.run();
     let is_new = order.iter().all(|it| {
         let is_done = handover.act(*it);
@@ -276,7 +257,7 @@ fn judge_all(order: &[Event], more: usize) -> usize {
 
 #[test]
 fn in_every_short_order_of_a_handover_an_alert_goes_once_and_can_be_corrected() {
-    let length = std::env::var("LANTERN_ORDER_LENGTH").map_or(3, |it| it.parse().unwrap());
+    let length = std::env::var("LANTERN_ORDER_LENGTH").map_or(4, |it| it.parse().unwrap());
     std::thread::scope(|scope| {
         for first in EVENTS {
             scope.spawn(move || println!("{first:?}: {} orders", judge_all(&[first], length - 1)));
@@ -290,12 +271,11 @@ fn so_it_does_in_long_random_orders() {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut handover = Handover::new(rng.random_range(0..STEPS));
         handover.story.push(format!("seed {seed}"));
-        handover.act(Event::Plan(rng.random_range(0..STEPS)));
         handover.run();
         for _ in 0..STEPS {
             for _ in 0..4 {
                 match EVENTS[rng.random_range(0..EVENTS.len())] {
-                    Event::Plan(_) => _ = handover.act(Event::Plan(rng.random_range(0..STEPS))),
+                    Event::Replace | Event::ReplaceLate if rng.random_bool(0.6) => {}
                     Event::Wait => handover.run(),
                     // It leaves little to judge.
                     Event::Cancel if rng.random_bool(0.5) => {}

@@ -15,6 +15,7 @@ mod outbox;
 mod phones;
 mod renamings;
 mod restore;
+mod revisions;
 mod room;
 mod roster;
 mod slices;

@@ -291,32 +291,6 @@ fn a_successor_sends_what_fell_due_under_the_old_device_only_if_she_renews_it() 
 }
 
 #[test]
-fn what_she_renews_before_the_takeover_goes_at_the_takeover() {
-    let mut bench = Bench::new(1);
-    let id = bench.sent(later(to_all("hall"), 3_600_000));
-    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
-    restore(&mut bench, &backup, Some(&device));
-    let decisions = Decisions {
-        send: vec![id],
-        ..Decisions::default()
-    };
-    bench.worker().confirm(decisions).unwrap();
-    let mut next = (bench.local.directory).successor(Round(bench.round.0 + 1000));
-    next.organizers[0].card = device.card();
-    let takeover_ms = next.settings.round_start_ms(next.activation);
-    bench.publish_directory(next);
-    std::thread::sleep(Duration::from_millis(5));
-    bench.bring_forward(id);
-    bench.worker().clock.handle_receipt(now_ms());
-    bench.work();
-    assert!(bench.alert(id).slowed);
-    bench.worker().renew(id).unwrap();
-    bench.work();
-    let alert = bench.alert(id);
-    assert_eq!((alert.slowed, alert.send_ms), (false, takeover_ms));
-}
-
-#[test]
 fn a_successor_can_edit_only_what_the_old_device_will_not_send() {
     let mut bench = Bench::new(1);
     let [before, after] = [600_000, 36_000_000].map(|ms| bench.sent(later(to_all("hall"), ms)));
@@ -493,19 +467,6 @@ fn so_has_one_that_she_cancels_before_the_next_plan() {
 }
 
 #[test]
-fn a_renewed_alert_goes_at_a_takeover_that_was_brought_forward() {
-    let (mut bench, device, id) = successor(3_600_000);
-    plan_takeover(&mut bench, &device, backups::DAY_MS);
-    fall_due(&mut bench, id);
-    bench.worker().renew(id).unwrap();
-    withdraw_plans(&mut bench);
-    list(&mut bench, Some(&device));
-    bench.round(|_| true);
-    bench.drain();
-    assert_eq!(bench.texts("0"), ["Monday"]);
-}
-
-#[test]
 fn nothing_takes_an_inherited_alerts_place_while_the_takeover_can_be_put_off_past_it() {
     let (mut bench, device, id) = successor(36_000_000);
     plan_takeover(&mut bench, &device, 3_600_000);
@@ -591,9 +552,10 @@ fn a_successors_own_backup_from_before_the_takeover_keeps_what_she_may_have_sent
 }
 
 #[test]
-fn a_new_device_sends_what_fell_due_after_the_old_one_was_revoked() {
-    let (bench, _) = taken_over(true);
-    assert_eq!(bench.texts("0"), ["overdue", "between", "after"]);
+fn what_fell_due_after_the_old_device_was_revoked_waits_too() {
+    let (mut bench, between) = taken_over(true);
+    assert_eq!(bench.texts("0"), ["overdue", "after"]);
+    assert!(bench.alert(between).slowed);
 }
 
 #[test]

@@ -93,10 +93,25 @@ impl Bench {
         self.work();
     }
 
+    /// The texts that her phone does not mark as corrected. See `keeper/inbox.rs` of the phone.
+    pub fn unmarked(&self, id: &str) -> Vec<&str> {
+        let inbox = &self.phones[id].inbox;
+        let stands = |it: &&Content| inbox.iter().all(|other| !is_marked_by(it, other));
+        let mut seen = HashSet::new();
+        let standing = inbox.iter().filter(stands).filter(|it| seen.insert(it.id));
+        standing.map(|it| it.text.as_str()).collect()
+    }
+
     pub fn notices(&self, label: &str) -> Vec<(lantern_notification::Notice, &str)> {
         let notices = self.phones[label].notices.iter();
         notices.map(|it| (it.notice.unwrap(), &*it.text)).collect()
     }
+}
+
+/// By their stems and revisions alone, whatever either names.
+pub fn is_marked_by(old: &Content, new: &Content) -> bool {
+    let place = |it: &Content| (it.revision_ms.unwrap_or(it.sent_ms), it.sent_ms);
+    old.id != new.id && old.id.stem() == new.id.stem() && place(old) < place(new)
 }
 
 /// Whatever her name, she is the same person.

@@ -19,17 +19,17 @@ use roster::Roster;
 
 const SCHEDULED: u32 = 0;
 
-type Id = String;
-type People = RoaringBitmap;
-type ByName = BTreeMap<String, People>;
+pub(super) type Id = String;
+pub(super) type People = RoaringBitmap;
+pub(super) type ByName = BTreeMap<String, People>;
 type Filter = (String, Vec<String>);
-type Texts = (String, Vec<(Vec<String>, String)>);
-type Wait = Option<(lantern_protocol::Hash, u64, u64)>;
-type Place = (Option<u32>, Option<u32>, bool, People);
-type Threads = (Option<Id>, Vec<(Option<Id>, People)>);
+pub(super) type Texts = (String, Vec<(Vec<String>, String)>);
+pub(super) type Wait = Option<(lantern_protocol::Hash, u64, u64)>;
+pub(super) type Place = (Option<u32>, Option<u32>, bool, People);
+pub(super) type Threads = (Option<Id>, Vec<(Option<Id>, People)>);
 
 #[derive(Serialize, Deserialize)]
-enum To {
+pub(super) enum To {
     Everyone,
     Group(String),
     People(Vec<String>),
@@ -38,7 +38,7 @@ enum To {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Mix {
+pub(super) struct Mix {
     taken_in: (bool, [Vec<String>; 2]),
     only: Vec<Filter>,
     except_groups: Vec<String>,

@@ -224,14 +224,14 @@ impl Life {
                 earlier.phase = Phase::Stopped;
             }
         }
-        if let Some(first) = before.corrected_by {
+        if let Some(first) = before.correction {
             let first = self.bench.alert(first);
             // It may have gone to people whom this one is not for.
             let theirs = self.model.alerts.get(&first.text).map(|it| &it.allowed);
             let is_wider = theirs.is_none_or(|it| *it != original.allowed)
                 || first.corrects != Some(original.id);
             self.require(
-                first.corrected_by.is_some() || is_wider,
+                first.correction.is_some() || is_wider,
                 "a second correction did not mark the first",
             );
         }

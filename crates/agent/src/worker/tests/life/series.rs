@@ -63,6 +63,7 @@ impl Series {
                     life.bench.restart();
                 }
             }
+            life.judge_statuses();
         }
         for version in (0..life.versions.len()).rev() {
             life.time_passes(version);
@@ -199,17 +200,30 @@ impl Series {
         }
     }
 
+    /// No status may say that a version is corrected unless a phone has what corrects it.
+    fn judge_statuses(&mut self) {
+        for version in 0..self.versions.len() {
+            let id = self.versions[version].id;
+            let by = self
+                .state(version)
+                .and_then(|_| self.bench.alert(id).corrected_by);
+            let is_shown = |by| (0..PEOPLE).any(|human| self.inbox(human).any(|it| it.1.id == by));
+            self.require(
+                by.is_none_or(is_shown),
+                &format!("no phone has {version}'s correction"),
+            );
+        }
+    }
+
     fn judge(&mut self) {
+        self.judge_statuses();
         (0..self.versions.len()).for_each(|it| self.judge_reach(it));
         for human in 0..PEOPLE {
             let Some((newest, last)) = self.inbox(human).max_by_key(|it| it.0) else {
                 continue;
             };
-            // As a phone orders them.
-            let thread = |it: &Content| it.corrects.unwrap_or(it.id);
-            let place = |it: &Content| (it.corrects.is_some(), it.sent_ms, it.id);
             for (version, content) in self.inbox(human) {
-                let is_marked = thread(content) == thread(last) && place(content) < place(last);
+                let is_marked = is_marked_by(content, last);
                 let breach = format!("{human}'s phone does not mark {version} by {newest}");
                 self.require(version == newest || is_marked, &breach);
                 let is_meant = self.versions[version]

@@ -1,0 +1,189 @@
+//! Edits and corrections keep an alert's stem, and the last written is right, whichever store sends it.
+
+use rand::RngExt;
+
+use super::restore::restored;
+use super::steps::*;
+use super::*;
+use crate::worker::clock::SKIPPED_MS;
+use crate::{AlertDecision, AlertId, Decisions, Kind, State};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Switches to the other folder, and sends all that a review lists.
+fn switch(bench: &mut Bench, other: &mut TempDir) {
+    bench.worker().flush();
+    bench.worker = None;
+    std::mem::swap(&mut bench.dir, other);
+    bench.restart();
+    if bench.worker().review().unwrap().is_some() {
+        let decisions = Decisions {
+            other_alerts: Some(AlertDecision::Send),
+            ..Decisions::default()
+        };
+        bench.worker().confirm(decisions).unwrap();
+    }
+}
+
+fn edited(bench: &mut Bench, id: AlertId, draft: Draft) -> Result<AlertId, Error> {
+    let edit = Submission::edit(id, draft);
+    Ok(bench.worker().accept(vec![edit]).remove(0)?.alert)
+}
+
+#[test]
+fn in_any_life_of_two_stores_that_revise_one_alert_the_last_written_text_alone_stands() {
+    for seed in super::life::seeds("0..40") {
+        SKIPPED_MS.set(0);
+        let (mut bench, mut rng) = (Bench::new(3), StdRng::seed_from_u64(seed));
+        let first = bench.sent(later(to_all("0"), HOUR_MS * rng.random_range(0..2)));
+        let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+        let mut newest = [first; 2];
+        for step in 1..14 {
+            SKIPPED_MS.set(SKIPPED_MS.get() + 1_000);
+            let (id, text) = (newest[0], step.to_string());
+            match rng.random_range(0..6) {
+                0 | 1 => {
+                    switch(&mut bench, &mut other);
+                    newest.reverse();
+                }
+                2 => newest[0] = edited(&mut bench, id, to_all(&text)).unwrap_or(id),
+                3 => newest[0] = bench.send(correction(id, &text)).map_or(id, |it| it.alert),
+                4 => bench.round(|_| true),
+                _ => bench.drain_after(id),
+            }
+        }
+        for id in newest {
+            bench.drain_after(id);
+            switch(&mut bench, &mut other);
+        }
+        for id in bench.phones.keys() {
+            let last = bench
+                .texts(id)
+                .into_iter()
+                .max_by_key(|it| it.parse::<u32>().unwrap());
+            assert_eq!(bench.unmarked(id), [last.unwrap()], "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_revision_rises_although_the_clock_has_gone_back() {
+    SKIPPED_MS.set(HOUR_MS);
+    let mut bench = Bench::new(1);
+    let wrong = bench.sent(to_all("wrong"));
+    bench.drain();
+    SKIPPED_MS.set(0);
+    bench.stop_and_start();
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    assert_eq!(bench.unmarked("0"), ["right"]);
+}
+
+#[test]
+fn a_member_cannot_tell_an_edited_alert_from_one_that_was_written_then() {
+    let mut bench = Bench::new(1);
+    let mut id = bench.sent(later(to_all("draft"), HOUR_MS));
+    for _ in 0..5 {
+        SKIPPED_MS.set(SKIPPED_MS.get() + 60_000);
+        id = edited(&mut bench, id, to_all("draft")).unwrap();
+    }
+    SKIPPED_MS.set(SKIPPED_MS.get() + 60_000);
+    let from_ms = bench.worker().clock.now_ms();
+    edited(&mut bench, id, to_all("edited")).unwrap();
+    let last = bench.sent(later(to_all("new"), HOUR_MS));
+    let written = from_ms..=bench.worker().clock.now_ms();
+    bench.drain_after(last);
+    assert_eq!(bench.unmarked("0").len(), 2);
+    for it in &bench.phones["0"].inbox {
+        assert!(it.corrects.is_none() && written.contains(&it.revision_ms.unwrap()));
+    }
+}
+
+#[test]
+fn no_two_versions_share_an_id_and_a_repeated_edit_makes_none() {
+    let mut bench = Bench::new(1);
+    let mut ids = vec![bench.sent(later(to_all("0"), HOUR_MS))];
+    for step in 1..600 {
+        let (old, draft) = (ids[step - 1], to_all(&(step % 2).to_string()));
+        ids.push(edited(&mut bench, old, draft.clone()).unwrap());
+        assert_eq!(edited(&mut bench, old, draft).unwrap(), ids[step]);
+    }
+    assert!(ids.iter().all(|it| it.stem() == ids[0].stem()));
+    assert_eq!(HashSet::<_>::from_iter(&ids).len(), ids.len());
+}
+
+#[test]
+fn an_alert_is_corrected_only_once_a_correction_is_saved_for_someone() {
+    let mut bench = Bench::new(5);
+    let wrong = bench.sent(to_all("wrong"));
+    bench.drain();
+    let stands = |bench: &mut Bench| {
+        let it = bench.alert(wrong);
+        (it.correction, it.corrected_by, it.last_word, it.uncorrected)
+    };
+    assert_eq!(stands(&mut bench), (None, None, wrong, 0));
+    let first = bench.sent(correction(wrong, "first"));
+    assert_eq!(stands(&mut bench), (Some(first), None, first, 5));
+    let second = bench.sent(correction(first, "second"));
+    assert_eq!(stands(&mut bench), (Some(second), None, second, 5));
+    bench.worker().cancel(second).unwrap();
+    assert_eq!(stands(&mut bench), (None, None, wrong, 5));
+    assert_eq!(bench.alert(first).corrected_by, None);
+
+    let right = bench.sent(correction(wrong, "right"));
+    bench.drain();
+    assert_eq!(stands(&mut bench), (Some(right), Some(right), right, 0));
+    let unsent = bench.sent(correction(wrong, "unsent"));
+    bench.worker().cancel(unsent).unwrap();
+    assert_eq!(stands(&mut bench), (Some(right), Some(right), right, 0));
+}
+
+#[test]
+fn a_correction_starts_from_the_last_word_that_the_same_people_have() {
+    let mut bench = Bench::new(2);
+    let first = bench.sent(to_all("first"));
+    bench.drain();
+    let second = bench.sent(Draft {
+        kind: Some(Kind::Vote),
+        ..correction(first, "second")
+    });
+    bench.drain();
+    let private = Draft {
+        corrects: Some(second),
+        kind: Some(Kind::Eviction),
+        ..to("0", "yours")
+    };
+    assert_eq!(bench.preview(private.clone()).unwrap().uncorrected, 1);
+    let private = bench.sent(private);
+    bench.drain();
+    let status = bench.alert(first);
+    assert_eq!(
+        (status.to_correct, status.last_word),
+        (Some(second), private)
+    );
+    let third = bench.sent(correction(first, "third"));
+    assert_eq!(bench.alert(third).kind, Kind::Vote);
+
+    let hers = bench.sent(later(to("0", "hers"), HOUR_MS));
+    bench.sent(Draft {
+        corrects: Some(hers),
+        ..to_all("everyone's")
+    });
+    assert_eq!(bench.alert(hers).to_correct, None);
+}
+
+#[test]
+fn an_edit_that_comes_too_late_is_refused_and_as_a_correction_marks_the_text() {
+    let mut bench = Bench::new(2);
+    let wrong = bench.sent(later(to("0", "wrong"), SOON_MS));
+    bench.drain_after(wrong);
+    let refusal = edited(&mut bench, wrong, to_all("right"));
+    assert!(matches!(refusal, Err(Error::Conflict(_))));
+    assert_eq!(bench.alert(wrong).state, State::Saved);
+    bench.sent(Draft {
+        corrects: Some(wrong),
+        ..to_all("right")
+    });
+    bench.drain();
+    assert_eq!([bench.unmarked("0"), bench.unmarked("1")], [["right"]; 2]);
+}
