@@ -67,6 +67,23 @@ pub enum Error {
     NoSuchId,
     #[error("this key has been listed before, as organizer {0}; a new device needs new keys")]
     OldOrganizerKey(OrganizerId),
+    #[error(
+        "this request is from the device that organizer {0} has now; to change her name or her \
+         lanes, run `lantern fed resize-organizer {0}`"
+    )]
+    SameDevice(OrganizerId),
+    #[error(
+        "this request is not from the device that organizer {0} has now; to give her that one, run \
+         `lantern fed replace-organizer {0}`"
+    )]
+    OtherDevice(OrganizerId),
+    #[error("a change of device cannot be planned; run this without --in when the time has come")]
+    PlannedDevice,
+    #[error(
+        "version {0} takes effect as organizer {1} gets another device, which cannot be withdrawn; \
+         to go back, she restores a backup with --new-device, and you replace her again"
+    )]
+    DeviceIsFinal(u32, OrganizerId),
     #[error("this key has been listed before; the new relay needs new keys")]
     OldRelayKey,
     #[error("organizer {0} is only planned; run `lantern fed withdraw {1}`")]

@@ -25,9 +25,16 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Give an organizer, revoked or not, the device or the roster size of a new request. Her members
-    /// stay enrolled.
+    /// Give an organizer, revoked or not, a new device. It takes effect at once and cannot be withdrawn.
+    /// Her members stay enrolled.
     ReplaceOrganizer {
+        organizer: OrganizerId,
+        request: PathBuf,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Give an organizer the name and the roster size of a new request from the same device.
+    ResizeOrganizer {
         organizer: OrganizerId,
         request: PathBuf,
         #[command(flatten)]
@@ -114,6 +121,11 @@ impl Command {
                 request,
                 how,
             } => (Change::ReplaceOrganizer(organizer, read(&request)?), how),
+            Self::ResizeOrganizer {
+                organizer,
+                request,
+                how,
+            } => (Change::ResizeOrganizer(organizer, read(&request)?), how),
             Self::AddRelay {
                 requests,
                 uplink,
@@ -155,6 +167,9 @@ pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
         ),
         Change::RetireRelays(_) => println!(
             "Run `lantern fed rebalance`, and keep the relays running until it has finished."
+        ),
+        Change::ReplaceOrganizer(..) => println!(
+            "Once this is published, the old device is shut out for good. What it has not sent by then stays unsent."
         ),
         Change::Withdraw(version) => {
             println!("Version {version} is withdrawn, so this will not happen:");

@@ -13,7 +13,7 @@ use crate::terminal;
 #[derive(clap::Args)]
 pub struct How {
     /// Seconds from now until the change takes effect. Leave time to publish it [default: 120, or 10
-    /// to revoke, withdraw, recover, rebalance or repair].
+    /// to revoke, withdraw, recover, rebalance or repair]. A change of device does not wait.
     #[arg(long = "in", value_name = "SECONDS")]
     pub delay_s: Option<u32>,
     #[command(flatten)]
@@ -90,7 +90,7 @@ fn print_remark(remark: &Remark, survey: &Survey) {
         Remark::FewLanes => println!(
             "Large rosters may have too few lanes for a rota. Resize them all together, or the first will slow the others: \
              each one's organizer stops her agent, runs `lantern org request --name NAME --roster N` and starts it again, \
-             and you pass that file to `lantern fed replace-organizer ID`."
+             and you pass that file to `lantern fed resize-organizer ID`."
         ),
         Remark::AssumedMembers(count) => println!(
             "The uplink is taken to carry {count} phones, as many as the peak. If there are more, pass --members."

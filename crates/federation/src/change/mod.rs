@@ -31,7 +31,9 @@ pub(crate) const SHORT_DELAY_S: u32 = 10;
 pub enum Change {
     AddOrganizer(Request),
     Revoke(OrganizerId),
+    /// Gives her another device, at once and for good.
     ReplaceOrganizer(OrganizerId, Request),
+    ResizeOrganizer(OrganizerId, Request),
     AddRelays(Vec<Request>, Option<Kbit>),
     RetireRelays(Vec<RelayId>),
     ReplaceRelay(RelayId, Request, Option<Kbit>),
@@ -59,6 +61,7 @@ impl Change {
         match self {
             Self::Revoke(_) | Self::Withdraw(_) | Self::Recover(_) => SHORT_DELAY_S,
             Self::Step | Self::Repair(..) => SHORT_DELAY_S,
+            Self::ReplaceOrganizer(..) => 0,
             _ => ORDINARY_DELAY_S,
         }
     }
@@ -85,9 +88,17 @@ impl Change {
             }
             outline.from = repair::earliest(mendings).max(outline.from);
         }
-        // With no relay to ask, only her clock could time it, and that may be hours ahead.
         let is_urgent = outline.from <= outline.survey.round_in(SHORT_DELAY_S);
-        if matches!(self, Self::Revoke(_)) && is_urgent && !outline.survey.has_relays_time() {
+        let is_replacement = matches!(self, Self::ReplaceOrganizer(..));
+        if is_replacement {
+            if !is_urgent {
+                return Err(Error::PlannedDevice);
+            }
+            outline.from = outline.survey.round_in(0);
+        }
+        // With no relay to ask, only her clock could time it, and that may be hours ahead.
+        let shuts_out = is_replacement || matches!(self, Self::Revoke(_));
+        if shuts_out && is_urgent && !outline.survey.has_relays_time() {
             outline.from = (outline.from).min(directories.at(outline.from).activation.next());
         }
         // Two moves in one round would be one step too long to sign again, after a revocation.
@@ -100,8 +111,9 @@ impl Change {
             Self::AddOrganizer(request) => organizers::add(&mut next, request, outline)?,
             Self::Revoke(id) => organizers::revoke(&mut next, *id, outline)?,
             Self::ReplaceOrganizer(id, request) => {
-                organizers::replace(&mut next, *id, request, outline)?
+                return organizers::replace(next, *id, request, outline);
             }
+            Self::ResizeOrganizer(id, request) => organizers::resize(&mut next, *id, request)?,
             Self::AddRelays(requests, uplink) => {
                 relays::add(&mut next, requests, *uplink, outline)?
             }
@@ -118,12 +130,13 @@ impl Change {
                 if is_irrevocable(directories, *version) {
                     return Err(Error::Irrevocable(*version));
                 }
+                let round = directories.version(*version).map(|it| it.activation);
+                if let Some(id) = round.and_then(|it| organizers::replaced_in(directories, it)) {
+                    return Err(Error::DeviceIsFinal(*version, id));
+                }
                 let now = outline.survey.round();
                 let versions = plan::withdraw(directories, now, outline.from, *version)?;
-                let round = directories
-                    .version(*version)
-                    .expect("it is planned")
-                    .activation;
+                let round = round.expect("it is planned");
                 let displaced = Timeline::up_to(directories, *version - 1).at(round);
                 let bundled = Doubt::Bundled(*version, displaced.version);
                 (outline.doubts).extend((displaced.activation == round).then_some(bundled));

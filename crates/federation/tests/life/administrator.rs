@@ -136,7 +136,8 @@ impl Administrator {
         (self.diary).push(format!("in {delay_s} s, offline {offline}: {shown}"));
         // What is signed offline can have no time but hers, and `publish` tells her of it.
         let error_ms = self.cluster().her_error_ms;
-        let is_urgent = matches!(change, Change::Revoke(_)) && delay_s <= 10;
+        let shuts_out = matches!(change, Change::Revoke(_) | Change::ReplaceOrganizer(..));
+        let is_urgent = shuts_out && delay_s <= 10;
         let is_blind = offline && !(is_urgent && error_ms > 0);
         self.cluster().her_error_ms = if is_blind { 0 } else { error_ms };
         let agreed = Session::begin(&folder, &*wires, offline)
@@ -168,7 +169,8 @@ impl Administrator {
             "it signs what the relays cannot read",
         )?;
         if session.survey.has_relays_time() || offline {
-            let asked_ms = self.cluster().now_ms + u64::from(delay_s) * 1000;
+            let waits = !matches!(change, Change::ReplaceOrganizer(..));
+            let asked_ms = self.cluster().now_ms + u64::from(delay_s) * 1000 * u64::from(waits);
             rules::timed(&change, asked_ms, offline, &before, &after)?;
         }
         rules::signed(&change, now, &before, &after).map(|()| true)

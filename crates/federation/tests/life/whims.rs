@@ -116,7 +116,13 @@ fn change(life: &mut Administrator, held: &Directories) -> Change {
     match rng.random_range(0..24) {
         0..2 => Change::AddOrganizer(device(rng)),
         2..6 => Change::Revoke(organizer),
-        6..8 => Change::ReplaceOrganizer(organizer, device(rng)),
+        6..8 => {
+            let request = device(rng);
+            match newest.organizer_with_key(&request.card.signing) {
+                Some(hers) if hers.id == organizer => Change::ResizeOrganizer(organizer, request),
+                _ => Change::ReplaceOrganizer(organizer, request),
+            }
+        }
         8..10 => {
             let count = rng.random_range(1..3);
             Change::AddRelays((0..count).map(|_| machine(rng)).collect(), None)

@@ -104,20 +104,57 @@ fn a_revocation_overtakes_plans_and_a_plan_can_be_withdrawn() {
 }
 
 #[test]
-fn a_planned_handover_leaves_the_old_device_alone_until_its_time() {
+fn a_change_of_device_cannot_be_planned_or_withdrawn_and_outlives_a_planned_revocation() {
     let mut world = World::founded(4);
     world.ok("org --dir ana backup ana.backup");
     world.ok("org --dir ana2 restore ana.backup --new-device");
-    let lanes = world.newest().organizers[0].lanes;
-    world.ok("fed replace-organizer 0 ana2/request.json --in 86400");
+    let before = world.newest().organizers[0].clone();
+    let replace = "fed replace-organizer 0 ana2/request.json";
+    world.refused(&format!("{replace} --in 86400"), "cannot be planned");
+    world.ok("fed revoke 0 --in 86400");
     world.ok("fed publish");
-    assert_eq!(world.newest().organizers[0].lanes, lanes);
-    world.wait_until_clean();
     world.deliver("ana", "today");
 
-    // Withdrawn, the new key is still new.
-    world.change("withdraw 2");
-    world.change("replace-organizer 0 ana2/request.json");
+    world.ok(replace);
+    world.refused("fed withdraw 3", "cannot be withdrawn");
+    world.ok("fed publish");
+    let after = world.newest();
+    assert_eq!(
+        (after.version, after.organizers[0].lanes),
+        (3, before.lanes)
+    );
+    assert_ne!(after.organizers[0].card, before.card);
     world.start_agent("ana2");
     world.deliver("ana2", "handed-over");
+    world.refused("fed replace-organizer 0 ana/request.json", "new keys");
+}
+
+#[test]
+fn resizing_gives_notice_can_be_withdrawn_and_never_changes_a_device() {
+    let world = World::founded(4);
+    let before = world.newest().organizers[0].clone();
+    world.ok("org --dir ana backup ana.backup");
+    world.ok("org --dir ana2 restore ana.backup --new-device");
+    world.refused(
+        "fed resize-organizer 0 ana2/request.json",
+        "replace-organizer 0",
+    );
+    world.ok("org --dir copy restore ana.backup");
+    world.ok("org --dir copy request --name Tenants --roster 600000");
+    world.refused(
+        "fed replace-organizer 0 copy/request.json",
+        "resize-organizer 0",
+    );
+
+    world.ok("fed resize-organizer 0 copy/request.json");
+    let planned = world.newest();
+    let (entry, starts_ms) = (
+        &planned.organizers[0],
+        planned.settings.round_start_ms(planned.activation),
+    );
+    assert!(starts_ms > lantern_protocol::clock::now_ms());
+    assert_eq!((entry.card, entry.name.as_str()), (before.card, "Tenants"));
+    assert!(entry.lanes > before.lanes);
+    world.change("withdraw 2");
+    assert_eq!(world.newest().organizers[0], before);
 }

@@ -154,7 +154,7 @@ fn a_backup_from_before_the_proxy_dials_nothing_until_she_says_how() {
 }
 
 #[test]
-fn a_successor_takes_over_at_the_set_time_even_after_the_wrong_command() {
+fn a_successor_takes_over_even_after_the_wrong_command() {
     let world = World::new();
     let (first, first_client) = world.start("first", &[]);
     let phone = world.enrol("first", "ana");
@@ -176,25 +176,13 @@ fn a_successor_takes_over_at_the_set_time_even_after_the_wrong_command() {
         3
     );
 
-    world.run("fed replace-organizer 0 next/request.json --in 12", &[]);
-    world.run("fed publish", &[]);
-    let is_planned = || {
-        status(&first_client)
-            .warnings
-            .iter()
-            .any(|it| it.kind == Concern::Handover)
-    };
-    wait("the plan", || is_planned().then_some(()));
     world.run("org --dir first send --all --wait Before", &[]);
-    assert_eq!(
-        world
-            .failure("org --dir first send --all --at 1h Late", &[])
-            .0,
-        3
-    );
+    world.run("fed replace-organizer 0 next/request.json", &[]);
+    world.run("fed publish", &[]);
     healthy(&client);
     world.run("org --dir next send --all --wait After", &[]);
     problem(&first_client, Concern::NotListed);
+    assert_eq!(world.failure("org --dir first send --all Late", &[]).0, 3);
     world.shows("ana", &["Before", "After"]);
     [first, next, phone].into_iter().for_each(kill);
 }
@@ -210,18 +198,10 @@ fn a_successor_corrects_an_inherited_alert_only_once_she_has_taken_over() {
     world.run("org --dir next restore first.backup --new-device", &[]);
     let (next, client) = world.start("next", &[]);
     world.run("org --dir next review --confirm --alerts send", &[]);
-    world.run("fed replace-organizer 0 next/request.json --in 3600", &[]);
-    world.run("fed publish", &[]);
-    // The alert is due after the takeover, unless that is put off.
     let correct = || world.attempt("org --dir next send Tuesday --corrects", &[&alert]);
-    wait("the plan", || {
-        let outcome = correct();
-        assert!(!outcome.status.success());
-        (String::from_utf8_lossy(&outcome.stderr).contains("has taken over")).then_some(())
-    });
+    assert!(!correct().status.success());
 
-    world.run("fed withdraw 2 --in 2", &[]);
-    world.run("fed replace-organizer 0 next/request.json --in 4", &[]);
+    world.run("fed replace-organizer 0 next/request.json", &[]);
     world.run("fed publish", &[]);
     healthy(&client);
     wait("the takeover", || correct().status.success().then_some(()));

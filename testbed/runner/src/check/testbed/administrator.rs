@@ -64,9 +64,12 @@ impl Testbed {
                 format!("replace-relay {id} {}/request.json", Node::Relay(relay))
             }
         };
+        let delay_s = match change {
+            Change::ReplaceOrganizer(_) => 0,
+            _ => self.ahead_s + NOTICE_S,
+        };
         self.lantern(&format!(
-            "fed --dir . --offline {command} --yes --in {}",
-            self.ahead_s + NOTICE_S
+            "fed --dir . --offline {command} --yes --in {delay_s}"
         ))?;
         let directories = DirectoryStore::new(self.cluster.directories_dir()).load()?;
         if let Change::ReplaceRelay(relay) = *change {
