@@ -52,7 +52,9 @@ impl Worker {
             .listing
             .last_rival(self.inherited.takeover_ms.is_some());
         if let Some(rival) = rival.filter(|it| *it > self.inherited.rival) {
-            self.inherited.share(&self.outbox.open.numbers);
+            // The other device still has those that were cancelled here.
+            let shared = &self.inherited.numbers | &self.outbox.open.numbers;
+            self.inherited.share(&shared);
             self.inherited.rival = rival;
             // The next start would find the same.
             let _unwritten = self.store.put(0, &self.inherited);
