@@ -225,7 +225,13 @@ step("in a review, a decision about an invitation follows its person", async () 
   const restored = await demo.restore("holders.backup");
   try {
     await logIn(restored.url);
+    // As if there were more invitations than a review lists.
+    await page.route("**/console/review?", async (route) => {
+      const json = await (await route.fetch()).json();
+      await route.fulfill({ json: json && { ...json, invitations: json.invitations.slice(0, 1) } });
+    });
     await page.getByRole("link", { name: "Review the restore" }).click();
+    await button("Show more of them").click();
     for (const [who, name] of Object.entries({ Quin: "Keep it", Rosa: "Withdraw it" }))
       await page.getByRole("group", { name: who }).getByRole("radio", { name }).check();
     swap("21", "22", "restored");

@@ -182,10 +182,28 @@ scene("if she had also left someone out, she is asked before he keeps the wrong 
   await message().fill("Lift at two.");
   await see("Your draft is now a correction");
   await button("Send").click();
-  await question().getByText("Yours goes to 1 person").waitFor();
+  await question().getByText("It leaves 1 person with an earlier text").waitFor();
   await answer("Yes, use mine");
   await reachesOnly("Lift at two.", ["dee"], ["eli"]);
   assert.match(inbox("dee"), /CORRECTED LATER[^|]*\| Lift at one/);
+});
+
+scene("so it is if a colleague swapped someone before it went", async () => {
+  const alert = await schedule({ people: ["dee", "eli"] }, "Post at one.");
+  await press("Post at one", "Edit");
+  await see("Goes to 2 people");
+  org("edit", alert, "--to", "dee", "--to", "fay", "--at", "1s");
+  await reachesOnly("Post at one.", ["dee", "fay"], ["eli"]);
+  await message().fill("Post at two.");
+  await see("Your draft is now a correction");
+  await button("Send").click();
+  await question().getByText("It leaves 1 person with an earlier text").waitFor();
+  await answer("Go back");
+  await page.locator("#to-same input").check();
+  await button("Send").click();
+  await answer("Yes, use mine");
+  await reachesOnly("Post at two.", ["dee", "fay"], ["eli"]);
+  assert.match(inbox("fay"), /CORRECTED LATER[^|]*\| Post at one/);
 });
 
 scene("during a conflict the preview counts those whom hers would reach", async () => {
@@ -400,8 +418,17 @@ scene("long lists are whole wherever a decision hangs on them", async () => {
     .getByText(/^.?shelter-51/m)
     .waitFor();
   await button("Close").click();
+  // As if the group were larger than a preview's first page.
+  await page.route(/previews\?people=200&/, (route) =>
+    route.continue({ url: route.request().url().replace("=200&", "=20&") }),
+  );
   await write("A group", "Soup at noon.");
   await page.locator("#send-group").selectOption("shelter");
+  await see("Goes to 52 people");
+  await page.locator("#send-whom summary").click();
+  await button("Show more of the other 32").click();
+  await page.locator("#send-names").getByText("shelter-51").waitFor();
+  await page.unrouteAll();
   await page.getByText("Other languages").click();
   await page.locator("#texts-value").selectOption("es");
   await button("Add a text").click();
@@ -411,4 +438,35 @@ scene("long lists are whole wherever a decision hangs on them", async () => {
   await button("Cut off the phone").click();
   await question().getByText("shelter-51").waitFor();
   await inspect("sharers");
+});
+
+scene("Sent says that an alert is corrected only once a correction is saved", async () => {
+  await send({ to: { people: ["ada", "chen"] }, text: "Gate one." });
+  await go("Sent");
+  await card("Gate one").getByText("Saved for 2 of 2").waitFor();
+  const relays = demo.relayPids();
+  for (const pid of relays) process.kill(pid, "SIGSTOP");
+  try {
+    // Until then the agent still offers, and the relays would find the offers when they woke.
+    await see("Not sending");
+    for (const [from, to] of [
+      ["Gate one", "Gate two."],
+      ["Gate two", "Gate three."],
+    ]) {
+      await press(from, "Correct:");
+      await message().fill(to);
+      await button("Send").click();
+      await card(to).getByText("Queued").waitFor();
+      assert.doesNotMatch(await card("Gate one").innerText(), /Corrected by/);
+    }
+    await card("Gate three").getByRole("button", { name: "Cancel" }).click();
+    await answer("Yes, cancel it");
+    await card("Gate three").getByText("Cancelled", { exact: true }).waitFor();
+  } finally {
+    for (const pid of relays) process.kill(pid, "SIGCONT");
+  }
+  await reachesOnly("Gate t", [], ["ada", "chen"]);
+  await card("Gate one").getByText("2 people may have this, and no correction").waitFor();
+  assert.doesNotMatch(await card("Gate one").innerText(), /Corrected by/);
+  await inspect("uncorrected");
 });

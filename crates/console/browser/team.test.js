@@ -97,9 +97,13 @@ step("an alert is erased by hand, and others after a set time", async () => {
   await go("Settings");
   await page.getByLabel("Erase all from before").fill("2099-01-01");
   await button("Erase now").click();
+  await page.getByRole("group", { name: "These go now" }).getByText("Second alert.").waitFor();
   await answer("Erase");
   await see("Alerts erased: 2.");
   await page.getByLabel("Erase each alert after").fill("30");
+  await go("People");
+  await go("Settings");
+  await see("That number is not set yet");
   await button("Set").click();
   await answer("Erase");
   await see("Alerts are erased after 30 days.");
