@@ -1,5 +1,7 @@
 //! Listing, retiring and replacing relays, and moving shards among them.
 
+use std::collections::BTreeSet;
+
 use lantern_protocol::founding::{Request, placement};
 use lantern_protocol::{Directory, RelayEntry, RelayId};
 
@@ -45,6 +47,8 @@ pub fn step(next: &mut Directory, outline: &mut Outline) -> Result<(), Error> {
     if replicas[0] == replicas[1] {
         return Ok(());
     }
+    // Left unnamed, it would be guessed from the number of replicas when lanes are sized.
+    next.settings.selection = Some(next.selection());
     let failures = [&was, next].map(failures_survived);
     if failures[1] < failures[0] {
         (outline.doubts).push(Doubt::FewerFailures { replicas, failures });
@@ -65,10 +69,13 @@ fn failures_survived(directory: &Directory) -> usize {
 }
 
 /// Takes all duties from the relays that are retiring and silent. Rounds then stop waiting for a
-/// committee that needs them, and their shards move first.
+/// committee that needs them, and their shards move first. One that is back must not lose its shards
+/// ahead of the dead.
 fn relieve(next: &mut Directory, survey: &Survey) {
-    for relay in &mut next.relays {
-        relay.joining |= relay.retiring && survey.is_silent(relay.id);
+    let holders = BTreeSet::from_iter(next.shards.iter().flatten());
+    for relay in next.relays.iter_mut().filter(|it| it.retiring) {
+        let is_back = holders.contains(&relay.id) && survey.answer(relay.id).is_some();
+        relay.joining = !is_back && (relay.joining || survey.is_silent(relay.id));
     }
     next.settle_selection();
 }

@@ -40,3 +40,11 @@ fn no_order_of_commands_makes_things_worse_unasked() {
     }
     assert!(broken.is_empty(), "{:?}", broken.keys());
 }
+
+/// In one a retired relay comes back while another is dead. In the other a committee keeps three replicas.
+#[test]
+fn shards_shrink_to_the_living_and_keep_lanes_within_a_page() {
+    for seed in [594, 1143] {
+        assert_eq!(live(seed).map_err(|it| it.0), Ok(()));
+    }
+}
