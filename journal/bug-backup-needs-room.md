@@ -1,4 +1,7 @@
-# A running agent makes no backup while its disk is full or read-only (open)
+# A running agent makes no backup while its disk is full or read-only
+
+**Closed in 0.6.0.** A store no longer has to note its backups. If its own disk takes no copy, the checked copy is made in `/dev/shm`, or else in the folder for temporary files.
+Automatic backups still wait for room, since they follow changes, which a full disk refuses. What follows is as of 0.5.0.
 
 **Found by** a model testing the operator's tools. `lantern org backup` failed when the store's disk could not be written, though the backup was to go to another.
 

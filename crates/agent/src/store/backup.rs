@@ -6,7 +6,7 @@
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
@@ -30,6 +30,8 @@ pub struct Snapshot {
     copy: NamedTempFile,
     /// SQLite leaves it behind on a full disk.
     _journal: TempPath,
+    /// In a folder that others share, what keeps the copy from their sweeps.
+    _locked: Option<NamedTempFile>,
     vault: Arc<Vault>,
     tally: Tally,
 }
@@ -41,9 +43,21 @@ struct Trailer {
 }
 
 impl Store {
+    /// If the store's own disk takes no copy, memory may, or the folder for temporary files.
     pub fn snapshot(&self) -> Result<Snapshot, Error> {
+        self.snapshot_beside(None).or_else(|error| {
+            let try_in = |folder: PathBuf| {
+                staging::sweep(&folder);
+                (self.snapshot_beside(Some(staging::stage_locked(&folder).ok()?))).ok()
+            };
+            let others = ["/dev/shm".into(), std::env::temp_dir()];
+            others.into_iter().find_map(try_in).ok_or(error)
+        })
+    }
+
+    fn snapshot_beside(&self, locked: Option<NamedTempFile>) -> Result<Snapshot, Error> {
         let not_utf8 = || Error::Invalid("the path of the agent's folder is not UTF-8".into());
-        let copy = staging::stage_beside(&self.path)?;
+        let copy = staging::stage_beside(locked.as_ref().map_or(&self.path, |it| it.path()))?;
         let path = copy.path().to_str().ok_or_else(not_utf8)?;
         self.read_tally()?;
         let _journal = TempPath::try_from_path(format!("{path}-journal"))?;
@@ -52,6 +66,7 @@ impl Store {
         Ok(Snapshot {
             copy,
             _journal,
+            _locked: locked,
             vault,
             tally: self.proof.borrow().tally.clone(),
         })

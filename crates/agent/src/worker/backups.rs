@@ -103,7 +103,8 @@ impl Original<'_> {
         if self.profile.salvaged || self.store.damage().0 > 0 {
             return Err(backup::damage_unresolved());
         }
-        self.outbox.flush(self.store)?;
+        // On a full disk the backup lacks only what a crash would lose.
+        let _unwritten = self.outbox.flush(self.store);
         let mark = BackupMark {
             at_ms: self.clock.now_ms(),
             edits: self.roster.summary.edits,
@@ -117,7 +118,10 @@ impl Original<'_> {
         if (self.profile.last_backup).is_some_and(|last| last.edits > mark.edits) {
             return Ok(());
         }
-        (self.profile).change(self.store, |it| it.last_backup = Some(mark))
+        // The backup is made though the disk is full. The next change of the settings stores that.
+        self.profile.last_backup = Some(mark);
+        let _unwritten = self.profile.change(self.store, |_| ());
+        Ok(())
     }
 }
 

@@ -302,14 +302,19 @@ fn a_backup_names_its_own_disk_if_that_fills_up_and_leaves_nothing_there() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: backup-needs-room")]
 fn a_running_agents_backup_needs_no_write_to_its_disk() {
-    let mut bench = Bench::new(3);
-    bench.backup().unwrap();
-    let _disk = BadDisk::unwritable(bench.dir.path(), Errno::NOSPC);
-    match bench.backup() {
-        Err(Error::Refused(Refusal::DiskFull)) => panic!("open bug: backup-needs-room"),
-        outcome => drop(outcome.unwrap()),
+    for error in [Errno::NOSPC, Errno::ROFS] {
+        let mut bench = Bench::new(3);
+        bench.sent(to_all("hall"));
+        let disk = BadDisk::unwritable(bench.dir.path(), error);
+        bench.round(|_| true);
+        let backup = bench.backup().unwrap();
+        assert!(disk.has_failed() && bench.status().backup.last_ms.is_some());
+        drop(disk);
+        (bench.worker, bench.dir) = (None, restore::restored(&backup, None).unwrap());
+        bench.restart();
+        assert_eq!(bench.status().enrolled, 3);
+        assert_eq!(bench.worker().review().unwrap().unwrap().alerts_total, 1);
     }
 }
 
