@@ -3,7 +3,8 @@
 export const NAME = `lantern ${new URL(".", location.href).pathname}`;
 /** After so many silent seconds, the tab that has the keeper counts as frozen. */
 const PATIENCE_S = 8;
-const RESTART_MS = 1000;
+/** Each start reads pages again, so a keeper that keeps failing is started less and less often. */
+const [RESTART_MS, SLOWEST_RESTART_MS] = [1000, 120_000];
 
 const tabs = new BroadcastChannel(NAME);
 /** @type {Map<string, {resolve: (value: unknown) => void, reject: (error: Error) => void}>} */
@@ -30,17 +31,23 @@ const hint = (command) => tabs.postMessage({ id: "hint", command });
 export function connect(hear) {
   /** @type {Worker | undefined} */
   let worker;
-  let [isReady, silentS, keeper] = [false, 0, ""];
+  let [isReady, silentS, keeper, restartMs] = [false, 0, "", RESTART_MS];
 
   /** @param {boolean} steal */
   function start(steal) {
     worker?.terminate();
     [isReady, silentS] = [false, 0];
+    const startedMs = performance.now();
     const own = new Worker(script("keeper.js"), { type: "module" });
     /** @param {ToOwnTab} message */
     const onMessage = (message) => {
       isReady = message.is !== "ended";
-      if (!isReady) setTimeout(() => worker === own && start(false), RESTART_MS);
+      if (message.is === "ended") {
+        const failsAgain = message.error && performance.now() < startedMs + SLOWEST_RESTART_MS;
+        restartMs = failsAgain ? Math.min(2 * restartMs, SLOWEST_RESTART_MS) : RESTART_MS;
+        own.terminate();
+        setTimeout(() => worker === own && start(false), restartMs);
+      }
       hear(message);
     };
     own.onmessage = ({ data }) => onMessage(data);

@@ -36,7 +36,7 @@ async function join(text, sameAs) {
   await ask({ do: "join", text, sameAs });
   end();
   askToPersist();
-  $("h2", "replies-title").focus();
+  $("h2", $("section", "replies").hidden ? "inbox-title" : "replies-title").focus();
 }
 
 export function showOffer() {
@@ -49,6 +49,7 @@ export function showOffer() {
   const waiting = problem ? words.cannotJoin : words.checkingInvitation;
   title.textContent = offer ? words.joinTitle(own(offer.organizer)) : waiting;
   const lines = offer ? [words.joinText(own(offer.federation)), words.joinCost, words.keepOpen] : [];
+  if (offer && !("Notification" in window)) lines.push(words.cannotNotify);
   const candidates = offer?.candidates ?? [];
   if (candidates.length > 0) lines.push(words.whoIsIt);
   // No answer stands out, since either wrong one misleads.

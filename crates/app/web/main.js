@@ -4,7 +4,7 @@ import { connect, NAME, script } from "./connection.js";
 import { $, act } from "./dom.js";
 import { showInbox } from "./inbox.js";
 import { considerLink, isJoining, showOffer } from "./joining.js";
-import { followInbox, raise, showPermission } from "./notices.js";
+import { followInbox, raise, showPermission, tellOfEviction, withdrawAll } from "./notices.js";
 import { showOrganizers } from "./organizers.js";
 import { showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
@@ -40,6 +40,7 @@ function hear(message) {
     const isFirst = !view;
     if (message.view.phone?.status.too_old && !view?.phone?.status.too_old)
       navigator.serviceWorker?.ready.then((it) => it.update()).catch(reportError);
+    if (view?.phone && !message.view.phone && hadPhone) tellOfEviction();
     [view, failure] = [message.view, undefined];
     if (isFirst) considerLink();
     if (view.phone && !hadPhone) {
@@ -56,7 +57,8 @@ function hear(message) {
     failure = message.error;
   } else if (message.is === "erased") {
     localStorage.removeItem(HAD_PHONE);
-    location.replace(location.pathname);
+    [hadPhone, view] = [false, undefined];
+    Promise.resolve(withdrawAll()).then(() => location.replace(location.pathname));
   }
   show();
 }

@@ -13,6 +13,12 @@ const tagOf = ({ organizer, enrolment, id }) => `alert ${organizer} ${enrolment}
 /** Showing and closing happen in the order in which they are asked for. @type {Promise<unknown>} */
 let turns = Promise.resolve();
 
+/** A phone raises notifications only through the service worker. */
+let hasWorker = false;
+navigator.serviceWorker?.ready.then(() => {
+  hasWorker = true;
+});
+
 /** @param {(registration: ServiceWorkerRegistration) => unknown} work */
 function inTurn(work) {
   if (permission() !== "granted") return;
@@ -51,8 +57,18 @@ export function raise(news) {
   }
 }
 
+export const tellOfEviction = () => notify(words.evicted, { body: words.evictedText, tag: "evicted" });
+
+/** Resolves once they are gone. */
+export function withdrawAll() {
+  withdraw(() => true);
+  return hasWorker ? turns : undefined;
+}
+
 /** @type {Set<string> | undefined} */
 let known;
+/** Those that no correction has replaced. @type {Set<string>} */
+let standing = new Set();
 
 /** Tells a screen reader of new alerts, and takes back the notifications of deleted and corrected ones.
  * @param {Alert[]} inbox */
@@ -63,14 +79,13 @@ export function followInbox(inbox) {
   standing = new Set(inbox.filter((it) => !it.corrected_by).map(tagOf));
   withdraw((tag) => tag.startsWith("alert ") && !standing.has(tag));
 }
-/** @type {Set<string>} */
-let standing = new Set();
 
 /** @param {boolean} hasPhone */
 export function showPermission(hasPhone) {
-  $("section", "permission").hidden = !hasPhone || permission() === "granted";
-  $("p", "permission-text").textContent = permission() === "denied" ? words.denied : words.permitText;
-  $("button", "permit").hidden = permission() === "denied";
+  const advice = { default: words.permitText, denied: words.denied, granted: words.noWorker };
+  $("section", "permission").hidden = !hasPhone || (permission() === "granted" && hasWorker);
+  $("p", "permission-text").textContent = advice[permission()];
+  $("button", "permit").hidden = permission() !== "default";
 }
 
 act($("button", "permit"), async () => {

@@ -26,13 +26,21 @@ interface Alert {
 interface Enrolment {
   number: number;
   person: string | null;
-  state: "waiting" | "enrolled" | "removed" | "replaced";
+  state: "waiting" | "unconfirmed" | "enrolled" | "removed" | "replaced";
 }
 
 interface Organizer {
   id: number;
   name: string;
-  standing: "active" | "blocked" | "removed" | "waiting" | "unenrolled" | "left" | "unreadable";
+  standing:
+    | "active"
+    | "unconfirmed"
+    | "blocked"
+    | "removed"
+    | "waiting"
+    | "unenrolled"
+    | "left"
+    | "unreadable";
   enrolments: Enrolment[];
   superseded: number[];
   left: { person: string | null; code: string }[];

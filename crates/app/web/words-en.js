@@ -89,8 +89,10 @@ export const en = {
 
   notificationsOff: "Notifications are off",
   permitText: "Without them, you see an alert only when you look at this page.",
-  denied:
-    "This browser does not allow them. Allow them in its settings for this site. On an iPhone, add Lantern to the Home Screen and join there.",
+  denied: "This browser does not allow them. Look in its settings for this site.",
+  noWorker: "They are not set up yet. If this lasts, reload the page while you are online.",
+  cannotNotify:
+    "This browser cannot show notifications, so open the link in your usual one. On an iPhone, add Lantern to the Home Screen, and paste the link there.",
   permit: "Turn on notifications",
 
   alerts: "Alerts",
@@ -129,6 +131,7 @@ export const en = {
   states: {
     waiting: "not yet enrolled",
     enrolled: "enrolled",
+    unconfirmed: "not confirmed",
     removed: "no longer enrolled",
     replaced: "moved to a newer enrolment",
   },

@@ -77,8 +77,10 @@ export const es = {
 
   notificationsOff: "Las notificaciones están desactivadas",
   permitText: "Sin ellas, solo verá una alerta cuando mire esta página.",
-  denied:
-    "Este navegador no las permite. Permítalas en sus ajustes para este sitio. En un iPhone, añada Lantern a la pantalla de inicio y únase desde allí.",
+  denied: "Este navegador no las permite. Revise sus ajustes para este sitio.",
+  noWorker: "Aún no están listas. Si esto dura, recargue la página con conexión.",
+  cannotNotify:
+    "Este navegador no puede mostrar notificaciones, así que abra el enlace en el de siempre. En un iPhone, añada Lantern a la pantalla de inicio y pegue allí el enlace.",
   permit: "Activar notificaciones",
 
   alerts: "Alertas",
@@ -110,6 +112,7 @@ export const es = {
   states: {
     waiting: "inscripción pendiente",
     enrolled: "inscripción activa",
+    unconfirmed: "inscripción sin confirmar",
     removed: "inscripción terminada",
     replaced: "pasó a una inscripción más reciente",
   },

@@ -22,7 +22,7 @@ use crate::verdict::Verdict;
 /// A page is closed without warning, so every run ends like a crash, and is read again from here.
 const CHECKPOINT_PAGES: u64 = 32;
 /// About 20 s of a backlog. More is dropped, and read again.
-const QUEUED_REPORTS: usize = 12_000;
+const QUEUED_REPORTS: usize = if cfg!(test) { 200 } else { 12_000 };
 /// So that a step leaves the shell time for the member.
 const STEP_REPORTS: usize = 64;
 
