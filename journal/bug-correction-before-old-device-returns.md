@@ -1,5 +1,7 @@
 # A successor's correction went as a plain alert after the old device had come back
 
+**Closed** after 0.5.0: [an alert keeps one id, and a replaced device never returns](revisions.md). What follows is from before that.
+
 **Found by** a model trying to fix [`edit-before-old-device-returns`](bug-late-publishing-in-a-handover.md), on the worker's test bench. It was not run on real processes.
 
 **How it showed.** After the takeover she corrected a kept alert that was still scheduled. The old device got its place back over that alert's time. After the next takeover her correction went, but did not mark the old text.

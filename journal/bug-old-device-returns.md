@@ -1,4 +1,6 @@
-# An old device that gets its place back sends what the successor cancelled (open)
+# An old device that gets its place back sends what the successor cancelled
+
+**Closed** after 0.5.0: [an alert keeps one id, and a replaced device never returns](revisions.md). What follows is from before that.
 
 **Found by** a model testing the console, 2 times of 2.
 

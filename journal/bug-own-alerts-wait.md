@@ -1,4 +1,6 @@
-# A replacement agent with no backup takes its own alerts for inherited ones (open)
+# A replacement agent with no backup takes its own alerts for inherited ones
+
+**Closed** after 0.5.0: [an alert keeps one id, and a replaced device never returns](revisions.md). What follows is from before that.
 
 **Found by** a model testing handovers. After a restart or a new directory before the takeover, edits of its scheduled alerts got 409, and one that fell due waited for her word.
 

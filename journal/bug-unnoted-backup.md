@@ -1,5 +1,7 @@
 # After a backup from a full disk, a corrected text came back as the last word
 
+**Closed** after 0.5.0: [an alert keeps one id, and a replaced device never returns](revisions.md). What follows is from before that.
+
 **Found by** a model testing backups.
 
 **How it showed.** A stopped agent was backed up from a full disk, and ran again. A scheduled alert started and was corrected before it reached one phone. The restored backup then sent the wrong text, unmarked, above the right one.

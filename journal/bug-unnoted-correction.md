@@ -1,4 +1,6 @@
-# Corrections after restoring a backup from an unwritable disk (open)
+# Corrections after restoring a backup from an unwritable disk
+
+**Closed** after 0.5.0: [an alert keeps one id, and a replaced device never returns](revisions.md). What follows is from before that.
 
 **Found by** a model testing the agent.
 

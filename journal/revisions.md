@@ -1,0 +1,49 @@
+# An alert keeps one id, and a replaced device never returns
+
+**The problem.** Two stores can send one alert: a backup and its original, or an old device and its successor. Each edit and correction had an unrelated id, and a phone joined
+two only if the later named the earlier. So the agent had to infer what some other store might send. `Copied`, `Unnoted` and 300 lines of handover did that, and five bugs were where the inference failed.
+
+**The rule now.** All versions share the last 48 bits of their ids, the *stem*. Each carries a revision, and a phone marks all but the highest. No store needs to know of another.
+
+## What the revision is
+
+These were weighed on paper. Only the last was built.
+
+| Option | Bytes | Why not |
+| --- | --- | --- |
+| A count | 1 | It tells a member of versions that she was never sent. Two stores give the same number to different texts |
+| The time of sending, which is there already | 0 | An old text that a backup sends late is the highest |
+| Zero for a first version, and otherwise the time of writing | 0 or 6 | Any other value says that there was an earlier version |
+| A secret offset, plus the time since the first version | 8, always | It hides the time of writing too, but costs every alert 8 bytes of a 204-byte column |
+| **The time of writing** | 0 if it is sent at once, else 7 | A member learns when a scheduled text was written |
+
+If the clock has gone back, the revision is the last plus one, and ties go by the time of sending.
+
+## Where the prediction was wrong
+
+The plan was one whole id for all versions, and no aliases for edits. We kept an id for each version, 16 random bits above the stem.
+
+- Apps are told to drop an event whose id they have seen, so they would have dropped every correction. The agent's API refuses a stale id, which is what stops a colleague acting on a version that she has not seen. So a row still lists its stale ids. They never reach a phone.
+- The packers, the phone's record of what it has shown, and keyed drafts after a restore all go by the id, and needed no change.
+- Messages from 0.5.0 read as they did: the revision is the time of sending. Their versions have different stems, so `corrects` stays, and with it `Threads`. It also lets a phone say that an original is missing.
+
+A store never repeats a tag. Two stores pick the same one for two versions once in 65,536 pairs, and a phone that gets both drops the second. Two of one organizer's alerts on one phone share a stem with a chance of 2 in 10 million, if it holds 10,000.
+
+## Handovers
+
+`fed replace-organizer` takes effect in the next round, and cannot be planned or withdrawn. The successor's rule is then one comparison: a restored alert waits if its time is not after her first receipt.
+`restore --new-device` notes which alerts are restored, so nothing is assumed from directories. The cost is that an alert also waits if she was merely switched off after the change.
+
+- We first forgot that `revoke` takes ten seconds. A replacement straight after it comes first, and the planned revocation would then have removed the new device. A replacement now holds in every later plan.
+- "Never returns" is not quite true. `fed recover --list-again` must undo a thief's replacement. A device that finds its entry was another's takes over like a successor.
+- A handover that 0.5.0 planned keeps its time and can no longer be withdrawn. A run on real processes showed that `fed upgrade` then demanded its withdrawal, so that every alert would have waited for it. The upgrade now carries it over. `replace-organizer` with the same request brings it forward, and with another overrides it.
+
+## What is left
+
+- Between two stores the clocks decide. If one was a day ahead when it wrote a version, the other's correction of that day is marked as the older.
+- A draft that a script hands in again after a restore, under a key that the backup lacks, counts as written then. Phones that have it drop it. One that had only a correction in its place takes it for the last word.
+- A correction that 0.5.0 sent in an original's place has another stem. If 0.5.0 could not note a backup, that backup's original is not marked, so cancel it at the review.
+
+## `Stored`
+
+It had 35 fields. Whom an alert is for, who reads which text and who may have it were forecasts while it was scheduled and facts afterwards. They are now a `Plan` or a `Delivery`, and the state follows from that and from whether it has ended.
