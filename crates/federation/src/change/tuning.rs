@@ -7,6 +7,7 @@ use lantern_protocol::{
     Budget, Directory, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
 };
 
+use super::organizers::replaced_in;
 use super::web::Web;
 use crate::doubt::Remark;
 use crate::error::Error;
@@ -135,7 +136,13 @@ impl Fit {
         directory: &mut Directory,
         outline: &mut Outline,
     ) -> Result<(), Error> {
-        if let Some(plan) = outline.effective().rfind(|it| it.activation > outline.from) {
+        // An earlier release could plan a change of device. That cannot be withdrawn, and so follows.
+        let is_sized =
+            |it: &&Directory| replaced_in(outline.directories(), it.activation).is_none();
+        let mut plans = outline
+            .effective()
+            .filter(|it| it.activation > outline.from);
+        if let Some(plan) = plans.rfind(is_sized) {
             return Err(Error::PlannedBeforeUpgrade(plan.version));
         }
         if directory.settings.record_format >= sizing::FORMAT {

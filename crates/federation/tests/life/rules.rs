@@ -91,7 +91,13 @@ pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directo
             require(is_out, "a revocation does not hold")?;
             require(lost.iter().all(|it| *it == key), "a change drops a plan")
         }
-        Change::Withdraw(_) | Change::Recover(_) | Change::ReplaceOrganizer(..) => Ok(()),
+        Change::ReplaceOrganizer(id, request) => {
+            let later = after.iter().map(|it| it.activation.max(first.activation));
+            let mut cards = later.map(|it| after.at(it).organizer(*id).map(|it| it.card));
+            let holds = cards.all(|it| it == Some(request.card));
+            require(holds, "a change of device does not hold")
+        }
+        Change::Withdraw(_) | Change::Recover(_) => Ok(()),
         Change::Set(_) => require(lost.is_empty(), "a change drops a plan"),
         _ => require(
             lost.is_empty() && was.settings.retention_rounds == is.settings.retention_rounds,
