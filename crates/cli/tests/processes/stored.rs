@@ -229,6 +229,28 @@ fn what_0_3_0_added_is_kept(stores: &Stores, agent: &str) {
     assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "409");
 }
 
+fn a_correction_marks_the_old_series(stores: &Stores, agent: &str) {
+    let rows = |line: &str| {
+        let printed = stores.run(line);
+        Vec::<Value>::from_iter(printed.lines().map(|it| serde_json::from_str(it).unwrap()))
+    };
+    let is_vote = |it: &&Value| it["text"].as_str().unwrap().starts_with("Vote on");
+    let sent = rows(&format!("org --dir {agent} --json sent"));
+    let last = sent.iter().find(is_vote).unwrap()["alert"]
+        .as_str()
+        .unwrap();
+    let right = rows(&format!(
+        "org --dir {agent} --json send --wait --corrects {last} Sunday"
+    ));
+    assert_eq!(stores.texts("current").last().unwrap(), "Sunday");
+    let inbox = Phone::open(&stores.path("current")).unwrap().inbox();
+    let old = inbox
+        .iter()
+        .filter(|it| it.alert.text.starts_with("Vote on"));
+    let marks = Vec::from_iter(old.map(|it| it.corrected_by));
+    assert_eq!(marks, [right[0]["alert"].as_str().unwrap().parse().ok(); 2]);
+}
+
 fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     stores.still_prints("directory", "fed show --json");
     for phone in ["current", "light"] {
@@ -314,6 +336,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
         assert_eq!(stores.texts(phone), [first, &old, &new].concat(), "{phone}");
     }
     assert_eq!(stores.texts("unaccepted"), new);
+    a_correction_marks_the_old_series(&stores, agent);
     if !stores.has_long_records {
         let invite = command(&stores.root, &format!("org --dir {agent} invite opted-out")).output();
         assert_fails(invite.unwrap(), "opted out");

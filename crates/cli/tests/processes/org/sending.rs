@@ -127,18 +127,19 @@ fn a_correction_keeps_its_kind_and_slips_are_pointed_out() {
         let status = client.get::<AlertStatus>(&format!("alerts/{}", accepted.alert), &());
         assert_eq!(status.unwrap().kind, kind);
     }
+    // It starts from the last correction, and so does not undo that one's kind.
     let draft = json!({"corrects": vote, "to": {"recipients_of": vote}, "text": "a", "send_in_ms": 3_600_000});
     let correction: Accepted = client.post("alerts", &draft).unwrap();
     let path = format!("alerts/{}", correction.alert);
     assert_eq!(
         client.get::<AlertStatus>(&path, &()).unwrap().kind,
-        Kind::Vote
+        Kind::Eviction
     );
     client
         .put::<Accepted>(&path, &json!({"text": "b"}))
         .unwrap();
     let edited: AlertStatus = client.get(&path, &()).unwrap();
-    assert_eq!((&*edited.text, edited.kind), ("b", Kind::Vote));
+    assert_eq!((&*edited.text, edited.kind), ("b", Kind::Eviction));
     [agent, phone].into_iter().for_each(kill);
 }
 
@@ -204,7 +205,7 @@ fn a_household_shares_a_phone_and_a_scheduled_alert_is_edited() {
             &format!("add {id} --name {name} --group Block --field"),
             &[&format!("Hearing day={day}")],
         );
-        let join = "member join --federation federation/directories --dir home";
+        let join = "member join --federation federation/directories --dir home --someone-else";
         replies += &format!("> {}\n", world.run(join, &[&org("invite", &[id])]));
     }
     let phone = world.spawn("member run --dir home", &[]);
