@@ -142,7 +142,7 @@ step("a correction in the original's place is a plain alert, with no expiry if s
   await button("Send").click();
   await reaches("chen", "Door two.");
   const sent = (/** @type {string} */ id) => JSON.parse(org("sent", id, "--json"));
-  assert.equal(sent(sent(alert).corrected_by).expires_ms, null);
+  assert.equal(sent(sent(alert).correction).expires_ms, null);
   assert.doesNotMatch(inbox("chen"), /ORIGINAL MISSING/);
 });
 
@@ -166,6 +166,7 @@ step("a change to an alert that was cancelled meanwhile becomes a new alert, for
   await see("Your draft is now a new alert");
   await now();
   await button("Send").click();
+  await answer("Yes, send");
   await reaches("ada", "Bins on Tuesday.");
 });
 
@@ -184,6 +185,7 @@ step("a change to an alert that a colleague has sent to others stays with her au
   ]);
   await now();
   await button("Send").click();
+  await answer("Yes, send");
   await reaches("ada", "North: your keys.");
   await settle();
   assert.doesNotMatch(inbox("chen"), /your keys/);
@@ -231,9 +233,9 @@ step("hers takes the place of a colleague's that took the original's", async () 
   await button("Send").click();
   await answer("Yes, use mine");
   await card("Roof three").waitFor();
-  const { state, corrected_by } = JSON.parse(org("sent", theirs, "--json"));
+  const { state, correction } = JSON.parse(org("sent", theirs, "--json"));
   assert.equal(state, "replaced");
-  org("cancel", corrected_by);
+  org("cancel", correction);
 });
 
 step("what she wrote for one person goes to no others, whomever a colleague corrects", async () => {
@@ -272,6 +274,7 @@ step("a change for one person does not become a correction of a replacement for 
   await see("Goes to 1 person");
   await now();
   await button("Send").click();
+  await answer("Yes, send");
   await reaches("ada", "Ada's debt.");
   await settle();
   assert.doesNotMatch(inbox("chen"), /Ada's debt/);
@@ -341,6 +344,7 @@ step("someone whom she chose and then gave up does not become her audience", asy
   await see("Your draft is now a new alert");
   await now();
   await button("Send").click();
+  await answer("Yes, send");
   await reaches("ada", "Fence for Ada alone.");
   await settle();
   assert.doesNotMatch(inbox("chen"), /Fence/);

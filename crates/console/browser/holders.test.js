@@ -12,6 +12,7 @@ import {
   org,
   page,
   paste,
+  question,
   reachesOnly,
   see,
   step,
@@ -92,11 +93,8 @@ step("a mix of a group and of people is put back with those whom it took in and 
     if (isCancelled) org("cancel", alert);
     else org("edit", alert, ...mix);
     await button("Send").click();
-    if (isCancelled) {
-      await see("Your draft is now a new alert");
-      await see("Goes to 2 people");
-      await button("Send").click();
-    } else await answer("Yes, use mine");
+    if (isCancelled) await question().getByText("Your draft is now a new alert").waitFor();
+    await answer(isCancelled ? "Yes, send" : "Yes, use mine");
     await reachesOnly(hers, ["Ines", "Kim"], ["Jon", "Lou"]);
     swap("12", "13");
     swap("14", "15");
@@ -191,11 +189,8 @@ step("a mix that is put back keeps a renamed group out", async () => {
     if (isCancelled) org("cancel", alert);
     else org("edit", alert, "--group", "east");
     await button("Send").click();
-    if (isCancelled) {
-      await see("Your draft is now a new alert");
-      await see("Goes to 1 person");
-      await button("Send").click();
-    } else await answer("Yes, use mine");
+    if (isCancelled) await question().getByText("Your draft is now a new alert").waitFor();
+    await answer(isCancelled ? "Yes, send" : "Yes, use mine");
     await reachesOnly(hers, ["Abe"], ["Bea", "Cal"]);
   }
 });

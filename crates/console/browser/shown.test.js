@@ -470,3 +470,20 @@ scene("Sent says that an alert is corrected only once a correction is saved", as
   assert.doesNotMatch(await card("Gate one").innerText(), /Corrected by/);
   await inspect("uncorrected");
 });
+
+scene("an alert that waits after a handover is shown whole before it is sent", async () => {
+  // The demo has no administrator to hand over, so the agent's answer is altered to what it would be.
+  const alert = await schedule({ people: FIVE }, "Inherited.");
+  await page.route(/\/alerts\?/, async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const it of json.alerts) it.slowed ||= it.alert === alert;
+    await route.fulfill({ json });
+  });
+  await go("Sent");
+  await card("Inherited").getByText("Waits for you").waitFor();
+  await card("Inherited").getByRole("button", { name: "Renew" }).click();
+  await question().getByRole("group", { name: "Whom it is for" }).getByText("eli").waitFor();
+  await inspect("inherited");
+  await answer("Go back");
+  await page.unrouteAll({ behavior: "wait" });
+});

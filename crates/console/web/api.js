@@ -20,6 +20,7 @@
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null, ended_ms: number | null,
  *   to_uids: Audience, to_hash: string,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
+ *   correction: string | null, uncorrected: number, last_word: string, to_correct: string | null,
  *   corrected_by: string | null, latest: string | null, expected_ms: number | null, slowed: boolean,
  *   sent_by: string | null, held: Affected | null, readers: number[], missing: string[],
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert

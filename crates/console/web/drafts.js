@@ -19,6 +19,7 @@ import { labelled } from "./texts.js";
  * @property {string} [mix] the original's audience, as the form's box for several would hold it
  * @property {Record<string, string>} [begun] the values that she began from
  * @property {boolean} [ownAudience] it is a correction for people of her own choosing
+ * @property {string} [caution] why it is no longer the kind of draft that she began
  * @property {number} [wasFor] how many it was for when she began, unless she has chosen others since
  * @property {Record<string, string>} values of the form's controls, by name
  * @property {string} [person] how the chosen person is listed

@@ -120,7 +120,7 @@ export async function settle(written, { current, unseen, note, isBarred }) {
     purpose === "correct" ? "those who got the alert that you chose" : audienceOf(written.original);
   const hers = { ...words, whom: (!keepsAudience(written) && foreseen?.wanted.to) || asBefore };
   /** @type {Part[]} */
-  const body = [];
+  const body = [written.caution];
   for (const [was, now] of unseen) body.push(whoChanged(was, now), await differences(was, now, hers));
   if (foreseen)
     body.push(
@@ -184,5 +184,6 @@ export async function missedItsTime(written, { current: { original: now }, unsee
   const what =
     { cancelled: "was cancelled", replaced: "was corrected" }[String(now.state)] ?? "is past its time";
   const kind = corrects ? "a correction" : "a new alert";
-  return paragraphs([`That alert ${what}, and has not been changed. Your draft is now ${kind}.`, ...changes]);
+  written.caution = `That alert ${what}, and has not been changed. Your draft is now ${kind}.`;
+  return paragraphs([written.caution, ...changes]);
 }

@@ -141,6 +141,7 @@ function offerMoments() {
 /** Puts the active draft in the form. */
 export function fill() {
   const { values, person: listed } = drafts.active();
+  const { selectionStart, selectionEnd } = text;
   form.reset();
   $("p", "original-text").replaceChildren();
   offer(person, values.person ? [[values.person, listed ?? values.person]] : []);
@@ -152,6 +153,8 @@ export function fill() {
     else radios(name).value = value;
   }
   $("details", "send-more").open = Boolean(values.urgent || values.expires_at);
+  // She may be typing.
+  if (document.activeElement === text) text.setSelectionRange(selectionStart, selectionEnd);
   showMix();
   showTexts();
 }

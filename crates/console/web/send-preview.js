@@ -13,7 +13,7 @@ import { counted } from "./values.js";
 /**
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
  *   estimated_ms: number | null, delayed: number, send_ms: number, in_place: number, repeat: boolean,
- *   left_out: number, unmatched: {field: string, values: Tally[]}[], uncorrected?: number,
+ *   left_out: number, unmatched: {field: string, values: Tally[]}[], uncorrected: number,
  *   plan: string, people: Named[], next: number | null,
  *   texts: {recipients: number, values: Tally[], sample: string}[]}} Preview
  * @typedef {{written: Written, wanted: Draft, it: Preview}} Foreseen
@@ -101,8 +101,7 @@ export function surprises({ written: { purpose, original, wasFor }, it }) {
     : "";
   return [
     wasFor !== undefined && wasFor !== it.recipients && `${began} was for ${people(wasFor)}.${why}`,
-    Boolean(it.uncorrected) &&
-      `It leaves ${people(Number(it.uncorrected))} with an earlier text, not marked as wrong.`,
+    it.uncorrected > 0 && `It leaves ${people(it.uncorrected)} with an earlier text, not marked as wrong.`,
   ].flatMap((it) => it || []);
 }
 

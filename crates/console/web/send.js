@@ -193,11 +193,15 @@ async function agrees(foreseen, warnings) {
   return confirmed(`Send to ${people(it.recipients)}?`, body, "Yes, send");
 }
 
-/** The preview that she has agreed to, if she has. @param {Written} written */
+/** The preview that she has agreed to, if she has. @param {Written} written
+ * @returns {Promise<Foreseen | undefined>} */
 async function agreed(written) {
   const read = shown;
   const standing = await catchUp(written);
-  if (await hasMissedItsTime(written, standing)) return undefined;
+  if (await hasMissedItsTime(written, standing)) {
+    keep();
+    return agreed(written);
+  }
   if (standing.unseen.length > 0) {
     const outcome = await settle(written, standing);
     if (outcome) {
@@ -212,7 +216,11 @@ async function agreed(written) {
     wanted,
     it: await previews.preview(standing.current, wanted),
   };
-  const warnings = [...previews.surprises(foreseen), ...(read ? drift(read, foreseen) : [])];
+  const warnings = [
+    ...(written.caution ? [written.caution] : []),
+    ...previews.surprises(foreseen),
+    ...(read ? drift(read, foreseen) : []),
+  ];
   if (warnings.length > 0) showPreview();
   return (await agrees(foreseen, warnings)) ? foreseen : undefined;
 }
@@ -248,7 +256,7 @@ act($("button", "drop-draft"), () => {
   showSend();
 });
 act($("button", "draft-to-new"), () => {
-  drafts.repurpose(Object.assign(drafts.active(), { wasFor: undefined }), undefined);
+  drafts.repurpose(Object.assign(drafts.active(), { wasFor: undefined, caution: undefined }), undefined);
   restore();
   showSend();
 });

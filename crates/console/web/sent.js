@@ -30,6 +30,7 @@ const STATES = {
   replaced: ["Replaced", ""],
   no_recipients: ["Not sent", "bad"],
 };
+const WAITING = ["Waits for you", "bad"];
 const [coming, past, more] = [$("ul", "coming"), $("ul", "alerts"), $("button", "alerts-more")];
 const notice = $("p", "sent-notice");
 const limits = { open: PAGE_OF_OPEN, past: PAGE };
@@ -39,6 +40,9 @@ let cards = new Map();
 
 /** @param {Alert} alert */
 const isOpen = (alert) => alert.state === "scheduled" || alert.state === "queued";
+
+/** It fell due before this computer took over. @param {Alert} alert */
+const isLeftOver = (alert) => alert.state === "scheduled" && alert.slowed;
 
 /** One that was replaced is put right through what replaced it, unless that was stopped too.
  * @param {Alert} alert @param {Alert | null} later */
@@ -91,6 +95,12 @@ async function cancel(seen) {
 
 /** @param {Alert} alert */
 async function renew(alert) {
+  const warning = "It goes even if it was cancelled on the old computer. What has gone cannot be taken back.";
+  if (
+    isLeftOver(alert) &&
+    !(await confirmed("Send it now?", [...(await inFull(alert)), warning], "Yes, send"))
+  )
+    return;
   await post(`alerts/${alert.alert}/renew`);
   await showSent();
   notice.textContent = "Renewed. It goes as a new alert would.";
@@ -131,6 +141,23 @@ function reference(words, other) {
   return make("p", { className: "hint quoted" }, `${words} ${what}`);
 }
 
+/** It is called corrected only once a correction is saved for someone.
+ * @param {Alert} alert @param {Alert | null} next @param {Alert | null} saved */
+function corrections({ correction, corrected_by, uncorrected }, next, saved) {
+  const isComing = next !== null && isOpen(next);
+  const [who, why] = [people(uncorrected), isComing ? "yet" : "that has reached them. You can correct it"];
+  return paragraphs([
+    corrected_by !== null && reference("Corrected by the alert", saved),
+    correction !== null &&
+      correction !== corrected_by &&
+      reference(
+        isComing ? "Still to go: the correction" : "Not known to be saved for anyone: the correction",
+        next,
+      ),
+    uncorrected > 0 && make("p", { className: "warning" }, `${who} may have this, and no correction ${why}.`),
+  ]);
+}
+
 /** @param {Alert} alert */
 export const allTexts = (alert) =>
   labelled(alert).flatMap(({ whom, text }, index) => [
@@ -168,16 +195,16 @@ function when({ urgent, sent_by, send_ms, first_saved_ms }) {
   return [urgent && "Urgent", sent_by && `By ${isolated(sent_by)}`, at].filter(Boolean).join(" · ");
 }
 
-/** @param {Alert} alert @param {(Alert | null)[]} quoted what it corrects, and what corrects it */
+/** @param {Alert} alert @param {(Alert | null)[]} quoted what it corrects, its next correction, and the next that is saved */
 async function card(alert, quoted) {
   const what = alert.corrects ? "Correction" : `${alert.kind[0].toUpperCase()}${alert.kind.slice(1)} alert`;
   const title = `${what} to ${await addressee(alert)}`;
-  const element = frame(STATES[alert.state], title, when(alert), alert.text);
+  const element = frame(isLeftOver(alert) ? WAITING : STATES[alert.state], title, when(alert), alert.text);
   if (alert.texts) element.lastElementChild?.replaceWith(...allTexts(alert));
   element.append(...wholeAudience(alert));
   if (alert.missing.length > 0) element.append(missing(alert));
   if (alert.corrects) element.append(reference("Corrects the alert", quoted[0]));
-  if (alert.corrected_by) element.append(reference("Corrected by the alert", quoted[1]));
+  element.append(...corrections(alert, quoted[1], quoted[2]));
   if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
     element.append(make("p", { className: "warning" }, "Nobody that it is for is enrolled now. Edit it."));
   if (alert.held) element.append(heldTexts(alert.held));
@@ -218,7 +245,7 @@ async function fill(list, alerts, kept, listed) {
   const quote = (/** @type {string | null} */ id) =>
     id === null ? null : (listed.find((it) => it.alert === id) ?? findAlert(id));
   const upToDate = async (/** @type {Alert} */ alert) => {
-    const quoted = await Promise.all([alert.corrects, alert.corrected_by].map(quote));
+    const quoted = await Promise.all([alert.corrects, alert.correction, alert.corrected_by].map(quote));
     const texts = quoted.map((it) => [it?.text, it?.state]);
     const version = JSON.stringify({ ...alert, saved: alert.saved > 0, expected_ms: null, texts });
     const element = cards.get(version) ?? (await card(alert, quoted));

@@ -12,25 +12,17 @@ import { time } from "./time.js";
 /** Lines of an audience that every version has are folded if they are more than this. */
 const UNFOLDED_LINES = 6;
 
-/** The last in the line of corrections that begins at `alert`, or else that itself.
- * @param {Alert} alert @returns {Promise<Alert>} */
-export async function lastWord(alert) {
-  const next = alert.corrected_by && (await findAlert(alert.corrected_by));
-  return next ? lastWord(next) : alert;
-}
+/** @param {Alert} alert @param {string | null} id of a version of it */
+const version = async (alert, id) => (id && id !== alert.alert && (await findAlert(id))) || alert;
 
-/** What a correction of `alert` is to name. It moves on only to a version for the same people, so there
- * is none if one for others took its place. @param {Alert} alert @returns {Promise<Alert | undefined>} */
-export async function toCorrect(alert) {
-  const next = alert.corrected_by && (await findAlert(alert.corrected_by));
-  if (!next || ["cancelled", "expired"].includes(next.state)) return alert;
-  const follows = Object(next.to).recipients_of === alert.alert;
-  if (alert.state !== "replaced") return (follows && (await toCorrect(next))) || alert;
-  return follows || hasSameAudience(alert, next) ? toCorrect(next) : undefined;
-}
+/** The last of its corrections that was not given up unsent, or else itself. @param {Alert} alert */
+export const lastWord = (alert) => version(alert, alert.last_word);
+
+/** The last word for the same people. There is none if a version for others took its place. @param {Alert} alert */
+export const toCorrect = async (alert) => (alert.to_correct ? version(alert, alert.to_correct) : undefined);
 
 /** The newest version in its series, whomever that is for. @param {Alert} alert */
-export const newest = async (alert) => (alert.latest && (await findAlert(alert.latest))) || alert;
+export const newest = (alert) => version(alert, alert.latest);
 
 /** The same, unless that has been edited since `alert` was read, so that she cannot have seen it.
  * @param {Alert} alert */
@@ -46,11 +38,11 @@ const isCorrected = (seen, now) => now.corrects !== null && now.corrects !== see
 export const whoChanged = (seen, now) =>
   `It has been ${isCorrected(seen, now) ? "corrected" : "changed"}${now.sent_by ? ` by ${isolated(now.sent_by)}` : ""}.`;
 
-/** All that she can set but the audience, in words. @param {Draft} version @param {boolean} hasTexts */
-function described(version, hasTexts) {
-  const { send_ms, corrects, expires_ms, kind, urgent, merge } = version;
+/** All that she can set but the audience, in words. @param {Draft} draft @param {boolean} hasTexts */
+function described(draft, hasTexts) {
+  const { send_ms, corrects, expires_ms, kind, urgent, merge } = draft;
   return parts([
-    ...labelled(version).map((it) => [hasTexts ? `Text for ${it.whom}` : "Text", it.text]),
+    ...labelled(draft).map((it) => [hasTexts ? `Text for ${it.whom}` : "Text", it.text]),
     ["Time", send_ms === null ? (corrects ? "In its place" : "Now") : time(send_ms)],
     ["Stops mattering", expires_ms === null ? "Never" : time(expires_ms)],
     ["About", kind],
@@ -72,9 +64,9 @@ async function audienceCells(audiences) {
   const all = await Promise.all(audiences.map(lines));
   const apart = new Set(differing(...all));
   if (apart.size === 0) return [];
-  return all.map((version) => {
+  return all.map((audience) => {
     const [telling, alike] = [true, false].map((isApart) =>
-      [...version].flatMap(([key, line]) => (apart.has(key) === isApart ? line : [])),
+      [...audience].flatMap(([key, line]) => (apart.has(key) === isApart ? line : [])),
     );
     const summary = make("summary", {}, `${number(alike.length)} more, the same in each`);
     const rest = alike.join("\n");
