@@ -1,4 +1,6 @@
-# Clocks that were ahead together erase keys that a repair needs again (partly open)
+# Clocks that were ahead together erase keys that a repair needs again (fixed)
+
+Closed by [eras](key-eras.md), which replace the fix below and its tests.
 
 **Found by** a model checking its record of requests against the promises.
 

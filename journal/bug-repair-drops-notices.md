@@ -13,4 +13,4 @@
 **What cannot be fixed.** Whatever can tell a phone something also identifies it, pages are kept for ever by default, and a repair can void any of them. So either no removed member's keys are ever erased, or some repair comes too late.
 That takes a phone that has been away for over a week, and a repair that reaches as far back. It gets no alerts either way.
 
-**Tests.** `a_phone_that_was_told_on_a_void_page_is_told_again`. The one beside it, `repair-drops-old-notices`, is expected to fail.
+**Tests.** `a_phone_that_was_told_on_a_void_page_is_told_again`. The rest is now a stated limit, and the phone says "unconfirmed": see [eras](key-eras.md#notices-on-void-pages).

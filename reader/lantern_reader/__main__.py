@@ -18,7 +18,8 @@ from .pull import pull
 def readable(page: Page, organizer: int) -> member.Readable:
     settings, device = page.directory.settings, page.directory.devices.get(organizer)
     time_ms = page.round * settings["round_ms"]
-    return member.Readable(page.columns, time_ms, settings.get("record_format", 1), device)
+    record_format = settings.get("record_format", 1)
+    return member.Readable(page.columns, time_ms, record_format, device, page.era)
 
 
 def join(state: Path, invitation: str) -> None:

@@ -10,6 +10,9 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from . import Invalid
+from .enrolment import DAY_MS, Era
+
+HORIZON_DAYS = 366
 
 
 def verify(key: bytes, purpose: str, message: bytes, signature: bytes) -> None:
@@ -70,6 +73,18 @@ class Directory:
 
     def replicas(self, bucket: int) -> dict[int, Relay]:
         return {relay: self.relays[relay] for relay in self.shards[self.shard(bucket)]}
+
+
+def era(versions: list[Directory], shard: int) -> Era:
+    """That of the shard's pages which name the last of `versions` (docs/notifications.md)."""
+    found = Era()
+    for version in versions:
+        day = version.activation * version.settings["round_ms"] // DAY_MS
+        if found.number and any(it["shard"] == shard for it in version.repairs):
+            found = Era(found.number + 1, day, found.horizon)
+        elif not found.number and version.settings.get("record_format", 1) >= 4:
+            found = Era(1) if version.version == 1 else Era(1, day, day + HORIZON_DAYS)
+    return found
 
 
 def chain(files: list[bytes], federation: bytes) -> list[Directory]:

@@ -13,6 +13,21 @@ DAY_MS = 86_400_000
 
 
 @dataclass(frozen=True)
+class Era:
+    """Number 0 is the time before record format 4."""
+
+    number: int = 0
+    first_day: int = 0
+    horizon: int = 0
+
+
+def stepped(chain: bytes, steps: int) -> bytes:
+    for _ in range(steps):
+        chain = h("ratchet", chain)
+    return chain
+
+
+@dataclass(frozen=True)
 class Pair:
     federation: bytes
     organizer: int
@@ -25,10 +40,12 @@ class Pair:
     def member(self) -> bytes:
         return sodium.crypto_scalarmult_base(self.member_secret)
 
-    def day_key(self, device: bytes, time_ms: int) -> bytes:
-        chain = self.chain
-        for _ in range(time_ms // DAY_MS - self.first_day):
-            chain = h("ratchet", chain)
+    def day_key(self, device: bytes, era: Era, time_ms: int) -> bytes:
+        chain, first_day = self.chain, self.first_day
+        if era.number:
+            chain = h("era", stepped(chain, max(era.horizon - first_day, 0) + era.number - 1))
+            first_day = max(era.first_day, first_day if first_day > era.horizon else 0)
+        chain = stepped(chain, time_ms // DAY_MS - first_day)
         # The conversion refuses a key that is not of prime order.
         montgomery = sodium.crypto_sign_ed25519_pk_to_curve25519(device)
         return h("day", chain + sodium.crypto_scalarmult(self.member_secret, montgomery))

@@ -7,7 +7,7 @@ from itertools import takewhile
 
 from . import Invalid, bundles, columns, format_1, format_2, text
 from .columns import Column
-from .enrolment import DAY_MS, Pair
+from .enrolment import DAY_MS, Era, Pair
 from .primitives import h
 
 LOOKBACK_PAGES = 128
@@ -23,6 +23,7 @@ class Readable:
     time_ms: int
     record_format: int
     device: bytes | None
+    era: Era
 
     @property
     def day(self) -> int:
@@ -91,7 +92,7 @@ def messages(
     device, day = page.device, page.day
     if device is None:
         return
-    own = pair.day_key(device, page.time_ms)
+    own = pair.day_key(device, page.era, page.time_ms)
     for data in page.columns if page.record_format == 1 else []:
         for group, head in format_1.proved_segments(data, own, device):
             pages = (it for _, it in nearby(log, index, day) if it.record_format == 1)

@@ -4,7 +4,8 @@ import hashlib
 from dataclasses import dataclass
 
 from . import Invalid, certificate
-from .directory import Directory
+from .directory import Directory, era
+from .enrolment import Era
 from .primitives import Fields
 
 
@@ -15,6 +16,7 @@ class Page:
     head: bytes
     columns: list[bytes]
     directory: Directory
+    era: Era
 
 
 def sha256(data: bytes) -> bytes:
@@ -59,4 +61,6 @@ def take(body: Fields, versions: list[Directory], bucket: int, before: Page | No
     certificate.take(body, signers, directory.replicas(bucket), head)
     if previous != (before.head if before else bytes(32)):
         raise Invalid("the page forks the log")
-    return Page(place[2], round_, head, columns, directory)
+    return Page(
+        place[2], round_, head, columns, directory, era(versions[:version], directory.shard(bucket))
+    )

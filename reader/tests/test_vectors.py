@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from lantern_reader import bundles, member
-from lantern_reader.enrolment import accept
+from lantern_reader.enrolment import Era, accept
 
 FOLDER = Path(__file__).parents[2] / "crates/notification"
 FILES = {1: "vectors-format-1.json", 2: "vectors.json", 3: "vectors-format-3.json"}
@@ -27,11 +27,22 @@ class Example:
 
     def page(self, columns: list[bytes]) -> member.Readable:
         time_ms = self.vectors["page_time_ms"]
-        return member.Readable(columns, time_ms, self.record_format, self.device)
+        return member.Readable(columns, time_ms, self.record_format, self.device, Era())
 
     def shown(self, columns: list[bytes]) -> list[dict[str, Any]]:
         alerts = member.alerts(self.pair, [self.page(columns)])
         return sorted(map(asdict, alerts), key=itemgetter("id"))
+
+
+def test_the_keys_of_eras_match() -> None:
+    vectors = json.loads((FOLDER / "vectors-eras.json").read_text())
+    enrolment = vectors["enrolment"]
+    secrets = enrolment["member_secret"], enrolment["member_one_time_secret"]
+    pair, _ = accept(enrolment["invitation"], *map(bytes.fromhex, secrets))
+    device = bytes.fromhex(enrolment["device_key"])
+    for it in vectors["eras"]:
+        era = Era(it["number"], it["first_day"], it["horizon"])
+        assert pair.day_key(device, era, vectors["page_time_ms"]).hex() == it["day_key"]
 
 
 @pytest.mark.parametrize("record_format", FILES)
@@ -57,7 +68,7 @@ def test_no_flipped_bit_proves_another_message(record_format: int) -> None:
 
 def test_a_bundle_shows_nothing_once_a_byte_of_it_changes_or_in_format_2() -> None:
     example = Example(3)
-    own = example.pair.day_key(example.device, example.vectors["page_time_ms"])
+    own = example.pair.day_key(example.device, Era(), example.vectors["page_time_ms"])
     page = example.page(example.columns)
     found = [it.data for it in page.short_columns() if list(bundles.opened(it, own))]
     assert len(found) >= 2

@@ -23,6 +23,7 @@ pub enum Standing {
     Unenrolled,
     Left,
     Unreadable,
+    Unconfirmed,
 }
 
 #[uniffi::remote(Enum)]
@@ -31,6 +32,7 @@ pub enum EnrolmentState {
     Enrolled,
     Removed,
     Replaced,
+    Unconfirmed,
 }
 
 #[uniffi::remote(Record)]

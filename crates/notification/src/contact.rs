@@ -15,10 +15,10 @@ use crate::tags::Tags;
 use crate::unvouched::Bundle;
 use crate::verified::Key;
 use crate::want::Want;
-use crate::{Columns, MemberKey, Pair, Starts, Verified, bundle};
+use crate::{Columns, Era, MemberKey, Pair, Starts, Verified, bundle};
 
 mod ahead;
-mod stored;
+pub(crate) mod stored;
 
 use ahead::Ahead;
 use stored::Stored;
@@ -37,9 +37,10 @@ pub struct Contact {
     ahead: Option<Box<Ahead>>,
 }
 
-/// Derived once for a day and a device.
+/// Derived once for an era, a day and a device.
 #[derive(Clone)]
 struct Keys {
+    era: Era,
     day: Day,
     /// Her own, and then her cohorts'.
     holders: Box<[Holder]>,
@@ -125,11 +126,16 @@ impl Contact {
         self.stored.cohorts.iter().len()
     }
 
+    /// For after a repair, when her organizer makes new ones.
+    pub fn forget_audience_keys(&mut self) {
+        (self.stored.cohorts, self.keys) = Default::default();
+    }
+
     /// Erases old keys, and records that have waited past the end of the day after their own. Pass
-    /// the time of the page at the cursor: see [`Pair::forget_before`].
-    pub fn forget_before(&mut self, time_ms: u64) {
+    /// the era and time of the page at the cursor: see [`Pair::forget_before`].
+    pub fn forget_before(&mut self, era: Era, time_ms: u64) {
         let today = Day::at(time_ms);
-        self.forget_keys_before(time_ms);
+        self.forget_keys_before(era, time_ms);
         self.forget_records_before(today);
         if self.ahead.is_some() {
             self.ahead(|contact| contact.forget_records_before(today));
@@ -137,10 +143,11 @@ impl Contact {
     }
 
     /// The same, but records go on waiting. Their texts need no day's key.
-    pub fn forget_keys_before(&mut self, time_ms: u64) {
-        self.stored.pair.forget_before(time_ms);
+    pub fn forget_keys_before(&mut self, era: Era, time_ms: u64) {
+        self.stored.pair.forget_before(era, time_ms);
         self.stored.cohorts.forget_before(time_ms);
-        self.keys.take_if(|keys| keys.day < Day::at(time_ms));
+        self.keys
+            .take_if(|keys| (keys.era, keys.day) < (era, Day::at(time_ms)));
     }
 
     fn forget_records_before(&mut self, today: Day) {
@@ -175,7 +182,7 @@ impl Contact {
             &self.stored.cohorts,
             member,
             device,
-            page.time_ms(),
+            (page.era, page.time_ms()),
         ) else {
             return Vec::new();
         };
@@ -316,7 +323,7 @@ impl Contact {
             &self.stored.cohorts,
             member,
             device,
-            page.time_ms,
+            (page.era, page.time_ms),
         );
         let is_short = page.layout.format != RecordFormat::Long;
         let is_new = |&(index, slot): &(usize, usize)| {
@@ -382,23 +389,23 @@ impl Contact {
         cohorts: &HeldKeys,
         member: &MemberKey,
         device: &VerifyingKey,
-        time_ms: u64,
+        (era, time_ms): (Era, u64),
     ) -> Option<&'a Keys> {
         if !pair.is_bound_to(device) {
             *keys = None;
             pair.bind_as_member(member, device).ok()?;
         }
         let day = Day::at(time_ms);
-        keys.take_if(|keys| keys.day != day);
+        keys.take_if(|keys| (keys.era, keys.day) != (era, day));
         Some(keys.get_or_insert_with(|| {
             let cohort =
                 |held: &HeldKey| Holder::new(held.key.day_key(day, device), Some(held.position));
             // An invitation made under a fast clock has a first day to come, whose key serves until then.
-            let own = Holder::new(pair.ratchet.key(day), None);
+            let own = Holder::new(pair.ratchet_in(era).key(day), None);
             let holders = std::iter::once(own)
                 .chain(cohorts.iter().map(cohort))
                 .collect();
-            Keys { day, holders }
+            Keys { era, day, holders }
         }))
     }
 }

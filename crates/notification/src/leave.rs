@@ -1,7 +1,7 @@
 //! The code by which a member tells an organizer that she has left.
 //!
 //! It is a signature by the member's own key, so the thief of an organizer's laptop cannot make
-//! one. What it signs is the pair's chain on a day still to come. That ties it to one enrolment,
+//! one. What it signs is the chain of enrolment on a day to come. That ties it to one enrolment,
 //! so it cannot undo a later one, and the organizer can check it after erasing past days' keys or
 //! changing her device.
 
@@ -16,8 +16,8 @@ use crate::pair::Day;
 use crate::symmetric::hash;
 use crate::{Error, MemberKey, Pair};
 
-/// How long a code can be checked, from the oldest day whose key the phone holds.
-const VALID_DAYS: u16 = 1000;
+/// How long a code can be checked, from the earliest value of the chain of enrolment that the phone holds.
+const VALID_DAYS: u32 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leave {
@@ -34,7 +34,8 @@ impl Leave {
             hash_prefix: hash("leave nonce", &[&member.secret.0]),
         };
         let signer = VerifyingKey::from(&key);
-        let until = Day(pair.ratchet.day.0.saturating_add(VALID_DAYS));
+        let until = pair.enrolment_chain().0.saturating_add(VALID_DAYS);
+        let until = Day(until.try_into().unwrap_or(u16::MAX));
         let signature = raw_sign::<Sha512>(&key, &message(pair, until), &signer);
         Self {
             until,

@@ -4,16 +4,25 @@
 //! stolen copy opens nothing from earlier days. The *binding* is X25519 of the member's key and
 //! the organizer's current device key, so whoever steals a device, chain and all, is shut out as
 //! soon as the directory names a new one.
+//!
+//! Each [`Era`] has a chain of its own. They start from successive values of the chain of enrolment,
+//! which is kept in *reserve* and steps only with the era.
+
+mod stored;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use crate::era::{Era, HORIZON_DAYS};
 use crate::member::agree;
 use crate::symmetric::{Salt, Secret, hash, mask};
 use crate::{Error, MemberKey};
 
 /// Chains step at midnight UTC.
 pub const RATCHET_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A retired pair is this many steps past any value that gave a key.
+const RETIRED_STEPS: u16 = 60;
 
 /// Days since 1970. Sixteen bits bound the work that a hostile time can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +45,7 @@ impl Day {
 }
 
 /// All that sealing or opening needs of a pair.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Ratchet {
     pub day: Day,
     chain: Secret<32>,
@@ -45,10 +54,8 @@ pub(crate) struct Ratchet {
 
 impl Ratchet {
     fn advance(&mut self, day: Day) {
-        while self.day < day {
-            self.chain = Secret(hash("ratchet", &[&self.chain.0]));
-            self.day.0 += 1;
-        }
+        self.chain = stepped(&self.chain, day.0.saturating_sub(self.day.0).into());
+        self.day = self.day.max(day);
     }
 
     /// The key of `day`, or of the earliest day still held if that is later.
@@ -57,6 +64,22 @@ impl Ratchet {
         ahead.advance(day);
         DayKey(Secret(hash("day", &[&ahead.chain.0, &ahead.binding.0])))
     }
+}
+
+fn stepped(chain: &Secret<32>, steps: u32) -> Secret<32> {
+    (0..steps).fold(chain.clone(), |chain, _| {
+        Secret(hash("ratchet", &[&chain.0]))
+    })
+}
+
+/// What later eras' chains start from. It opens no page of this era or an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Reserve {
+    /// The day whose value in the chain of enrolment gives the first era.
+    base: Day,
+    era: u32,
+    /// The value that is `era` days later.
+    chain: Secret<32>,
 }
 
 /// A pair's or a cohort's key for the pages of one day, or a bundle's.
@@ -80,12 +103,14 @@ impl DayKey {
 }
 
 /// The outcome of enrolment. The member and the organizer hold equal values.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pair {
     member: [u8; 32],
     /// The device that the ratchet's binding was computed for.
     device: [u8; 32],
     pub(crate) ratchet: Ratchet,
+    /// `None` until it enters an era. The ratchet then has the chain of enrolment.
+    reserve: Option<Reserve>,
 }
 
 impl Pair {
@@ -100,6 +125,7 @@ impl Pair {
                 chain,
                 binding,
             },
+            reserve: None,
         }
     }
 
@@ -128,16 +154,85 @@ impl Pair {
     }
 
     /// Whether [`Self::forget_before`] would erase anything.
-    pub fn has_keys_before(&self, time_ms: u64) -> bool {
-        self.ratchet.day < Day::at(time_ms)
+    pub fn has_keys_before(&self, era: Era, time_ms: u64) -> bool {
+        (self.era(), self.ratchet.day) < (era.number, Day::at(time_ms))
     }
 
-    /// Irreversibly erases the keys of the days before the one that holds `time_ms`.
+    /// Irreversibly erases the keys of earlier eras, and of this one's days before that of `time_ms`.
     ///
-    /// Pass no later a time than a [`LogTime`](crate::LogTime) gives. A clock that ran ahead would
-    /// erase keys that are still needed.
-    pub fn forget_before(&mut self, time_ms: u64) {
-        self.ratchet.advance(Day::at(time_ms));
+    /// Pass the era of a certified page of the member's shard, and no later a time than that page's.
+    pub fn forget_before(&mut self, era: Era, time_ms: u64) {
+        self.enter(era);
+        if self.era() == era.number {
+            self.ratchet.advance(Day::at(time_ms));
+        }
+    }
+
+    /// Erases every key that has been used, and keeps what checks a [`Leave`](crate::Leave).
+    pub fn retire(&mut self) {
+        match &mut self.reserve {
+            Some(reserve) => {
+                reserve.chain = stepped(&reserve.chain, RETIRED_STEPS.into());
+                reserve.era += u32::from(RETIRED_STEPS);
+                self.ratchet.chain = Secret([0; 32]);
+            }
+            None => {
+                let unused = self
+                    .ratchet
+                    .day
+                    .0
+                    .saturating_add(HORIZON_DAYS + RETIRED_STEPS);
+                self.ratchet.advance(Day(unused));
+            }
+        }
+    }
+
+    /// Whether it has yet to enter an era of record format 4.
+    pub fn is_early(&self) -> bool {
+        self.reserve.is_none()
+    }
+
+    /// Whether its chain of enrolment stood after the era's horizon when the eras began. If it was moved
+    /// there, and did not begin there, the two sides have different keys.
+    pub fn is_beyond(&self, era: Era) -> bool {
+        (self.reserve.as_ref()).map_or(self.ratchet.day, |it| it.base) > era.horizon
+    }
+
+    fn era(&self) -> u32 {
+        self.reserve.as_ref().map_or(0, |it| it.era)
+    }
+
+    fn enter(&mut self, era: Era) {
+        if era.number <= self.era() {
+            return;
+        }
+        let reserve = self.reserve.take().unwrap_or_else(|| {
+            self.ratchet.advance(era.horizon);
+            Reserve {
+                base: self.ratchet.day,
+                era: 0,
+                chain: self.ratchet.chain.clone(),
+            }
+        });
+        let seed = stepped(&reserve.chain, era.number - reserve.era - 1);
+        self.ratchet.chain = Secret(hash("era", &[&seed.0]));
+        // Otherwise a new pair would have to hash its way through all the era's past days.
+        self.ratchet.day = match reserve.base > era.horizon {
+            true => era.first_day.max(reserve.base),
+            false => era.first_day,
+        };
+        self.reserve = Some(Reserve {
+            base: reserve.base,
+            era: era.number,
+            chain: stepped(&seed, 1),
+        });
+    }
+
+    /// The ratchet of `era`, or of the earliest era still held if that is later.
+    pub(crate) fn ratchet_in(&self, era: Era) -> Ratchet {
+        let mut ahead = self.clone();
+        ahead.enter(era);
+        ahead.ratchet
     }
 
     /// Moves the organizer's copy to `device`, if it is not there yet.
@@ -152,11 +247,18 @@ impl Pair {
         Ok(())
     }
 
-    /// The chain of `day`, or of the earliest day still held if that is later.
+    /// The earliest value of the chain of enrolment that is held, and its day.
+    pub(crate) fn enrolment_chain(&self) -> (u32, &Secret<32>) {
+        match &self.reserve {
+            Some(it) => (u32::from(it.base.0).saturating_add(it.era), &it.chain),
+            None => (self.ratchet.day.0.into(), &self.ratchet.chain),
+        }
+    }
+
+    /// Its value on `day`, or that earliest one if it is later.
     pub(crate) fn chain_on(&self, day: Day) -> Secret<32> {
-        let mut ahead = self.ratchet.clone();
-        ahead.advance(day);
-        ahead.chain
+        let (first, chain) = self.enrolment_chain();
+        stepped(chain, u32::from(day.0).saturating_sub(first))
     }
 
     pub(crate) fn is_bound_to(&self, device: &VerifyingKey) -> bool {

@@ -7,6 +7,7 @@ use aes::cipher::BlockCipherEncrypt;
 use bytes::Bytes;
 use lantern_protocol::RecordFormat;
 
+use crate::era::Era;
 use crate::layout::{Layout, NONCE_BYTES, SALT_BYTES, SLOT_BYTES, WIDTHS, slot_offset};
 use crate::polynomial::Polynomials;
 use crate::symmetric::{Secret, block_cipher, counter_block};
@@ -20,6 +21,7 @@ const BATCH_BLOCKS: usize = 32;
 pub struct Columns {
     number: u64,
     time_ms: u64,
+    pub(crate) era: Era,
     pub(crate) layout: Layout,
     bytes: Bytes,
     pub(crate) tags: Arc<Tags>,
@@ -34,10 +36,20 @@ impl Columns {
         Self {
             number,
             time_ms,
+            era: Era::founding(layout.format),
             layout,
             bytes,
             tags,
         }
+    }
+
+    /// For a federation that may have been upgraded or repaired.
+    pub fn in_era(self, era: Era) -> Self {
+        Self { era, ..self }
+    }
+
+    pub fn era(&self) -> Era {
+        self.era
     }
 
     pub fn number(&self) -> u64 {
@@ -66,6 +78,7 @@ impl Columns {
 pub struct Starts {
     pub(crate) number: u64,
     pub(crate) time_ms: u64,
+    pub(crate) era: Era,
     pub(crate) layout: Layout,
     bytes: Bytes,
     pub(crate) tags: Tags,
@@ -79,10 +92,16 @@ impl Starts {
         Self {
             number,
             time_ms,
+            era: Era::founding(layout.format),
             layout,
             tags: Tags::new(layout, starts),
             bytes,
         }
+    }
+
+    /// As [`Columns::in_era`].
+    pub fn in_era(self, era: Era) -> Self {
+        Self { era, ..self }
     }
 
     /// What every tag in a column depends on, so that a copy of them has to repeat it.

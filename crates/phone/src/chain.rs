@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use lantern_notification::{Columns, LOOKBACK_PAGES, Layout};
+use lantern_notification::{Columns, Era, LOOKBACK_PAGES, Layout};
 use lantern_protocol::light::{BareRun, Digest, Run};
 use lantern_protocol::page::HEADER_BYTES;
 use lantern_protocol::{
@@ -42,6 +42,7 @@ struct Checked<T> {
     page: T,
     link: Link,
     directory: SignedDirectory,
+    era: Era,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,7 +80,7 @@ impl VerifiedPage {
         if header.bucket != bucket {
             return Err(Trouble::WrongPage);
         }
-        let directory = named_by(directories, &header)?;
+        let (directory, era) = named_by(directories, &header)?;
         let head = page.verify(&directory)?;
         let encoded = page.encode();
         page.page.body = encoded.slice(HEADER_BYTES..HEADER_BYTES + page.page.body.len());
@@ -91,6 +92,7 @@ impl VerifiedPage {
             },
             link: Link { header, head },
             directory,
+            era,
         })))
     }
 
@@ -117,6 +119,10 @@ impl VerifiedPage {
         &self.0.directory
     }
 
+    pub(crate) fn era(&self) -> Era {
+        self.0.era
+    }
+
     pub(crate) fn link(&self) -> &Link {
         &self.0.link
     }
@@ -129,13 +135,13 @@ impl VerifiedPage {
         self.0.page.columns.get_or_init(|| {
             let layout = Layout::of(&self.directory().settings);
             let body = self.certified().page.body.clone();
-            Columns::new(self.header().number.0, self.time_ms(), layout, body)
+            Columns::new(self.header().number.0, self.time_ms(), layout, body).in_era(self.era())
         })
     }
 
     /// Whether `page` is this one, to a phone with these directories.
     pub(crate) fn stands_for(&self, directories: &Directories, page: &Page) -> bool {
-        let is_same = |named: SignedDirectory| named.id() == self.directory().id();
+        let is_same = |(named, _): (SignedDirectory, Era)| named.id() == self.directory().id();
         self.certified().page == *page && named_by(directories, &page.header).is_ok_and(is_same)
     }
 
@@ -188,10 +194,12 @@ impl ChainedDigest {
     ) -> Result<Vec<Self>, Trouble> {
         let chained = |(page, head): (Digest, Hash)| {
             let header = page.header;
+            let (directory, era) = named_by(directories, &header)?;
             let checked = Arc::new(Checked {
                 page,
                 link: Link { header, head },
-                directory: named_by(directories, &header)?,
+                directory,
+                era,
             });
             Ok(Self { checked, certified })
         };
@@ -222,19 +230,25 @@ impl ChainedDigest {
         &self.checked.directory
     }
 
+    pub fn era(&self) -> Era {
+        self.checked.era
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = ColumnId> + use<> {
         let page = self.number();
         (0..self.digest().columns()).map(move |index| ColumnId { page, index })
     }
 }
 
-fn named_by(directories: &Directories, page: &Header) -> Result<SignedDirectory, Trouble> {
+fn named_by(directories: &Directories, page: &Header) -> Result<(SignedDirectory, Era), Trouble> {
     let directory = directories.named(page.directory, page.round)?;
-    match directory.settings.shard_of(page.bucket) {
-        Some(shard) if directories.is_void(shard, page.number, page.directory) => {
-            Err(Trouble::Void)
-        }
-        _ => Ok(directory.clone()),
+    let shard = (directory.settings.shard_of(page.bucket)).ok_or(Trouble::WrongPage)?;
+    match directories.is_void(shard, page.number, page.directory) {
+        true => Err(Trouble::Void),
+        false => Ok((
+            directory.clone(),
+            Era::of(directories, page.directory, shard),
+        )),
     }
 }
 

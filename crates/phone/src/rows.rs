@@ -30,7 +30,7 @@ const ANNOUNCEMENTS: Key = (7, 0);
 const OPENED: Key = (8, 0);
 const TOLD: Key = (9, 0);
 const UNSEARCHED: Key = (10, 0);
-const ERASURE: Key = (11, 0);
+pub(crate) const ERASURE: Key = (11, 2);
 const NEEDED_FORMAT: Key = (11, 1);
 
 #[derive(Clone, Default, PartialEq)]

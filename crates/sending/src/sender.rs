@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{AlertId, Layout, Packer, Priority, Spacing};
+use lantern_notification::{AlertId, Era, Layout, Packer, Priority, Spacing};
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
     Bucket, Directories, PublicKey, Receipt, Round, Selection, Shard, Share, SignedDirectory,
@@ -59,6 +59,8 @@ pub struct Sender {
     wall_lead_ms: u64,
     /// The wall clock at that reading.
     read_ms: Option<u64>,
+    /// Each shard's.
+    eras: Vec<Era>,
 }
 
 /// Someone who may see an alert that is not saved for her. The bucket says where a
@@ -92,9 +94,9 @@ impl Refill<'_> {
 }
 
 impl Sender {
-    /// Takes any earlier sender's columns out of the handoff.
+    /// Writes for `directory`, which is one of `directories`. Takes any earlier sender's columns out of the handoff.
     pub fn new(
-        directory: SignedDirectory,
+        (directory, directories): (&SignedDirectory, &Directories),
         device: &Arc<SigningKey>,
         handoff: Arc<Handoff>,
         rng: &mut impl CryptoRng,
@@ -103,10 +105,15 @@ impl Sender {
         settings
             .all_shards()
             .for_each(|shard| drop(handoff.leave(shard, Vec::new())));
-        let packer = || Packer::new(device.clone(), Layout::of(settings));
-        let timetable_key = TimetableKey::new(device, &directory);
-        let tables =
-            (0..settings.buckets).map(|_| Table::new(Queue::new(packer(), timetable_key.clone())));
+        let era = |shard| Era::of(directories, directory.version, shard);
+        let eras = Vec::from_iter(settings.all_shards().map(era));
+        let timetable_key = TimetableKey::new(device, directory);
+        let table = |era| {
+            let packer = Packer::new(device.clone(), Layout::of(settings)).in_era(era);
+            Table::new(Queue::new(packer, timetable_key.clone()))
+        };
+        let tables = (settings.all_shards().zip(eras.clone()))
+            .flat_map(|(shard, era)| settings.buckets_of(shard).map(move |_| table(era)));
         let mut sender = Self {
             key: PublicKey(device.verifying_key().to_bytes()),
             lanes: 0,
@@ -123,14 +130,16 @@ impl Sender {
             wall_lead_ms: 0,
             read_ms: None,
             directory: directory.clone(),
+            eras,
         };
-        sender.adopt(&directory);
+        sender.adopt((directory, directories));
         sender
     }
 
-    /// Moves to another version of the directory. `false` if its columns differ, and a new sender is needed.
-    pub fn adopt(&mut self, directory: &SignedDirectory) -> bool {
-        if !self.writes_for(directory) {
+    /// Moves to another version of the directory. `false` if its columns or keys differ, and a new sender is needed.
+    pub fn adopt(&mut self, (directory, directories): (&SignedDirectory, &Directories)) -> bool {
+        let mut shards = directory.settings.all_shards();
+        if !shards.all(|shard| self.writes_for((directory, directories), shard)) {
             return false;
         }
         self.directory = directory.clone();
@@ -326,11 +335,13 @@ impl Sender {
         if self.handoff.is_taken(receipt.shard) {
             self.plan(receipt.shard, now_ms);
         }
-        // Phones take the device key and the format from the version that a page names, so under any
+        // Phones take the device key, the format and the era from the version that a page names, so under any
         // other a column is published and never read.
         let named = directories.named(receipt.directory, receipt.round).ok();
-        let is_read = named
-            .is_some_and(|it| self.writes_for(it) && it.organizer_with_key(&self.key).is_some());
+        let is_read = named.is_some_and(|it| {
+            self.writes_for((it, directories), receipt.shard)
+                && it.organizer_with_key(&self.key).is_some()
+        });
         let start_ms = self.directory.settings.round_start_ms(receipt.round);
         // Neither an old receipt nor a slow clock can by itself make an offer seem to be from the future.
         let last =
@@ -507,9 +518,14 @@ impl Sender {
         now.unix_ms
     }
 
-    fn writes_for(&self, directory: &SignedDirectory) -> bool {
+    fn writes_for(
+        &self,
+        (directory, directories): (&SignedDirectory, &Directories),
+        shard: Shard,
+    ) -> bool {
         let (own, its) = (&self.directory.settings, &directory.settings);
         (own.column_bytes, own.record_format) == (its.column_bytes, its.record_format)
+            && self.eras[usize::from(shard.0)] == Era::of(directories, directory.version, shard)
     }
 
     fn tables_of(&mut self, shard: Shard) -> &mut [Table] {

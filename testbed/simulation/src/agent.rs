@@ -109,7 +109,12 @@ impl Disk {
             &links.shared().handoff,
         );
         let rng = &mut StdRng::seed_from_u64(now.steady_ms);
-        Sender::new(directory.clone(), &self.device, handoff.clone(), rng)
+        Sender::new(
+            (directory, &self.directories),
+            &self.device,
+            handoff.clone(),
+            rng,
+        )
     }
 }
 
@@ -300,7 +305,9 @@ impl Agent {
         let now = self.now(true_ms);
         let in_force = self.disk.directories.at_time(now.unix_ms);
         (self.wires.linked, self.wires.relays) = (linked.to_vec(), in_force.relays.len());
-        if in_force.version != self.sender.directory().version && !self.sender.adopt(in_force) {
+        if in_force.version != self.sender.directory().version
+            && !self.sender.adopt((in_force, &self.disk.directories))
+        {
             self.requeue(now);
         }
         self.sign(true_ms, |_| {});

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_fake_network::{Conditions, Network};
 use lantern_local_federation::founding::{self, Local};
-use lantern_notification::{Columns, Layout};
+use lantern_notification::{Columns, Era, Layout};
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Directory, Page, PageNumber, RelayId, Repair, Round,
     Selection, Settings, Shard,
@@ -216,7 +216,9 @@ impl World {
 
     /// Whether one of an organizer's members finds an alert in a page, published or not.
     pub fn opens(&self, (agent, person): (usize, usize), round: Round, page: &Bytes) -> bool {
-        self.agents[agent].members[person].opens(&self.columns(0, round, page))
+        let member = &self.agents[agent].members[person];
+        let era = self.era(member.bucket, self.directories.at(round).version);
+        member.opens(&self.columns(0, round, page).in_era(era))
     }
 
     pub fn set_clock(&mut self, party: Party, ahead_ms: i64) {
@@ -360,6 +362,7 @@ impl World {
     fn publish(&mut self, certified: CertifiedPage) {
         let header = certified.page.header;
         let page = self.columns(header.number.0, header.round, &certified.page.body);
+        let page = page.in_era(self.era(header.bucket, header.directory));
         let log = self.logs.entry(header.bucket).or_default();
         if let Some(known) = log.get(header.number.0 as usize) {
             return assert_eq!(*known, certified.page, "two histories");
@@ -377,6 +380,15 @@ impl World {
             member.read(&page, earlier, self.now_ms);
         }
         earlier.push(page);
+    }
+
+    fn era(&self, bucket: Bucket, version: u32) -> Era {
+        let shard = self.keys.directory.settings.shard_of(bucket);
+        Era::of(
+            &self.directories,
+            version,
+            shard.expect("a bucket of this federation"),
+        )
     }
 
     fn columns(&self, number: u64, round: Round, page: &Bytes) -> Columns {

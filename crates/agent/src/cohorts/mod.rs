@@ -196,11 +196,13 @@ impl Cohorts {
         cohort.is_delivered()
     }
 
-    /// Erases the keys of the days before that of `time_ms`.
-    pub fn forget_before(&mut self, time_ms: u64) {
+    /// Erases each bucket's keys of the days before that of its time, if it has one.
+    pub fn forget_before(&mut self, time_ms: impl Fn(Bucket) -> Option<u64>) {
         for (number, cohort) in &mut self.cohorts {
             let old = cohort.key.clone();
-            cohort.key.forget_before(time_ms);
+            cohort
+                .key
+                .forget_before(time_ms(cohort.bucket).unwrap_or(0));
             if cohort.key != old && cohort.is_delivered() {
                 self.changed.insert(*number);
             }

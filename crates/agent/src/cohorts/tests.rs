@@ -155,7 +155,7 @@ fn every_key_is_renewed_at_a_time_of_its_own_before_phones_drop_it() {
     let mut renewed = Vec::new();
     for _ in 0..KEY_DAYS - 2 {
         book.now_ms += RATCHET_MS;
-        book.cohorts.forget_before(book.now_ms);
+        book.cohorts.forget_before(|_| Some(book.now_ms));
         book.plan(0, 0..6400);
         assert_eq!(
             book.records(0..6400),

@@ -87,14 +87,7 @@ impl Checker<'_> {
             match unless_damaged(rows::record(self.store, person))? {
                 None => held.add(id, "", "their entry is damaged".into()),
                 Some(record) if record.pair.as_ref().is_some_and(is_stranded) => {
-                    let is_brief = self
-                        .outbox
-                        .too_soon
-                        .is_some_and(|it| it.is_brief(self.now_ms));
-                    let reason = match is_brief || self.basis.is_some() {
-                        false => "a key for their phone was erased too soon, so invite them again",
-                        true => "this computer's clock may be behind",
-                    };
+                    let reason = "a key for their phone was erased too soon, so invite them again";
                     held.add(id, &record.person.name, reason.into());
                 }
                 Some(record) => {

@@ -3,14 +3,11 @@
 //! Such a phone may have answered someone's invitation before it was stolen, and its owner may have
 //! made a leave code on it. Both codes can arrive afterwards.
 
-use lantern_notification::{Pair, RATCHET_MS};
+use lantern_notification::Pair;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Row, Table};
-
-/// The pair that checks a leave code starts this far past any day on which it was used.
-const UNUSED_AFTER_MS: u64 = 60 * RATCHET_MS;
 
 /// The start of a member's key.
 type Phone = [u8; 8];
@@ -66,7 +63,7 @@ impl CutOffs {
 
 impl LeaveCheck {
     pub fn of(mut pair: Pair) -> Self {
-        pair.forget_before(pair.first_day_ms() + UNUSED_AFTER_MS);
+        pair.retire();
         Self(pair)
     }
 }

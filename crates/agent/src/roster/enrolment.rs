@@ -11,6 +11,7 @@ use super::cut_offs::LeaveCheck;
 use super::edit::Edit;
 use super::index::Roster;
 use super::person::{Enrolment, Invited, LeftBehind, Named, Person, ReplyOutcome};
+use super::ratchet::Floors;
 use super::rows;
 use crate::error::Error;
 use crate::store::Store;
@@ -95,15 +96,15 @@ impl Edit<'_> {
         }
     }
 
-    /// A new pair keeps no key from before `keep_from_ms`.
+    /// A new pair keeps no key from below `floors`.
     pub fn take_code(
         &mut self,
         code: &Code,
         device: &SigningKey,
-        keep_from_ms: u64,
+        floors: &Floors,
     ) -> Result<Taken, Error> {
         match code {
-            Code::Reply(reply) => self.take_reply(reply, device, keep_from_ms),
+            Code::Reply(reply) => self.take_reply(reply, device, floors),
             Code::Leave(leave) => self.take_leave(leave),
             Code::Invitation(_) => Ok(rejected("it is an invitation, and not a phone's reply")),
         }
@@ -113,7 +114,7 @@ impl Edit<'_> {
         &mut self,
         reply: &Reply,
         device: &SigningKey,
-        keep_from_ms: u64,
+        floors: &Floors,
     ) -> Result<Taken, Error> {
         let Some(number) = self.roster.invitee(reply.invitation_id()) else {
             let people = self.on_phone(reply.member())?;
@@ -131,7 +132,7 @@ impl Edit<'_> {
                 "that phone was cut off after it was invited; if it is in safe hands, withdraw and replace the invitation",
             ));
         }
-        pair.forget_before(keep_from_ms);
+        floors.apply_to_new(self.roster.bucket_of(&pair), &mut pair);
         self.leave_checks.insert(number, None);
         // The old pair is told even on the same phone, which may no longer hold the new one.
         let notice = match self.record(number)?.is_on(reply.member()) {

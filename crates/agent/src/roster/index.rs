@@ -249,11 +249,12 @@ impl Roster {
     }
 
     pub(super) fn add_former_phone(&mut self, number: u32, phone: &FormerPhone) {
-        self.former_phones.insert(number, self.bucket_of(phone));
+        self.former_phones
+            .insert(number, self.bucket_of(&phone.pair));
     }
 
-    pub(super) fn bucket_of(&self, phone: &FormerPhone) -> Bucket {
-        self.settings.bucket_of(phone.pair.member())
+    pub(super) fn bucket_of(&self, pair: &lantern_notification::Pair) -> Bucket {
+        self.settings.bucket_of(pair.member())
     }
 
     /// Takes the former phones among `told` off the roster, and leaves [a note](super::told) of all.

@@ -10,6 +10,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
+use super::index::Roster;
+use super::ratchet::Floors;
 use super::rows::FormerPhone;
 use crate::error::Error;
 use crate::store::{Row, Store, Table};
@@ -28,34 +30,48 @@ impl Row for Told {
     const TABLE: Table = Table::Told;
 }
 
-/// Erases what is a week old, and the rest's keys from before `keep_from_ms`. Returns whether any
-/// key was erased.
-pub fn age(store: &Store, now_ms: u64, keep_from_ms: u64) -> Result<bool, Error> {
-    let is_old = |it: &Told| it.at_ms + KEPT_MS <= now_ms;
-    let has_old_keys = |it: &FormerPhone| it.pair.first_day_ms() < keep_from_ms;
-    let due = batches(store, |it| is_old(it) || it.phones.iter().any(has_old_keys))?;
-    let has_keys = due.iter().any(|it| !it.1.phones.is_empty());
+/// Erases what is a week old, and the rest's keys from below `floors`. Returns whether any key was erased.
+pub fn age(
+    (roster, store): (&Roster, &Store),
+    now_ms: u64,
+    floors: &Floors,
+) -> Result<bool, Error> {
+    let (all, mut has_erased) = (batches(store, |_| true)?, false);
     store.transaction(|| {
-        due.into_iter().try_for_each(|(number, mut told)| {
-            (told.phones.iter_mut()).for_each(|it| it.pair.forget_before(keep_from_ms));
-            match is_old(&told) {
-                true => store.delete::<Told>(number..=number),
-                false => store.put(number, &told),
+        for (number, mut told) in all {
+            let erase =
+                |it: &mut FormerPhone| floors.apply(roster.bucket_of(&it.pair), &mut it.pair);
+            if told.at_ms + KEPT_MS <= now_ms {
+                has_erased |= !told.phones.is_empty();
+                store.delete::<Told>(number..=number)?;
+            } else if told.phones.iter_mut().map(erase).filter(|it| *it).count() > 0 {
+                has_erased = true;
+                store.put(number, &told)?;
             }
-        })
+        }
+        Ok(())
     })?;
-    Ok(has_keys)
+    Ok(has_erased)
 }
 
 impl Edit<'_> {
-    /// Those in these buckets who were told since that time are owed their notices again.
-    pub fn tell_again(mut self, buckets: &[Bucket], since_ms: u64) -> Result<(), Error> {
+    /// Those in these buckets who were told since that time are owed their notices again. So is everyone
+    /// there who is enrolled, if saved pages are void: a phone cannot know that it has not missed its end.
+    pub fn tell_again(
+        mut self,
+        buckets: &[Bucket],
+        since_ms: u64,
+        are_pages_void: bool,
+    ) -> Result<(), Error> {
+        let roster = &*self.roster;
+        let is_there = |it: &u32| roster.bucket(*it).is_some_and(|it| buckets.contains(&it));
+        if are_pages_void {
+            (self.summary.untold).extend(roster.enrolled().iter().filter(is_there));
+        }
         let (store, mut void) = (self.store, batches(self.store, |it| it.at_ms >= since_ms)?);
         for (_, told) in &mut void {
-            let roster = &*self.roster;
-            let is_there = |it: &u32| roster.bucket(*it).is_some_and(|it| buckets.contains(&it));
             (self.summary.untold).extend(told.people.iter().filter(is_there));
-            let is_there = |it: &mut FormerPhone| buckets.contains(&roster.bucket_of(it));
+            let is_there = |it: &mut FormerPhone| buckets.contains(&roster.bucket_of(&it.pair));
             (self.former_phones).extend(told.phones.extract_if(.., is_there));
         }
         let write = || void.iter().try_for_each(|it| store.put(it.0, &it.1));

@@ -90,9 +90,9 @@ impl Dispatch {
 }
 
 fn sender(listing: &Listing, handoff: &Arc<Handoff>, now_ms: u64) -> Sender {
-    let directory = listing.directories.at_time(now_ms).clone();
+    let directory = listing.directories.at_time(now_ms);
     Sender::new(
-        directory,
+        (directory, &listing.directories),
         &listing.device,
         handoff.clone(),
         &mut fresh::rng(),

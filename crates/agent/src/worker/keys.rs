@@ -1,18 +1,19 @@
 //! Keeping cohorts in step with the roster and the store, and getting their keys out.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use lantern_notification::{Layout, Packer};
-use lantern_protocol::fresh;
+use lantern_protocol::{Bucket, fresh};
 use lantern_sending::{Bookings, KeyDelivery, Need, Notification, Opening, Rank, Sender};
 use roaring::RoaringBitmap;
 
 use super::clock::{Clock, Stopwatch};
 use super::standing::{self, Standing};
 use crate::cohorts::{Cohort, Cohorts, Label};
-use crate::roster::Roster;
 use crate::roster::rows::LostPhones;
+use crate::roster::{Ratchet, Roster};
 use crate::store::{Row, Store, Table};
 use crate::{AudienceKeys, Error};
 
@@ -37,7 +38,8 @@ pub(super) struct Keys {
     passed: Instant,
     /// The store lists lost phones whose cohorts it may still hold.
     has_lost_phones: bool,
-    forgotten_before_ms: u64,
+    /// The buckets whose floors have risen since keys were last erased.
+    risen: BTreeSet<Bucket>,
     /// Cohorts' records that have been saved since the start.
     pub records_saved: u64,
 }
@@ -66,7 +68,7 @@ impl Keys {
             pass: Vec::new(),
             passed: now,
             has_lost_phones,
-            forgotten_before_ms: 0,
+            risen: BTreeSet::new(),
             records_saved: 0,
         })
     }
@@ -103,15 +105,25 @@ impl Keys {
         Ok(())
     }
 
-    /// Erases the keys of the days before that of `time_ms`.
-    pub fn forget_before(&mut self, time_ms: u64) {
-        self.forgotten_before_ms = time_ms;
-        self.cohorts.forget_before(time_ms);
+    pub fn handle_risen_floors(&mut self, buckets: Vec<Bucket>) {
+        self.risen.extend(buckets);
     }
 
-    /// The time goes back when a clock is put right, and keys that are made after that begin earlier.
-    pub fn has_keys_before(&self, time_ms: u64) -> bool {
-        self.forgotten_before_ms != time_ms
+    pub fn has_old_keys(&self) -> bool {
+        !self.risen.is_empty()
+    }
+
+    pub fn forget_old_keys(&mut self, ratchet: &Ratchet) {
+        let risen = std::mem::take(&mut self.risen);
+        (self.cohorts)
+            .forget_before(|it| ratchet.floors.time_ms(it).filter(|_| risen.contains(&it)));
+    }
+
+    /// Void pages may have delivered these buckets' keys, or moved them to a day that has not come.
+    pub fn handle_repair(&mut self, buckets: &[Bucket], now: Instant) {
+        self.cohorts.retire_if(|it| buckets.contains(&it.bucket));
+        self.risen.retain(|it| !buckets.contains(it));
+        self.note_change(now);
     }
 
     /// It never depends on what alerts there are.

@@ -169,8 +169,9 @@ impl Worker {
                 self.clock.handle_receipt(certified_ms);
                 self.listing.handle_receipt(receipt.directory);
                 self.outbox.doubts.handle_receipt();
-                let settings = &self.listing.directories.at_time(certified_ms).settings;
-                (self.ratchet).handle_receipt(&receipt, settings, self.clock.wall_ms());
+                let (directories, now_ms) = (&self.listing.directories, self.clock.wall_ms());
+                let risen = self.ratchet.handle_receipt(&receipt, directories, now_ms);
+                self.keys.handle_risen_floors(risen);
                 (self.dispatch).handle_receipt(&receipt, &self.listing, self.clock.wall_ms());
             }
             Notice::Directory(next) => self.listing.add(next),
@@ -227,7 +228,7 @@ impl Worker {
             () if self.has_unread_repairs() => Self::follow_repairs,
             () if self.roster.summary.importing => Self::apply_import,
             () if self.owes_notices() => Self::queue_notices,
-            () if self.keys.has_keys_before(self.ratchet.keep_from_ms) => Self::forget_keys,
+            () if self.keys.has_old_keys() => Self::forget_keys,
             () if makes_keys && self.keys.cohorts.has_due(clock.wall_ms()) => Self::release_keys,
             () if makes_keys && self.keys.plan_is_due(self.round(), clock.instant()) => {
                 Self::plan_cohorts
@@ -242,7 +243,7 @@ impl Worker {
     }
 
     fn forget_keys(&mut self) -> Result<(), Error> {
-        self.keys.forget_before(self.ratchet.keep_from_ms);
+        self.keys.forget_old_keys(&self.ratchet);
         Ok(())
     }
 
@@ -328,7 +329,12 @@ impl Worker {
         let was_unlisted = self.dispatch.sender.lanes() == 0;
         if self.health.troubled
             || ((outdated || has_new_directory) && self.dispatch.paused != self.must_pause())
-            || (outdated && (was_unlisted || !self.dispatch.sender.adopt(in_force)))
+            || (outdated
+                && (was_unlisted
+                    || !self
+                        .dispatch
+                        .sender
+                        .adopt((in_force, &self.listing.directories))))
         {
             self.requeue()?;
         }

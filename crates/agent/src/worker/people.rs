@@ -187,7 +187,7 @@ impl Worker {
     }
 
     pub fn take_codes(&mut self, codes: Vec<Found>) -> Result<Vec<Answered>, Error> {
-        let (device, keep_from_ms) = (self.listing.device.clone(), self.ratchet.keep_from_ms);
+        let (device, floors) = (self.listing.device.clone(), self.ratchet.floors.clone());
         let is_reply = |it: &Found| matches!(it.code, Ok(lantern_notification::Code::Reply(_)));
         if codes.iter().any(is_reply) {
             self.check_reviewed()?;
@@ -197,7 +197,7 @@ impl Worker {
         }
         let taken: Vec<_> = self.edit(|edit| {
             let take = |found: &Found| match &found.code {
-                Ok(code) => edit.take_code(code, &device, keep_from_ms),
+                Ok(code) => edit.take_code(code, &device, &floors),
                 Err(error) => Ok(roster::rejected(error)),
             };
             codes.iter().map(take).collect()

@@ -22,10 +22,14 @@ impl Worker {
     pub(super) fn follow_repairs(&mut self) -> Result<(), Error> {
         let unread = (self.listing.directories.iter())
             .filter(|it| it.version > self.profile.repaired_through);
-        let repairs = Vec::from_iter(unread.flat_map(|it| it.repairs.clone()));
+        let repairs = Vec::from_iter(unread.flat_map(|by| {
+            (by.repairs.iter()).map(|it| (it.clone(), by.voids_pages.contains(&it.shard)))
+        }));
         if !repairs.is_empty() {
             self.outbox.flush(&self.store)?;
-            let reopened = repairs.iter().try_for_each(|repair| self.reopen(repair));
+            let reopened = repairs
+                .iter()
+                .try_for_each(|(repair, voids)| self.reopen(repair, *voids));
             self.clock.handle_repair();
             self.attempt(Self::requeue);
             reopened?;
@@ -37,7 +41,7 @@ impl Worker {
 
     /// An alert that was cancelled, replaced or has expired stays as it is. Nobody is sent again what
     /// a newer version has put right for her.
-    fn reopen(&mut self, repair: &Repair) -> Result<(), Error> {
+    fn reopen(&mut self, repair: &Repair, voids_pages: bool) -> Result<(), Error> {
         let settings = self.settings();
         let since_ms = repair
             .last_round
@@ -82,7 +86,9 @@ impl Worker {
             self.outbox.doubts.handle_reopened(number, &alert);
         }
         self.outbox.flush(&self.store)?;
+        self.keys.handle_repair(&buckets, self.clock.instant());
+        self.keys.flush(&self.store)?;
         let told_ms = since_ms.saturating_sub(CLOCK_SLACK_MS);
-        Edit::new(&mut self.roster, &self.store).tell_again(&buckets, told_ms)
+        Edit::new(&mut self.roster, &self.store).tell_again(&buckets, told_ms, voids_pages)
     }
 }

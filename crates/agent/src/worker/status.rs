@@ -103,9 +103,9 @@ impl Worker {
             );
             Finding::new(Concern::Store, text)
         }));
-        problems.extend(self.stranded_until_ms(|it| it < rows::FIRST_FORMER).map(|until_ms| {
-            let text = "Clocks were ahead, so some phones' keys were erased too soon, and alerts and notices to them are held. The list of sent alerts says whose alerts. Invite those people again, or wait: the keys work from";
-            Finding::new(Concern::Held, text).at(Some(until_ms))
+        problems.extend(self.holds_stranded(|it| it < rows::FIRST_FORMER).then(|| {
+            let text = "Before the upgrade, clocks were ahead by over a year, so some phones' keys were erased too soon, and alerts and notices to them are held. The list of sent alerts says whose alerts. Invite those people again.";
+            Finding::new(Concern::Held, text)
         }));
         let mut of_links = link_problems(traffic, self.clock.wall_ms());
         if let Ok(Some(proxy)) = self.profile.route.proxy()
@@ -132,16 +132,6 @@ impl Worker {
             problems.extend(of_links);
         }
         problems
-    }
-
-    /// When the hold ends, if any of these is held and this computer's clock is not to blame.
-    fn stranded_until_ms(&self, among: fn(u32) -> bool) -> Option<u64> {
-        let too_soon = self
-            .outbox
-            .too_soon
-            .filter(|it| !it.is_brief(self.clock.now_ms()))?;
-        (self.clock.certified()?.bears_clock_out() && self.holds_stranded(among))
-            .then_some(too_soon.until_ms)
     }
 
     fn holds_stranded(&self, among: fn(u32) -> bool) -> bool {
@@ -233,9 +223,9 @@ impl Worker {
             );
             Finding::new(Concern::Held, text)
         });
-        let held = held.or(self.stranded_until_ms(|it| it >= rows::FIRST_FORMER).map(|until_ms| {
-            let text = "Keys were erased too soon, so some phones that were cut off or replaced cannot be told that until";
-            Finding::new(Concern::Held, text).at(Some(until_ms))
+        let held = held.or(self.holds_stranded(|it| it >= rows::FIRST_FORMER).then(|| {
+            let text = "Keys were erased too soon, so some phones that were cut off or replaced cannot be told that.";
+            Finding::new(Concern::Held, text)
         }));
         let held_back = (!self.dispatch.held_back.is_empty()).then(|| {
             let text = "An alert could not be cancelled, since the disk takes no writes. It is held back, and is cancelled once the disk does. Until then a restart would send it.";

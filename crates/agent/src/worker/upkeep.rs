@@ -17,9 +17,8 @@ impl Worker {
         stepped.map(|has_erased| self.upkeep.compaction.is_wanted |= has_erased)
     }
 
-    /// This machine's clock decides, since the agent offers only for rounds that agree with it.
     pub(super) fn too_soon(&self) -> Option<TooSoon> {
-        self.ratchet.too_soon(self.clock.wall_ms())
+        self.ratchet.too_soon(&self.listing.directories)
     }
 
     pub(super) fn erase_old_alerts(&mut self) -> Result<(), Error> {

@@ -267,7 +267,10 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
     )?;
     for organizer in &status.organizers {
         let state = match organizer.state {
-            OrganizerState::Active | OrganizerState::Waiting | OrganizerState::Unenrolled => "",
+            OrganizerState::Active
+            | OrganizerState::Waiting
+            | OrganizerState::Unenrolled
+            | OrganizerState::Unconfirmed => "",
             OrganizerState::Blocked => " (blocked)",
             OrganizerState::Removed => " (removed from the federation)",
             OrganizerState::Left => " (left)",
@@ -298,6 +301,7 @@ pub fn state(state: EnrolmentState) -> &'static str {
         EnrolmentState::Enrolled => "enrolled",
         EnrolmentState::Removed => "removed",
         EnrolmentState::Replaced => "replaced",
+        EnrolmentState::Unconfirmed => "unconfirmed",
     }
 }
 
@@ -352,7 +356,7 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
         )?;
     }
     for organizer in &status.organizers {
-        use OrganizerState::{Active, Unenrolled, Waiting};
+        use OrganizerState::{Active, Unconfirmed, Unenrolled, Waiting};
         let all = &organizer.enrolments;
         let is_enrolled = |it: &EnrolmentStatus| it.state == EnrolmentState::Enrolled;
         let is_reached =
@@ -360,7 +364,7 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
         if organizer.state == OrganizerState::Unreadable {
             unreadable(out, &organizer.name)?;
         }
-        if matches!(organizer.state, Active | Waiting | Unenrolled) {
+        if matches!(organizer.state, Active | Waiting | Unenrolled | Unconfirmed) {
             for enrolment in all.iter().filter(|it| !is_reached(it)) {
                 writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;
                 if enrolment.state == EnrolmentState::Waiting && all.iter().any(is_enrolled) {
@@ -369,7 +373,9 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
                         "  That is enrolment {} alone. If nobody needs it, `lantern member leave` can end just that one.",
                         enrolment.number
                     )?;
-                } else if all.iter().any(is_enrolled) {
+                } else if enrolment.state != EnrolmentState::Unconfirmed
+                    && all.iter().any(is_enrolled)
+                {
                     writeln!(
                         out,
                         "  If that person has another enrolment N here, say so with `lantern member identify {} --enrolment {} --same-as N`.",
@@ -405,6 +411,10 @@ fn enrolled(organizer: &str, enrolment: &EnrolmentStatus) -> String {
     match enrolment.state {
         EnrolmentState::Waiting => format!(
             "NOT YET ENROLLED: {name} has not confirmed this phone. She must accept its reply code."
+        ),
+        EnrolmentState::Unconfirmed => format!(
+            "UNCONFIRMED: since the relays were repaired, {name} has not confirmed this phone's \
+             enrolment{whom}. If that lasts for more than an hour, ask her."
         ),
         EnrolmentState::Enrolled => format!("Enrolled with {name}{whom}."),
         EnrolmentState::Removed => {

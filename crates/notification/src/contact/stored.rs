@@ -89,8 +89,10 @@ impl<'de> Visitor<'de> for Fields {
     }
 }
 
-fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
+pub(crate) fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
     fields
         .next_element()?
-        .ok_or_else(|| A::Error::custom("a contact ends early"))
+        .ok_or_else(|| A::Error::custom("a stored value ends early"))
 }

@@ -11,6 +11,7 @@ use rand::CryptoRng;
 use crate::alert::{Alert, AlertId};
 use crate::cohort::{CohortKey, KEY_MESSAGE_BYTES};
 use crate::delivery::Delivery;
+use crate::era::Era;
 use crate::fields::Fields;
 use crate::group::{Group, Load, Recipient};
 use crate::layout::{Layout, WIDTHS};
@@ -51,6 +52,7 @@ struct Out {
 pub struct Packer {
     device: Arc<SigningKey>,
     layout: Layout,
+    era: Era,
     spacing: Spacing,
     groups: BTreeMap<Rank, Group>,
     /// Exactly the groups that have something to pack.
@@ -77,6 +79,7 @@ impl Packer {
         Self {
             device,
             layout,
+            era: Era::founding(layout.format),
             spacing: Spacing::NONE,
             groups: BTreeMap::new(),
             ready: BTreeSet::new(),
@@ -87,6 +90,11 @@ impl Packer {
             unsure: Vec::new(),
             page: None,
         }
+    }
+
+    /// For a federation that may have been upgraded or repaired. Call it before anything is queued.
+    pub fn in_era(self, era: Era) -> Self {
+        Self { era, ..self }
     }
 
     /// Queues `alert` for recipients in this bucket, each named by a token of the caller's choice.
@@ -388,7 +396,7 @@ impl Packer {
         let mut pair = pair.clone();
         let bound = pair.bind_as_organizer(&self.device);
         bound.expect("enrolment refuses member keys of small order");
-        pair.ratchet
+        pair.ratchet_in(self.era)
     }
 
     fn add(

@@ -163,7 +163,7 @@ fn a_leave_code_holds_for_one_enrolment_and_only_its_member_makes_it() {
     assert_eq!(relabelled.member(), key.public());
     assert_eq!(relabelled.verify(&pair), Err(Error::WrongLeave));
 
-    pair.forget_before(NOW_MS + 700 * RATCHET_MS);
+    pair.forget_before(Era::EARLY, NOW_MS + 700 * RATCHET_MS);
     let new_device = SigningKey::from_bytes(&[8; 32]);
     pair.bind_as_organizer(&new_device).unwrap();
     assert_eq!(leave.verify(&pair), Ok(()));

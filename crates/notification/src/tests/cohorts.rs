@@ -112,7 +112,7 @@ fn keys_survive_storage_ratchet_daily_and_expire() {
         world.time_ms = NOW_MS + day * RATCHET_MS;
         key.forget_before(world.time_ms);
         let contact = &mut world.members[0].contact;
-        contact.forget_before(world.time_ms);
+        contact.forget_before(Era::EARLY, world.time_ms);
         *contact = postcard::from_bytes(&postcard::to_stdvec(contact).unwrap()).unwrap();
         world
             .packer

@@ -155,7 +155,7 @@ fn pending_record_survives_storage_and_is_resent_once_readers_give_up() {
         world.time_ms += days * RATCHET_MS;
         let contact = &mut world.members[0].contact;
         *contact = postcard::from_bytes(&postcard::to_stdvec(contact).unwrap()).unwrap();
-        contact.forget_before(world.time_ms);
+        contact.forget_before(Era::EARLY, world.time_ms);
         assert_eq!(contact.pending(), usize::from(days == 1));
         assert_eq!(world.drain().len(), 1);
         assert_eq!(world.shown(), 1);
@@ -398,7 +398,9 @@ fn urgency_and_notices_arrive_as_they_were_sent() {
 fn a_pair_from_the_future_holds_back_nobody() {
     let mut world = World::new(1, 2, default_width());
     let early = &mut world.members[0];
-    early.pair.forget_before(NOW_MS + 3 * RATCHET_MS);
+    early
+        .pair
+        .forget_before(Era::EARLY, NOW_MS + 3 * RATCHET_MS);
     early.contact = Contact::new(early.pair.clone());
     world.push(&content(1, "now"), Priority::Bulk, 0..2);
     let packed = world.pack().unwrap();

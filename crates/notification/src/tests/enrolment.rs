@@ -61,7 +61,9 @@ fn stolen_phone_opens_no_page_of_an_earlier_day() {
     world.push(&content(1, "yesterday"), Priority::Bulk, [0]);
     world.drain();
     world.time_ms += RATCHET_MS;
-    world.members[0].contact.forget_before(world.time_ms);
+    world.members[0]
+        .contact
+        .forget_before(Era::EARLY, world.time_ms);
     let old_column = world.pages[0].column(0).to_vec();
     for time_ms in [NOW_MS, world.time_ms] {
         let Member { key, contact, .. } = &mut world.members[0];

@@ -7,6 +7,7 @@ mod codes;
 mod cohorts;
 mod delivery;
 mod enrolment;
+mod eras;
 mod fates;
 mod leading;
 mod merged;

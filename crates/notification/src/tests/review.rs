@@ -116,7 +116,7 @@ impl Storm {
     fn next_day(&mut self) {
         self.world.time_ms += RATCHET_MS;
         for Member { contact, .. } in &mut self.world.members {
-            contact.forget_before(self.world.time_ms);
+            contact.forget_before(Era::EARLY, self.world.time_ms);
             *contact = postcard::from_bytes(&postcard::to_stdvec(contact).unwrap()).unwrap();
         }
     }

@@ -13,7 +13,7 @@ fn upcoming(rng: &ChaCha8Rng) -> [u8; 32] {
 }
 
 /// The member whom the vectors are for is the second.
-fn enrolled(layout: Layout) -> (World, Value) {
+pub(super) fn enrolled(layout: Layout) -> (World, Value) {
     let mut world = World::of(1, 3, layout);
     let device_key = world.device.verifying_key();
     let rng = &mut world.rng;

@@ -104,7 +104,8 @@ impl Digests {
             if is_wanted || self.repeats.contains(&id) {
                 self.devices.set(page.directory());
                 let layout = Layout::of(&page.directory().settings);
-                let column = Columns::new(id.page.0, page.time_ms(), layout, column.into());
+                let column = Columns::new(id.page.0, page.time_ms(), layout, column.into())
+                    .in_era(page.era());
                 let found = member.scan_columns(&self.devices, &column, &self.fetched, pass);
                 if let Some(rank) = rank.filter(|_| found.is_empty()) {
                     self.wasted.note(id.page, rank);

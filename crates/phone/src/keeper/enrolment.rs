@@ -29,6 +29,8 @@ pub enum EnrolmentState {
     Removed,
     /// Another phone, or another enrolment on this one, took this one's place.
     Replaced,
+    /// She was enrolled, but nothing has come since a repair made pages void that may have held her end.
+    Unconfirmed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

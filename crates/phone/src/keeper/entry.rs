@@ -19,6 +19,8 @@ pub(crate) struct Entry {
     pub token: Option<u64>,
     /// An alert shows that the reply was accepted.
     pub has_had_alert: bool,
+    /// The number of the latest era in which anything came.
+    pub heard_in: u32,
     pub notice: Option<(Rank, Notice)>,
     /// Only "enrolled" has one, and that may be read after an end.
     pub name: Option<(Rank, String)>,
@@ -56,6 +58,7 @@ impl Entry {
             id: None,
             token: None,
             has_had_alert: false,
+            heard_in: 0,
             notice: None,
             name: None,
         }
@@ -106,6 +109,7 @@ impl Entry {
     pub fn take(&mut self, heard: Self) {
         (self.id, self.token) = (heard.id.or(self.id), heard.token.or(self.token));
         self.has_had_alert |= heard.has_had_alert;
+        self.heard_in = self.heard_in.max(heard.heard_in);
         self.notice = self.notice.max(heard.notice);
         self.name = self.name.take().max(heard.name);
     }

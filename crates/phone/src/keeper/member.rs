@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Contact, Content, Invitation, Layout, Leave, MemberKey, Pair, RATCHET_MS,
-    Reply, Starts, Want,
+    AlertId, Columns, Contact, Content, Era, Invitation, Layout, Leave, MemberKey, Pair,
+    RATCHET_MS, Reply, Starts, Want,
 };
 use lantern_protocol::{Bucket, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -218,7 +218,7 @@ impl Member {
             it.number > number && people.state(it.number) == EnrolmentState::Waiting
         };
         match people.state(number) {
-            EnrolmentState::Enrolled => false,
+            EnrolmentState::Enrolled | EnrolmentState::Unconfirmed => false,
             EnrolmentState::Waiting => self.reaching(enrolment).any(|it| it.number > number),
             EnrolmentState::Removed | EnrolmentState::Replaced => {
                 self.reaching(enrolment).next().is_some()
@@ -307,6 +307,14 @@ impl Member {
             let is_hidden = enrolment.blocks.hide(page.time_ms());
             for verified in completed {
                 found.extend(self.hear(index, name, verified.content()));
+                if (self.people).note_era(self.enrolments[index].number, page.era()) {
+                    let (organizer_name, news) = (name.into(), None);
+                    found.push(Found::Standing {
+                        organizer,
+                        organizer_name,
+                        news,
+                    });
+                }
                 let (to, content) = (&self.enrolments[index], verified.content());
                 if content.notice.is_none()
                     && !is_hidden
@@ -370,7 +378,8 @@ impl Member {
     ) -> Vec<(ColumnId, Want, bool)> {
         let (page, settings) = (digest.number(), &digest.directory().settings);
         let starts = digest.digest().starts().clone();
-        let starts = Starts::new(page.0, digest.time_ms(), Layout::of(settings), starts);
+        let starts = Starts::new(page.0, digest.time_ms(), Layout::of(settings), starts)
+            .in_era(digest.era());
         let mut wanted = Vec::new();
         for enrolment in &mut self.enrolments {
             let Some((_, device)) = devices.get(enrolment.organizer) else {
@@ -405,14 +414,14 @@ impl Member {
     }
 
     /// As [`Member::forget_before`], but keeps what an alert needs whose text comes late.
-    pub(super) fn forget_keys_before(&mut self, time_ms: u64) {
-        (self.enrolments.iter_mut()).for_each(|it| it.contact.forget_keys_before(time_ms));
+    pub(super) fn forget_keys_before(&mut self, era: Era, time_ms: u64) {
+        (self.enrolments.iter_mut()).for_each(|it| it.contact.forget_keys_before(era, time_ms));
     }
 
     /// Erases the secrets that open pages from before the day of `time_ms`.
-    pub(crate) fn forget_before(&mut self, time_ms: u64) {
+    pub(crate) fn forget_before(&mut self, era: Era, time_ms: u64) {
         for enrolment in &mut self.enrolments {
-            enrolment.contact.forget_before(time_ms);
+            enrolment.contact.forget_before(era, time_ms);
             (enrolment.blocks).forget_before(time_ms.saturating_sub(2 * RATCHET_MS));
         }
     }

@@ -3,7 +3,7 @@
 //! The organizer says which enrolments are one entry of her roster, by an id. The member says which
 //! entries are one person. Names decide nothing, and neither does the order in which notices are read.
 
-use lantern_notification::{Content, Notice, PersonId};
+use lantern_notification::{Content, Era, Notice, PersonId};
 use lantern_protocol::OrganizerId;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,18 @@ impl People {
     pub fn note_alert(&mut self, number: u32) -> bool {
         let entry = self.0.iter_mut().find(|it| it.number == number);
         entry.is_some_and(|it| !std::mem::replace(&mut it.has_had_alert, true))
+    }
+
+    /// Returns whether it is the first thing to come under that enrolment in this era.
+    pub fn note_era(&mut self, number: u32, era: Era) -> bool {
+        let entry = self.0.iter_mut().find(|it| it.number == number);
+        let entry = entry.filter(|it| it.heard_in < era.number());
+        entry.map(|it| it.heard_in = era.number()).is_some()
+    }
+
+    /// Whether anything has come under that enrolment in this era or a later one.
+    pub fn has_heard_in(&self, number: u32, era: Era) -> bool {
+        (self.get(number)).is_some_and(|it| it.heard_in >= era.number())
     }
 
     /// Returns whether anything was new.

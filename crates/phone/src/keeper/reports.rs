@@ -242,6 +242,7 @@ impl State {
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
         self.forget_void_time(now);
+        (self.member.enrolments.iter_mut()).for_each(|it| it.contact.forget_audience_keys());
         // Void pages may have given the time at which a block was lifted, or an alert came.
         self.end_lifted_blocks_by(repaired_ms);
         self.inbox.note_all_got_by(repaired_ms.max(now.wall_ms));
@@ -281,7 +282,7 @@ impl State {
         let found = self.member.search(&self.window, Pass::InOrder);
         self.keep(found, now, events);
         self.undo_drift(page.time_ms(), now);
-        self.forget_before(number, page.time_ms(), now);
+        self.forget_before(page.era(), page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = Some(page.encoded());
         self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
@@ -333,7 +334,7 @@ impl State {
                 false => CHECKPOINT_PAGES,
             };
             self.move_cursor(Cursor::before(oldest.link()), every);
-            self.forget_before(oldest.number(), oldest.time_ms(), now);
+            self.forget_before(oldest.era(), oldest.time_ms(), now);
         }
     }
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use lantern_notification::Era;
 use lantern_protocol::{Bucket, OrganizerId, PageNumber, sizing};
 use serde::Serialize;
 
-use super::enrolment::{EnrolmentState, EnrolmentStatus};
+use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::event::Event;
 use super::member::Left;
 use super::state::State;
@@ -77,8 +78,10 @@ pub enum OrganizerState {
     Unenrolled,
     /// The member has left her.
     Left,
-    /// Clocks that were ahead made the phone erase today's key. A new invitation mends that.
+    /// Before record format 4, clocks that were ahead made the phone erase today's key. A new invitation mends that.
     Unreadable,
+    /// An enrolment with her is unconfirmed. Her agent mends that by itself, if she still sends to this phone.
+    Unconfirmed,
 }
 
 impl Status {
@@ -235,6 +238,14 @@ impl State {
         Some((run_status.reached_ms, Some(unmoved_ms)))
     }
 
+    /// The era that began with the last repair to make saved pages of her shard void.
+    fn voiding_era(&self) -> Option<Era> {
+        let shard = self.directories.latest().settings.shard_of(self.bucket())?;
+        let (by, _) =
+            (self.directories.repairs(shard)).rfind(|(by, _)| by.voids_pages.contains(&shard))?;
+        Some(Era::of(&self.directories, by.version, shard))
+    }
+
     fn organizer(&self, id: OrganizerId, now: Moment) -> OrganizerStatus {
         let mut versions = self.directories.current_and_coming(self.time_ms(now));
         let listed = versions.find_map(|version| version.organizer(id));
@@ -245,7 +256,17 @@ impl State {
                 .find_map(|it| it.organizer(id))
         });
         let enrolments = self.member.with(id);
-        let states = (enrolments.clone()).map(|it| self.member.people.state(it.number));
+        let voiding_era = self.voiding_era();
+        let status_of = |it: &Enrolment| {
+            let mut status = self.member.status_of(it);
+            let has_heard =
+                voiding_era.is_none_or(|era| self.member.people.has_heard_in(it.number, era));
+            if status.state == EnrolmentState::Enrolled && !has_heard {
+                status.state = EnrolmentState::Unconfirmed;
+            }
+            status
+        };
+        let states = enrolments.clone().map(|it| status_of(it).state);
         let any = |state| states.clone().any(|it| it == state);
         // An earlier one that waits may be a first try of the same person's.
         let newest = states.clone().last();
@@ -261,6 +282,7 @@ impl State {
                 _ if enrolments.clone().any(|it| self.is_unreadable(it, now)) => {
                     OrganizerState::Unreadable
                 }
+                _ if any(EnrolmentState::Unconfirmed) => OrganizerState::Unconfirmed,
                 _ if any(EnrolmentState::Enrolled) => OrganizerState::Active,
                 _ if any(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ => OrganizerState::Unenrolled,
@@ -269,7 +291,7 @@ impl State {
                 .filter(|it| self.member.is_superseded(it))
                 .map(|it| it.number)
                 .collect(),
-            enrolments: enrolments.map(|it| self.member.status_of(it)).collect(),
+            enrolments: enrolments.map(status_of).collect(),
             left: left.cloned().collect(),
         }
     }

@@ -6,6 +6,7 @@ mod clocks;
 mod congestion;
 mod corrections;
 mod enrolments;
+mod eras;
 mod faults;
 mod interrupted;
 mod late;

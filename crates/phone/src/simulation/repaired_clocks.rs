@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use lantern_notification::{Content, RATCHET_MS};
-use lantern_protocol::{PageNumber, Repair, Round};
+use lantern_protocol::{PageNumber, RecordFormat, Repair, Round};
 
 use super::interrupted::pages;
 use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
 use super::{Trial, at};
-use crate::keeper::{OrganizerState, State, Status};
+use crate::keeper::{EnrolmentState, OrganizerState, State, Status};
 use crate::report::Report;
 use crate::store::Store;
 use crate::{AlertId, Event, Kind, Light, Reads};
@@ -17,7 +17,14 @@ use crate::{AlertId, Event, Kind, Light, Reads};
 pub(super) const DAY: u64 = 24 * 60;
 
 pub(super) fn world() -> World {
-    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
+    world_in(RecordFormat::Revised)
+}
+
+pub(super) fn world_in(format: RecordFormat) -> World {
+    let mut world = World::new(1, |settings| {
+        settings.round_ms = 60_000;
+        settings.set_columns(format, 204);
+    });
     world.publish(5);
     world
 }
@@ -34,81 +41,116 @@ pub(super) fn repair(world: &mut World, rounds: u64) {
     world.amend(|directory| directory.repairs.push(repair));
 }
 
-fn restarted(mut state: State) -> State {
+pub(super) fn restarted(mut state: State) -> State {
     state.end_run();
     let folder = tempfile::tempdir().unwrap();
     Store::create(folder.path(), &state).unwrap();
     Store::open(folder.path()).unwrap().1
 }
 
-/// The relays' clocks and the phone's are three days ahead for so many pages. Returns
-/// the status once the shard is repaired and an alert is sent.
-fn status_after(false_pages: u64) -> Status {
-    status_and_events_after(3 * DAY, false_pages, &mut Vec::new())
-}
-
-fn status_and_events_after(ahead: u64, false_pages: u64, events: &mut Vec<Event>) -> Status {
-    let (mut void, mut repaired) = (world(), world());
+/// The relays' clocks and the phone's are so many rounds ahead for so many pages. Returns the repaired
+/// log and the phone, once an alert has been sent there.
+fn after_false_pages(
+    format: RecordFormat,
+    (ahead, count): (u64, u64),
+    events: &mut Vec<Event>,
+) -> (World, State) {
+    let (mut void, mut repaired) = (world_in(format), world_in(format));
     let mut state = Trial::new(&void, 0).state;
     (state.apply(pages(&void, 0..5), at(void.now_ms()), events)).unwrap();
     void.round.0 += ahead;
-    void.publish(false_pages as _);
-    let (mut state, report) = (restarted(state), pages(&void, 5..5 + false_pages as usize));
+    void.publish(count as _);
+    let (mut state, report) = (restarted(state), pages(&void, 5..5 + count as usize));
     state.apply(report, at(void.now_ms()), events).unwrap();
 
     repair(&mut repaired, 0);
-    repaired.send(ORDINARY);
-    repaired.publish(2);
-    let directory = Report::Directory(repaired.directories.latest().clone());
-    for report in [directory, pages(&repaired, 5..7)] {
-        state.apply(report, at(repaired.now_ms()), events).unwrap();
-    }
+    send_under_latest(&mut repaired, &mut state, events);
     assert_eq!(state.next_page(), Some(PageNumber(7)));
-    restarted(state).status(at(repaired.now_ms()))
+    (repaired, restarted(state))
 }
 
-#[test]
-fn a_phone_whose_clock_passed_midnight_early_with_the_relays_gets_alerts_after_the_repair() {
-    for ahead in [10, DAY, 3 * DAY] {
-        let status = status_and_events_after(ahead, 1, &mut Vec::new());
-        assert_eq!(status.alerts, 1, "{ahead}");
-        assert!(status.is_healthy(), "{ahead}: {status:?}");
+fn send_under_latest(world: &mut World, state: &mut State, events: &mut Vec<Event>) {
+    let first = world.pages.len();
+    world.send(ORDINARY);
+    world.publish(2);
+    let directory = Report::Directory(world.directories.latest().clone());
+    for report in [directory, pages(world, first..first + 2)] {
+        state.apply(report, at(world.now_ms()), events).unwrap();
     }
 }
 
 #[test]
-fn a_phone_that_erased_todays_key_says_so() {
-    let mut events = Vec::new();
-    let status = status_and_events_after(3 * DAY, DAY + 1, &mut events);
-    events.retain(|it| matches!(it, Event::Unreadable { .. }));
-    assert_eq!(events.len(), 1);
-    assert_eq!(status.organizers[0].state, OrganizerState::Unreadable);
-    assert!(!status.is_healthy());
+fn a_phone_gets_alerts_after_clocks_were_ahead_by_however_much_and_for_however_long() {
+    for ahead in [10, DAY, 3 * DAY, 20_000 * DAY] {
+        for count in [1, DAY + 1] {
+            let (world, state) =
+                after_false_pages(RecordFormat::Revised, (ahead, count), &mut Vec::new());
+            let status = state.status(at(world.now_ms()));
+            assert_eq!(status.alerts, 1, "{ahead}");
+            assert!(status.is_healthy(), "{ahead}: {status:?}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug: clocks-ahead-erase-keys")]
-fn a_phone_gets_alerts_after_clocks_were_ahead_for_over_a_day() {
-    let alerts = status_after(DAY + 1).alerts;
-    assert_eq!(alerts, 1, "open bug: clocks-ahead-erase-keys");
+fn a_phone_that_erased_todays_key_in_an_old_format_says_so_unless_the_upgrade_has_mended_it() {
+    for (days, is_mended) in [(3, true), (400, false)] {
+        let events = &mut Vec::new();
+        let (mut world, mut state) =
+            after_false_pages(RecordFormat::Bundled, (days * DAY, 1), events);
+        events.retain(|it| matches!(it, Event::Unreadable { .. }));
+        assert_eq!(events.len(), 1);
+        let status = state.status(at(world.now_ms()));
+        assert!(status.organizers[0].state == OrganizerState::Unreadable && !status.is_healthy());
+
+        world.amend(|it| it.settings.record_format = RecordFormat::Revised);
+        send_under_latest(&mut world, &mut state, events);
+        let status = restarted(state).status(at(world.now_ms()));
+        assert_eq!(
+            (status.alerts == 1, status.is_healthy()),
+            (is_mended, is_mended)
+        );
+    }
 }
 
+/// A limit that the threat model states: after a week, nobody can tell her again that she was removed.
 #[test]
-fn keys_are_erased_on_time_but_for_the_length_of_an_outage_in_the_last_day() {
-    let mut world = world();
-    let (mut state, events) = (Trial::new(&world, 0).state, &mut Vec::new());
-    let mut days_kept = |world: &World, first: usize| {
-        let report = pages(world, first..world.pages.len());
-        state.apply(report, at(world.now_ms()), events).unwrap();
-        (world.now_ms() - state.member.first_day_ms().unwrap()) / RATCHET_MS
+fn after_saved_pages_are_made_void_an_enrolment_is_unconfirmed_until_something_new_comes() {
+    let (mut world, events) = (world(), &mut Vec::new());
+    let mut state = Trial::new(&world, 0).state;
+    world.send(ORDINARY);
+    world.publish(2);
+    let repair = Repair {
+        shard: SHARD,
+        page: PageNumber(7),
+        last_round: Some(Round(world.round.0 - 1)),
+        heads: vec![world.pages[6].head],
     };
-    world.publish(10);
-    assert_eq!(days_kept(&world, 0), 0);
-    world.round.0 += 3 * DAY;
-    world.publish(1);
-    assert_eq!(days_kept(&world, 15), 3);
-    world.publish(DAY as _);
-    assert_eq!(days_kept(&world, 16), 0);
+    world.round.0 += 8 * DAY;
+    world.amend(|it| (it.repairs, it.voids_pages) = (vec![repair], vec![SHARD]));
+    world.publish(2);
+    // An alert from before the repair confirms nothing, whenever it is read.
+    for report in [
+        Report::Directory(world.directories.latest().clone()),
+        pages(&world, 0..9),
+    ] {
+        state.apply(report, at(world.now_ms()), events).unwrap();
+    }
+    let mut state = restarted(state);
+    let status = state.status(at(world.now_ms()));
+    let standing = |it: &Status| (it.organizers[0].state, it.organizers[0].enrolments[0].state);
+    assert_eq!(
+        standing(&status),
+        (OrganizerState::Unconfirmed, EnrolmentState::Unconfirmed)
+    );
+    assert!(status.alerts == 1 && !status.cut_off && !status.is_healthy());
+
+    send_under_latest(&mut world, &mut state, events);
+    let status = restarted(state).status(at(world.now_ms()));
+    assert_eq!(
+        standing(&status),
+        (OrganizerState::Active, EnrolmentState::Enrolled)
+    );
 }
 
 #[test]

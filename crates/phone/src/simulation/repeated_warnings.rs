@@ -1,14 +1,18 @@
 //! What each run tells the app again.
 
 use super::interrupted::pages;
-use super::repaired_clocks::{DAY, repair, world};
+use super::repaired_clocks::{DAY, repair, world_in};
 use super::{Trial, at};
 use crate::report::Report;
 use crate::{Event, Reads};
 
 #[test]
 fn a_run_that_finds_no_new_page_still_says_unreadable() {
-    let (mut void, mut repaired, events) = (world(), world(), &mut Vec::new());
+    let (mut void, mut repaired, events) = (
+        world_in(lantern_protocol::RecordFormat::Bundled),
+        world_in(lantern_protocol::RecordFormat::Bundled),
+        &mut Vec::new(),
+    );
     let mut state = Trial::new(&void, 0).state;
     void.round.0 += 3 * DAY;
     void.publish(DAY as usize + 1);

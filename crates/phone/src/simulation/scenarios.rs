@@ -196,38 +196,22 @@ fn old_secrets_are_erased_once_the_pages_and_the_phones_clock_have_both_moved_on
 }
 
 #[test]
-fn after_a_jump_old_secrets_are_erased_once_pages_have_run_on_for_a_day() {
-    const DAY: u64 = 24 * 60;
+fn an_outage_does_not_put_the_erasure_off() {
     let mut world = World::new(1, |settings| settings.round_ms = 60_000);
-    let mut trial = Trial::new(&world, 0);
-    // The alert comes just after a midnight, so pages alone pass the next only a day later.
+    // The alert comes just after a midnight.
     world.round.0 += 5;
-    world.send(100);
-    for (jump, count, opens) in [(0, 1, true), (2 * DAY, 1, true), (0, DAY, false)] {
-        let first = world.pages.len();
-        world.round.0 += jump;
-        world.publish(count as _);
-        let report = super::interrupted::pages(&world, first..world.pages.len());
-        (trial
-            .state
-            .apply(report, at(world.now_ms()), &mut Vec::new()))
-        .unwrap();
-        assert_eq!(opens_first_page(&trial, &world), opens, "{jump} {count}");
-    }
-}
-
-#[test]
-fn a_jump_does_not_put_off_the_erasure_that_pages_alone_call_for() {
-    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
     world.send(100);
     world.publish(1);
     let mut trial = Trial::new(&world, 0);
     trial.run_through(&world);
     assert!(opens_first_page(&trial, &world));
-    world.round.0 += 2 * 24 * 60;
-    // The first page was five minutes before a midnight.
-    world.publish(6);
-    trial.run(&world, world.now_ms()..world.now_ms() + 1000, 0);
+    world.round.0 += 24 * 60;
+    world.publish(1);
+    let report = super::interrupted::pages(&world, 1..2);
+    (trial
+        .state
+        .apply(report, at(world.now_ms()), &mut Vec::new()))
+    .unwrap();
     assert!(!opens_first_page(&trial, &world));
 }
 

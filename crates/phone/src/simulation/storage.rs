@@ -307,7 +307,9 @@ fn a_deleted_alert_and_yesterdays_key_are_in_no_file_and_the_alert_does_not_come
     let pair = postcard::to_stdvec(state.member.enrolments[0].contact.pair()).unwrap();
     assert!(copies_of(folder.path(), &pair) >= 2);
     let ratchet = |state: &mut State| {
-        state.member.forget_before(BEGINS_MS + RATCHET_MS);
+        state
+            .member
+            .forget_before(lantern_notification::Era::EARLY, BEGINS_MS + RATCHET_MS);
         state.unsaved = true;
         Ok(())
     };

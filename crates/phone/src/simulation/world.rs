@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
-    self as notification, AlertId, Content, Kind, Layout, MemberKey, Packer, Pair, Priority,
+    self as notification, AlertId, Content, Era, Kind, Layout, MemberKey, Packer, Pair, Priority,
 };
 use lantern_protocol::light::Prepared;
 use lantern_protocol::{
@@ -199,12 +199,22 @@ impl World {
         let mut next = self.directories.latest().successor(self.round);
         change(&mut next);
         let signed = next.sign(&self.local.federation).unwrap();
+        let era = self.era();
         self.directories.add(signed).unwrap();
+        if self.era() != era {
+            self.use_device(&self.local.organizers[0].clone());
+        }
+    }
+
+    /// That of the latest version.
+    pub fn era(&self) -> Era {
+        Era::of(&self.directories, self.directories.latest().version, SHARD)
     }
 
     pub fn use_device(&mut self, device: &Identity) {
-        let layout = Layout::of(&self.local.directory.settings);
-        self.packer = Packer::new(Arc::new(SigningKey::from_bytes(device.seed())), layout);
+        let layout = Layout::of(&self.directories.latest().settings);
+        self.packer =
+            Packer::new(Arc::new(SigningKey::from_bytes(device.seed())), layout).in_era(self.era());
     }
 
     pub fn publish(&mut self, pages: usize) {

@@ -10,9 +10,10 @@ use rusqlite_migration::HookResult;
 
 use super::table;
 use crate::keeper::Deleted;
-use crate::rows::{ALERT, DELETED, Key, Rows, encode};
+use crate::rows::{ALERT, DELETED, ERASURE, Key, Rows, encode};
 
 const OLD_DELETED: Key = (3, 0);
+const OLD_ERASURE: Key = (11, 0);
 const OLD_ALERT: i64 = 5;
 
 pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
@@ -31,10 +32,27 @@ pub(super) fn convert(mut rows: Rows) -> Rows {
     // Each change of shape is one call here, which takes out old rows and puts in new ones.
     give_revisions(&mut rows);
     people::convert(&mut rows);
+    drop_jumps(&mut rows);
     if let Some(generation) = generation {
         rows.seal(generation);
     }
     rows
+}
+
+/// Only the enrolments whose keys were moved are kept, and not the jumps in the log's time.
+fn drop_jumps(rows: &mut Rows) {
+    type Old = (Option<(u64, u64)>, Vec<(u64, u64)>, Vec<u32>);
+    if let Some((.., moved)) = rows.get::<Old>(OLD_ERASURE) {
+        rows.0.insert(ERASURE, encode(&moved));
+    }
+    rows.0.remove(&OLD_ERASURE);
+}
+
+#[test]
+fn the_enrolments_whose_keys_release_0_5_moved_are_kept() {
+    let old = vec![1, 9, 100, 1, 5, 6, 2, 1, 4];
+    let new = convert(Rows([(OLD_ERASURE, old.into())].into()));
+    assert_eq!((new.0.len(), new.get(ERASURE)), (1, Some(vec![1u32, 4])));
 }
 
 /// Versions were ordered by when they were sent, so that is each one's revision.

@@ -179,11 +179,9 @@ fn a_fast_clock_starts_nothing_early_and_spoils_no_invitation() {
     let status = bench.alert(today);
     assert_eq!(status.state, State::Queued);
     assert!(status.started_ms.unwrap() < true_ms + 60_000);
-    let mut pair = bench.phones["ana"].contact.pair().clone();
-    pair.forget_before(true_ms + 60_000);
-    assert_ne!(
-        &pair,
-        bench.phones["ana"].contact.pair(),
+    let first_ms = bench.phones["ana"].contact.pair().first_day_ms();
+    assert!(
+        first_ms + RATCHET_MS <= true_ms + 60_000,
         "it begins before today"
     );
     assert_eq!(bench.alert(tomorrow).state, State::Scheduled);

@@ -2,7 +2,6 @@
 
 use super::steps::*;
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
 use crate::{AlertId, Preferences, State};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -161,88 +160,6 @@ fn what_is_sent_before_the_first_receipt_counts_against_the_cap() {
     assert_eq!((spending.spent, spending.lifetime), (0.008, 0.008));
 }
 
-/// Her clock and the relays' are three days ahead for a page. They are put right, and a repair voids it.
-fn run_ahead(bench: &mut Bench, restarts: bool) {
-    let (true_round, true_pages) = (bench.round, bench.pages.clone());
-    SKIPPED_MS.set(72 * HOUR_MS);
-    if restarts {
-        bench.restart();
-    }
-    bench.round = (bench.local.directory.settings).round_at(now_ms() + 72 * HOUR_MS);
-    bench.round(|_| true);
-    SKIPPED_MS.set(0);
-    (bench.round, bench.pages) = (true_round, true_pages);
-    if restarts {
-        bench.restart();
-    }
-}
-
-fn send_after(bench: &mut Bench) -> AlertId {
-    let alert = bench.sent(to_all("after"));
-    (0..20).for_each(|_| bench.round(|_| true));
-    alert
-}
-
-#[test]
-fn clocks_that_were_days_ahead_together_lose_no_later_alert() {
-    for restarts in [false, true] {
-        let mut bench = Bench::new(1);
-        bench.round(|_| true);
-        run_ahead(&mut bench, restarts);
-        send_after(&mut bench);
-        assert_eq!(bench.texts("0"), ["after"]);
-    }
-}
-
-#[test]
-fn an_alert_is_held_for_a_phone_whose_key_was_erased_too_soon_until_she_enrols_again() {
-    let mut bench = Bench::new(1);
-    // With no earlier receipt, nothing shows the jump.
-    run_ahead(&mut bench, true);
-    let alert = bench.sent(to_all("after"));
-    bench.round(|_| true);
-    let problems = bench.status().problems;
-    assert!(problems.iter().any(|it| it.text.contains("were ahead")));
-    (0..20).for_each(|_| bench.round(|_| true));
-    let status = bench.alert(alert);
-    assert_eq!(
-        (status.state, status.held.unwrap().count),
-        (State::Queued, 1)
-    );
-
-    bench.enrol("0", "new");
-    (0..20).for_each(|_| bench.round(|_| true));
-    assert_eq!(bench.texts("new"), ["after"]);
-    assert_eq!(bench.alert(alert).state, State::Saved);
-}
-
-#[test]
-fn the_held_notice_to_her_old_phone_is_then_only_a_warning() {
-    let mut bench = Bench::new(1);
-    run_ahead(&mut bench, true);
-    bench.enrol("0", "new");
-    (0..3).for_each(|_| bench.round(|_| true));
-    let problems = bench.status().problems;
-    assert!(!problems.iter().any(|it| it.text.contains("were ahead")));
-    assert!(
-        bench
-            .warning(crate::Concern::Held)
-            .unwrap()
-            .contains("replaced")
-    );
-}
-
-#[test]
-fn a_running_agent_holds_it_too_and_keeps_the_keys_of_a_new_pair() {
-    let mut bench = Bench::new(1);
-    run_ahead(&mut bench, false);
-    let alert = send_after(&mut bench);
-    assert_eq!(bench.alert(alert).state, State::Queued);
-    bench.enrol("0", "new");
-    (0..20).for_each(|_| bench.round(|_| true));
-    assert_eq!(bench.texts("new"), ["after"]);
-}
-
 #[test]
 #[should_panic(expected = "open bug: wait-from-void-time")]
 fn a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair() {
@@ -270,76 +187,6 @@ fn a_pause_that_uptime_misses_does_not_put_a_wait_off() {
     assert_eq!(worker.alert(id).unwrap().send_ms, send_ms);
 }
 
-/// Restarts so many days from now, and runs some rounds.
-fn run_in_days(bench: &mut Bench, days: u64) {
-    let later_ms = days * 24 * HOUR_MS;
-    SKIPPED_MS.set(later_ms);
-    bench.restart();
-    bench.round = (bench.local.directory.settings).round_at(now_ms() + later_ms);
-    (0..20).for_each(|_| bench.round(|_| true));
-}
-
-#[test]
-fn it_is_held_until_the_day_that_the_clocks_showed() {
-    let mut bench = Bench::new(1);
-    run_ahead(&mut bench, true);
-    let alert = send_after(&mut bench);
-    for (days, state) in [(2, State::Queued), (3, State::Saved)] {
-        run_in_days(&mut bench, days);
-        assert_eq!(bench.alert(alert).state, state);
-    }
-    assert_eq!(bench.texts("0"), ["after"]);
-}
-
-#[test]
-fn so_is_the_notice_to_a_phone_that_is_cut_off_meanwhile() {
-    let mut bench = Bench::new(1);
-    run_ahead(&mut bench, true);
-    bench.worker().cut_off(vec!["0".into()], None).unwrap();
-    (0..20).for_each(|_| bench.round(|_| true));
-    run_in_days(&mut bench, 3);
-    let last = bench.phones["0"].notices.last().and_then(|it| it.notice);
-    assert_eq!(last, Some(lantern_notification::Notice::Removed));
-}
-
-#[test]
-fn a_slow_clock_is_not_taken_for_erased_keys() {
-    let mut bench = Bench::new(1);
-    run_in_days(&mut bench, 3);
-    SKIPPED_MS.set(0);
-    bench.restart();
-    let alert = bench.sent(to_all("after"));
-    (0..4).for_each(|_| bench.worker().step(Vec::new()));
-    let held = format!("{:?}", bench.alert(alert).held);
-    assert!(held.contains("clock may be behind"), "{held}");
-}
-
-#[test]
-fn nor_is_a_small_step_back_over_midnight() {
-    let mut bench = Bench::new(1);
-    let midnight_ms = now_ms().next_multiple_of(24 * HOUR_MS) + 24 * HOUR_MS;
-    SKIPPED_MS.set(midnight_ms - now_ms());
-    bench.restart();
-    bench.round = (bench.local.directory.settings)
-        .round_at(midnight_ms)
-        .next();
-    bench.round(|_| true);
-    let alert = send_by(&mut bench, -HOUR, to_all("after"));
-    let worker = work_by(&mut bench, -HOUR);
-    let step_ms = midnight_ms as i64 - 1000 - worker.clock.wall_ms() as i64;
-    worker.clock.misset(step_ms);
-    let traffic = Traffic::new(0, 10_000, midnight_ms);
-    let said = format!(
-        "{:?} {:?}",
-        worker.alert(alert).unwrap().held,
-        worker.status(traffic).unwrap().problems
-    );
-    assert!(
-        said.contains("clock may be behind") && !said.contains("erased"),
-        "{said}"
-    );
-}
-
 #[test]
 fn a_pair_that_was_enrolled_by_a_fast_clock_is_not_held() {
     let mut bench = Bench::new(0);
@@ -347,6 +194,7 @@ fn a_pair_that_was_enrolled_by_a_fast_clock_is_not_held() {
     bench.enrolled_ms += 72 * HOUR_MS;
     let enrolment = bench.pair("0".into());
     bench.worker().enrol(vec![enrolment]).unwrap();
-    send_after(&mut bench);
+    bench.sent(to_all("after"));
+    bench.drain();
     assert_eq!(bench.texts("0"), ["after"]);
 }

@@ -452,7 +452,12 @@ fn told_on_a_void_page(days: u64) -> Bench {
     );
     let worker = bench.worker();
     let then_ms = now_ms() + days * backups::DAY_MS;
-    crate::roster::told::age(&worker.store, then_ms, worker.ratchet.keep_from_ms).unwrap();
+    crate::roster::told::age(
+        (&worker.roster, &worker.store),
+        then_ms,
+        &worker.ratchet.floors,
+    )
+    .unwrap();
     bench.phones.values_mut().for_each(|it| it.notices.clear());
     bench.stop_and_start();
     bench.void_all_pages();
@@ -469,16 +474,6 @@ fn a_phone_that_was_told_on_a_void_page_is_told_again() {
     assert_eq!(bench.notices("0"), [(Removed, "")]);
     assert_eq!(bench.notices("new"), [(Enrolled, "Name")]);
     assert_eq!(bench.notices("1"), []);
-}
-
-#[test]
-#[should_panic(expected = "open bug: repair-drops-old-notices")]
-fn a_phone_is_told_again_however_old_the_void_page() {
-    let bench = told_on_a_void_page(8);
-    assert!(
-        !bench.notices("0").is_empty(),
-        "open bug: repair-drops-old-notices"
-    );
 }
 
 /// On a rota, its round's page lacks the offer of an alert, and the leader has kept that.

@@ -32,7 +32,7 @@ fn with_groups() -> Bench {
     bench
 }
 
-fn with_keys() -> Bench {
+pub(super) fn with_keys() -> Bench {
     let mut bench = with_groups();
     bench.settle_keys();
     bench
@@ -51,7 +51,7 @@ impl Bench {
     }
 
     /// By a version that took effect so many rounds ago.
-    fn change_settings(&mut self, ago: u64, settings: Settings) {
+    pub(super) fn change_settings(&mut self, ago: u64, settings: Settings) {
         let latest = self.worker().listing.directories.latest().clone();
         let mut next = latest.successor(Round(settings.round_at(now_ms()).0 - ago));
         next.settings = settings;
@@ -62,7 +62,7 @@ impl Bench {
     }
 
     /// How many phones have `draft` after one round.
-    fn shown_at_once(&mut self, draft: Draft) -> usize {
+    pub(super) fn shown_at_once(&mut self, draft: Draft) -> usize {
         let text = draft.text.clone();
         self.send(draft).unwrap();
         self.round(|_| true);

@@ -4,6 +4,7 @@ mod audience;
 mod clocks;
 mod corrections;
 mod damage;
+mod eras;
 mod express;
 mod faults;
 mod handover;
@@ -291,6 +292,13 @@ impl Bench {
     }
 
     /// Publishes a page in every bucket, lets the phones read it, and returns the receipts.
+    /// That of the next page.
+    fn era(&mut self, bucket: lantern_protocol::Bucket) -> lantern_notification::Era {
+        let named = self.local.directory.clone();
+        let shard = named.settings.shard_of(bucket).unwrap();
+        lantern_notification::Era::of(&self.worker().listing.directories, named.version, shard)
+    }
+
     fn publish(&mut self, pages: Vec<Vec<u8>>) -> Vec<Receipt> {
         let (settings, number) = (self.local.directory.settings.clone(), self.pages[0].len());
         let (time_ms, width) = (
@@ -316,13 +324,10 @@ impl Bench {
             buckets: settings.buckets_of(shard).map(hashes).collect(),
         };
         let receipts = settings.all_shards().map(receipt).collect();
-        for (log, page) in self.pages.iter_mut().zip(pages) {
-            log.push(Columns::new(
-                number as u64,
-                time_ms,
-                Layout::of(&settings),
-                page.into(),
-            ));
+        for (bucket, page) in (0..).map(lantern_protocol::Bucket).zip(pages) {
+            let page = Columns::new(number as u64, time_ms, Layout::of(&settings), page.into());
+            let page = page.in_era(self.era(bucket));
+            self.pages[usize::from(bucket.0)].push(page);
         }
         let device = self.worker().listing.device.verifying_key();
         for phone in self.phones.values_mut() {

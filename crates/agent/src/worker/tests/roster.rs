@@ -227,7 +227,10 @@ fn certified_time_moves_the_ratchet_and_erases_the_old_rows() {
     let settings = bench.local.directory.settings.clone();
     bench.round = settings.round_at(now_ms() - RATCHET_MS);
     bench.round(|_| true);
-    expected.forget_before(settings.round_start_ms(bench.round) - RATCHET_MS);
+    expected.forget_before(
+        lantern_notification::Era::FIRST,
+        settings.round_start_ms(bench.round) - RATCHET_MS,
+    );
     let disk = bench.disk();
     let pieces: HashSet<&[u8]> = disk.windows(16).collect();
     assert_eq!(old_rows.len(), 1200);
