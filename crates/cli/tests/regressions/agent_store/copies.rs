@@ -107,7 +107,7 @@ fn a_whole_disk_that_is_rolled_back_unheard_cannot_be_told_from_a_restart() {
     let address = proxy.local_addr().unwrap().to_string();
     let (agent, client) = world.start("first", &["--proxy", &address]);
     proxy.accept().unwrap();
-    assert_eq!(status(&client).traffic.relays, 0);
+    assert_eq!(status(&client).traffic.relays_linked, 0);
     kill(agent);
     roll_back(&world);
     assert_eq!(after_start(&world), (false, true));
