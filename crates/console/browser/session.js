@@ -41,6 +41,7 @@ export function scene(name, work) {
     await page.evaluate("sessionStorage.clear()");
     await logIn();
     await work().catch(picture);
+    assert.deepEqual(faults, []);
   });
 }
 

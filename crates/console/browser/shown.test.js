@@ -401,7 +401,7 @@ scene("Escape answers neither whether slips printed nor who has an old phone", a
   await see("Cut off 1 person");
   org("send", "--all", "--yes", "--wait", "After the cut.");
   await reaches("ada", "After the cut.");
-  assert.equal(listed("ned").standing, "not_invited");
+  assert.deepEqual([listed("ned").standing, inbox("ned").includes("After the cut")], ["not_invited", false]);
 });
 
 scene("long lists are whole wherever a decision hangs on them", async () => {

@@ -110,11 +110,14 @@ export async function settle(written, { current, unseen, note, isBarred }) {
   if (purpose === "new" || !original || !last || !written.original) return false;
   const words = message(current);
   let foreseen;
+  let obstacle = "";
   try {
     const wanted = { to: audience(current), ...words };
     if (!isBarred) foreseen = { written: current, wanted, it: await preview(current, wanted) };
   } catch (problem) {
-    if (!(problem instanceof Unfinished)) throw problem;
+    const isRefused = problem instanceof Problem && [404, 409, 422].includes(problem.status);
+    if (!(isRefused || problem instanceof Unfinished)) throw problem;
+    obstacle = `Yours cannot go as it is: ${problem.message}`;
   }
   const asBefore =
     purpose === "correct" ? "those who got the alert that you chose" : audienceOf(written.original);
@@ -128,7 +131,7 @@ export async function settle(written, { current, unseen, note, isBarred }) {
       ...surprises(foreseen),
       recipientList(`Yours goes to ${people(foreseen.it.recipients)}`, foreseen),
     );
-  else body.push(note);
+  else body.push(note, obstacle);
   const theirMix = purpose === "edit" ? await mixFor(original) : written.mix;
   const both =
     !isBarred && unseen.some((it) => it[1].alert === original.alert) && combined(written, original, theirMix);

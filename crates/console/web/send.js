@@ -12,6 +12,7 @@ import * as drafts from "./drafts.js";
 import { begin, begunBefore, catchUp, inBrief, missedItsTime, settle } from "./send-conflict.js";
 import { draft, fill, form, keep, offerChoices, text, Unfinished } from "./send-form.js";
 import * as previews from "./send-preview.js";
+import { chosen } from "./send-values.js";
 
 const notice = $("div", "send-notice");
 /** The preview beside the form, until she changes anything. @type {Foreseen | undefined} */
@@ -122,10 +123,14 @@ function open(written) {
 /** What she was writing to others stays a draft of its own. @param {Listed} recipient */
 export function addressTo(recipient) {
   const { uid, label } = ofPerson(recipient);
-  const isHers = (/** @type {Written} */ { purpose, values }) =>
-    purpose === "new" && values.to === "person" && values.person === uid;
+  const isFree = (/** @type {Written} */ { purpose, values }) =>
+    purpose === "new" && chosen(values).every((it) => it.uid === uid);
+  const written = [drafts.active(), ...drafts.unsent()].find(isFree) ?? { purpose: "new", values: {} };
   open(
-    drafts.unsent().find(isHers) ?? { purpose: "new", values: { to: "person", person: uid }, person: label },
+    Object.assign(written, {
+      values: { ...written.values, to: "person", find: "", person: uid },
+      person: label,
+    }),
   );
 }
 

@@ -61,10 +61,11 @@ const inFull = async (alert) => [
 /** Whom its title leaves unnamed, looked up when she asks. @param {Alert} alert */
 export function wholeAudience(alert) {
   if (!hasLongList(alert)) return [];
-  const details = make("details", {}, make("summary", {}, "Whom it is for"));
+  const list = make("div");
+  const details = make("details", {}, make("summary", {}, "Whom it is for"), list);
   const look = coalesced(details, async () => {
     const lines = details.open ? await audienceLines(alert) : [];
-    details.replaceChildren(details.children[0], ...paragraphs(wholeList("All that it names", lines)));
+    list.replaceChildren(...paragraphs(wholeList("All that it names", lines)));
   });
   details.addEventListener("toggle", look);
   return [details];
@@ -145,13 +146,13 @@ function reference(words, other) {
  * @param {Alert} alert @param {Alert | null} next @param {Alert | null} saved */
 function corrections({ correction, corrected_by, uncorrected }, next, saved) {
   const isComing = next !== null && isOpen(next);
-  const [who, why] = [people(uncorrected), isComing ? "yet" : "that has reached them. You can correct it"];
+  const [who, why] = [people(uncorrected), isComing ? "of it yet" : "of it"];
   return paragraphs([
     corrected_by !== null && reference("Corrected by the alert", saved),
     correction !== null &&
       correction !== corrected_by &&
       reference(
-        isComing ? "Still to go: the correction" : "Not known to be saved for anyone: the correction",
+        isComing ? "Still to go: the correction" : "Stopped before it was saved for anyone: the correction",
         next,
       ),
     uncorrected > 0 && make("p", { className: "warning" }, `${who} may have this, and no correction ${why}.`),

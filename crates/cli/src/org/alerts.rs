@@ -159,7 +159,7 @@ fn cancel(client: &Client, alert: AlertId, json: bool) -> Result<ExitCode> {
 }
 
 fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
-    let draft = args.draft(client)?;
+    let mut draft = args.draft(client)?;
     warn_of_fields(&draft);
     let is_repeat = || {
         client
@@ -179,6 +179,7 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         let preview: Preview = client.post("previews", &draft)?;
         if asks && preview.recipients >= LARGE_AUDIENCE {
             confirm(&preview)?;
+            draft.confirm = Some(preview.plan);
         } else if by_field {
             // A value that she did not think of is seen even when nothing is asked.
             eprintln!("{}", show::preview(&preview));
