@@ -29,7 +29,7 @@ const federation = await startFederation({
 });
 const { org, lantern, relays } = federation;
 const phone = await newPhone(browser);
-const page = await phone.newPage();
+let page = await phone.newPage();
 let app = "";
 /** @type {import("node:child_process").ChildProcess | undefined} */
 let nginx;
@@ -117,6 +117,25 @@ step("`lantern member join` takes the same kind of link, with nothing else", asy
   await until("the alert", async () =>
     (await lantern("member", "run", "--once", "--dir", "typed")).includes("To the command line."),
   );
+});
+
+step("new files are used once every tab has been closed, and her alerts stay", async () => {
+  /** @param {string} name @param {string} old @param {string} fresh */
+  function edit(name, old, fresh) {
+    const path = join(folder, "www", name);
+    writeFileSync(path, readFileSync(path, "utf8").replace(old, fresh));
+  }
+  await page.evaluate(() => navigator.serviceWorker.ready);
+  edit("words-en.js", 'alerts: "Alerts"', 'alerts: "Newer alerts"');
+  edit("service-worker.js", '"version":"', '"version":"newer');
+  await until("the newer app", async () => {
+    await page.evaluate(async () => (await navigator.serviceWorker.ready).update());
+    await page.close();
+    page = await phone.newPage();
+    await page.goto(app);
+    await card(page, "Through nginx").waitFor();
+    return page.getByRole("heading", { name: "Newer alerts" }).isVisible();
+  });
 });
 
 step("a running app follows the directory to relays that show their own certificates", async () => {

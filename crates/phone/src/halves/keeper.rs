@@ -19,6 +19,10 @@ use crate::report::Report;
 use crate::rows::{FORMAT, Key, Rows};
 use crate::verdict::Verdict;
 
+const _: () = assert!(
+    FORMAT == 4,
+    "browsers hold rows of format 4, so `KeeperHalf::open` must migrate them"
+);
 /// A page is closed without warning, so every run ends like a crash, and is read again from here.
 const CHECKPOINT_PAGES: u64 = 32;
 /// About 20 s of a backlog. More is dropped, and read again.
