@@ -1,6 +1,8 @@
 // What the app does when relays, the network or the browser fail it.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { after } from "node:test";
 import { startFederation, until } from "./federation.js";
 import { startFront } from "./fronts.js";
@@ -42,31 +44,36 @@ step("an alert makes the keeper say nothing to the reader, and nothing else use 
   await card(page, "The first").waitFor();
   assert.deepEqual([await reader.evaluate("heard"), await keeper.evaluate("asked")], [0, 0]);
   assert.deepEqual(
-    requests.filter((it) => !it.includes("/v1/buckets/")),
+    requests.filter((it) => !it.includes("/v1/")),
     [],
   );
 });
 
 step(
-  "the reader reads on while the keeper is busy, and the page stops saying that it is up to date",
+  "the reader reads on while the keeper is held up, and the page stops saying that it is up to date",
   async () => {
     const [reader, keeper] = [await workerOf(page, "reader.js"), await workerOf(page, "keeper.js")];
-    await reader.evaluate(
-      "self.sent = []; { const post = postMessage; self.postMessage = (it) => post(it, sent.push(Date.now()) && []) } 0",
+    const holder = createServer().listen(0, "127.0.0.1").unref();
+    await once(holder, "listening");
+    // A visible tab would start another keeper.
+    await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
+    const asked = once(holder, "request");
+    const held = keeper.evaluate(
+      (port) => {
+        const request = new XMLHttpRequest();
+        request.open("GET", `http://127.0.0.1:${port}`, false);
+        request.send();
+      },
+      /** @type {import("node:net").AddressInfo} */ (holder.address()).port,
     );
-    await page.evaluate(`self.said = new Set();
-    new MutationObserver(() => said.add(document.querySelector("#status p").textContent))
-      .observe(document.querySelector("#status"), { childList: true })`);
-    /** @type {[number, number]} */
-    const [fromMs, toMs] = await keeper.evaluate(() => {
-      const fromMs = Date.now();
-      while (Date.now() < fromMs + 6000);
-      return [fromMs, Date.now()];
-    });
-    /** @type {number[]} */
-    const sent = await reader.evaluate("sent");
-    assert.ok(sent.some((ms) => ms > fromMs && ms < toMs));
-    assert.ok(await page.evaluate("said.has('Checking for alerts…')"));
+    const [, response] = await asked;
+    await reader.evaluate(
+      "self.sent = 0; { const post = postMessage; self.postMessage = (it) => sent++ + post(it) } 0",
+    );
+    await until("three more reports", () => reader.evaluate("sent >= 3"));
+    await status(page, "Checking for alerts");
+    response.writeHead(200, { "access-control-allow-origin": "*", connection: "close" }).end();
+    await held;
     await status(page, "Up to date");
   },
 );

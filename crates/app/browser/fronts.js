@@ -16,9 +16,9 @@ export async function startFront(relay) {
     const asking = get(relay + request.url, { headers: request.headers, agent: false }, (answer) => {
       response.writeHead(answer.statusCode ?? 502, answer.headers);
       answer.on("data", (/** @type {Buffer} */ bytes) => {
-        // Past a page's header, and before its certificate.
+        // It spares the first header, and hits every page however they are cut.
         if (mode === "lying" && bytes.length > 400) {
-          bytes.write("Forged: leave your home.", 100);
+          for (let at = 100; at < bytes.length; at += 200) bytes.write("Forged: leave your home.", at);
           counts.lies += 1;
         }
         response.write(bytes);

@@ -112,14 +112,13 @@ step("an alert and then its correction are shown and notified", async () => {
   await inspect(page, "inbox");
 });
 
-step("texts stay text, run right to left where they should, and expire", async () => {
+step("texts stay text, and run right to left where they should", async () => {
   const markup = `<img src=x onerror=alert(1)> ${"x".repeat(200)}`;
   await send("7", markup);
-  await send("7", "الاجتماع يوم الجمعة!", "--expires", "20s");
+  await send("7", "الاجتماع يوم الجمعة!", "--expires", "50s");
   const arabic = card(page, "الاجتماع");
   assert.equal(await arabic.locator(".message").evaluate((it) => getComputedStyle(it).direction), "rtl");
   assert.equal(await card(page, "onerror").locator(".message").textContent(), markup);
-  await arabic.getByText("Expired", { exact: true }).waitFor();
   await inspect(page, "texts");
 });
 
@@ -210,6 +209,10 @@ step("she is told when she is no longer enrolled, and leaving gives a code that 
   await status(page, "No longer enrolled");
   await inspect(page, "left");
 });
+
+step("an alert is marked once it has expired", () =>
+  card(page, "الاجتماع").getByText("Expired", { exact: true }).waitFor(),
+);
 
 step("erasing leaves nothing, and nothing was ever asked of anyone but the federation", async () => {
   await press(page, "Erase everything");

@@ -8,6 +8,7 @@ mod corrections;
 mod enrolments;
 mod eras;
 mod faults;
+mod halves;
 mod interrupted;
 mod late;
 mod light;
