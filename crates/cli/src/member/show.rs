@@ -365,7 +365,16 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
             unreadable(out, &organizer.name)?;
         }
         if matches!(organizer.state, Active | Waiting | Unenrolled | Unconfirmed) {
-            for enrolment in all.iter().filter(|it| !is_reached(it)) {
+            // One warning for each person whose enrolments have ended.
+            let ended_for = |it: &EnrolmentStatus| {
+                matches!(it.state, EnrolmentState::Removed | EnrolmentState::Replaced)
+                    .then(|| it.same_as.unwrap_or(it.number))
+            };
+            let is_repeat = |it: &EnrolmentStatus| {
+                let mut later = all.iter().filter(|later| later.number > it.number);
+                ended_for(it).is_some() && later.any(|later| ended_for(later) == ended_for(it))
+            };
+            for enrolment in all.iter().filter(|it| !is_reached(it) && !is_repeat(it)) {
                 writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;
                 if enrolment.state == EnrolmentState::Waiting && all.iter().any(is_enrolled) {
                     writeln!(

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Contact, Content, Era, Invitation, Layout, Leave, MemberKey, Pair,
+    AlertId, Columns, Contact, Content, Era, Invitation, Layout, Leave, MemberKey, Notice, Pair,
     RATCHET_MS, Reply, Starts, Want,
 };
 use lantern_protocol::{Bucket, Directory, Hash, OrganizerId, PageNumber};
@@ -347,7 +347,11 @@ impl Member {
         let Some(notice) = content.notice else {
             return self.people.note_alert(number).then(|| changed(None));
         };
-        let before = self.shown_standings(organizer);
+        let mut before = self.shown_standings(organizer);
+        // An alert may have come first, and the member still waits to hear that she is enrolled.
+        if notice == Notice::Enrolled && !self.people.is_welcomed(number) {
+            before.retain(|it| (it.number, it.state) != (number, EnrolmentState::Enrolled));
+        }
         if !self.people.hear(number, notice, content) {
             return None;
         }

@@ -123,6 +123,11 @@ impl People {
         (self.get(number)).is_some_and(|it| matches!(it.notice, Some((_, Notice::Renewed))))
     }
 
+    /// Whether a notice has said that this enrolment was accepted.
+    pub fn is_welcomed(&self, number: u32) -> bool {
+        self.get(number).is_some_and(|it| it.name.is_some())
+    }
+
     /// As the organizer last gave it.
     pub fn name(&self, number: u32) -> Option<String> {
         let names = self.all(number, Entry::is_spoken_for_by);

@@ -224,6 +224,15 @@ fn enrolling_again_on_this_phone_is_never_announced_as_an_end() {
 }
 
 #[test]
+fn her_next_enrolment_is_announced_although_an_alert_came_before_its_notice() {
+    let mut phone = Household::with(&ANA_TWICE);
+    phone.read(1, said(7, Enrolled, 1, "Ana"));
+    phone.read(2, alert(100, "First"));
+    let events = phone.read(2, said(7, Enrolled, 3, "Ana"));
+    assert!(matches!(&events[..], [Event::Enrolment { enrolment, .. }] if enrolment.number == 2));
+}
+
+#[test]
 fn a_phone_that_lacks_her_newer_enrolment_does_not_go_on_saying_enrolled() {
     for leaves_first in [true, false] {
         let mut phone = Household::with(&ANA_TWICE);

@@ -53,7 +53,7 @@ fn a_phone_asks_who_a_new_entry_is_and_never_about_one_that_it_knows() {
     );
     world.join_as("other", "--someone-else");
     assert_eq!(next(), "3 enrolled");
-    assert_eq!(world.warnings(), 2, "one for each way in which hers ended");
+    assert_eq!(world.warnings(), 1);
 
     // The run must keep an answer that another program has stored.
     world.run("member identify --dir phone 0 --enrolment 3 --same-as 2");
