@@ -50,7 +50,7 @@ export function act(element, work) {
     if (element.ariaBusy) return;
     element.ariaBusy = "true";
     // Polling may take the element off the page before the work fails.
-    const place = element.closest("form, dialog, section, .answering") ?? element;
+    const place = element.closest("form, dialog, section, .paged") ?? element;
     complain(place, "");
     try {
       await work();
