@@ -14,7 +14,7 @@ Comparing only with the groups that the column gave is not enough, since a filte
 The next import makes a kept field a heading for groups after all, which would have shown the same text. So `Group` now gives groups made by hand only to someone who has none from the column.
 That much stays, so that `{{Group}}` follows a move to a new group. It also holds for someone whose cell is blank, as `docs/import.md` says.
 
-**Still open.** So a merge of `{{Group}}` shows someone whose cell is blank the groups that she was put in by hand. The expected failure is `blank-group-shows-labels`, on a real agent.
+**Closed in 0.6.0**, as [renamings.md](renamings.md#group) tells. It was left open here. So a merge of `{{Group}}` shows someone whose cell is blank the groups that she was put in by hand. The expected failure is `blank-group-shows-labels`, on a real agent.
 No fix was tried. Her row is the same as that of someone who was moved to a new group, whose `{{Group}}` must follow the move. Telling them apart needs each person's groups to say where they came from.
 
 **Cost.** A roster with any group made by hand keeps `Group` as a plain field. As under 0.4.0, that follows no move until the next import, which counts those people as updated.

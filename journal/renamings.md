@@ -50,6 +50,7 @@ The migration runs 0.5.0's guess one last time and puts its result in the same r
 ## `{{Group}}`
 
 It showed hand-made groups to someone whom the column had given none, on the guess that she had been moved. A blank cell and a private label look the same, so the guess is gone.
-Someone who is moved by hand to a group that no import has given now has no `{{Group}}`, and a merge says so.
+Taking it out whole broke a browser test that moves someone from North to a new South and expects `{{Group}}` to follow, as any organizer would. So that edit now notes the new group as her field.
+Labels that she has before or gets later never show. Someone who was moved under 0.5.0 has no such note, and a merge says that she has no value.
 
 **Tests.** `worker/tests/renamings.rs`, `processes/console/renamings.rs` and `importing.test.js`. The organizer's life now predicts each question, and its model of who gets an alert has no exceptions for guesses.

@@ -161,7 +161,7 @@ step("a print that failed withdraws the others' codes, if one was answered", asy
   await see("Did the slips print?");
   enrol("p1", "P1");
   await answer("Not printed");
-  await see("Not withdrawn, since they answered");
+  await see("Not withdrawn: 1 person");
   assert.equal(JSON.parse(org("people", "--json", "--search", "P2")).has_invitation, false);
   assert.deepEqual(shownOn(["p1"], "Still enrolled", "--to", "P1"), ["p1"]);
 });

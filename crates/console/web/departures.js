@@ -45,7 +45,8 @@ export function question({ about, renamed_to, people: who, others, candidates, a
     if (chosen() === "left") return { ...about, left: true };
     return chosen() && name.value.trim() ? { ...about, renamed_to: name.value } : null;
   };
-  return { key, element: make("div", { className: "stack" }, choices, naming), answer };
+  const parts = renamed_to === null ? [choices, naming] : [choices];
+  return { key, element: make("div", { className: "stack" }, ...parts), answer };
 }
 
 /** Makes a change to the roster, and asks her what the agent needs to know. Undefined if she goes back.

@@ -1,8 +1,9 @@
-// What an import would do, in words and tables.
+// What an import would do, in words and tables. Every list can be read to its end.
 
 /** @import {Named, Person} from "./api.js" */
-import { table } from "./decide.js";
-import { isolated, make, number, own, people, radioGroup } from "./dom.js";
+/** @import {Departure} from "./departures.js" */
+import { pagedList, table, wholeList } from "./decide.js";
+import { act, isolated, make, nameAndId, number, own, people, radioGroup } from "./dom.js";
 
 /** @template T @typedef {{count: number, first: T[]}} Counted */
 /**
@@ -14,10 +15,13 @@ import { isolated, make, number, own, people, radioGroup } from "./dom.js";
  *   repeats: number, skipped: number, skipped_because: string[], groups: Record<string, number>,
  *   sample: Person[], changes: {added: number, updated: number, unchanged: number},
  *   unread: Counted<string>, updates: Counted<Update>, renamed: Counted<Rename>, opted_out: number,
- *   missing: Counted<Named & {enrolled: boolean}>, removed: number, cut_off: CutOff[], plan: string}} Report
+ *   added: Counted<Update>, others: Counted<Update>, unforeseen: Counted<Update & {what: string}>,
+ *   missing: Counted<Named & {enrolled: boolean}>, removed: number, cut_off: CutOff[],
+ *   departures: Departure[], plan: string}} Report
+ * @typedef {(from: number) => Promise<Report>} Pages the same preview, with its lists from there on
  */
 
-const SHOWN_GROUPS = 12;
+const FEW_GROUPS = 12;
 const FEW_QUESTIONS = 4;
 const [SAME, NEW] = ["The same person", "Someone new"];
 const CAUSES = {
@@ -26,70 +30,143 @@ const CAUSES = {
   removed: "no longer in the file",
 };
 
-/** @param {string} title @param {Counted<unknown>} counted */
-const counting = (title, { count, first }) =>
-  `${title}: ${number(count)}${count > first.length ? `, of which the first ${first.length}` : ""}`;
-
-/** @param {string} title @param {Counted<string>} reasons */
-function warning(title, reasons) {
-  const list = make("ul", {}, ...reasons.first.map((it) => make("li", {}, it)));
-  const properties = { className: "warning scrolling tall", tabIndex: 0, role: "group", ariaLabel: title };
-  return reasons.count ? [make("div", properties, counting(title, reasons), list)] : [];
+/** Gives the next page of one of a report's lists at each call.
+ * @template T @param {Report} report @param {Pages} pages @param {(report: Report) => Counted<T>} list */
+function reader(report, pages, list) {
+  let from = list(report).first.length;
+  return async () => {
+    const { first } = list(await pages(from));
+    from += first.length;
+    return first;
+  };
 }
 
-/** One text, since there may be many thousands. @param {CutOff[]} everyone */
+/** @template T @param {string} title @param {Report} report @param {Pages} pages
+ * @param {(report: Report) => Counted<T>} list @param {(entry: T) => string} line */
+function lines(title, report, pages, list, line) {
+  const [{ count, first }, next] = [list(report), reader(report, pages, list)];
+  const more = async () => (await next()).map(line);
+  return count ? [pagedList(`${title}: ${number(count)}`, count, first.map(line), more)] : [];
+}
+
+/** The same, for entries that are more than lines.
+ * @template T @param {Report} report @param {Pages} pages @param {(report: Report) => Counted<T>} list
+ * @param {(entries: T[]) => void} append */
+function moreButton(report, pages, list, append) {
+  const [button, next] = [
+    make("button", { type: "button", className: "small" }),
+    reader(report, pages, list),
+  ];
+  let left = list(report).count;
+  const note = (/** @type {T[]} */ entries) => {
+    left -= entries.length;
+    [button.textContent, button.hidden] = [`Show more of the other ${number(left)}`, left <= 0];
+  };
+  note(list(report).first);
+  return act(button, async () => {
+    const entries = await next();
+    append(entries);
+    note(entries);
+  });
+}
+
+/** @template T @param {string} title @param {string[]} headings @param {Report} report @param {Pages} pages
+ * @param {(report: Report) => Counted<T>} list @param {(entry: T) => (Node | string)[][]} rows */
+function pagedTable(title, headings, report, pages, list, rows) {
+  const { count, first } = list(report);
+  const made = (/** @type {T[]} */ entries) =>
+    table(`${title}: ${number(count)}`, headings, entries.flatMap(rows));
+  const [heading, box] = made(first);
+  if (!box) return [];
+  const append = (/** @type {T[]} */ entries) =>
+    box.querySelector("table")?.append(...made(entries)[1].querySelectorAll("tbody"));
+  return [heading, box, moreButton(report, pages, list, append)];
+}
+
+/** @param {Update} it */
+const details = (it) => it.differences.map((it) => `${isolated(it.what)}: ${isolated(it.new)}`).join("; ");
+
+/** @param {Update & {what: string}} it */
+const unforeseen = (it) => [`${nameAndId(it)} will be ${it.what}`, details(it)].filter(Boolean).join(". ");
+
+/** @param {Update} it */
+const differences = ({ id, name, differences }) =>
+  (differences.length > 0 ? differences : [{ what: "someone new", old: "", new: "" }]).map((it) => [
+    id,
+    name,
+    it.what,
+    make("del", {}, own(it.old)),
+    make("ins", {}, own(it.new)),
+  ]);
+
+/** @param {Report} report */
+const skipped = (report) => ({ count: report.skipped, first: report.skipped_because });
+
+/** @param {CutOff[]} everyone */
 function cutOffs(everyone) {
   const line = (/** @type {CutOff} */ { id, name, enrolled, cause }) =>
     `${isolated(name)} ${isolated(id)}: ${enrolled ? "phone" : "invitation"}, ${CAUSES[cause]}`;
-  const title = `Will be cut off: ${people(everyone.length)}`;
-  const list = make("p", { className: "message" }, everyone.map(line).join("\n"));
-  const properties = { className: "warning scrolling tall", tabIndex: 0, role: "group", ariaLabel: title };
-  return everyone.length ? [make("div", properties, make("strong", {}, title), list)] : [];
+  return wholeList(`Will be cut off: ${people(everyone.length)}`, everyone.map(line), "warning") || [];
 }
 
-/** The rows that an answer to the problem would leave out. @param {Report} report */
-export const describeStops = ({ skipped, skipped_because }) =>
-  warning("Rows that are not read as people", { count: skipped, first: skipped_because });
+/** All whom it removes or cuts off. @param {Report} report @param {Pages} pages */
+export const describeLosses = (report, pages) =>
+  [
+    report.removed > 0 ? lines("Will be removed", report, pages, (it) => it.missing, nameAndId) : [],
+    cutOffs(report.cut_off),
+  ].flat();
 
-/** @param {Report} report @param {boolean} keepsGroups */
-export function describe({ changes, sample, updates, missing, ...report }, keepsGroups) {
+/** The rows that an answer to the problem would leave out. @param {Report} report @param {Pages} pages */
+export const describeStops = (report, pages) =>
+  lines("Rows that are not read as people", report, pages, skipped, String);
+
+/** @param {Report} report @param {Pages} pages @param {boolean} keepsGroups */
+export function describe(report, pages, keepsGroups) {
+  const { changes } = report;
   const fields = report.columns.filter((it) => it.role === "field").map((it) => it.heading);
   const groups = Object.entries(report.groups).map(([name, count]) => `${isolated(name)} (${number(count)})`);
-  const rest = groups.splice(SHOWN_GROUPS).length;
   const replaces = report.columns.some((it) => it.role === "groups") && !keepsGroups;
   const notes = [
-    groups.length > 0 && `Groups: ${groups.join(", ")}${rest ? ` and ${number(rest)} more` : ""}.`,
+    groups.length > 0 && groups.length <= FEW_GROUPS && `Groups: ${groups.join(", ")}.`,
     replaces && changes.updated > 0 && "People in this file leave any group that it does not give them.",
     report.repeats > 0 && `Repeated rows, joined into one person: ${number(report.repeats)}.`,
     report.opted_out > 0 && `Opted out, and neither invited nor sent to: ${people(report.opted_out)}.`,
   ];
   const counts = `${number(changes.added)} new, ${number(changes.updated)} to update, ${number(changes.unchanged)} unchanged`;
-  const differences = updates.first.flatMap(({ id, name, differences }) =>
-    differences.map((it) => [id, name, it.what, make("del", {}, own(it.old)), make("ins", {}, own(it.new))]),
-  );
+  const changed = ["Id", "Name", "What", "Old", "New"];
+  const sample = report.sample.map((it) => [
+    it.id,
+    it.name,
+    it.groups.join(", "),
+    ...fields.map((field) => it.fields[field] ?? ""),
+  ]);
   return [
+    lines("Not in the last preview", report, pages, (it) => it.unforeseen, unforeseen),
     make("p", { className: "notice" }, `${people(report.people)}: ${counts}.`),
-    ...cutOffs(report.cut_off),
-    ...warning("Rows skipped", { count: report.skipped, first: report.skipped_because }),
-    ...warning("Cells that cannot be read, and change nothing", report.unread),
-    ...table(counting("People who change", updates), ["Id", "Name", "What", "Old", "New"], differences),
-    ...table(
-      "The first few people",
-      ["Id", "Name", "Groups", ...fields],
-      sample.map((it) => [
-        it.id,
-        it.name,
-        it.groups.join(", "),
-        ...fields.map((field) => it.fields[field] ?? ""),
-      ]),
+    cutOffs(report.cut_off),
+    lines("Rows skipped", report, pages, skipped, String),
+    lines("Cells that cannot be read, and change nothing", report, pages, (it) => it.unread, String),
+    pagedTable("People who change", changed, report, pages, (it) => it.updates, differences),
+    pagedTable("Not in the file, and changed too", changed, report, pages, (it) => it.others, differences),
+    lines(
+      "New people",
+      report,
+      pages,
+      (it) => it.added,
+      (it) => `${nameAndId(it)} ${details(it)}`,
     ),
+    table("The first few people", ["Id", "Name", "Groups", ...fields], sample),
+    (groups.length > FEW_GROUPS && wholeList(`Groups: ${number(groups.length)}`, groups)) || [],
     make("p", { className: "hint" }, notes.filter(Boolean).join(" ")),
-    ...table(
-      counting("No longer in the file", missing),
+    pagedTable(
+      "No longer in the file",
       ["Id", "Name", "Phone"],
-      missing.first.map((it) => [it.id, it.name, it.enrolled ? "Enrolled" : "Not enrolled"]),
+      report,
+      pages,
+      (it) => it.missing,
+      (it) => [[it.id, it.name, it.enrolled ? "Enrolled" : "Not enrolled"]],
     ),
-  ];
+  ].flat();
 }
 
 /** @param {Rename} it */
@@ -100,27 +177,30 @@ function question({ id, old_id, old, new: name }) {
   return `${isolated(old_id)} was ${isolated(old || "nameless")}, and the file has ${isolated(id)} for ${now}`;
 }
 
-/** A question for each id that has another name, and one for all of them. @param {Counted<Rename>} renamed */
-export function describeRenamed({ count, first }) {
+/** A question for each id that has another name, and one for all of them.
+ * @param {Report} report @param {Pages} pages */
+export function describeRenamed(report, pages) {
+  const { count, first } = report.renamed;
   if (count === 0) return [];
   const why =
     `Decide before importing: the name or id of ${people(count)} changes. The same person keeps the phone, ` +
     "the details and any opt-out. Someone new gets none of those, and the earlier phone gets no more of this id's alerts.";
-  const questions = first.map((it) =>
-    radioGroup(`renamed ${it.id}`, { same_person: SAME, new_person: NEW }, question(it)),
-  );
-  const unlisted =
-    count > first.length ? `, and the ${number(count - first.length)} that are not listed` : "";
-  const forAll = radioGroup(
-    "renamed",
-    { same: SAME, new: NEW },
-    `All that you do not decide below${unlisted}`,
-  );
+  const questions = (/** @type {Rename[]} */ some) =>
+    some.map((it) => radioGroup(`renamed ${it.id}`, { same_person: SAME, new_person: NEW }, question(it)));
+  const rest = count - first.length;
+  const later = rest > 0 ? `, and the ${number(rest)} after the first ${number(first.length)}` : "";
+  const forAll = radioGroup("renamed", { same: SAME, new: NEW }, `All that you do not decide below${later}`);
   // A long list would push the rest of the preview out of sight.
   const each = make(
     "div",
     { className: count > FEW_QUESTIONS ? "stack scrolling tall" : "stack" },
-    ...questions,
+    ...questions(first),
   );
-  return [make("p", { className: "warning" }, why), ...(count > 1 ? [forAll] : []), each];
+  const more = moreButton(
+    report,
+    pages,
+    (it) => it.renamed,
+    (some) => each.append(...questions(some)),
+  );
+  return [make("p", { className: "warning" }, why), ...(count > 1 ? [forAll] : []), each, more];
 }

@@ -1,10 +1,12 @@
 // The import dialog. The agent reads the file; each change of mind asks it for a new preview.
 
-/** @import {Column, Report} from "./import-report.js" */
+/** @import {Column, Pages, Report} from "./import-report.js" */
+/** @import {Question} from "./departures.js" */
 import { Problem, request } from "./api.js";
 import { confirmed } from "./decide.js";
-import { $, act, coalesced, complain, make, names, number, offer, own, people } from "./dom.js";
-import { describe, describeRenamed, describeStops } from "./import-report.js";
+import { question } from "./departures.js";
+import { $, act, coalesced, complain, make, number, offer, own, people } from "./dom.js";
+import { describe, describeLosses, describeRenamed, describeStops } from "./import-report.js";
 
 const MAX_FILE_MIB = 128;
 const ROLES = {
@@ -22,7 +24,8 @@ const RESHAPING = ["sheet", "encoding", "separator", "header_row"];
 const OPTION_WORDS = /encoding|separator|header row|repeats|bad rows|id digits/;
 const CHANGED =
   "The list was changed while this was open, and nothing was imported. Check the preview again.";
-const NAMED_LOSERS = 10;
+/** How many more entries of a list she gets at a time. */
+const PAGE = 5000;
 const [dialog, form, file] = [$("dialog", "import"), $("form", "import-form"), $("input", "import-file")];
 const [mapping, result, go] = [
   $("div", "import-columns"),
@@ -42,17 +45,56 @@ let usualNames = [];
 let questioned = "";
 /** Why the preview was made again, until her next change. */
 let caution = "";
+/** The plan of the preview that she had read, when the roster changed under it. */
+let outdated = "";
+/** About what scheduled alerts name. Each stays while she answers it. @type {Question[]} */
+let departures = [];
+const departuresBox = make("div", { className: "stack" });
+decisions.after(departuresBox);
 
 function query() {
   const options = [...new FormData(form)].map(([name, value]) =>
     // A decision about one id is a group of radio buttons, named after it.
     name.startsWith("renamed ") ? [String(value), name.slice("renamed ".length)] : [name, String(value)],
   );
-  return new URLSearchParams([...options.filter(([, value]) => value), ...chosen]);
+  const answers = departures.flatMap((it) => it.answer() ?? []);
+  const more = [
+    ["answers", JSON.stringify(answers)],
+    ["since", outdated],
+  ];
+  const isOption = (/** @type {string[]} */ [name, value]) =>
+    value && !departures.some((it) => it.key === name);
+  return new URLSearchParams([...[...options, ...more].filter(isOption), ...chosen]);
 }
 
-/** @param {string} route @returns {Promise<Report>} */
-async function upload(route, options = query()) {
+/** @param {Report} report @param {URLSearchParams} options those that gave it @returns {Pages} */
+const pagesOf = (report, options) => async (from) => {
+  const place = [
+    ["from", String(from)],
+    ["listed", String(PAGE)],
+  ];
+  const page = await upload("imports/preview", new URLSearchParams([...options, ...place]));
+  if (page.plan === report.plan) return page;
+  startOver(CHANGED);
+  throw new Error(CHANGED);
+};
+
+/** One that follows from an answer goes with that answer. @param {Report} report */
+function showDepartures(report) {
+  const open = report.departures.map(question);
+  const isKept = (/** @type {Question} */ it) => it.answer() || open.some(({ key }) => key === it.key);
+  // A refusal of her answer says nothing of the other questions.
+  if (!report.problem || open.length > 0) {
+    for (const it of departures) if (!isKept(it)) it.element.remove();
+    departures = departures.filter(isKept);
+  }
+  const added = open.filter(({ key }) => !departures.some((it) => it.key === key));
+  departures.push(...added);
+  departuresBox.append(...added.map((it) => it.element));
+}
+
+/** @param {string} route @param {URLSearchParams} options @returns {Promise<Report>} */
+async function upload(route, options) {
   const body = file.files?.[0];
   if (!body) throw new Error("Choose a file.");
   if (body.size > MAX_FILE_MIB << 20)
@@ -99,47 +141,52 @@ function showColumns(columns) {
 }
 
 const preview = coalesced(form, async () => {
-  const asked = changes;
+  const [asked, options] = [changes, query()];
   result.textContent = "Reading the file…";
-  const report = await upload("imports/preview").finally(() => result.replaceChildren());
+  const report = await upload("imports/preview", options).finally(() => result.replaceChildren());
   if (asked !== changes) return;
   $("label", "import-sheets").hidden = report.sheets.length < 2;
   offer($("select", "import-sheet"), [["", "Automatic"], ...report.sheets.map((it) => [it, it])]);
   showColumns(report.columns);
+  const before = shown;
   shown = report;
   if (chosen.length === 0) usualNames = report.names;
   const { renamed, missing, problem } = report;
-  const isUndecided = renamed.first.some((it) => !it.decision);
+  const pages = pagesOf(report, options);
+  const isUndecided = renamed.first.some((it) => !it.decision) || report.departures.length > 0;
   // The questions stay as they are while she answers them, unless the roster changes under her.
   const all = renamed.count > renamed.first.length ? [] : renamed.first;
   const about = JSON.stringify([renamed.count, ...all.map((it) => [it.id, it.old_id, it.old].join()).sort()]);
-  if (decisions.firstChild && about !== questioned) return startOver(CHANGED);
+  if (decisions.firstChild && about !== questioned) return startOver(CHANGED, before);
   questioned = about;
-  if (!decisions.firstChild) decisions.append(...describeRenamed(renamed));
+  if (!decisions.firstChild) decisions.append(...describeRenamed(report, pages));
+  showDepartures(report);
   $("label", "import-remove").hidden = missing.count === 0;
   $("span", "import-remove-text").textContent = `Remove the ${people(missing.count)} no longer in the file`;
   complain(form, (!isUndecided && problem) || caution);
   $("details", "import-options").open ||= OPTION_WORDS.test(problem ?? "");
-  if (!problem || isUndecided) result.append(...describe(report, query().has("keep_groups")));
-  else result.append(...describeStops(report));
+  if (!problem || isUndecided) result.append(...describe(report, pages, options.has("keep_groups")));
+  else result.append(...describeStops(report, pages));
   go.disabled = Boolean(problem);
 });
 
 /** Her answers were to another preview, so she is asked afresh. @param {string} why */
-function startOver(why) {
+function startOver(why, read = shown) {
   forgetDecisions();
-  [caution, go.disabled] = [why, true];
+  [caution, outdated, go.disabled] = [why, read?.plan ?? "", true];
   preview();
 }
 
 function forgetDecisions() {
   decisions.replaceChildren();
+  departuresBox.replaceChildren();
+  departures = [];
   [remove.checked, $("label", "import-remove").hidden] = [false, true];
 }
 
 export function openImport() {
   form.reset();
-  [chosen, go.disabled, caution] = [[], true, ""];
+  [chosen, go.disabled, caution, outdated] = [[], true, "", ""];
   changes += 1;
   showColumns([]);
   forgetDecisions();
@@ -160,7 +207,7 @@ form.addEventListener("input", ({ target }) => {
   if (!(target instanceof HTMLSelectElement || target instanceof HTMLInputElement)) return;
   if (target === file) offer($("select", "import-sheet"), []);
   if (target === file || RESHAPING.includes(target.name)) chosen = [];
-  if (target !== remove && !decisions.contains(target)) forgetDecisions();
+  if (![remove, decisions, departuresBox].some((it) => it.contains(target))) forgetDecisions();
   if (mapping.contains(target)) {
     const menus = [...mapping.querySelectorAll("select")];
     for (const menu of menus) {
@@ -175,32 +222,28 @@ form.addEventListener("input", ({ target }) => {
     const parts = inOrderOfJoining(hers.filter((it) => it.value === "name").map((it) => it.title));
     chosen = [...others.map((menu) => [menu.value, menu.title]), ...parts.map((it) => ["name", it])];
   }
-  [go.disabled, caution] = [true, ""];
+  [go.disabled, caution, outdated] = [true, "", ""];
   changes += 1;
   if (file.value) preview();
 });
 
-/** Whether she agrees to what the import takes from anyone. @param {Report} report */
-async function agrees({ removed, cut_off }) {
+/** Whether she agrees to what the import takes from anyone. @param {Report} report @param {Pages} pages */
+async function agrees(report, pages) {
+  const { removed, cut_off } = report;
   if (removed === 0 && cut_off.length === 0) return true;
-  const rest = cut_off.length - NAMED_LOSERS;
-  const who = names([
-    ...cut_off.slice(0, NAMED_LOSERS),
-    ...(rest > 0 ? [{ id: `${number(rest)} more`, name: "" }] : []),
-  ]);
   const text = [
     removed > 0 && "Those who are removed get no more alerts, and would have to enrol again to come back.",
-    cut_off.length > 0 && `This cuts off ${who}.`,
+    ...describeLosses(report, pages),
   ];
   const [title, yes] = removed
     ? [`Remove ${people(removed)}?`, "Import and remove"]
     : [`Cut off ${people(cut_off.length)}?`, "Import and cut off"];
-  return confirmed(title, text.filter(Boolean).join(" "), yes);
+  return confirmed(title, text, yes);
 }
 
 act(form, async () => {
   const [previewed, options] = [shown, query()];
-  if (!previewed || !(await agrees(previewed))) return;
+  if (!previewed || !(await agrees(previewed, pagesOf(previewed, query())))) return;
   options.set("confirm", previewed.plan);
   result.textContent = "Importing. A very long list takes a minute or so…";
   const report = await upload("imports", options)
@@ -209,7 +252,7 @@ act(form, async () => {
       // The preview had no problem, so only a change to the roster can have made one.
       if (!(problem instanceof Problem && [409, 422].includes(problem.status))) throw problem;
     });
-  if (!report) return startOver(CHANGED);
+  if (!report) return startOver(CHANGED, previewed);
   const { changes, removed } = report;
   const counts = `${number(changes.added)} new, ${number(changes.updated)} updated, ${number(changes.unchanged)} unchanged`;
   $("p", "people-notice").textContent =

@@ -3,6 +3,7 @@
 /** @import {Listed, Person} from "./api.js" */
 import { asSeen, findPerson, get, Problem, post, sharers } from "./api.js";
 import { asked, confirmed, guardTyped, paragraphs, wholeList } from "./decide.js";
+import { withAnswers } from "./departures.js";
 import { $, act, complain, isolated, make, nameAndId, names, own, people } from "./dom.js";
 import { differing, merged } from "./merge.js";
 import { colleaguesChanges, detailsOf, personOf } from "./person-conflict.js";
@@ -125,7 +126,8 @@ async function decide(person, newName) {
 /** @param {Person} person @param {string} [renamed] @param {string} [called] */
 async function save(person, renamed, called = person.name) {
   try {
-    await post("people", [{ ...person, uid: shown?.uid, version: shown?.version ?? "none", renamed }]);
+    const change = [{ ...person, uid: shown?.uid, version: shown?.version ?? "none", renamed }];
+    if (!(await withAnswers((query) => post(`people${query}`, change)))) return;
   } catch (problem) {
     if (!(problem instanceof Problem) || problem.status !== 409) throw problem;
     if (!problem.people) throw await catchUp(problem, "Not saved", "Check it, and save again.");

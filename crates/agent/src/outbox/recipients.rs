@@ -149,11 +149,32 @@ impl Checker<'_> {
             let gone = groups.filter(|it| self.roster.group(it).is_err());
             missing.extend(gone.map(|name| format!("the group {name:?}")));
             missing.extend(self.unheld_values(mix)?);
+            missing.extend(self.formerly_left_out(mix, &alert.left_out)?);
         }
         if let Some(Texts { field, variants }) = &alert.texts {
             missing.extend(self.unheld(field, variants.iter().flat_map(|it| &it.values))?);
         }
         Ok(missing)
+    }
+
+    /// In words, each exception that still keeps out people who no longer have its group or its field.
+    fn formerly_left_out(&self, mix: &Mix, left_out: &LeftOut) -> Result<Vec<String>, Error> {
+        let mut names = Vec::new();
+        for name in &mix.except_groups {
+            if let (Some(then), Ok(now)) = (left_out.by_group(name), self.roster.group(name))
+                && !(then & self.roster.present()).is_subset(now)
+            {
+                names.push(format!("the group {name:?} as it was"));
+            }
+        }
+        for Filter { field, .. } in &mix.only {
+            if let Some(then) = left_out.by_field(field)
+                && !then.is_disjoint(&self.roster.blank(self.store, field)?)
+            {
+                names.push(format!("the field {field:?} as it was"));
+            }
+        }
+        Ok(names)
     }
 
     fn unheld_values(&self, mix: &Mix) -> Result<Vec<String>, Error> {

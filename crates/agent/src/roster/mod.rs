@@ -13,6 +13,7 @@ pub mod headings;
 pub mod import;
 mod index;
 mod listing;
+mod moves;
 mod name_parts;
 pub mod names;
 mod notices;

@@ -264,6 +264,7 @@ impl Roles {
             }
         }
         after.fields = fields;
+        self.forget_move(before, after);
         Ok(())
     }
 

@@ -125,7 +125,7 @@ pub fn alert(status: &AlertStatus) -> String {
         .filter(|it| *it > status.send_ms + LATE_MS);
     let notes = [
         status.to.mix().map(|it| format!("To {it}.")),
-        (!status.missing.is_empty()).then(|| format!("It names what is gone, or may be partly renamed: {}.", status.missing.join(", "))),
+        (!status.missing.is_empty()).then(|| format!("It names what people no longer have: {}.", status.missing.join(", "))),
         late_ms.map(|it| format!("It went late, at {}.", time(it))),
         (status.recipients + status.dropped == 0).then(|| match status.state {
             State::Scheduled => "It is for nobody who is enrolled now.".into(),

@@ -49,6 +49,8 @@ enum Fit {
     Slight,
     /// It leaves much blank that all of them fill.
     Sparse,
+    /// Only the form of its id is new.
+    OtherId,
     Unlike,
 }
 
@@ -87,7 +89,9 @@ impl People {
             }
             fits.push(fit);
         }
-        let (has_stranger, has_person) = (fits.contains(&Fit::Unlike), fits.contains(&Fit::Whole));
+        let goes_on = fits.first() == Some(&Fit::Whole);
+        let is_strange = |it: &Fit| *it == Fit::Unlike || (*it == Fit::OtherId && !goes_on);
+        let (has_stranger, has_person) = (fits.iter().any(is_strange), fits.contains(&Fit::Whole));
         let mut misfits = Vec::new();
         for (row, fit) in block.iter().zip(fits) {
             let number = number(cell::value(row.cell(layout.id)));
@@ -96,7 +100,7 @@ impl People {
                 Fit::Whole => false,
                 Fit::Slight => has_stranger && !is_next,
                 Fit::Sparse => (has_stranger || !has_person) && !is_next,
-                Fit::Unlike => true,
+                Fit::OtherId | Fit::Unlike => is_strange(&fit),
             };
             match is_doubted {
                 true => misfits.push(row.number),
@@ -147,6 +151,7 @@ impl People {
         let has_their_id = self.ids.contains(&form(id)) || (is_full && self.may_vary(id));
         let is_known = self.rows >= ENOUGH_PEOPLE;
         match () {
+            () if !has_their_id && is_full && !form(id).1 => Fit::OtherId,
             () if !has_their_id => Fit::Unlike,
             () if unlike > 0 && (is_slight || 3 * unlike >= compared) => Fit::Unlike,
             () if (is_sparse || (is_slight && is_known)) && self.is_out_of_series(id, highest) => {

@@ -102,3 +102,12 @@ fn a_row_that_does_not_fit_can_be_kept() {
     assert_stops(&file, "", "row 11: “X9” may be a note or a person");
     assert_eq!(people(&file, KEEP)[8], "X9/Guest Member");
 }
+
+#[test]
+fn a_full_row_with_another_kind_of_id_is_a_person_only_where_the_list_goes_on() {
+    let members = |range| rows("Name,Group,Phone", IDS[3], range);
+    let (top, other) = (members(0..6), "Plumber,Jo Smith,Repairs,900 555\n");
+    let file = |below: &str| format!("ID,Name,Group,Phone\n{top}\n{below}");
+    assert_stops(file(other), "", "“Plumber” may be a note");
+    assert_eq!(people(file(&(members(6..8) + other)), "").len(), 9);
+}

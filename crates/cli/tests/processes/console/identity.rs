@@ -262,6 +262,37 @@ fn a_merge_shows_no_group_made_by_hand_to_someone_whose_cell_was_blank() {
 }
 
 #[test]
+fn a_merge_shows_a_group_made_by_hand_only_if_it_took_the_place_of_hers() {
+    let her = Organizer::start();
+    let list = |group| format!("ID,Name,Group\n1,Ana Ruiz,{group}\n2,Bo Li,North\n");
+    her.import(&list("North"), "").unwrap();
+    her.enrol("1");
+    let draft = json!({"to": {"people": ["1"]}, "text": "{{Group}}", "merge": true});
+    let shown = || {
+        her.client
+            .post::<Value>("previews", &draft)
+            .ok()
+            .map(|it| it["sample"].clone())
+    };
+    for (change, group) in [
+        ("add 1 --group Informers", Some("North")),
+        ("add 1 --leave North --group South", Some("South")),
+        ("add 1 --group Debtors", Some("South")),
+        ("add 1 --leave South --group East", Some("East")),
+        ("rename group East West", Some("West")),
+        ("add 1 --leave West --group North", Some("North")),
+        ("add 1 --leave North --group South --group Spies", None),
+        ("add 1 --group Others", None),
+    ] {
+        her.run(change);
+        assert_eq!(shown(), group.map(Value::from), "{change}");
+    }
+    her.import(&list("North"), "").unwrap();
+    her.import(&list(""), "--add-to Informers").unwrap();
+    assert_eq!(shown(), None);
+}
+
+#[test]
 fn a_name_that_is_edited_in_an_export_is_asked_about() {
     let her = Organizer::start();
     her.import("ID,First name,Surname\n1,Bo,Li\n", "").unwrap();

@@ -172,10 +172,13 @@ fn alerts_from_0_5_0_keep_out_whom_its_guesses_did() {
         texts.map(|it| her.due(it)),
         ["45678", "123678", "1234578", "12378"]
     );
+    let sent = her.run("sent");
+    assert!(sent.contains(r#""Landlords" as it was"#) && sent.contains(r#""Paid" as it was"#));
     her.run("rename group Landlords Owners");
     her.run("rename field Paid Dues");
     assert_eq!(
         texts.map(|it| her.due(it)),
         ["45678", "123678", "1234578", "12378"]
     );
+    assert!(!her.run("sent").contains("as it was"));
 }

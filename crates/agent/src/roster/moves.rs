@@ -1,0 +1,54 @@
+//! What `{{Group}}` gives someone who is moved by hand to a group that its column never gave.
+//!
+//! Such groups are the organizer's labels, which a merge must not show. Only the one that an edit puts in the
+//! place of her group is hers under that heading. She has it as a field, for as long as she is in it.
+
+use std::collections::BTreeSet;
+
+use super::names::group_key;
+use super::person::Person;
+use super::roles::{Roles, field};
+
+const HEADING: &str = "Group";
+const KEY: &str = "group";
+
+impl Roles {
+    /// For an edit by hand. An import says itself what is under each heading.
+    pub(super) fn note_move(&self, before: &Person, after: &mut Person) {
+        let is_blank = self.shown(after, KEY).is_some_and(|it| it.is_empty());
+        if !self.has_left_her_group(before, after) || !is_blank || !field(after, KEY).is_empty() {
+            return;
+        }
+        let had = keys(before);
+        let gained = after
+            .groups
+            .iter()
+            .filter(|it| !had.contains(&group_key(it)));
+        if let [only] = Vec::from_iter(gained)[..] {
+            after.fields.insert(HEADING.into(), only.clone());
+        }
+    }
+
+    pub(super) fn forget_move(&self, before: &Person, after: &mut Person) {
+        if field(before, KEY) == field(after, KEY) && self.has_left_her_group(before, after) {
+            after.fields.retain(|name, _| group_key(name) != KEY);
+        }
+    }
+
+    /// Whether she was in a group that she had under the heading, and is in none of those now.
+    fn has_left_her_group(&self, before: &Person, after: &Person) -> bool {
+        if !self.is_groups(KEY) {
+            return false;
+        }
+        let names = match field(before, KEY) {
+            "" => self.view(before, KEY).unwrap_or_default(),
+            own => vec![own],
+        };
+        let hers = &BTreeSet::from_iter(names.into_iter().map(group_key)) & &keys(before);
+        !hers.is_empty() && hers.is_disjoint(&keys(after))
+    }
+}
+
+fn keys(person: &Person) -> BTreeSet<String> {
+    person.groups.iter().map(|it| group_key(it)).collect()
+}
