@@ -359,7 +359,10 @@ impl Member {
         let is_news = |now: &EnrolmentStatus| {
             let old = before.iter().find(|it| it.number == now.number);
             old.is_none_or(|old| {
-                old.state != now.state || (old.person != now.person && !is_blocked)
+                old.state != now.state
+                    || (old.person != now.person
+                        && now.state == EnrolmentState::Enrolled
+                        && !is_blocked)
             })
         };
         let news = self.shown_standings(organizer).into_iter().filter(is_news);

@@ -233,6 +233,14 @@ fn her_next_enrolment_is_announced_although_an_alert_came_before_its_notice() {
 }
 
 #[test]
+fn a_name_that_is_read_after_her_removal_does_not_announce_that_again() {
+    let mut phone = Household::with(&ANA_TWICE[..1]);
+    assert_eq!(phone.read(1, said(7, Removed, 2, "")).len(), 1);
+    assert!(phone.read(1, said(7, Enrolled, 1, "Ana")).is_empty());
+    assert_eq!(phone.status().enrolments[0].person.as_deref(), Some("Ana"));
+}
+
+#[test]
 fn a_phone_that_lacks_her_newer_enrolment_does_not_go_on_saying_enrolled() {
     for leaves_first in [true, false] {
         let mut phone = Household::with(&ANA_TWICE);
