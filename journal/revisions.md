@@ -41,7 +41,7 @@ A store never repeats a tag. Two stores pick the same one for two versions once 
 ## What is left
 
 - Between two stores the clocks decide. If one was a day ahead when it wrote a version, the other's correction of that day is marked as the older.
-- A draft that a script hands in again after a restore, under a key that the backup lacks, counts as written then. Phones that have it drop it. One that had only a correction in its place takes it for the last word.
+- A draft that a script hands in again after a restore, under a key that the backup lacks, counts as written then. Phones that have it drop it. One that had only a correction in its place takes it for the last word (`keyed-again-after-restore`). Giving such drafts the time of the backup would end that, and would let members tell edited alerts from others.
 - A correction that 0.5.0 sent in an original's place has another stem. If 0.5.0 could not note a backup, that backup's original is not marked, so cancel it at the review.
 
 ## `Stored`

@@ -100,7 +100,6 @@ pub struct Content {
     pub sent_ms: u64,
     /// When this version was written, if that was not `sent_ms`. Of the versions whose ids have one
     /// [stem](AlertId::stem), the last written is right. A count would tell of versions that she never got.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision_ms: Option<u64>,
     pub expires_ms: Option<u64>,
     /// The earlier alert that this one corrects. In a notice from release 0.5.0 it is a token, which

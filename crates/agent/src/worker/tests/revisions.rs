@@ -25,6 +25,16 @@ fn switch(bench: &mut Bench, other: &mut TempDir) {
     }
 }
 
+/// The bench plays rounds faster than the clock, which a store takes for a slow clock. So both move on to one time.
+fn pass_time(bench: &mut Bench) {
+    let settings = bench.local.directory.settings.clone();
+    let wall_ms = bench.worker().clock.wall_ms();
+    let then_ms = wall_ms.max(settings.round_start_ms(bench.round)) + 30_000;
+    SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - wall_ms);
+    bench.round = settings.round_at(then_ms);
+    bench.worker().clock.handle_receipt(then_ms);
+}
+
 fn edited(bench: &mut Bench, id: AlertId, draft: Draft) -> Result<AlertId, Error> {
     let edit = Submission::edit(id, draft);
     Ok(bench.worker().accept(vec![edit]).remove(0)?.alert)
@@ -39,7 +49,7 @@ fn in_any_life_of_two_stores_that_revise_one_alert_the_last_written_text_alone_s
         let mut other = restored(&bench.backup().unwrap(), None).unwrap();
         let mut newest = [first; 2];
         for step in 1..14 {
-            SKIPPED_MS.set(SKIPPED_MS.get() + 1_000);
+            pass_time(&mut bench);
             let (id, text) = (newest[0], step.to_string());
             match rng.random_range(0..6) {
                 0 | 1 => {
@@ -186,4 +196,22 @@ fn an_edit_that_comes_too_late_is_refused_and_as_a_correction_marks_the_text() {
     });
     bench.drain();
     assert_eq!([bench.unmarked("0"), bench.unmarked("1")], [["right"]; 2]);
+}
+
+/// The backup knows nothing of the draft, and her phone has only what went in its place.
+#[test]
+#[should_panic(expected = "open bug: keyed-again-after-restore")]
+fn a_keyed_draft_that_is_handed_in_again_after_a_restore_stays_corrected() {
+    let mut bench = Bench::new(1);
+    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+    let wrong = bench.sent(keyed("key", to_all("wrong")));
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    SKIPPED_MS.set(SKIPPED_MS.get() + 1_000);
+    switch(&mut bench, &mut other);
+    assert_eq!(bench.sent(keyed("key", to_all("wrong"))), wrong);
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["right", "wrong"]);
+    let is_corrected = bench.unmarked("0") == ["right"];
+    assert!(is_corrected, "open bug: keyed-again-after-restore");
 }
