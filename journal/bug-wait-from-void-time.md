@@ -1,4 +1,4 @@
-# A wait that was given while all clocks were ahead ends late (open)
+# A wait that was given while all clocks were ahead ends late (fixed)
 
 **Found by** a model testing the operator's tools, 3 times of 3.
 
@@ -9,6 +9,7 @@
 **Tried.** Letting a scheduled alert's wait follow the clock for good. That cures this case. But a pause that uptime misses, as a virtual machine's may be, looks like setting the clock, and an hour's pause put an alert off by an hour.
 `a_pause_that_uptime_misses_does_not_put_a_wait_off` failed, so we undid it.
 
-**Not tried.** Storing with each wait the round that bore it out, so that only a repair of that round moves it. It changes the store's format.
+**Fix.** A wait now keeps its clock's setting after receipts have borne that out, with the time at which they did. A repair of pages from that time makes it follow the clock again, if the clock has gone back since or that time is after the repair's. So a pause still moves nothing.
+If the machine has rebooted in between, the setting is lost, and the wait is counted from the repair at the latest. It can then still end late, by at most the time from its giving to the repair.
 
-**Test.** `a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair` is expected to fail, as `wait-from-void-time`.
+**Tests.** `a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair`, and the one after it. None reboots.

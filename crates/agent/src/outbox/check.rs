@@ -8,7 +8,7 @@ use super::checker::Checker;
 use super::stored::{Origin, Stored};
 use super::submission::{Example, Submission};
 use super::texts::{self, check_text};
-use super::waits::Waits;
+use super::waits::{Basis, Waits};
 use crate::error::Error;
 
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
@@ -129,15 +129,15 @@ impl Checker<'_> {
             urgent: draft.urgent,
             merge: draft.merge,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
-            revision_ms: self.now_ms + self.basis.map_or(0, |it| it.lag_ms),
+            revision_ms: self.now_ms + self.basis.lag_ms,
             origin: Origin {
                 login: submission.sent_by.clone(),
                 key: (draft.key.as_ref()).map(|it| (self.key_id(it), fingerprint)),
                 ..Origin::default()
             },
             waits: Waits {
-                send: self.basis,
-                expires: draft.expires_in_ms.and(self.basis),
+                send: Some(self.basis),
+                expires: draft.expires_in_ms.and(Some(self.basis)),
             },
             ..Stored::new(self.new_id(&fingerprint), draft.text.clone(), self.now_ms)
         };
@@ -160,18 +160,22 @@ impl Checker<'_> {
             None => self.audience(&draft.to, &alert.left_out)?,
         };
         if let Some(send_ms) = send_ms {
-            (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(self.basis));
+            (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(Some(self.basis)));
         }
         if self.reached_ms.is_some_and(|it| alert.send_ms < it) {
-            (alert.send_ms, alert.waits.send) = (self.now_ms, self.basis);
+            (alert.send_ms, alert.waits.send) = (self.now_ms, Some(self.basis));
         }
         Ok((alert, original, audience))
     }
 
     /// A wait is over by any clock, but only receipts can say that a time has come.
     pub fn is_due(&self, alert: &Stored) -> bool {
-        let own_ms = alert.waits.send.map(|_| self.now_ms);
-        let is_proved = self.basis.is_none() && alert.send_ms <= self.now_ms;
+        let own_ms = alert
+            .waits
+            .send
+            .filter(Basis::is_unproved)
+            .map(|_| self.now_ms);
+        let is_proved = !self.basis.is_unproved() && alert.send_ms <= self.now_ms;
         is_proved || Some(alert.send_ms) <= own_ms.max(self.reached_ms)
     }
 

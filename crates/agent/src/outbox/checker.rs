@@ -12,8 +12,8 @@ pub struct Checker<'a> {
     pub outbox: &'a Outbox,
     /// Waits are counted from it.
     pub now_ms: u64,
-    /// What that rests on, unless receipts bear it out.
-    pub basis: Option<Basis>,
+    /// What that rests on.
+    pub basis: Basis,
     /// The time that is certain to have come.
     pub reached_ms: Option<u64>,
 }

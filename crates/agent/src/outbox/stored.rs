@@ -207,8 +207,8 @@ impl Stored {
     }
 
     /// Counts its waits by the clock as it is `now`. Returns whether a time has moved.
-    pub fn follow_clock(&mut self, now: Basis, is_proved: bool) -> bool {
-        let (send, expires) = self.waits.follow(now, is_proved);
+    pub fn follow_clock(&mut self, now: Basis) -> bool {
+        let (send, expires) = self.waits.follow(now);
         self.send_ms = self.send_ms.saturating_add_signed(send);
         self.progress(|it| it.started_ms = it.started_ms.saturating_add_signed(send));
         self.expires_ms = self.expires_ms.map(|it| it.saturating_add_signed(expires));

@@ -182,19 +182,15 @@ impl Clock {
 
     /// What a wait that is counted from [`Self::now_ms`] rests on.
     pub fn basis(&self) -> Basis {
+        let is_proved = self.certified().is_some_and(Certified::bears_clock_out);
         Basis {
             setting: ClockSetting {
                 boot: *BOOT,
                 booted_ms: self.now_ms().wrapping_sub(self.now.steady_ms),
             },
             lag_ms: self.lag_ms(),
+            proved_ms: is_proved.then(|| self.now_ms()),
         }
-    }
-
-    /// The same, unless receipts bear the clock out.
-    pub fn unproved_basis(&self) -> Option<Basis> {
-        let is_proved = self.certified().is_some_and(Certified::bears_clock_out);
-        (!is_proved).then(|| self.basis())
     }
 
     /// Receipts count only where they prove the clock too slow for the agent to offer at all.

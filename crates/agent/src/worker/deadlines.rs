@@ -90,14 +90,15 @@ impl Worker {
 
     fn waits_are_outdated(&self) -> bool {
         let stands = |then: ClockSetting| {
-            (self.clock.unproved_basis()).is_some_and(|now| then.step_ms(now.setting).is_none())
+            let now = self.clock.basis();
+            now.is_unproved() && then.step_ms(now.setting).is_none()
         };
         !self.outbox.with_waits.is_empty() && !self.outbox.followed.is_some_and(stands)
     }
 
     /// Moves the times that were counted from a clock that has since been set.
     pub(super) fn follow_waits(&mut self) -> Result<(), Error> {
-        let (now, is_proved) = (self.clock.basis(), self.clock.unproved_basis().is_none());
+        let now = self.clock.basis();
         if self.outbox.with_waits.is_empty() {
             self.outbox.followed = Some(now.setting);
         }
@@ -107,7 +108,7 @@ impl Worker {
         let mut is_signed_wrongly = false;
         for number in self.outbox.with_waits.clone() {
             is_signed_wrongly |= self.outbox.change(&self.store, number, |alert| {
-                alert.follow_clock(now, is_proved) && alert.state() == State::Queued
+                alert.follow_clock(now) && alert.state() == State::Queued
             })?;
         }
         self.outbox.followed = Some(now.setting);

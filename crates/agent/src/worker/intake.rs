@@ -23,7 +23,7 @@ impl Worker {
             roster: &self.roster,
             outbox: &self.outbox,
             now_ms: self.clock.now_ms(),
-            basis: self.clock.unproved_basis(),
+            basis: self.clock.basis(),
             reached_ms: self.clock.certified().map(|it| it.reached_ms()),
         }
     }

@@ -8,6 +8,7 @@ use roaring::RoaringBitmap;
 use super::Worker;
 use crate::outbox::Stored;
 use crate::roster::Edit;
+use crate::store::unless_damaged;
 use crate::{Error, State};
 
 /// More than this machine's clock can differ from the relays' while it is sending.
@@ -26,6 +27,7 @@ impl Worker {
             (by.repairs.iter()).map(|it| (it.clone(), by.voids_pages.contains(&it.shard)))
         }));
         if !repairs.is_empty() {
+            self.doubt_waits()?;
             self.outbox.flush(&self.store)?;
             let reopened = repairs
                 .iter()
@@ -37,6 +39,30 @@ impl Worker {
         }
         let latest = self.listing.directories.latest().version;
         (self.profile).change(&self.store, |it| it.repaired_through = latest)
+    }
+
+    /// Void pages may have borne out a clock that was as wrong as they were.
+    fn doubt_waits(&mut self) -> Result<(), Error> {
+        let unread = (self.listing.directories.iter()).skip(self.profile.repaired_through as usize);
+        let void_times = Vec::from_iter(unread.filter_map(|by| {
+            let last = by.repairs.iter().map(|it| it.last_round).min()?;
+            let start_ms = |round| by.settings.round_start_ms(round);
+            Some(last.map_or(0, start_ms)..start_ms(by.activation))
+        }));
+        let now = self.clock.basis().setting;
+        for number in self.outbox.open.numbers.clone() {
+            let Some(mut waits) =
+                unless_damaged(self.outbox.read(&self.store, number))?.map(|it| it.waits)
+            else {
+                continue;
+            };
+            if void_times.iter().any(|it| waits.doubt(it, now)) {
+                self.outbox
+                    .change(&self.store, number, |it| it.waits = waits)?;
+            }
+        }
+        self.outbox.followed = None;
+        Ok(())
     }
 
     /// An alert that was cancelled, replaced or has expired stays as it is. Nobody is sent again what

@@ -161,18 +161,48 @@ fn what_is_sent_before_the_first_receipt_counts_against_the_cap() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: wait-from-void-time")]
 fn a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair() {
+    for restarts in [false, true] {
+        let mut bench = Bench::new(1);
+        let timed = Draft {
+            send_ms: Some(now_ms() + 5 * HOUR_MS),
+            ..to_all("At a time")
+        };
+        bench.worker().clock.handle_receipt(now_ms() + 2 * HOUR_MS);
+        let drafts = [
+            later(to_all("Vote"), HOUR_MS),
+            expiring("Gas", HOUR_MS),
+            timed,
+        ];
+        let [vote, gas, timed] = drafts.map(|it| send_by(&mut bench, 2 * HOUR, it));
+        let timed_ms = bench.alert(timed).send_ms;
+        if restarts {
+            bench.stop_and_start();
+        }
+        bench.void_all_pages();
+        bench.worker().clock.handle_receipt(now_ms());
+        bench.work();
+        for time_ms in [
+            bench.alert(vote).send_ms,
+            bench.alert(gas).expires_ms.unwrap(),
+        ] {
+            assert!(time_ms.abs_diff(now_ms() + HOUR_MS) < SOON_MS);
+        }
+        assert_eq!(bench.alert(timed).send_ms, timed_ms);
+    }
+}
+
+#[test]
+fn a_repair_moves_no_wait_that_was_given_by_a_right_clock() {
     let mut bench = Bench::new(1);
-    bench.worker().clock.handle_receipt(now_ms() + 2 * HOUR_MS);
-    let id = send_by(&mut bench, 2 * HOUR, later(to_all("Vote"), HOUR_MS));
-    bench.void_all_pages();
     bench.worker().clock.handle_receipt(now_ms());
-    bench.work();
-    assert!(
-        bench.alert(id).send_ms.abs_diff(now_ms() + HOUR_MS) < SOON_MS,
-        "open bug: wait-from-void-time"
-    );
+    let id = bench.sent(later(to_all("Vote"), 2 * HOUR_MS));
+    let send_ms = bench.alert(id).send_ms;
+    bench.void_all_pages();
+    let worker = work_by(&mut bench, HOUR);
+    worker.clock.handle_receipt(now_ms() + HOUR_MS);
+    worker.work().unwrap();
+    assert_eq!(worker.alert(id).unwrap().send_ms, send_ms);
 }
 
 #[test]

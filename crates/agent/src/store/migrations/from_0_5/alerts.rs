@@ -141,7 +141,9 @@ impl Old {
             self.left_out,
         );
         let words = (self.kind, self.urgent, self.text, self.texts, self.merge);
-        let times = (self.send_ms, self.expires_ms, self.waits);
+        // Only those that were still unproved were kept.
+        let waits = self.waits.map(|it| it.map(|basis| (basis, None::<u64>)));
+        let times = (self.send_ms, self.expires_ms, waits);
         let place = (self.place, self.corrects, self.corrected_by);
         let end =
             (self.state > QUEUED).then(|| (self.state, self.ended_ms.unwrap_or(self.send_ms)));
