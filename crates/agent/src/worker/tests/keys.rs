@@ -22,13 +22,14 @@ fn person(id: usize) -> Person {
 
 fn with_groups() -> Bench {
     let mut bench = Bench::new(PEOPLE);
-    bench.options.key_delay = Some(Duration::ZERO);
-    bench.restart();
     bench
         .worker()
         .upsert((0..PEOPLE).map(person).map(steps::same).collect())
         .unwrap();
     bench.drain();
+    // Only now, or a set-up that took longer than a round would have delivered some keys.
+    bench.options.key_delay = Some(Duration::ZERO);
+    bench.worker().options.key_delay = bench.options.key_delay;
     bench
 }
 
