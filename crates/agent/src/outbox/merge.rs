@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use indexmap::{IndexMap, IndexSet};
 use lantern_notification::{Fields, MAX_TEXT_BYTES, Piece};
 
+use super::texts::shows_anything;
 use crate::error::Error;
 use crate::roster::names::group_key;
 use crate::roster::person::Person;
@@ -38,7 +39,7 @@ impl<'a> Template<'a> {
         Ok(Self { literals, fields })
     }
 
-    /// Her value for each field. None is blank, and together with the literals they fit a text.
+    /// Her value for each field. None is blank, and with the literals they fit a text and show something.
     pub fn values<'p>(&self, person: &'p Person) -> Result<Vec<Cow<'p, str>>, Unfilled> {
         let found = |field: &&str| {
             let value = value(person, field).filter(|value| !value.trim().is_empty());
@@ -49,6 +50,11 @@ impl<'a> Template<'a> {
             .iter()
             .map(|it| &**it)
             .chain(self.literals.iter().copied());
+        if let Some(field) = self.fields.first()
+            && !pieces.clone().any(shows_anything)
+        {
+            return Err(Unfilled::NoValue((*field).into()));
+        }
         match pieces.map(str::len).sum::<usize>() <= MAX_TEXT_BYTES {
             true => Ok(values),
             false => Err(Unfilled::TooLong),
@@ -110,6 +116,7 @@ mod tests {
             ("flat", "3B"),
             ("First name", "Ana"),
             ("blank", " "),
+            ("unseen", "\u{200b}"),
             ("long", &"x".repeat(3000)),
         ];
         let ana = Person {
@@ -131,6 +138,15 @@ mod tests {
     fn any_column_is_found_in_any_spelling() {
         let text = fill("{{First name}} {{first  NAME}} {{Flat}} {{ID}} {{Groups}}").unwrap();
         assert_eq!(text, "Ana Ana 3B 7 North, Stewards");
+    }
+
+    #[test]
+    fn a_text_that_would_show_nothing_is_not_made() {
+        for template in ["{{unseen}}", "\u{feff}{{unseen}} {{unseen}}"] {
+            assert_eq!(fill(template), Err(Unfilled::NoValue("unseen".into())));
+        }
+        assert_eq!(fill("{{unseen}}{{flat}}").unwrap(), "\u{200b}3B");
+        assert_eq!(fill("Hi{{unseen}}").unwrap(), "Hi\u{200b}");
     }
 
     #[test]

@@ -68,10 +68,14 @@ impl Texts {
 pub(super) fn check_text(what: &str, text: &str) -> Result<(), Error> {
     Err(Error::Invalid(match text.len() {
         _ if text.trim().is_empty() => format!("{what} is empty"),
-        _ if !text.chars().any(is_visible) => format!("{what} has nothing that a phone can show"),
+        _ if !shows_anything(text) => format!("{what} has nothing that a phone can show"),
         ..=MAX_TEXT_BYTES => return Ok(()),
         bytes => format!("{what} has {bytes} bytes, and the limit is {MAX_TEXT_BYTES}"),
     }))
+}
+
+pub(super) fn shows_anything(text: &str) -> bool {
+    text.chars().any(is_visible)
 }
 
 fn is_visible(character: char) -> bool {
