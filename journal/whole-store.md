@@ -60,6 +60,7 @@ None was wrong without saying so. `whichever_pages_are_stale_*` does the same to
 
 One wrong guess: that a table which passes SQLite's integrity check can be read. The check skips the end of a long row, so a rebuild of a file that was cut short failed until it read every row too.
 
-## Not covered
+## The index
 
-The index of alerts' ids is not held in memory. If both its copies lose a write under a running agent, that shows at the next start or backup. Until then the alert is not found by its id or key.
+At first the index of alerts' ids was searched in the file, and checked only at a start or a backup. That was not harmless. When both copies lost a write under a running agent, a retry with the same key was accepted as a new alert,
+and the outbox never drained. A cancel would not have found its alert either. A sum cannot vouch for one absent entry without reading them all, so the index is now held in memory: 24 bytes for each id, and the tree's slack. The next start still asks for a review.

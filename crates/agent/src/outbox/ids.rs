@@ -32,9 +32,7 @@ impl Checker<'_> {
             }
             Ok(_) => Err(Error::KeyReused),
             // Phones would drop the same draft as a repeat of the one that is gone.
-            Err(Error::UnknownAlert)
-                if !self.store.alert_numbers(self.key_id(key).0)?.is_empty() =>
-            {
+            Err(Error::UnknownAlert) if self.store.alert_number(self.key_id(key).0)?.is_some() => {
                 let reason = "that idempotency key was used for an alert that has been erased";
                 Err(Error::Conflict(reason.into()))
             }
@@ -56,7 +54,7 @@ impl Checker<'_> {
         let (first, tag) = (series.first_id().unwrap_or(alert.id), alert.id.0 as u16);
         for step in 0..=u16::MAX {
             alert.id = first.version(tag.wrapping_add(step));
-            if series.find(alert.id).is_none() && self.store.alert_numbers(alert.id.0)?.is_empty() {
+            if series.find(alert.id).is_none() && self.store.alert_number(alert.id.0)?.is_none() {
                 return Ok(());
             }
         }

@@ -125,7 +125,7 @@ impl Outbox {
 
     /// The alert that has or had this id, and its number.
     pub fn find(&self, store: &Store, id: AlertId) -> Result<(u32, Stored), Error> {
-        for number in store.alert_numbers(id.0)? {
+        if let Some(number) = store.alert_number(id.0)? {
             let alert = self.cache.get(&number).cloned();
             let alert = alert.map_or_else(|| store.find(number), |it| Ok(Some(it)))?;
             if let Some(alert) = alert.filter(|alert| alert.ids().any(|known| known == id)) {

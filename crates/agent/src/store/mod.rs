@@ -425,6 +425,12 @@ impl Store {
         self.db.execute_batch(sql).unwrap();
     }
 
+    /// As if the disk had dropped every write to the index.
+    pub fn lose_index(&self) {
+        let sql = "DELETE FROM alert_tags; DELETE FROM spare_tags";
+        self.db.execute_batch(sql).unwrap();
+    }
+
     pub fn sealed_rows(&self, table: Table) -> Vec<Vec<u8>> {
         let mut statement = self
             .db

@@ -14,6 +14,7 @@ use std::ops::RangeInclusive;
 
 use rusqlite::Connection;
 
+use super::index::{Tag, Tags};
 use super::spares::{self, ROW_TABLES, Sound};
 use super::tally::{self, Tally};
 use super::vault::{self, Vault};
@@ -30,8 +31,11 @@ pub(super) struct Proof {
     /// Otherwise the file is to be read again.
     pub is_current: bool,
     tables: BTreeMap<u8, Terms>,
-    /// The terms that the open transaction has replaced, and what it has added to the index's sum.
+    /// The index of alerts, once it has been read.
+    pub tags: Option<Tags>,
+    /// The terms and tags that the open transaction has replaced, and what it has added to the index's sum.
     replaced: Vec<(i64, Option<u64>)>,
+    replaced_tags: Vec<(Tag, Option<i64>)>,
     added_to_index: u64,
 }
 
@@ -41,6 +45,17 @@ impl Proof {
         self.replaced.push((place, old));
     }
 
+    /// Returns the number that it had.
+    pub fn set_tag(&mut self, tag: Tag, number: Option<i64>) -> Option<i64> {
+        let old = self.replace_tag(tag, number);
+        self.replaced_tags.push((tag, old));
+        old
+    }
+
+    pub fn tag(&self, tag: Tag) -> Option<i64> {
+        self.tags.as_ref()?.get(&tag).copied()
+    }
+
     pub fn add_to_index(&mut self, amount: u64) {
         self.tally.index = self.tally.index.wrapping_add(amount);
         self.added_to_index = self.added_to_index.wrapping_add(amount);
@@ -48,11 +63,15 @@ impl Proof {
 
     pub fn handle_commit(&mut self, tally: Tally) {
         (self.tally, self.replaced, self.added_to_index) = (tally, Vec::new(), 0);
+        self.replaced_tags = Vec::new();
     }
 
     pub fn roll_back(&mut self) {
         for (place, old) in std::mem::take(&mut self.replaced).into_iter().rev() {
             self.replace(place, old);
+        }
+        for (tag, old) in std::mem::take(&mut self.replaced_tags).into_iter().rev() {
+            self.replace_tag(tag, old);
         }
         self.add_to_index(self.added_to_index.wrapping_neg());
     }
@@ -61,6 +80,7 @@ impl Proof {
     pub fn recount(&mut self, db: &Connection, vault: &Vault) -> rusqlite::Result<()> {
         self.tables.clear();
         self.replaced.clear();
+        self.tags = None;
         self.tally.recount(db, vault)
     }
 
@@ -75,6 +95,14 @@ impl Proof {
 
     pub fn term(&self, place: i64) -> Option<u64> {
         Some(self.rows(place..=place).next()?.1)
+    }
+
+    fn replace_tag(&mut self, tag: Tag, number: Option<i64>) -> Option<i64> {
+        let tags = self.tags.as_mut()?;
+        match number {
+            Some(number) => tags.insert(tag, number),
+            None => tags.remove(&tag),
+        }
     }
 
     fn replace(&mut self, place: i64, term: Option<u64>) -> Option<u64> {

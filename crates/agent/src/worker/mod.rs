@@ -142,7 +142,7 @@ impl Worker {
             };
             self.outbox.doubts.handle_forgotten(number, &alert);
             for id in alert.ids().filter(|_| !alert.is_notice) {
-                if self.store.alert_numbers(id.0)? != [number] {
+                if self.store.alert_number(id.0)? != Some(number) {
                     let _unwritten = self.store.index_alert(id.0, number);
                 }
             }

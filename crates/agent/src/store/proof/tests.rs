@@ -52,7 +52,7 @@ fn read(store: &Store) -> Result<Contents, Error> {
     for id in 0..NUMBERS.into() {
         found
             .index
-            .extend(store.alert_numbers(id)?.into_iter().map(|it| (id, it)));
+            .extend(store.alert_number(id)?.map(|it| (id, it)));
     }
     Ok(found)
 }

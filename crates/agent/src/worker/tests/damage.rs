@@ -411,6 +411,20 @@ fn an_index_that_both_copies_have_lost_is_made_again_and_reviewed() {
 }
 
 #[test]
+fn an_index_that_is_lost_under_a_running_agent_frees_no_key_and_stops_no_cancel() {
+    let mut bench = Bench::new(1);
+    let drafts = ["once", "cancelled"].map(|it| steps::keyed(it, to_all(it)));
+    let [once, cancelled] = drafts.clone().map(|it| bench.sent(it));
+    bench.worker().store.lose_index();
+    assert_eq!(bench.send(drafts[0].clone()).unwrap().alert, once);
+    let is_cancelled = bench.worker().cancel(cancelled).is_ok();
+    bench.drain();
+    assert_eq!((is_cancelled, bench.texts("0")), (true, vec!["once"]));
+    bench.restart();
+    assert!(bench.status().needs_review);
+}
+
+#[test]
 fn a_row_under_a_damaged_number_is_not_taken_for_the_one_that_belongs_there() {
     for table in ["rows", "spare_rows"] {
         // The lineage and the mark of a change of key, which are read before the copies are compared.
