@@ -21,8 +21,12 @@ Asking about every row below a gap would refuse lists with sections, which are c
 for a row that says little, whether its number continues their series.
 
 Two first tries asked too much. With one or two people above, any blank cell looked unusual, so that rule needs three. And a second section numbered on from 131 to 224 looked far above a first that ended at 100, so the
-series now advances row by row.
+series now advances row by row. A full row whose id alone is of a new form was asked about too, which stopped a list that mixes `0044` and `ada`. It now passes if its block begins with a member.
 
 `tests/import/gaps.rs` crosses five layouts, five kinds of id and four kinds of gap with six kinds of note. All 600 files stop, and skipping gives just the members. None of 300 lists of members with a gap in them asks.
 
 **What is left.** A row that is like the people above in every cell is read as one, and the preview names it as new.
+
+## Variants
+
+Six small lists were each saved in 47 to 72 other ways: separators, encodings, titles, dates and numbers. None was misread. Values stay as the sheet shows them, and each refusal names its row or the file's fault. A zero byte is blamed on the encoding.

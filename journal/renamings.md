@@ -14,6 +14,8 @@ The question was built as planned. The ids were not.
 | The old and the new name share an id, and people keep whichever they have | The roster shows two groups that are one. A filter would have to read two fields at once. Not built |
 | Everyone who has the old name gets the new one | A name means one thing at any time. It is a write for each such person, which the staged import already does whole or not at all. Chosen |
 
+On 200,000 people, in a debug build on a shared machine, renaming a value that all of them have took 9.9 s, once. Importing them took 10.3 s.
+
 ## Why there are no ids
 
 These were weighed by reading, and only the last was built.
@@ -36,6 +38,8 @@ What this leaves: a draft that says `Stewards` after the name was given again go
 
 Asking only if people gain another name in the same change misses a renaming in two steps: add `Owners`, and then take `Landlords` away. So any loss is a question.
 A program that never renames passes `{"left": true}`. "Renamed" does not cover people who lose the old name and do not get the new one, since a slip in the new name would let them all in.
+
+The life's first rule, that only a scheduled alert asks, failed on seed 50. A correction that waits for its original's receipts has not yet chosen its texts, so it rightly asks too.
 
 The check runs over the staged slices, and starts again if an alert has come to name more before the commit.
 

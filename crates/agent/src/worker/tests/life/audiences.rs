@@ -110,10 +110,8 @@ impl Life {
             self.model.tenants.insert(human, tenant);
         }
         self.tell(format!("languages change: {changed:?}"));
-        let is_asked = self.model.has_departures_since(&before);
         let outcome = self.bench.worker().upsert(changed.clone());
-        self.judge_question(outcome.is_err(), is_asked);
-        if outcome.is_err() {
+        if !self.judge_questions(outcome.map(drop), &before).is_empty() {
             self.apply(changed.into_iter().map(Change::Put).collect(), &before);
         }
     }

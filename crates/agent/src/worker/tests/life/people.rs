@@ -2,7 +2,7 @@
 
 use super::model::Tenant;
 use super::*;
-use crate::{Answer, Change, Listed, Person, Renamed, Upsert};
+use crate::{Answer, Change, Departure, Label, Listed, Person, Renamed, Upsert};
 
 /// A person's details and phone as the colleague last saw them.
 pub struct Form(Human, Listed, (Option<String>, usize));
@@ -74,21 +74,38 @@ impl Life {
         label
     }
 
-    pub(super) fn judge_question(&mut self, is_asked: bool, is_due: bool) {
+    /// A correction that waits for its original's receipts has yet to choose its texts, and may ask too.
+    pub(super) fn judge_questions(
+        &mut self,
+        outcome: Result<(), Error>,
+        before: &Model,
+    ) -> Vec<Departure> {
+        let questions = match outcome {
+            Err(Error::Departures(questions)) => questions,
+            outcome => outcome.map(|()| Vec::new()).unwrap(),
+        };
+        let is_for_correction = |question: &Departure| {
+            let mut translated = before.alerts.values().filter(|it| !it.languages.is_empty());
+            !matches!(question.about, Label::Group { .. })
+                && translated
+                    .any(|it| it.id == question.alert.id && matches!(it.aim, Aim::Holders(_)))
+        };
+        let (is_due, is_asked) = (
+            self.model.has_departures_since(before),
+            !questions.is_empty(),
+        );
         let unasked = "people left what a scheduled alert names, and nobody was asked";
         self.require(is_asked || !is_due, unasked);
-        self.require(is_due || !is_asked, "a needless question was asked");
+        let is_needed = is_due || questions.iter().all(is_for_correction);
+        self.require(is_needed, "a needless question was asked");
+        questions
     }
 
     /// An import in which nothing is renamed. She says so only if she is asked.
     pub(super) fn apply(&mut self, changes: Vec<Change>, before: &Model) {
-        let questions = match self.commit(&changes, &[]) {
-            Err(Error::Departures(questions)) => questions,
-            outcome => outcome.map(|()| Vec::new()).unwrap(),
-        };
-        let is_due = self.model.has_departures_since(before);
-        self.judge_question(!questions.is_empty(), is_due);
-        let left = |it: &crate::Departure| Answer {
+        let outcome = self.commit(&changes, &[]);
+        let questions = self.judge_questions(outcome, before);
+        let left = |it: &Departure| Answer {
             left: true,
             ..serde_json::from_value(serde_json::json!(it.about)).unwrap()
         };
