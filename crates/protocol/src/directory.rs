@@ -461,13 +461,13 @@ impl SignedDirectory {
                 DirectoryError::LaterFormat,
             )
         })?;
+        if !(directory.keys().signed_by).verifies(edition.purpose, json, &signature) {
+            return Err(DirectoryError::BadSignature);
+        }
         let is_abridged = edition.prefix == Edition::ABRIDGED.prefix;
         if !is_abridged && edition.prefix != Edition::whole(directory.settings.record_format).prefix
         {
             return Err(DirectoryError::NotADirectory);
-        }
-        if !(directory.keys().signed_by).verifies(edition.purpose, json, &signature) {
-            return Err(DirectoryError::BadSignature);
         }
         let Extras { abridged_signature } =
             serde_json::from_slice(json).map_err(DirectoryError::Malformed)?;
