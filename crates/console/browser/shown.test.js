@@ -206,6 +206,21 @@ scene("so it is if a colleague swapped someone before it went", async () => {
   assert.match(inbox("fay"), /CORRECTED LATER[^|]*\| Post at one/);
 });
 
+scene("a change to a scheduled correction that was cancelled still corrects its original", async () => {
+  const corrects = await send({ to: { people: ["dee", "eli"] }, text: "Van at one." });
+  await reachesOnly("Van at one.", ["dee", "eli"], ["ada"]);
+  const alert = await schedule({ recipients_of: corrects }, "Van at two.", { corrects });
+  await press("Van at two", "Edit");
+  await see("Goes to 2 people");
+  org("cancel", alert);
+  await message().fill("Van at three.");
+  await see("Your draft is now a correction");
+  await button("Send").click();
+  await answer("Yes, use mine");
+  await reaches("eli", "Van at three.");
+  assert.match(inbox("eli"), /CORRECTED LATER[^|]*\| Van at one/);
+});
+
 scene("during a conflict the preview counts those whom hers would reach", async () => {
   const alert = await schedule({ mix: { people: FIVE } }, "Bins one.");
   await press("Bins one", "Edit");

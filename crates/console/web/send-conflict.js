@@ -154,7 +154,12 @@ async function toMend(written, began, now) {
   const isLive = [now, await lastWord(now)].some(
     (it) => ["scheduled", "queued"].includes(it.state) || it.saved > 0 || it.unsure,
   );
-  const version = isLive ? await toCorrect(now) : undefined;
+  if (!isLive) {
+    // It was itself a correction, and what it was to put right is still on phones.
+    const earlier = now.corrects && (await findAlert(now.corrects));
+    return earlier && (earlier.saved > 0 || earlier.unsure) ? toCorrect(earlier) : undefined;
+  }
+  const version = await toCorrect(now);
   if (!version || hasSameAudience(began, now)) return version;
   const mix = mixOf(chosen(pinned(written)));
   // The agent refuses an audience that has nobody in it.
@@ -178,10 +183,12 @@ export async function missedItsTime(written, { current: { original: now }, unsee
   // A preview and a press of Send may both have got here.
   if (written.purpose !== "edit") return [];
   const isKept = keepsAudience(written);
-  if (corrects && isKept && hasSameAudience(began, now)) written.values.to = "same";
+  // The version to correct may be an earlier one, and for more people than hers was.
+  const isForItsPeople = "recipients_of" in Object(began.to) || corrects?.alert !== now.corrects;
+  if (corrects && isKept && isForItsPeople && hasSameAudience(began, now)) written.values.to = "same";
   else Object.assign(written, { values: pinned(written), ownAudience: true });
   if (corrects) for (const values of [written.values, written.begun ?? {}]) values.when = "now";
-  if (!hasSameAudience(began, now)) written.mix = undefined;
+  if (!isForItsPeople || !hasSameAudience(began, now)) written.mix = undefined;
   written.wasFor = isKept && !corrects ? began.recipients : undefined;
   drafts.repurpose(written, corrects);
   const what =

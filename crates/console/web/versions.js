@@ -35,14 +35,18 @@ export async function newestSeen(alert) {
 const isCorrected = (seen, now) => now.corrects !== null && now.corrects !== seen.corrects;
 
 /** @param {Alert} seen @param {Alert} now */
-export const whoChanged = (seen, now) =>
-  `It has been ${isCorrected(seen, now) ? "corrected" : "changed"}${now.sent_by ? ` by ${isolated(now.sent_by)}` : ""}.`;
+export function whoChanged(seen, now) {
+  if (seen.corrects === now.alert)
+    return "The correction that you began from was given up. Phones have the earlier text.";
+  const by = now.sent_by ? ` by ${isolated(now.sent_by)}` : "";
+  return `It has been ${isCorrected(seen, now) ? "corrected" : "changed"}${by}.`;
+}
 
 /** All that she can set but the audience, in words. @param {Draft} draft @param {boolean} hasTexts */
 function described(draft, hasTexts) {
   const { send_ms, corrects, expires_ms, kind, urgent, merge } = draft;
   return parts([
-    ...labelled(draft).map((it) => [hasTexts ? `Text for ${it.whom}` : "Text", it.text]),
+    ...labelled(draft).map((it) => [hasTexts ? `Text · ${it.whom}` : "Text", it.text]),
     ["Time", send_ms === null ? (corrects ? "In its place" : "Now") : time(send_ms)],
     ["Stops mattering", expires_ms === null ? "Never" : time(expires_ms)],
     ["About", kind],
