@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use lantern_agent::Concern;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::world::{World, healthy, problem, status, wait};
 use crate::support::{assert_fails, kill};
@@ -21,8 +22,9 @@ fn no_backup_goes_to_the_bare_mount_point_of_a_stick_that_is_out() {
     std::fs::create_dir(&stick).unwrap();
     world.run("org --dir first settings --backup-folder stick", &[]);
     let first_ms = wait("a backup", || status(&client).backup.last_ms);
-    std::fs::rename(&stick, &drawer).unwrap();
-    std::fs::create_dir(&stick).unwrap();
+    // In one step, since a mount point is never missing.
+    std::fs::create_dir(&drawer).unwrap();
+    renameat_with(CWD, &stick, CWD, &drawer, RenameFlags::EXCHANGE).unwrap();
     let failure = || status(&client).backup.error;
     assert!(wait("the warning", failure).contains("its disk is out"));
     world.run("org --dir first add bo", &[]);
