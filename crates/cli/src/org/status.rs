@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use lantern_agent::http::{Client, ClientError};
-use lantern_agent::{Error, Finding, Sending, Status};
+use lantern_agent::{Error, Finding, Sending, Status, Traffic};
 
 use crate::terminal::{answer, plain, time};
 
@@ -71,13 +71,7 @@ fn describe(status: &Status) -> String {
             "Privacy budget: ε = {spent:.2} spent of {cap} in these 30 days, {lifetime:.2} in all"
         )
     }));
-    // They may explain a problem. Without one, they are over.
-    let refusals = (traffic.offers_refused.iter()).chain(&traffic.receipts_refused);
-    for (reason, count) in refusals.filter(|_| !status.problems.is_empty()) {
-        lines.push(format!(
-            "Refused by a relay since the start, and tried again ({count}): {reason}"
-        ));
-    }
+    lines.extend(refusals(traffic, &status.problems));
     for outage in status.outages.iter().rev().take(SHOWN_OUTAGES) {
         lines.push(format!(
             "Off or offline from {} to {}",
@@ -97,6 +91,15 @@ fn describe(status: &Status) -> String {
     lines.join("\n")
 }
 
+/// They may explain a problem. Without one, they are over.
+fn refusals(traffic: &Traffic, problems: &[Finding]) -> Vec<String> {
+    let all = (traffic.offers_refused.iter()).chain(&traffic.receipts_refused);
+    let line = |(reason, count)| {
+        format!("Refused by a relay since the start, and tried again ({count}): {reason}")
+    };
+    all.filter(|_| !problems.is_empty()).map(line).collect()
+}
+
 fn finding(label: &str, finding: &Finding) -> String {
     let at = finding.at_ms.map(|it| format!(" {}.", time(it)));
     format!(
@@ -104,4 +107,20 @@ fn finding(label: &str, finding: &Finding) -> String {
         plain(&finding.text),
         at.unwrap_or_default()
     )
+}
+
+#[test]
+fn refusals_are_listed_only_while_there_is_a_problem() {
+    let mut traffic = Traffic::new(1, 10_000, 0);
+    traffic.offers_refused.insert("too late".into(), 3);
+    traffic.receipts_refused.insert("no leader".into(), 1);
+    assert!(refusals(&traffic, &[]).is_empty());
+    let problem = Finding {
+        kind: lantern_agent::Concern::StalledShards,
+        text: String::new(),
+        at_ms: None,
+    };
+    let lines = refusals(&traffic, &[problem]);
+    let reasons = lines.iter().map(|it| &it[it.find('(').unwrap()..]);
+    assert!(reasons.eq(["(3): too late", "(1): no leader"]), "{lines:?}");
 }
