@@ -1,6 +1,6 @@
 //! Printing what people typed.
 
-use std::io::{Write, stdout};
+use std::io::{Write, stderr, stdout};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -16,6 +16,11 @@ pub fn answer<T: serde::Serialize>(
         false => describe(value),
     };
     Ok(writeln!(stdout(), "{line}")?)
+}
+
+/// A line on standard error. Unlike `eprintln!`, it does not end the program when the disk is full.
+pub fn remark(line: &str) {
+    _ = writeln!(stderr(), "{line}");
 }
 
 /// A text of several lines, each after `margin`. It keeps its tabs.

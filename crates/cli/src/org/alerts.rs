@@ -16,7 +16,7 @@ use lantern_protocol::clock::now_ms;
 use super::audience::Whom;
 use super::show;
 use super::time::When;
-use crate::terminal::answer;
+use crate::terminal::{answer, remark};
 
 /// At a terminal, an alert to this many people is confirmed first.
 const LARGE_AUDIENCE: u64 = 100;
@@ -182,7 +182,7 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
             draft.confirm = Some(preview.plan);
         } else if by_field {
             // A value that she did not think of is seen even when nothing is asked.
-            eprintln!("{}", show::preview(&preview));
+            remark(&show::preview(&preview));
         }
     }
     let accepted: Accepted = client.post("alerts", &draft).map_err(|error| match error {
@@ -204,13 +204,14 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
             .filter(|it| it.state == State::Scheduled)
             .map(|it| it.send_ms);
         let times = show::times(later, status.and_then(|it| it.expires_ms));
-        answer(&accepted, json, |it| {
+        let printed = answer(&accepted, json, |it| {
             format!(
                 "Alert {} {word}, for {}.{times}",
                 it.alert,
                 show::count(it.recipients)
             )
-        })?;
+        });
+        warn_if_unprinted(printed, accepted.alert);
         return Ok(ExitCode::SUCCESS);
     }
     let progress = ProgressBar::new(accepted.recipients);
@@ -222,10 +223,19 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         let is_stuck = |held: &Affected| status.saved + held.count >= status.recipients;
         if !status.state.is_open() || status.held.as_ref().is_some_and(is_stuck) {
             progress.finish_and_clear();
-            answer(&status, json, show::alert)?;
+            warn_if_unprinted(answer(&status, json, show::alert), accepted.alert);
             return Ok(ExitCode::from(u8::from(status.state != State::Saved)));
         }
         std::thread::sleep(POLL);
+    }
+}
+
+/// The exit code still says what became of the alert.
+fn warn_if_unprinted(printed: Result<()>, alert: AlertId) {
+    if let Err(error) = printed {
+        remark(&format!(
+            "Warning: alert {alert} was accepted, but that could not be printed: {error}"
+        ));
     }
 }
 
@@ -251,8 +261,8 @@ impl Send {
         let kind = self.kind.or(original.as_ref().map(|it| it.kind));
         let texts = self.whom.texts(None)?;
         if texts.is_none() && original.as_ref().is_some_and(|it| it.texts.is_some()) {
-            eprintln!(
-                "Warning: the original has several texts. Without --text-for, everyone gets this one."
+            remark(
+                "Warning: the original has several texts. Without --text-for, everyone gets this one.",
             );
         }
         let corrects = self.corrects;
@@ -314,6 +324,6 @@ fn warn_of_fields(draft: &Draft) {
     let variants = draft.texts.iter().flat_map(|it| &it.variants);
     let mut texts = variants.map(|it| &it.text).chain([&draft.text]);
     if !draft.merge && texts.any(|it| it.contains("{{")) {
-        eprintln!("Warning: without --merge, {{{{...}}}} is sent as typed.");
+        remark("Warning: without --merge, {{...}} is sent as typed.");
     }
 }

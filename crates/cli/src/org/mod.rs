@@ -21,6 +21,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use lantern_agent::http::{Client, ClientError};
 
+use crate::terminal::{plain, remark};
+
 /// The exit code when the agent refuses an alert, which may be sent again later.
 const REFUSED: u8 = 3;
 
@@ -73,9 +75,9 @@ pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
     outcome.or_else(
         |error| match (error.downcast_ref(), error.downcast_ref::<std::io::Error>()) {
             (Some(ClientError::Problem(problem)), _) => {
-                eprintln!("lantern: {}", crate::terminal::plain(&problem.error));
+                remark(&format!("lantern: {}", plain(&problem.error)));
                 for line in answers::describe(&problem.departures) {
-                    eprintln!("{line}");
+                    remark(&line);
                 }
                 Ok(problem
                     .refusal

@@ -87,3 +87,26 @@ fn a_dash_sends_the_piped_text_and_a_text_that_shows_nothing_is_refused() {
     assert!(inbox.contains("  | Flat 3B\t09:00\n  | Flat 4"), "{inbox}");
     [agent, phone].into_iter().for_each(kill);
 }
+
+#[test]
+fn an_exit_code_says_what_became_of_the_alert_though_nothing_can_be_printed() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    let phone = world.enrol("first", "ana");
+    let full = || std::fs::File::create("/dev/full").unwrap();
+    let code = |line: &str| {
+        let mut command = world.command(&format!("org send {line}"), &[]);
+        let command = command.stdout(full()).stderr(full());
+        command.status().unwrap().code()
+    };
+    assert_eq!(code("--dir first --all {{Now}}"), Some(0));
+    assert_eq!(code("--dir first --all --wait Waited"), Some(0));
+    assert_eq!(code("--dir first --to nobody Never"), Some(1));
+    world.shows("ana", &["{{Now}}", "Waited"]);
+    world.run("org backup --dir first old.backup", &[]);
+    [agent, phone].into_iter().for_each(kill);
+    world.run("org restore --dir spare old.backup", &[]);
+    let (agent, _) = world.start("spare", &[]);
+    assert_eq!(code("--dir spare --all Refused"), Some(3));
+    kill(agent);
+}
