@@ -59,6 +59,10 @@ pub enum Error {
         "this agent has no directory yet; get one from the administrator and run `lantern org join`"
     )]
     NoDirectory,
+    #[error(
+        "this user may not use {0}; run this as the agent's user, or if another made that, give it to the agent's with `chown -R`"
+    )]
+    AnothersFile(PathBuf),
     #[error("there is already an agent in {0}")]
     Exists(PathBuf),
     #[error("this agent is already running")]

@@ -178,6 +178,7 @@ pub(super) fn prepare(store: &Store, options: &mut Options) -> Result<Profile, E
         store.transaction(|| hold_for_review(store, &mut profile, None))?;
     }
     if let Some(put_back) = put_back {
+        store.check_not_root_for_another()?;
         store.transaction(|| hold_for_review(store, &mut profile, put_back.state_ms))?;
         if put_back.had_no_proxy {
             options.route.get_or_insert(profile.route.clone());
@@ -210,6 +211,8 @@ pub struct Restored {
 
 #[cfg(test)]
 mod tests {
+    use rustix::process::geteuid;
+
     use super::*;
 
     fn new_store() -> (tempfile::TempDir, Lock) {
@@ -239,6 +242,57 @@ mod tests {
         std::fs::write(path, bytes).unwrap();
         let started = Agent::start(dir.path(), &Lock::key([2; 32]), Options::default()).await;
         assert!(matches!(started, Err(Error::WrongPassphrase)));
+    }
+
+    const NOBODY: u32 = 65534;
+
+    #[test]
+    fn a_store_that_the_user_may_not_open_is_named_and_not_taken_for_none_or_a_bad_disk() {
+        for (folder_mode, file_mode) in [(0o000, 0o666), (0o777, 0o000)] {
+            let (dir, lock) = new_store();
+            let allow = |name, mode| {
+                let mode = std::os::unix::fs::PermissionsExt::from_mode(mode);
+                std::fs::set_permissions(dir.path().join(name), mode).unwrap();
+            };
+            std::fs::write(dir.path().join("endpoint.json"), "").unwrap();
+            allow("endpoint.json", file_mode);
+            allow("agent.db", file_mode);
+            allow("", folder_mode);
+            let complaints = || {
+                if geteuid().is_root() {
+                    rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(NOBODY)).unwrap();
+                }
+                let client = crate::http::Client::open(dir.path()).err().unwrap();
+                let store = Store::open(dir.path(), &lock).err().unwrap();
+                [client.to_string(), store.to_string()]
+            };
+            let said = std::thread::scope(|it| it.spawn(complaints).join().unwrap());
+            allow("", 0o700);
+            assert!(said.iter().all(|it| it.contains("may not use")), "{said:?}");
+        }
+    }
+
+    #[test]
+    fn a_start_by_root_brings_no_review_on_another_users_agent() {
+        let (dir, lock) = new_store();
+        let start = |user: &str| {
+            let mut options = Options {
+                witness_folder: Some(dir.path().join(user)),
+                ..Options::default()
+            };
+            let store = Store::open(dir.path(), &lock).unwrap();
+            let profile = prepare(&store, &mut options)?;
+            store
+                .put(0, &profile)
+                .map(|()| profile.unreviewed.is_some())
+        };
+        assert!(!start("her").unwrap());
+        // Only root may give a file away.
+        let given = std::os::unix::fs::chown(dir.path().join("agent.db"), Some(NOBODY), None);
+        if given.is_ok() && geteuid().is_root() {
+            assert!(matches!(start("root"), Err(Error::Conflict(_))));
+        }
+        assert!(!start("her").unwrap());
     }
 
     #[test]

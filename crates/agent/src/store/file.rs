@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 use rustix::fs::Access;
+use rustix::io::Errno;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::{spares, staging};
@@ -18,8 +19,12 @@ pub(super) const NAME: &str = "agent.db";
 const SIDE_FILES: [&str; 2] = ["agent.db-wal", "agent.db-journal"];
 
 pub fn find(dir: &Path) -> Result<PathBuf, Error> {
-    let path = Some(dir.join(NAME)).filter(|path| path.exists());
-    path.ok_or_else(|| Error::NoAgent(dir.into()))
+    let path = dir.join(NAME);
+    match path.metadata().map_err(|it| it.kind()) {
+        Ok(_) => Ok(path),
+        Err(ErrorKind::PermissionDenied) => Err(Error::AnothersFile(dir.into())),
+        Err(_) => Err(Error::NoAgent(dir.into())),
+    }
 }
 
 /// Lets `make` fill an empty file, which becomes the database of `dir` only if it succeeds.
@@ -74,7 +79,13 @@ pub(super) fn copy(dir: &Path, folder: &Path) -> io::Result<(TempPath, Vec<Named
 /// journal/agent-damage.md.
 pub fn connect(path: &Path) -> Result<Connection, Error> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let db = Connection::open_with_flags(path, flags)?;
+    let db =
+        Connection::open_with_flags(path, flags).map_err(|error| {
+            match rustix::fs::access(path, Access::READ_OK) {
+                Err(Errno::ACCESS) => Error::AnothersFile(path.into()),
+                _ => error.into(),
+            }
+        })?;
     db.busy_timeout(std::time::Duration::ZERO)?;
     db.execute_batch(
         "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;

@@ -76,6 +76,18 @@ impl Store {
         Ok((is_behind || is_unvouched).then_some(put_back))
     }
 
+    /// Root has witnesses of its own, so it would bring a review on another user's sound store.
+    pub fn check_not_root_for_another(&self) -> Result<(), Error> {
+        match self.path.metadata()?.uid() {
+            owner @ 1.. if rustix::process::geteuid().is_root() => Err(Error::Conflict(format!(
+                "{} belongs to user {owner}, and root cannot tell whether it is an old copy; run this \
+                 as that user, or give the folder to root with `chown -R`",
+                self.path.display()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// A new store names its witness. After a restore, the old witness stays to tell on other
     /// copies, and the store gets another.
     pub fn leave_witness(&self) -> Result<(), Error> {

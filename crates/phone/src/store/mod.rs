@@ -67,7 +67,10 @@ impl Store {
     pub fn open(folder: &Path) -> Result<(Self, State), Error> {
         let mut store = Self::at(folder);
         if !store.copies.iter().any(Database::exists) {
-            return Err(Error::NoPhone(folder.into()));
+            return Err(match folder.read_dir() {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => error.into(),
+                _ => Error::NoPhone(folder.into()),
+            });
         }
         let _lock = store.lock()?;
         let mut state = store.load()?;

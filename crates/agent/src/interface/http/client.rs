@@ -1,7 +1,7 @@
 //! A blocking client of the agent that runs in a folder.
 
 use std::fs::{File, TryLockError};
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ pub struct Client {
 pub enum ClientError {
     #[error("no agent is running in {0}; start it with `lantern org run`")]
     NotRunning(PathBuf),
+    #[error("{}", crate::Error::AnothersFile(.0.into()))]
+    AnothersFile(PathBuf),
     #[error(
         "nothing was done: the running agent is release {0}, and this program is {RELEASE}; restart the agent with this program, or use the agent's own"
     )]
@@ -42,7 +44,13 @@ impl Client {
 
     pub fn with_timeout(dir: &Path, timeout: Duration) -> Result<Self, ClientError> {
         let held = |file: &File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
-        let file = File::open(dir.join(ENDPOINT_FILE)).ok().filter(held);
+        let path = dir.join(ENDPOINT_FILE);
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                return Err(ClientError::AnothersFile(path));
+            }
+            file => file.ok().filter(held),
+        };
         let config = ureq::Agent::config_builder()
             .proxy(None)
             .http_status_as_error(false)
