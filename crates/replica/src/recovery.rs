@@ -88,6 +88,8 @@ pub(crate) enum Trust {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub trust: Trust,
+    /// Its disk was in doubt at its start, and it has not passed the gate since. No peer can cause that.
+    pub may_have_forgotten: bool,
     pub term: u64,
     pub last: Position,
     pub commit: Position,
@@ -241,6 +243,7 @@ mod tests {
     fn report(trust: Trust, index: u64) -> Report {
         Report {
             trust,
+            may_have_forgotten: trust != Sound,
             term: 1,
             last: Position { term: 1, index },
             membership: Membership::founding(1, (0..5).map(RelayId).collect()),

@@ -1,8 +1,11 @@
 //! Keeping a lying leader from passing off what a revoked laptop writes as a round from before that.
 //!
-//! Among four or six, any majority has two holders of a committed round. So a replica that is sent such
+//! Among an even number, any majority has two holders of a committed round. So a replica that is sent such
 //! a round late takes it only once a second replica has the very same. The first honest one to have it
-//! then had it in time. A leader whose round nobody seconds gives it up.
+//! then had it in time. A leader gives up a round that no majority can have had.
+//!
+//! The second holder may have lost the round with its disk. So a replica whose disk is in doubt takes the
+//! leader's word, if those who cannot deny the round are a majority.
 
 use lantern_protocol::{Hash, RelayId};
 
@@ -10,7 +13,8 @@ use super::state::Node;
 use crate::agreement::excludes_forks;
 use crate::chain::Proposal;
 use crate::encoding::encode;
-use crate::recovery::Trust;
+use crate::membership::majority;
+use crate::recovery::Report;
 use crate::store::Store;
 
 /// Longer than a directory and then a report take to come.
@@ -24,7 +28,13 @@ impl<S: Store> Node<S> {
     /// Whether the round lacks the second word that it needs, beside that of `sender`.
     fn is_unseconded(&self, proposal: &Proposal, sender: RelayId) -> bool {
         let now_ms = self.clock.credible_ms(self.now);
-        if !self.has_expired(proposal, 2, now_ms) || !self.precedes_a_revocation(proposal, now_ms) {
+        // The voters may lag behind the round's version, and an odd number can leave one holder.
+        let group = &self.chain.membership;
+        let are_even = [&group.voters, &group.outgoing].map(|it| it.len().is_multiple_of(2));
+        if are_even.contains(&false)
+            || !self.has_expired(proposal, 2, now_ms)
+            || !self.precedes_a_revocation(proposal, now_ms)
+        {
             return false;
         }
         let digest = digest(proposal);
@@ -36,12 +46,25 @@ impl<S: Store> Node<S> {
         })
     }
 
-    /// A lost disk may have been the only second holder in reach.
+    /// Whether a majority could have had a round of `sender`: it, the silent, those whose disks are in
+    /// doubt, and those of which `holds` is true. In a swap either set of voters may have committed it.
+    fn may_be_committed(&self, sender: RelayId, holds: impl Fn(&Report) -> bool) -> bool {
+        let may_have_had = |voter: &&RelayId| match self.gate.report_of(**voter) {
+            _ if **voter == sender => true,
+            _ if **voter == self.setup.me => self.may_have_forgotten,
+            report => report.is_none_or(|it| it.may_have_forgotten || holds(it)),
+        };
+        let membership = &self.chain.membership;
+        [&membership.voters, &membership.outgoing]
+            .iter()
+            .any(|set| set.iter().filter(may_have_had).count() >= majority(set.len()))
+    }
+
     pub(super) fn refuses_as_late(&self, proposal: &Proposal, sender: RelayId) -> bool {
         let proven = self.proof.found.as_ref().and_then(|it| it.last_round);
-        self.gate.trust != Trust::Lost
-            && proven < Some(proposal.round)
+        proven < Some(proposal.round)
             && self.is_unseconded(proposal, sender)
+            && !(self.may_have_forgotten && self.may_be_committed(sender, |_| false))
     }
 
     /// The sender's word that it has certified the round is not enough, so its newest page is fetched.
@@ -64,14 +87,22 @@ impl<S: Store> Node<S> {
         needed.map(digest).collect()
     }
 
-    /// Half of the replicas will not take the round, so this leader would block them for good. Dropping
-    /// it is no worse than an old disk, which the gate is for.
+    /// Half of the replicas will not take the round, so this leader would block them for good. It keeps
+    /// one that may be committed, since the other holder will second it or take it back.
     pub(super) fn give_up_unseconded(&mut self) {
-        let committed = self.raft.raft.raft_log.committed;
+        let (raft_log, me) = (&self.raft.raft.raft_log, self.setup.me);
+        let committed = raft_log.committed;
         let mut uncommitted = self.log().after(committed).iter().zip(committed + 1..);
-        let is_refused = |it: &Proposal| self.is_unseconded(it, self.setup.me);
+        let is_refused = |proposal: &Proposal, index: u64| {
+            let holds = |it: &Report| {
+                it.last.index >= index && raft_log.match_term(it.last.index, it.last.term)
+            };
+            self.is_unseconded(proposal, me) && !self.may_be_committed(me, holds)
+        };
         let is_able = self.leads() && self.reaches_a_majority();
-        let refused = uncommitted.find(|it| is_able && it.0.proposal().is_some_and(is_refused));
+        let refused = uncommitted.find(|(entry, index)| {
+            is_able && entry.proposal().is_some_and(|it| is_refused(it, *index))
+        });
         let Some((_, index)) = refused else {
             self.leadership.seconded_ms = self.now.steady_ms;
             return;
@@ -90,9 +121,7 @@ impl<S: Store> Node<S> {
             .filter(|it| it.version < in_force.version)
             .is_some_and(|named| {
                 let mut devices = named.organizers.iter().map(|it| &it.card.signing);
-                excludes_forks(named)
-                    && named.settings.replicas > 2
-                    && devices.any(|it| in_force.organizer_with_key(it).is_none())
+                excludes_forks(named) && devices.any(|it| in_force.organizer_with_key(it).is_none())
             })
     }
 }

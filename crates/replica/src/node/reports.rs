@@ -154,7 +154,7 @@ impl<S: Store> Node<S> {
             );
         }
         if self.gate.floor.is_some_and(|floor| own.last >= floor) {
-            self.gate.trust = Trust::Sound;
+            (self.gate.trust, self.may_have_forgotten) = (Trust::Sound, false);
             self.gate.report_due_ms = 0;
             tracing::info!(shard = %self.setup.shard, "recovered");
         }
@@ -182,6 +182,7 @@ impl<S: Store> Node<S> {
         let is_settled = self.chain.applied.is_entry() && !self.lacks_departing_pages();
         Report {
             trust: self.gate.trust,
+            may_have_forgotten: self.may_have_forgotten,
             term: self.raft.raft.term,
             last: self.log().last(),
             commit: Position { term, index },

@@ -24,7 +24,7 @@ use crate::membership::{raft_id, relay_id};
 use crate::message::{Body, CATCH_UP_BYTES};
 use crate::patience::Patience;
 use crate::position::Position;
-use crate::recovery::{Standing, Successor};
+use crate::recovery::{Standing, Successor, Trust};
 use crate::repair;
 use crate::scrub::Scrub;
 use crate::store::{Image, Store};
@@ -65,6 +65,8 @@ pub(crate) struct Node<S> {
     pub(super) page_directory: Option<u32>,
     /// That page's round.
     pub(super) certified_round: Option<Round>,
+    /// As in its reports.
+    pub(super) may_have_forgotten: bool,
     pub(super) proof: Proof,
     pub(super) leadership: Leadership,
     pub(super) watch: Watch,
@@ -137,6 +139,7 @@ impl<S: Store> Node<S> {
             .and_then(|number| store.get(number));
         Self {
             gate: Gate::new(&promises, setup.me, rng.random(), now),
+            may_have_forgotten: promises.trust != Trust::Sound,
             writes: Writes::new(promises),
             clock: ShardClock::default(),
             checkpoints: VecDeque::new(),

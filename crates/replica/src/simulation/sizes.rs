@@ -43,7 +43,7 @@ fn a_shard_goes_from_each_size_to_each_next_without_a_gap() -> Outcome {
 }
 
 /// Takes five steps of any kind. During each, links are cut, replicas restart, and one disk goes back.
-fn wander(seed: u64) -> Outcome {
+fn wander(seed: u64, revokes: bool) -> Outcome {
     let mut world = running_among(1 + seed as u8 % 6, seed);
     world.network.drops_replaced = (seed / 6).is_multiple_of(2);
     let count = world.machines.len();
@@ -83,6 +83,9 @@ fn wander(seed: u64) -> Outcome {
                 3 => world.network.heal(),
                 _ => world.start_all(),
             }
+            if revokes && world.rng.random() {
+                world.revoke();
+            }
         }
         world.settle()?;
     }
@@ -91,5 +94,10 @@ fn wander(seed: u64) -> Outcome {
 
 #[test]
 fn shards_lose_nothing_on_any_way_through_the_sizes() {
-    assert_each_passes(seeds(), wander);
+    assert_each_passes(seeds(), |seed| wander(seed, false));
+}
+
+#[test]
+fn nor_if_laptops_are_revoked_on_the_way() {
+    assert_each_passes(seeds(), |seed| wander(seed, true));
 }

@@ -33,7 +33,7 @@ impl Liar {
     }
 
     /// Otherwise those that have started again would ignore it.
-    fn learn_of_restarts(&mut self) {
+    pub(super) fn learn_of_restarts(&mut self) {
         for machine in &self.world.machines {
             let promises = &machine.disk.0.borrow().contents.image.promises;
             self.envelope.incarnations.merge(&promises.incarnations);

@@ -1,12 +1,13 @@
 //! Rounds from before a laptop's revocation that reach replicas after it.
 
 use bytes::Bytes;
-use lantern_protocol::Identity;
+use lantern_protocol::{Identity, RelayId};
 use rand::RngExt;
 
 use super::leader::Liar;
 use super::stalls::idle;
 use crate::chain::{Command, Proposal};
+use crate::message::{Body, RaftMessage};
 use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
 use crate::simulation::scenarios::{Outcome, running_among};
@@ -15,7 +16,7 @@ use crate::simulation::{assert_each_passes, seeds};
 
 impl World {
     /// Gives the organizer a new device.
-    fn revoke(&mut self) {
+    pub fn revoke(&mut self) {
         let card = Identity::generate(&mut self.rng).card().signing.into();
         self.amend(|next| next.organizers[0].card = card);
     }
@@ -105,6 +106,65 @@ fn they_are_not_even_logged_while_others_are_down_or_were_given_decoys() {
     }
 }
 
+/// Whether replica 1 logs a late round that the liar alone has, after `unsettle` has sent it to the gate.
+fn is_taken_at_the_gate(replicas: u8, down: usize, unsettle: fn(&mut Liar)) -> bool {
+    let (mut liar, count) = (Liar::among(replicas, 1), usize::from(replicas));
+    (count - down..count).for_each(|index| liar.world.kill(index));
+    let (last, forged) = (liar.report.last, liar.proposal(0, 1, Bytes::new()));
+    liar.world.revoke();
+    idle(&mut liar, 3_800);
+    liar.report.last.index += 1;
+    let report = liar.report.clone();
+    unsettle(&mut liar);
+    for _ in 0..50 {
+        liar.learn_of_restarts();
+        let (report, wants_reply) = (report.clone(), false);
+        liar.send(Body::Report {
+            report,
+            wants_reply,
+        })
+        .unwrap();
+        liar.report.last = last;
+        liar.append(Command::Publish(forged.clone()), 0).unwrap();
+        idle(&mut liar, 100);
+    }
+    let node = liar.world.machines[1].node.as_ref().unwrap();
+    node.report().pages_logged > report.pages_logged
+}
+
+fn reboot(liar: &mut Liar) {
+    liar.world.cut_power(1);
+    liar.world.start(1);
+}
+
+/// No round is saved without the follower, so it knows that one which it lacks was not.
+#[test]
+fn one_of_two_refuses_a_late_round_that_it_never_had() {
+    assert!(!is_taken_at_the_gate(2, 0, |_| {}));
+}
+
+#[test]
+fn a_liar_gains_nothing_by_sending_a_replica_to_the_gate() {
+    let says_it_restarted = |liar: &mut Liar| {
+        (liar.envelope.incarnations).forge(RelayId(1), liar.world.now_ms);
+        liar.say(RaftMessage::Alive).unwrap();
+    };
+    assert!(!is_taken_at_the_gate(2, 0, says_it_restarted));
+    assert!(!is_taken_at_the_gate(4, 1, says_it_restarted));
+    assert!(!is_taken_at_the_gate(6, 2, says_it_restarted));
+}
+
+/// The last three are a limit that docs/threat-model.md states. The replica hears the same as when it has
+/// saved the round with those that are down, and its disk has been rolled back.
+#[test]
+fn a_replica_that_reboots_takes_a_late_round_only_if_it_may_have_been_saved() {
+    assert!(!is_taken_at_the_gate(4, 0, reboot));
+    assert!(!is_taken_at_the_gate(6, 1, reboot));
+    assert!(is_taken_at_the_gate(2, 0, reboot));
+    assert!(is_taken_at_the_gate(4, 1, reboot));
+    assert!(is_taken_at_the_gate(6, 2, reboot));
+}
+
 /// A limit that docs/threat-model.md states. Its followers hear the same as when an honest leader has
 /// saved those rounds with replicas that have died since.
 #[test]
@@ -120,7 +180,7 @@ fn rounds_that_a_majority_may_have_had_in_time_are_published_after_a_revocation(
 
 #[test]
 fn an_honest_leader_gives_up_a_round_that_a_bare_majority_will_not_take() -> Outcome {
-    for replicas in [4_u8, 6] {
+    for replicas in [2_u8, 4, 6] {
         let (mut world, up) = (running_among(replicas, 1), usize::from(replicas / 2 + 1));
         (up..replicas.into()).for_each(|index| world.kill(index));
         let count = world.machines.len();
@@ -136,8 +196,7 @@ fn an_honest_leader_gives_up_a_round_that_a_bare_majority_will_not_take() -> Out
 }
 
 /// Links are cut and replicas restart around revocations, and one disk may go back. Then a minority stays down.
-fn revoke_amid_faults(seed: u64, damage: Damage) -> Result<World, Violation> {
-    let replicas = [4, 6][seed as usize % 2];
+fn revoke_amid_faults(replicas: usize, seed: u64, damage: Damage) -> Result<World, Violation> {
     let mut world = running_among(replicas as u8, seed);
     let count = world.machines.len();
     let damage_at = world.rng.random_range(0..24);
@@ -168,10 +227,48 @@ fn revoke_amid_faults(seed: u64, damage: Damage) -> Result<World, Violation> {
     Ok(world)
 }
 
-fn goes_on(seed: u64, damage: Damage) -> Outcome {
-    let mut world = revoke_amid_faults(seed, damage)?;
+fn goes_on_among(replicas: usize, seed: u64, damage: Damage) -> Outcome {
+    let mut world = revoke_amid_faults(replicas, seed, damage)?;
     world.publish(4, 30_000)?;
     world.settle()
+}
+
+fn goes_on(seed: u64, damage: Damage) -> Outcome {
+    goes_on_among([4, 6][seed as usize % 2], seed, damage)
+}
+
+#[test]
+fn two_go_on_whatever_is_cut_or_restarted_around_revocations() {
+    let damages = [Damage::Wipe, Damage::Restore, Damage::Rollback];
+    assert_each_passes(seeds(), |seed| {
+        goes_on_among(2, seed, damages[seed as usize % 3])
+    });
+}
+
+/// The directory lists an even number, but the rounds were committed by a majority of the odd number before.
+#[test]
+fn rounds_with_one_holder_left_are_taken_while_a_shard_changes_to_an_even_size() -> Outcome {
+    for (from, to, behind, dead) in [(1, 2, &[1][..], &[][..]), (3, 4, &[2, 3], &[1])] {
+        let mut world = running_among(from, 1);
+        let (count, now) = (world.machines.len(), world.now_ms);
+        // The newcomer passes the gate before its version is in force.
+        world.amend(|next| {
+            next.activation.0 += 30;
+            (next.settings.replicas, next.shards) =
+                (to, vec![(0..to.into()).map(RelayId).collect()]);
+        });
+        world.start_all();
+        world.run_for(10_000)?;
+        (behind.iter()).for_each(|index| world.network.isolate(&[*index], count));
+        world.run_for(now + 17_000 - world.now_ms)?;
+        world.revoke();
+        world.run_for(5_000)?;
+        dead.iter().for_each(|index| world.kill(*index));
+        world.network.heal();
+        world.publish(8, 30_000)?;
+        world.settle()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -186,17 +283,13 @@ fn a_certificate_stands_in_for_a_second_holder_that_was_rolled_back() -> Outcome
     goes_on(2, Damage::Rollback)
 }
 
-/// The round's second holder may have forgotten it unawares. The shard then waits for the third, or drops
-/// a round that had no certificate.
+/// The round's only second holder in reach may have forgotten it unawares.
 #[test]
-fn a_rollback_around_a_revocation_loses_no_certified_page() {
-    assert_each_passes(seeds(), |seed| {
-        let mut world = revoke_amid_faults(seed, Damage::Rollback)?;
-        world.run_for(30_000)?;
-        match world.settle() {
-            // The checker gets this far only if the certified pages are one whole chain.
-            Err(Violation::LostRound(_)) => Ok(()),
-            outcome => outcome,
-        }
-    });
+fn a_rollback_around_a_revocation_loses_no_round_and_stops_no_majority() {
+    assert_each_passes(seeds(), |seed| goes_on(seed, Damage::Rollback));
+    // A leader that does not know of the commit, and six replicas.
+    assert_eq!(
+        [386, 577].map(|seed| goes_on(seed, Damage::Rollback)),
+        [Ok(()), Ok(())]
+    );
 }
