@@ -23,6 +23,8 @@ pub struct Options {
     /// About how long the longest scenario runs.
     pub minutes: usize,
     pub relays: u16,
+    /// For each shard, in place of what a new federation gets.
+    pub replicas: Option<u8>,
     /// The round in scenarios that compare trials.
     pub trial_round_ms: u64,
     /// Scenarios that run at one time.

@@ -30,9 +30,12 @@ pub struct Args {
     /// More than five adds mixed faults, privacy trials and a roster of 600,000.
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(5..=600))]
     minutes: u16,
-    /// Relays in each cluster. With five, a shard has five replicas, and otherwise six.
+    /// Relays in each cluster. With five, a shard has four replicas, and otherwise six.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(5..=96))]
     relays: u16,
+    /// Give each shard this many replicas instead, as smaller or earlier federations have.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..=5))]
+    replicas: Option<u8>,
     /// The round in `privacy`, `collusion` and `altered`. Longer rounds take fewer cores, and give fewer trials.
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(500..=4000))]
     trial_round_ms: u64,
@@ -99,6 +102,7 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         seed: seed.into(),
         minutes: args.minutes.into(),
         relays: args.relays,
+        replicas: args.replicas,
         trial_round_ms: args.trial_round_ms,
         jobs: args.jobs.map_or(
             std::thread::available_parallelism()?.get().div_ceil(2),

@@ -53,16 +53,20 @@ const fn destroying(name: &'static str, script: fn(&mut Aim) -> Script) -> Fault
 
 pub const FAULTS: &[Fault] = &[
     fault("kill-leader", |aim| {
-        down(aim.in_commit(), aim.first(2), HOLD_MS)
+        down(aim.in_commit(), aim.minority(), HOLD_MS)
     }),
     fault("kill-helper", |aim| {
         down(0, vec![Node::Relay(aim.helper)], HOLD_MS)
     }),
-    fault("pause-leader", |aim| paused(aim.in_commit(), aim.first(2))),
+    fault("pause-leader", |aim| {
+        paused(aim.in_commit(), aim.minority())
+    }),
     fault("pause-helper", |aim| {
         paused(0, vec![Node::Relay(aim.helper)])
     }),
-    fault("cut-leader", |aim| cut(aim.in_commit(), side(aim.first(2)))),
+    fault("cut-leader", |aim| {
+        cut(aim.in_commit(), side(aim.minority()))
+    }),
     fault("deaf-leader", |aim| {
         cut(
             aim.in_commit(),
@@ -96,7 +100,7 @@ pub const FAULTS: &[Fault] = &[
             aim.in_commit(),
             Side {
                 clients: true,
-                ..side(aim.first(2))
+                ..side(aim.minority())
             },
         )
     }),
@@ -105,9 +109,9 @@ pub const FAULTS: &[Fault] = &[
     fault("udp-blocked", |aim| datagrams_lost(aim, 100)),
     fault("udp-lossy", |aim| datagrams_lost(aim, 20)),
     fault("slow-disk", |aim| {
-        set(aim.first(2), Control::SyncDelayMs, 3_000)
+        set(aim.minority(), Control::SyncDelayMs, 3_000)
     }),
-    fault("full-disk", |aim| set(aim.first(2), Control::DiskFull, 1)),
+    fault("full-disk", |aim| set(aim.minority(), Control::DiskFull, 1)),
     fault("all-disks-full", |aim| {
         set(aim.relays.clone(), Control::DiskFull, 1)
     }),
@@ -118,9 +122,9 @@ pub const FAULTS: &[Fault] = &[
     fault("clocks-seconds-off", |aim| clocks(aim, 5)),
     fault("clocks-a-day-ahead", |aim| clocks(aim, DAY_S)),
     fault("clocks-a-day-behind", |aim| clocks(aim, -DAY_S)),
-    fault("torn-write", |aim| power(aim.first(2), Loss::Torn, aim)),
+    fault("torn-write", |aim| power(aim.minority(), Loss::Torn, aim)),
     fault("garbage-write", |aim| {
-        power(aim.first(2), Loss::Garbage, aim)
+        power(aim.minority(), Loss::Garbage, aim)
     }),
     fault("agents-lose-power", |aim| {
         power(aim.agents.clone(), Loss::Torn, aim)
@@ -181,6 +185,16 @@ impl Aim {
             .collect()
     }
 
+    /// How many replicas may be down.
+    fn spare(&self) -> usize {
+        (self.replicas.len() - 1) / 2
+    }
+
+    /// That many, from the leader on. With more down, promise 1 would set no deadline.
+    fn minority(&self) -> Vec<Node> {
+        self.first(self.spare())
+    }
+
     fn half(&mut self) -> Vec<Node> {
         use rand::seq::IndexedRandom;
         self.relays
@@ -232,7 +246,7 @@ fn datagrams_lost(aim: &mut Aim, percent: u32) -> Script {
 fn flapping(aim: &mut Aim) -> Script {
     let (mut script, mut at_ms) = (Vec::new(), 0);
     while at_ms < HOLD_MS {
-        let side = side(aim.first(2)[aim.rng.random_range(0..2)..].to_vec());
+        let side = side(aim.minority()[aim.rng.random_range(0..aim.spare())..].to_vec());
         script.push((at_ms, Cut(side.clone())));
         at_ms += aim.rng.random_range(200..2_000);
         script.push((at_ms, Heal(side)));
@@ -259,7 +273,7 @@ fn late_receipts(aim: &mut Aim) -> Script {
 }
 
 fn start_on_full_disk(aim: &mut Aim) -> Script {
-    let nodes = [&aim.first(2), &aim.agents[..1]].concat();
+    let nodes = [&aim.minority(), &aim.agents[..1]].concat();
     [
         set(nodes.clone(), Control::DiskFull, 1),
         down(1_000, nodes, 2_000),
@@ -267,7 +281,7 @@ fn start_on_full_disk(aim: &mut Aim) -> Script {
     .concat()
 }
 
-/// Two replicas keep sending, ever further behind, for long enough that a phone must leave them.
+/// A minority keeps sending, ever further behind, for long enough that a phone must leave it.
 fn trickling(aim: &mut Aim) -> Script {
     let slowed = |relay| {
         [
@@ -275,7 +289,7 @@ fn trickling(aim: &mut Aim) -> Script {
             (2 * HOLD_MS, Trickle(relay, 0)),
         ]
     };
-    aim.first(2).into_iter().flat_map(slowed).collect()
+    aim.minority().into_iter().flat_map(slowed).collect()
 }
 
 fn clocks(aim: &mut Aim, offset_s: i64) -> Script {
@@ -319,12 +333,12 @@ fn rolling_restart(aim: &mut Aim) -> Script {
     aim.relays.iter().enumerate().flat_map(restart).collect()
 }
 
-/// A third replica restarts, and must make a majority with the two that are left.
+/// As many are down as may be. Another restarts, and must make a majority with those that are left.
 fn restart_with_two_down(aim: &mut Aim) -> Script {
-    let third = aim.first(3).split_off(2);
+    let another = aim.first(aim.spare() + 1).split_off(aim.spare());
     [
-        down(0, aim.first(2), 4_000 + HOLD_MS),
-        down(3_000 + aim.in_commit(), third, 4_000),
+        down(0, aim.minority(), 4_000 + HOLD_MS),
+        down(3_000 + aim.in_commit(), another, 4_000),
     ]
     .concat()
 }
@@ -363,13 +377,13 @@ fn corrupt_record(aim: &mut Aim) -> Script {
     ]
 }
 
-/// The sequence in which textbook Raft loses a saved entry. Two replicas are cut off, so new entries
-/// are on a bare majority. Two of those go down and the rest, up to `most`, forget them. Those that
-/// forgot now make a majority with the two that never knew.
+/// The sequence in which textbook Raft loses a saved entry. A minority is cut off, so new entries
+/// are on a bare majority. As many of those go down and the rest, up to `most`, forget them. Those that
+/// forgot now make a majority with those that never knew.
 fn forgetful(aim: &mut Aim, forget: fn(usize) -> Action, most: usize) -> Script {
-    let (holders, count) = (aim.first(2), aim.replicas.len());
-    let behind = side(aim.first(count).split_off(count - 2));
-    let forgetful = aim.replicas[2..count - 2].iter().take(most);
+    let (holders, count, spare) = (aim.minority(), aim.replicas.len(), aim.spare());
+    let behind = side(aim.first(count).split_off(count - spare));
+    let forgetful = aim.replicas[spare..count - spare].iter().take(most);
     let each = |at_ms, action: fn(usize) -> Action| {
         Vec::from_iter(forgetful.clone().map(|it| (at_ms, action(*it))))
     };

@@ -23,8 +23,7 @@ impl Shape {
     pub(super) fn plan(&self, options: &Options) -> Plan {
         let epsilon = options.epsilon;
         let mut settings = Settings::sized_for(self.relays, self.peak);
-        // The scripts take two replicas down, so five relays get five, as earlier releases gave them.
-        settings.replicas = settings.replicas.max(5);
+        settings.replicas = options.replicas.unwrap_or(settings.replicas);
         settings.buckets = self.relays;
         settings.round_ms = self.round_ms;
         settings.pace = sizing::pace(&settings);
