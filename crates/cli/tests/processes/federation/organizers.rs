@@ -1,18 +1,26 @@
 //! Organizers and settings change while alerts flow.
 
-use lantern_protocol::Selection;
+use lantern_protocol::clock::now_ms;
+use lantern_protocol::{Round, Selection};
 
 use super::world::World;
+use crate::support::printed;
+
+fn join(world: &mut World, folder: &str, name: &str) {
+    world.ok(&format!(
+        "org --dir {folder} init --name {name} --roster 50"
+    ));
+    world.change(&format!("add-organizer {folder}/request.json"));
+    world.start_agent(folder);
+    world.enrol(folder);
+}
 
 #[test]
 fn organizers_come_and_go_and_a_stolen_laptop_is_shut_out() {
     let mut world = World::founded(6);
     world.deliver("ana", "first");
 
-    world.ok("org --dir bo init --name Bo --roster 50");
-    world.change("add-organizer bo/request.json");
-    world.start_agent("bo");
-    world.enrol("bo");
+    join(&mut world, "bo", "Bo");
     world.deliver("bo", "newcomer");
 
     world.ok("org --dir ana backup ana.backup");
@@ -47,10 +55,7 @@ fn the_selection_changes_both_ways_on_a_running_cluster() {
 #[test]
 fn a_revocation_overtakes_plans_and_a_plan_can_be_withdrawn() {
     let mut world = World::founded(6);
-    world.ok("org --dir bo init --name Bo --roster 50");
-    world.change("add-organizer bo/request.json");
-    world.start_agent("bo");
-    world.enrol("bo");
+    join(&mut world, "bo", "Bo");
 
     world.ok("fed set --retention-days 30 --in 86400");
     world.ok("org --dir cy init --name Cy --roster 1");
@@ -87,20 +92,46 @@ fn a_revocation_overtakes_plans_and_a_plan_can_be_withdrawn() {
     );
 
     // A withdrawn revocation's time passes, and nothing happens.
-    world.ok("fed revoke 1 --in 6");
-    let due = world
-        .store()
-        .load()
-        .unwrap()
-        .version(10)
-        .unwrap()
-        .activation;
-    world.ok("fed publish");
-    world.change("withdraw 10");
+    let (mut name, mut delay_s) = ("bo".to_owned(), 6);
+    let due = loop {
+        if let Some(due) = revoke_and_withdraw(&world, &name, delay_s) {
+            break due;
+        }
+        // This machine was too slow, so she was rightly shut out. Another takes her part.
+        assert!(delay_s < 120, "no withdrawal took effect in time");
+        (name, delay_s) = (format!("di{delay_s}"), 3 * delay_s);
+        join(&mut world, &name, &name);
+    };
     world.wait_for("its time", || {
         world.newest_page().is_some_and(|it| it.round > due)
     });
-    world.deliver("bo", "after");
+    world.deliver(&name, "after");
+}
+
+/// Publishes a revocation, and then its withdrawal. Returns when it was due, unless that came first.
+fn revoke_and_withdraw(world: &World, name: &str, delay_s: u32) -> Option<Round> {
+    let newest = world.newest();
+    let mut organizers = newest.organizers.iter();
+    let id = (organizers
+        .find(|it| it.name.eq_ignore_ascii_case(name))
+        .unwrap())
+    .id;
+    world.ok(&format!("fed revoke {id} --in {delay_s}"));
+    let (directories, version) = (world.store().load().unwrap(), newest.version + 1);
+    let due = directories.version(version).unwrap().activation;
+    let is_in_time = || now_ms() < newest.settings.round_start_ms(due);
+    world.ok("fed publish");
+    for line in [&format!("fed withdraw {version} --in 2"), "fed publish"] {
+        let output = world.run(line);
+        if !output.status.success() && !is_in_time() {
+            world.ok("fed publish --yes");
+            return None;
+        }
+        printed(output);
+    }
+    let is_published_in_time = is_in_time();
+    world.wait_for_page_after(directories.latest().version);
+    is_published_in_time.then_some(due)
 }
 
 #[test]
@@ -152,7 +183,7 @@ fn resizing_gives_notice_can_be_withdrawn_and_never_changes_a_device() {
         &planned.organizers[0],
         planned.settings.round_start_ms(planned.activation),
     );
-    assert!(starts_ms > lantern_protocol::clock::now_ms());
+    assert!(starts_ms > now_ms());
     assert_eq!((entry.card, entry.name.as_str()), (before.card, "Tenants"));
     assert!(entry.lanes > before.lanes);
     world.change("withdraw 2");

@@ -34,18 +34,25 @@ fn names_the_organizer_who_can_send_nothing(selection: &str) {
 
     world.ok("org --dir bo init --name Bo --roster 50");
     world.change("add-organizer bo/request.json");
-    let status = wait_for_code(&world, "status", 4);
-    assert!(status["organizers"][0]["problem"].is_null());
+    let mut status = Value::Null;
+    // On a slow machine Ana's agent too can be out of touch for a moment.
+    world.wait_for("only Bo to be missing", || {
+        status = wait_for_code(&world, "status", 4);
+        status["organizers"][0]["problem"].is_null()
+    });
     assert!(status["organizers"][1]["last_contact_ms"].is_null());
-    world.ok("fed status --relays");
+    world.wait_until_clean();
     world.start_agent("bo");
     wait_for_code(&world, "status", 0);
 
     world.kill("ana");
-    let ana = &wait_for_code(&world, "status", 4)["organizers"][0];
+    world.wait_for("Ana to be missing", || {
+        status = wait_for_code(&world, "status", 4);
+        status["organizers"][0]["problem"].is_string()
+    });
     assert!(
-        ana["problem"].is_string() && ana["last_contact_ms"].is_u64(),
-        "{ana}"
+        status["organizers"][0]["last_contact_ms"].is_u64(),
+        "{status}"
     );
 
     // Anyone may learn how many are missing. Only the pass shows who.
