@@ -5,6 +5,7 @@ use roaring::RoaringBitmap;
 
 use super::alert::{Draft, State};
 use super::checker::Checker;
+use super::revision::Revision;
 use super::stored::{Origin, Stored};
 use super::submission::{Example, Submission};
 use super::texts::{self, check_text};
@@ -129,7 +130,6 @@ impl Checker<'_> {
             urgent: draft.urgent,
             merge: draft.merge,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
-            revision_ms: self.now_ms + self.basis.lag_ms,
             origin: Origin {
                 login: submission.sent_by.clone(),
                 key: (draft.key.as_ref()).map(|it| (self.key_id(it), fingerprint)),
@@ -145,6 +145,7 @@ impl Checker<'_> {
             // After a restore, phones drop the same draft as a repeat, and show any other.
             alert.id = AlertId(u64::from_be_bytes(fingerprint.as_chunks().0[0]));
         }
+        alert.revision = Revision::first(self.store, alert.id);
         if let Some((number, earlier)) = &original {
             self.revise(
                 &mut alert,

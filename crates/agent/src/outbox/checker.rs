@@ -1,5 +1,6 @@
 //! The roster, the outbox and the time, for all that reads them together.
 
+use super::revision::Present;
 use super::table::Outbox;
 use super::waits::Basis;
 use crate::roster::Roster;
@@ -16,4 +17,6 @@ pub struct Checker<'a> {
     pub basis: Basis,
     /// The time that is certain to have come.
     pub reached_ms: Option<u64>,
+    /// Revisions are counted from it.
+    pub present: Present,
 }

@@ -6,6 +6,7 @@ use rand::RngExt;
 
 use super::alert::Draft;
 use super::checker::Checker;
+use super::revision::Revision;
 use super::series::Series;
 use super::stored::{Fingerprint, Stored};
 use super::submission::Submission;
@@ -47,11 +48,16 @@ impl Checker<'_> {
 
     /// Makes `alert` the newest of these versions: it takes their stem, and a higher revision than any.
     ///
-    /// Another store may revise the same alert. Its tag will differ, and the clocks say which came last.
+    /// Another store may revise the same alert. Its tag will differ, and the revisions say which came last.
     pub(super) fn revise(&self, alert: &mut Stored, series: &Series) -> Result<(), Error> {
-        let revisions = series.traces().map(|it| it.revision_ms + 1);
-        alert.revision_ms = revisions.fold(alert.revision_ms, u64::max);
         let (first, tag) = (series.first_id().unwrap_or(alert.id), alert.id.0 as u16);
+        alert.revision = Revision::first(self.store, first).written(self.present);
+        for version in &series.versions {
+            alert.revision.exceed(version.trace.revision);
+            if let Some(row) = &version.row {
+                alert.revision.succeed(row.revision, self.present);
+            }
+        }
         for step in 0..=u16::MAX {
             alert.id = first.version(tag.wrapping_add(step));
             if series.find(alert.id).is_none() && self.store.alert_number(alert.id.0)?.is_none() {

@@ -22,6 +22,7 @@ mod listing;
 pub mod merge;
 mod naming;
 mod recipients;
+pub mod revision;
 pub mod series;
 pub mod source;
 mod stage;

@@ -34,7 +34,8 @@ pub struct Trace {
     /// Who may have it, or is being sent it.
     pub holders: RoaringBitmap,
     threads: Threads,
-    pub(super) revision_ms: u64,
+    /// Later versions must exceed it. Once a phone has it, it is proved.
+    pub(super) revision: u64,
     pub(super) saved: RoaringBitmap,
 }
 
@@ -53,7 +54,7 @@ pub struct Series {
 
 impl Trace {
     fn of(number: u32, alert: &Stored) -> Self {
-        let meant = alert.recipients() | alert.reached();
+        let (meant, saved) = (alert.recipients() | alert.reached(), alert.saved());
         Self {
             id: alert.id,
             state: alert.state(),
@@ -66,8 +67,11 @@ impl Trace {
             },
             meant,
             threads: (alert.delivery().map(|it| it.threads.clone())).unwrap_or_default(),
-            revision_ms: alert.revision_ms,
-            saved: alert.saved(),
+            revision: match saved.is_empty() {
+                true => alert.revision.least(),
+                false => alert.revision.number(),
+            },
+            saved,
         }
     }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::alert::State;
 use super::audience::Audience;
 use super::left_out::LeftOut;
+use super::revision::Revision;
 use super::stage::{Delivery, Plan, Stage};
 use super::texts::{self, Readers, Texts};
 use super::waits::{Basis, Waits};
@@ -19,8 +20,8 @@ pub type Fingerprint = [u8; 16];
 pub struct Stored {
     /// Its [stem](AlertId::stem) is that of all other versions.
     pub id: AlertId,
-    /// When it was written, or else just after the version before it. Phones take the highest.
-    pub revision_ms: u64,
+    /// Phones take the highest. A notice has none.
+    pub revision: Revision,
     pub origin: Origin,
     /// It is no alert, and tells each recipient's phone of its own enrolment.
     pub is_notice: bool,
@@ -78,7 +79,7 @@ impl Stored {
     pub fn new(id: AlertId, text: String, now_ms: u64) -> Self {
         Self {
             id,
-            revision_ms: now_ms,
+            revision: Revision::default(),
             origin: Origin::default(),
             is_notice: false,
             to: Audience::People(Vec::new()),
@@ -282,7 +283,8 @@ impl Stored {
         let sent_ms = self.started_ms().unwrap_or(self.send_ms);
         Content {
             urgent: self.urgent,
-            revision_ms: Some(self.revision_ms).filter(|it| *it != sent_ms && !self.is_notice),
+            revision_ms: Some(self.revision.number())
+                .filter(|it| *it != sent_ms && !self.is_notice),
             expires_ms: self.expires_ms,
             corrects: (self.delivery()).map_or(self.place.corrects, |it| it.threads.usual()),
             ..Content::new(self.id, self.kind, sent_ms, text)

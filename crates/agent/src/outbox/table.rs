@@ -61,6 +61,9 @@ pub struct Outbox {
     /// The open alerts that have [waits](super::waits), and the clock that they last followed.
     pub with_waits: RoaringBitmap,
     pub followed: Option<ClockSetting>,
+    /// The same for those whose [revision](super::revision) no receipt has proved.
+    pub unproved: RoaringBitmap,
+    pub unproved_followed: Option<ClockSetting>,
     pub counts: Counts,
     /// The queued alerts that have merge fields.
     pub merging: RoaringBitmap,
@@ -201,6 +204,9 @@ impl Outbox {
         if !alert.waits.is_empty() {
             self.with_waits.insert(number);
         }
+        if !alert.revision.is_proved() {
+            self.unproved.insert(number);
+        }
     }
 
     fn uncount(&mut self, number: u32, alert: &Stored) {
@@ -212,6 +218,7 @@ impl Outbox {
         self.merging.remove(number);
         self.watching.remove(number);
         self.with_waits.remove(number);
+        self.unproved.remove(number);
     }
 
     fn deadline(&mut self, alert: &Stored) -> Option<(&mut BTreeSet<(u64, u32)>, u64)> {
@@ -235,7 +242,8 @@ impl Outbox {
         self.merging.clear();
         self.watching.clear();
         self.with_waits.clear();
-        self.followed = None;
+        self.unproved.clear();
+        (self.followed, self.unproved_followed) = (None, None);
         self.held.clear();
         self.encoded.clear();
         self.open.numbers.clone()

@@ -12,6 +12,7 @@ use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::outbox::booked::ClockSetting;
+use crate::outbox::revision::Present;
 use crate::outbox::waits::Basis;
 
 /// More than a receipt's age when it arrives, together with the error that a clock may have.
@@ -190,6 +191,20 @@ impl Clock {
             },
             lag_ms: self.lag_ms(),
             proved_ms: is_proved.then(|| self.now_ms()),
+        }
+    }
+
+    /// The time that every copy of a store agrees on, if there is a fresh receipt.
+    pub fn present(&self) -> Present {
+        let certified = self.certified();
+        let ms = certified.map_or(self.now_ms() + self.lag_ms(), |it| it.receipt_ms);
+        Present {
+            ms,
+            setting: ClockSetting {
+                boot: *BOOT,
+                booted_ms: ms.wrapping_sub(self.now.steady_ms),
+            },
+            is_proved: certified.is_some(),
         }
     }
 

@@ -16,6 +16,7 @@ impl Worker {
             || self.takeover_ms().is_some()
             || self.misjudged_expiries().next().is_some()
             || self.waits_are_outdated()
+            || self.revisions_are_outdated()
     }
 
     /// The first alerts that are due to start, and then those that are due to expire.
@@ -96,8 +97,43 @@ impl Worker {
         !self.outbox.with_waits.is_empty() && !self.outbox.followed.is_some_and(stands)
     }
 
+    fn revisions_are_outdated(&self) -> bool {
+        let stands = |then: ClockSetting| {
+            let now = self.clock.present();
+            !now.is_proved && then.step_ms(now.setting).is_none()
+        };
+        !self.outbox.unproved.is_empty() && !self.outbox.unproved_followed.is_some_and(stands)
+    }
+
+    fn follow_revisions(&mut self) -> Result<(), Error> {
+        let (now, is_restored) = (self.clock.present(), self.profile.unreviewed.is_some());
+        if self.outbox.unproved.is_empty() {
+            self.outbox.unproved_followed = Some(now.setting);
+        }
+        if !self.revisions_are_outdated() {
+            return Ok(());
+        }
+        let mut is_signed_wrongly = false;
+        for number in self.outbox.unproved.clone() {
+            is_signed_wrongly |= self.outbox.change(&self.store, number, |alert| {
+                let before = alert.revision.number();
+                if is_restored {
+                    alert.revision.forget_claim(now);
+                }
+                alert.revision.follow(now);
+                alert.revision.number() != before && alert.state() == State::Queued
+            })?;
+        }
+        if is_signed_wrongly {
+            self.requeue()?;
+        }
+        self.outbox.unproved_followed = Some(now.setting);
+        Ok(())
+    }
+
     /// Moves the times that were counted from a clock that has since been set.
     pub(super) fn follow_waits(&mut self) -> Result<(), Error> {
+        self.follow_revisions()?;
         let now = self.clock.basis();
         if self.outbox.with_waits.is_empty() {
             self.outbox.followed = Some(now.setting);

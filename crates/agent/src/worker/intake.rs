@@ -25,6 +25,7 @@ impl Worker {
             now_ms: self.clock.now_ms(),
             basis: self.clock.basis(),
             reached_ms: self.clock.certified().map(|it| it.reached_ms()),
+            present: self.clock.present(),
         }
     }
 

@@ -90,22 +90,96 @@ fn a_revision_rises_although_the_clock_has_gone_back() {
 }
 
 #[test]
-fn a_member_cannot_tell_an_edited_alert_from_one_that_was_written_then() {
+fn a_revision_shows_neither_when_a_text_was_written_nor_whether_it_was_edited_or_scheduled() {
     let mut bench = Bench::new(1);
-    let mut id = bench.sent(later(to_all("draft"), HOUR_MS));
-    for _ in 0..5 {
-        SKIPPED_MS.set(SKIPPED_MS.get() + 60_000);
-        id = edited(&mut bench, id, to_all("draft")).unwrap();
+    let mut last = bench.sent(to_all("first"));
+    for _ in 0..40 {
+        bench.sent(to_all("at once"));
+        let stopped = bench.sent(to_all("stopped"));
+        bench.sent(correction(stopped, "in its place"));
+        bench.sent(later(to_all("scheduled"), HOUR_MS));
+        let draft = bench.sent(later(to_all("draft"), HOUR_MS));
+        last = edited(&mut bench, draft, to_all("edited")).unwrap();
     }
-    SKIPPED_MS.set(SKIPPED_MS.get() + 60_000);
-    let from_ms = bench.worker().clock.now_ms();
-    edited(&mut bench, id, to_all("edited")).unwrap();
-    let last = bench.sent(later(to_all("new"), HOUR_MS));
-    let written = from_ms..=bench.worker().clock.now_ms();
     bench.drain_after(last);
-    assert_eq!(bench.unmarked("0").len(), 2);
-    for it in &bench.phones["0"].inbox {
-        assert!(it.corrects.is_none() && written.contains(&it.revision_ms.unwrap()));
+    for text in ["at once", "in its place", "scheduled", "edited"] {
+        let theirs = bench.phones["0"].inbox.iter().filter(|it| it.text == text);
+        let revisions = HashSet::<_>::from_iter(theirs.map(|it| {
+            assert_eq!(it.corrects, None);
+            it.revision_ms.expect("each has a revision")
+        }));
+        let (least, most) = (revisions.iter().min(), revisions.iter().max());
+        assert_eq!(revisions.len(), 40, "{text}");
+        // Chance fails this once in 10^10 runs.
+        assert!(most.unwrap() - least.unwrap() > 1 << 47, "{text}");
+    }
+}
+
+/// The machine's clock is wrong by so much while she writes, and is set right afterwards.
+fn written_by_clock(bench: &mut Bench, ahead_ms: i64, it: Submission) -> Result<AlertId, Error> {
+    let worker = bench.worker();
+    worker.clock.misset(ahead_ms);
+    Ok(worker.accept(vec![it]).remove(0)?.alert)
+}
+
+/// Time passes for the federation, and no receipt comes.
+fn pass_time_offline(bench: &mut Bench) {
+    let settings = bench.local.directory.settings.clone();
+    let wall_ms = bench.worker().clock.wall_ms();
+    let then_ms = wall_ms.max(settings.round_start_ms(bench.round)) + 120_000;
+    SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - wall_ms);
+    bench.round = settings.round_at(then_ms);
+}
+
+#[test]
+fn a_correction_outranks_what_another_store_has_sent_whatever_either_clock_said() {
+    let errors = [0, 600_000, -600_000, 86_400_000, -86_400_000];
+    for (first_ms, second_ms) in errors.into_iter().flat_map(|a| errors.map(|b| (a, b))) {
+        for has_receipts in [false, true] {
+            let mut bench = Bench::new(1);
+            let first = bench.sent(to_all("first"));
+            bench.drain();
+            let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+            bench.stop_and_start();
+            for (ahead_ms, text) in [(first_ms, "seen"), (second_ms, "last")] {
+                match has_receipts {
+                    true => pass_time(&mut bench),
+                    false => pass_time_offline(&mut bench),
+                }
+                let id = written_by_clock(&mut bench, ahead_ms, correction(first, text).into());
+                bench.round(|_| true);
+                bench.drain_after(id.unwrap());
+                let case = (first_ms, second_ms, has_receipts);
+                assert_eq!(bench.unmarked("0"), [text], "{case:?}");
+                switch(&mut bench, &mut other);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_fast_clock_leaves_no_trace_in_later_versions_or_in_a_backup() {
+    let mut bench = Bench::new(1);
+    let mut id = bench.sent(Draft {
+        send_ms: Some(now_ms() + 48 * HOUR_MS),
+        ..to_all("first")
+    });
+    for text in ["second", "third"] {
+        let edit = Submission::edit(id, to_all(text));
+        id = written_by_clock(&mut bench, 86_400_000, edit).unwrap();
+    }
+    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+    pass_time(&mut bench);
+    let (fourth, mut last) = (edited(&mut bench, id, to_all("fourth")).unwrap(), id);
+    bench.drain_after(fourth);
+    switch(&mut bench, &mut other);
+    bench.drain_after(id);
+    assert_eq!(bench.unmarked("0"), ["fourth"]);
+    for text in ["fifth", "sixth"] {
+        pass_time(&mut bench);
+        last = bench.sent(correction(last, text));
+        bench.drain();
+        assert_eq!(bench.unmarked("0"), [text]);
     }
 }
 
@@ -200,18 +274,22 @@ fn an_edit_that_comes_too_late_is_refused_and_as_a_correction_marks_the_text() {
 
 /// The backup knows nothing of the draft, and her phone has only what went in its place.
 #[test]
-#[should_panic(expected = "open bug: keyed-again-after-restore")]
 fn a_keyed_draft_that_is_handed_in_again_after_a_restore_stays_corrected() {
-    let mut bench = Bench::new(1);
-    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
-    let wrong = bench.sent(keyed("key", to_all("wrong")));
-    bench.sent(correction(wrong, "right"));
-    bench.drain();
-    SKIPPED_MS.set(SKIPPED_MS.get() + 1_000);
-    switch(&mut bench, &mut other);
-    assert_eq!(bench.sent(keyed("key", to_all("wrong"))), wrong);
-    bench.drain();
-    assert_eq!(bench.texts("0"), ["right", "wrong"]);
-    let is_corrected = bench.unmarked("0") == ["right"];
-    assert!(is_corrected, "open bug: keyed-again-after-restore");
+    for wait_ms in [0, HOUR_MS] {
+        let mut bench = Bench::new(1);
+        let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+        let draft = keyed("key", later(to_all("wrong"), wait_ms));
+        let wrong = bench.sent(draft.clone());
+        let right = match wait_ms {
+            0 => bench.sent(correction(wrong, "right")),
+            _ => edited(&mut bench, wrong, to_all("right")).unwrap(),
+        };
+        bench.drain_after(right);
+        pass_time(&mut bench);
+        switch(&mut bench, &mut other);
+        assert_eq!(bench.sent(draft), wrong);
+        bench.drain_after(wrong);
+        assert_eq!(bench.texts("0"), ["right", "wrong"]);
+        assert_eq!(bench.unmarked("0"), ["right"]);
+    }
 }

@@ -134,7 +134,7 @@ impl Old {
         let origin = (self.sent_by, key, self.aliases, None::<()>);
         let head = (
             self.id,
-            revision_ms,
+            (revision_ms, None::<()>),
             origin,
             self.is_notice,
             self.to,

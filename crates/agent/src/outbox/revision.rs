@@ -1,0 +1,161 @@
+//! The number by which phones order the versions of an alert, whichever stores wrote them.
+//!
+//! A first version has the alert's *base*, which is secret and the same in every copy of the store. So one
+//! revision tells a member nothing. A later version adds the time of its writing, as receipts give it.
+//! If there are none yet, this machine's clock stands in until there are.
+
+use lantern_notification::AlertId;
+use lantern_sending::CLOCK_TOLERANCE_MS;
+use serde::{Deserialize, Serialize};
+
+use super::booked::ClockSetting;
+use crate::store::Store;
+
+/// A revision has 48 bits. Bases keep this far from both ends: below are the times that earlier
+/// releases sent, and above is room for what is added.
+const MARGIN: u64 = 1 << 44;
+/// Times count from late 2023, which keeps them small beside a base.
+const EPOCH_MS: u64 = 1_700_000_000_000;
+/// A clock that seems fast by less may have been right, and a receipt late. Phones may have its revision.
+const LATE_RECEIPT_MS: u64 = 3 * CLOCK_TOLERANCE_MS;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Revision {
+    /// Above that of every earlier version in this store. It is the revision itself, once that is proved.
+    least: u64,
+    unproved: Option<Unproved>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Unproved {
+    base: u64,
+    /// When it was written, by this clock. If that was before the machine started, a time after that.
+    written_ms: u64,
+    setting: ClockSetting,
+    /// What the clock said before the machine started. Nothing can check that.
+    claimed_ms: u64,
+}
+
+/// The present, by the newest receipt or else by this machine alone.
+#[derive(Clone, Copy)]
+pub struct Present {
+    pub ms: u64,
+    pub setting: ClockSetting,
+    pub is_proved: bool,
+}
+
+impl Revision {
+    /// A keyed draft that is handed in again after a restore gets the same, and so is still the lowest.
+    pub(super) fn first(store: &Store, id: AlertId) -> Self {
+        let secret = store.tag("revision", &id.stem().to_be_bytes());
+        let secret = u64::from_be_bytes(secret.as_chunks().0[0]);
+        Self {
+            least: MARGIN + secret % ((1 << 48) - 2 * MARGIN),
+            unproved: None,
+        }
+    }
+
+    /// That of a version which is written `now`, if `self` is that of the first.
+    pub(super) fn written(self, now: Present) -> Self {
+        let mut revision = Self {
+            least: self.least + 1,
+            unproved: Some(Unproved {
+                base: self.least,
+                written_ms: now.ms,
+                setting: now.setting,
+                claimed_ms: u64::MAX,
+            }),
+        };
+        revision.follow(now);
+        revision
+    }
+
+    pub fn number(self) -> u64 {
+        let by_clock = |it: Unproved| {
+            let since_ms = it.written_ms.min(it.claimed_ms).saturating_sub(EPOCH_MS);
+            it.base + since_ms.min(MARGIN / 2)
+        };
+        self.least.max(self.unproved.map_or(0, by_clock))
+    }
+
+    /// What no clock can take away.
+    pub(super) fn least(self) -> u64 {
+        self.least
+    }
+
+    pub fn is_proved(self) -> bool {
+        self.unproved.is_none()
+    }
+
+    pub(super) fn exceed(&mut self, number: u64) {
+        self.least = self.least.max(number + 1);
+    }
+
+    /// Goes above `earlier`, and keeps nothing of a wrong clock that both were written by.
+    pub(super) fn succeed(&mut self, mut earlier: Self, now: Present) {
+        earlier.follow(now);
+        self.exceed(earlier.least);
+        if let Some((own, other)) = self.unproved.as_mut().zip(earlier.unproved) {
+            own.written_ms = own.written_ms.max(other.written_ms.saturating_add(1));
+        }
+    }
+
+    /// For a restored store. Its original may have proved that time false, and written a later version.
+    pub fn forget_claim(&mut self, now: Present) {
+        (self.unproved).take_if(|it| it.setting.boot != now.setting.boot);
+    }
+
+    /// Counts the time of writing back from `now`, by the machine's uptime.
+    pub fn follow(&mut self, now: Present) {
+        let Some(it) = &mut self.unproved else {
+            return;
+        };
+        let is_error = |ms: &i64| !now.is_proved || *ms > 0 || ms.unsigned_abs() > LATE_RECEIPT_MS;
+        if it.setting.boot != now.setting.boot {
+            it.claimed_ms = it.claimed_ms.min(it.written_ms);
+            (it.written_ms, it.setting) = (now.ms, now.setting);
+        } else if let Some(step_ms) = it.setting.step_ms(now.setting).filter(is_error) {
+            it.written_ms = it.written_ms.saturating_add_signed(step_ms);
+            it.setting = now.setting;
+        }
+        if now.is_proved {
+            (self.least, self.unproved) = (self.number(), None);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_protocol::Hash;
+
+    use super::*;
+
+    const DAY_MS: u64 = 86_400_000;
+
+    /// So many days after the epoch, on a machine that has been up for `up` of them.
+    fn present(boot: u8, day: u64, up: u64, is_proved: bool) -> Present {
+        let (ms, boot) = (EPOCH_MS + day * DAY_MS, Hash([boot; 32]));
+        let booted_ms = ms - up * DAY_MS;
+        Present {
+            ms,
+            setting: ClockSetting { boot, booted_ms },
+            is_proved,
+        }
+    }
+
+    #[test]
+    fn a_time_from_before_the_machine_started_counts_only_as_far_as_it_can_be_true() {
+        for (claimed, is_restored, day) in [(8, false, 8), (50, false, 9), (8, true, 0)] {
+            let mut revision = Revision::default().written(present(0, claimed, 1, false));
+            // It starts on day 9 with a clock that says 2, and has its first receipt a day later.
+            let started = present(1, 2, 0, false);
+            if is_restored {
+                revision.forget_claim(started);
+            }
+            revision.follow(started);
+            revision.follow(present(1, 10, 1, true));
+            assert!(revision.is_proved());
+            assert_eq!(revision.number(), (day * DAY_MS).max(1));
+        }
+    }
+}
