@@ -7,7 +7,7 @@ two only if the later named the earlier. So the agent had to infer what some oth
 
 ## What the revision is
 
-These were weighed on paper. Only the last was built.
+The first four were weighed on paper. The fifth was built first, and the last replaced it.
 
 | Option | Bytes | Why not |
 | --- | --- | --- |
@@ -15,9 +15,20 @@ These were weighed on paper. Only the last was built.
 | The time of sending, which is there already | 0 | An old text that a backup sends late is the highest |
 | Zero for a first version, and otherwise the time of writing | 0 or 6 | Any other value says that there was an earlier version |
 | A secret offset, plus the time since the first version | 8, always | It hides the time of writing too, but costs every alert 8 bytes of a 204-byte column |
-| **The time of writing** | 0 if it is sent at once, else 7 | A member learns when a scheduled text was written |
+| The time of writing, by the machine's clock | 0 if it is sent at once, else 7 | See below |
+| **A secret base, plus the time of writing by receipts unless it is the first** | 7, always | A member with two versions learns their distance |
 
-If the clock has gone back, the revision is the last plus one, and ties go by the time of sending.
+A revision is always above those that its store knows, and ties go by the time of sending.
+
+The plain time of writing had three faults.
+
+- It told a member when a scheduled text was written.
+- A keyed draft that a script handed in again after a restore counted as written then, and outranked its correction (`keyed-again-after-restore`, now closed). A first version now has the base, whenever it is written.
+- Before its first receipt an agent stamped by its own clock, and never mended the stamp. With a slow clock, a correction lost to a version that she had seen from another store. Seed 50 of the two-store life had shown this, and we
+  took it for a fault of the test and gave every step a receipt. The life now has steps with no receipt and with wrong clocks. An unproved time is counted back from the next receipt by the uptime, and a queued alert is signed again.
+
+Bases lie above every time that 0.5.0 sent, so phones and the format needed no change. Leaving the revision out of a first version that goes at once would save the 7 bytes, but a correction in an urgent alert's place would then stand out by having one.
+So the coded text that fits beside a cohort's record fell from 133 bytes to 126.
 
 ## Where the prediction was wrong
 
@@ -40,8 +51,9 @@ A store never repeats a tag. Two stores pick the same one for two versions once 
 
 ## What is left
 
-- Between two stores the clocks decide. If one was a day ahead when it wrote a version, the other's correction of that day is marked as the older.
-- A draft that a script hands in again after a restore, under a key that the backup lacks, counts as written then. Phones that have it drop it. One that had only a correction in its place takes it for the last word (`keyed-again-after-restore`). Giving such drafts the time of the backup would end that, and would let members tell edited alerts from others.
+- If she writes offline and the machine restarts before any receipt, nothing but its clock knows when that was. The time is cut to the restart, and a restored store drops it. With a slow clock, such a version can still lose to another store's.
+- Two versions on one phone show their distance. Stores that do not know of each other must put any two times in order, and an order-revealing cipher would need more than 48 bits.
+- A keyed *correction* that is handed in again after a restore counts as written then. The store cannot tell it from a new one, which must win. Phones that have it drop it, but one that had only a later correction in its place takes it for the last word.
 - A correction that 0.5.0 sent in an original's place has another stem. If 0.5.0 could not note a backup, that backup's original is not marked, so cancel it at the review.
 
 ## `Stored`
