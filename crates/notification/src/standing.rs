@@ -30,10 +30,10 @@ pub struct Standing {
     pub serial: Serial,
 }
 
-/// Fixed when the roster changes, however often the notice is sent. The highest holds.
+/// The highest holds. Only a change of her entry or a restore raises it, however often a notice is sent.
 ///
-/// Each part is the agent's time, or one more than before if that is higher. A store that goes back
-/// forgets what it has given out, so either part alone can put its next notice above those.
+/// Each part is a time, or one more than before if that is higher. A store that goes back forgets
+/// what it has given out, so either part alone can put its next notice above those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial {
     /// Zero until the agent's first restore.

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 
 use super::field_index::Values;
 use super::names::group_key;
+use super::notices::Serials;
 use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
 use super::renamings::Renamings;
@@ -107,6 +108,7 @@ impl Roster {
         Summary {
             untold: &self.enrolled | RoaringBitmap::from_iter(self.former_phones.keys()),
             former_phones: last.map_or(0, |(number, _)| number - FIRST_FORMER + 1),
+            serials: Serials::FORGOTTEN,
             ..Summary::default()
         }
     }

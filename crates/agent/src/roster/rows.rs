@@ -1,11 +1,12 @@
 //! The roster as it is stored.
 
-use lantern_notification::{InvitationSecret, Notice, Pair, Serial, Standing};
+use lantern_notification::{InvitationSecret, Notice, Pair, Standing};
 use lantern_protocol::fresh;
 use rand::RngExt;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::notices::Serials;
 use super::person::Person;
 use crate::error::Error;
 use crate::store::{Row, Store, Table};
@@ -38,7 +39,7 @@ pub struct Record {
     /// Of her uid.
     pub salt: u32,
     /// Of the last change that a phone of hers was to be told of.
-    pub serial: Serial,
+    pub changed_ms: u64,
 }
 
 /// A phone that is kept, with no name, only to be told that it gets nothing more.
@@ -63,8 +64,7 @@ pub struct Summary {
     pub removals: u64,
     /// The staged import has been committed, and is being applied.
     pub importing: bool,
-    /// No change from now on gets a lower one.
-    pub least_serial: Serial,
+    pub serials: Serials,
 }
 
 /// People whose cohorts are retired, until those cohorts' rows have been deleted.
@@ -104,7 +104,7 @@ impl Record {
             opted_out: false,
             answered: None,
             salt: fresh::rng().random(),
-            serial: Serial::default(),
+            changed_ms: 0,
         }
     }
 

@@ -281,7 +281,7 @@ impl Worker {
         );
         let mut edit = Edit::new(&mut self.roster, &self.store);
         notice.is_notice = true;
-        notice.replan(|it| it.expected = edit.take_untold(NOTICE_BATCH));
+        notice.replan(|it| it.expected = edit.take_untold(NOTICE_BATCH, now.present_ms()));
         // Phones rank by its stamp the end of a pair that an older release took off the roster.
         notice.start(now.present_ms().max(self.outbox.open.notice_ms + 1));
         edit.commit_with(|| self.store.put(number, &notice))?;

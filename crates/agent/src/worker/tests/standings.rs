@@ -1,11 +1,14 @@
 //! Each notice says whom it is about, under a serial that only a later change passes.
 
 use lantern_notification::Notice::{Enrolled, Removed, Renewed, Replaced};
-use lantern_notification::{PersonId, Standing};
+use lantern_notification::{Notice, PersonId, Serial, Standing};
 
+use super::steps::same;
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::worker::clock::{Clock, SKIPPED_MS};
 use crate::{Change, Decisions, Person};
+
+const YEAR_MS: i64 = 365 * 86_400_000;
 
 impl Bench {
     /// Invites `id`, and enrols her again on the phone `on`. The new pair is filed under `label`.
@@ -28,6 +31,13 @@ impl Bench {
 
     fn last_standing(&self, label: &str) -> Standing {
         self.phones[label].notices.last().unwrap().standing.unwrap()
+    }
+
+    /// The notice with the highest serial.
+    fn last_word(&self, label: &str) -> (Notice, &str) {
+        let notices = self.phones[label].notices.iter();
+        let highest = notices.max_by_key(|it| it.standing.unwrap().serial);
+        highest.map(|it| (it.notice.unwrap(), &*it.text)).unwrap()
     }
 
     fn id_on_slip(&mut self, id: &str) -> PersonId {
@@ -124,9 +134,11 @@ fn a_change_after_a_restore_outranks_one_that_it_forgot_though_a_clock_was_a_yea
         let skipped_ms = SKIPPED_MS.replace(SKIPPED_MS.get() + 365 * 86_400_000);
         bench.restart();
         bench.put("ana", "Ana Ruiz", &[]);
-        let forgotten = crate::roster::rows::record(&bench.worker().store, 0)
-            .unwrap()
-            .serial;
+        let record = crate::roster::rows::record(&bench.worker().store, 0);
+        let forgotten = Serial {
+            restored_ms: 0,
+            changed_ms: record.unwrap().changed_ms,
+        };
         assert!(forgotten.changed_ms > crate::now_ms() + 364 * 86_400_000);
         SKIPPED_MS.set(skipped_ms);
         // The second forgets the first restore too.
@@ -136,12 +148,114 @@ fn a_change_after_a_restore_outranks_one_that_it_forgot_though_a_clock_was_a_yea
             before_the_review(&mut bench);
             bench.worker().confirm(Decisions::default()).unwrap();
             bench.restart();
-            if bench.worker().roster.summary.untold.is_empty() {
-                bench.worker().cut_off(vec!["ana".into()], None).unwrap();
-            }
             bench.drain();
             assert!(bench.last_standing("ana").serial > highest);
             highest = bench.last_standing("ana").serial;
+            if !bench.worker().roster.enrolled().is_empty() {
+                bench.worker().cut_off(vec!["ana".into()], None).unwrap();
+                bench.drain();
+                assert_eq!(bench.last_word("ana"), (Removed, ""));
+                highest = bench.last_standing("ana").serial;
+            }
         }
     }
+}
+
+/// No receipt has come yet. The next reading of the clock is right again.
+fn misset_since_its_start(bench: &mut Bench, ahead_ms: i64) -> &mut Worker {
+    let worker = bench.worker();
+    worker.clock = Clock::new();
+    worker.clock.misset(ahead_ms);
+    worker
+}
+
+fn review_by(bench: &mut Bench, backup: &[u8], ahead_ms: i64, redo: impl Fn(&mut Worker)) {
+    bench.go_back_to(backup);
+    let worker = misset_since_its_start(bench, ahead_ms);
+    redo(worker);
+    worker.confirm(Decisions::default()).unwrap();
+    bench.drain();
+}
+
+#[test]
+fn a_removal_after_a_second_restore_holds_whatever_the_clock_said_at_either() {
+    for (first_ms, second_ms) in [(YEAR_MS, 0), (0, -YEAR_MS)] {
+        let mut bench = with_ana();
+        let backup = bench.backup().unwrap();
+        review_by(&mut bench, &backup, first_ms, |_| {});
+        bench.put("ana", "Obi", &[]);
+        bench.drain();
+        let remove = |it: &mut Worker| it.remove(vec!["ana".into()]).unwrap();
+        review_by(&mut bench, &backup, second_ms, remove);
+        assert_eq!(bench.last_word("ana"), (Removed, ""), "{first_ms}");
+    }
+}
+
+#[test]
+fn a_restore_takes_back_each_end_and_name_that_it_forgot() {
+    let forgotten: [fn(&mut Bench); 4] = [
+        |bench| bench.worker().remove(vec!["ana".into()]).unwrap(),
+        |bench| drop(bench.enrol("ana", "elsewhere")),
+        |bench| bench.enrol_on("ana", "ana", "again"),
+        |bench| bench.put("ana", "Obi", &[]),
+    ];
+    for change in forgotten {
+        let mut bench = with_ana();
+        let backup = bench.backup().unwrap();
+        change(&mut bench);
+        bench.drain();
+        review_by(&mut bench, &backup, 0, |_| {});
+        assert_eq!(bench.last_word("ana"), (Enrolled, "Ana"));
+    }
+}
+
+#[test]
+fn an_end_that_waited_in_a_backup_stays_below_what_followed_it() {
+    let mut bench = with_ana();
+    bench.enrol_on("ana", "ana", "again");
+    let backup = bench.backup().unwrap();
+    bench.drain();
+    let followed = bench.last_standing("again").serial;
+    review_by(&mut bench, &backup, 0, |_| {});
+    assert!(bench.last_standing("ana").serial < followed);
+}
+
+#[test]
+#[should_panic(expected = "open bug: restore-forgets-enrolment")]
+fn a_phone_whose_enrolment_a_restore_forgot_does_not_stay_enrolled() {
+    let mut bench = with_ana();
+    let backup = bench.backup().unwrap();
+    bench.enrol("ana", "new");
+    bench.drain();
+    review_by(&mut bench, &backup, 0, |_| {});
+    bench.sent(to_all("Hello"));
+    bench.drain();
+    let is_true = bench.last_word("new").0 != Enrolled || !bench.phones["new"].inbox.is_empty();
+    assert!(is_true, "open bug: restore-forgets-enrolment");
+}
+
+#[test]
+#[should_panic(expected = "open bug: rollback-past-a-fast-clock")]
+fn a_removal_holds_after_an_unnoticed_rollback_past_a_change_under_a_fast_clock() {
+    let mut bench = with_ana();
+    bench.worker = None;
+    let snapshot = TempDir::new().unwrap();
+    for file in bench.dir.path().read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), snapshot.path().join(file.file_name())).unwrap();
+    }
+    bench.restart();
+    let renamed = Person {
+        name: "Obi".into(),
+        ..Person::with_id("ana".into())
+    };
+    let worker = misset_since_its_start(&mut bench, YEAR_MS);
+    worker.upsert(vec![same(renamed)]).unwrap();
+    bench.drain();
+    (bench.worker, bench.dir) = (None, snapshot);
+    bench.restart();
+    bench.worker().remove(vec!["ana".into()]).unwrap();
+    bench.drain();
+    assert_eq!(bench.notices("ana").last(), Some(&(Removed, "")));
+    let is_last = bench.last_word("ana").0 == Removed;
+    assert!(is_last, "open bug: rollback-past-a-fast-clock");
 }

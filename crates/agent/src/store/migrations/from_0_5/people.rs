@@ -1,4 +1,4 @@
-//! People gain the serial of their last notice, and former phones a standing, which they go without.
+//! People gain the time of their last notice, and former phones a standing, which they go without.
 //!
 //! A person's id for phones is worked out from her uid, and an invitation's terms are as they were.
 
@@ -12,7 +12,8 @@ const FORMER_PHONES: i64 = 7;
 const SUMMARY: i64 = 10;
 const TOLD: i64 = 52;
 const PRESENT: u8 = 1;
-const LOWEST_SERIAL: [u8; 2] = [0; 2];
+const NEVER_CHANGED: u8 = 0;
+const NEVER_RESTORED: [u8; 2] = [0; 2];
 const NO_STANDING: u8 = 0;
 
 /// Two keys, and the day, chain and binding.
@@ -23,11 +24,13 @@ type FormerPhone = (Pair, u32);
 type Told<'a> = (u64, &'a [u8], Vec<FormerPhone>);
 
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
-    let with_serial = |plain: &[u8]| [plain, &LOWEST_SERIAL].concat();
     rewrite(db, vault, PEOPLE, |_, it| {
-        it.starts_with(&[PRESENT]).then(|| with_serial(it))
+        it.starts_with(&[PRESENT])
+            .then(|| [it, &[NEVER_CHANGED]].concat())
     })?;
-    rewrite(db, vault, SUMMARY, |_, it| Some(with_serial(it)))?;
+    rewrite(db, vault, SUMMARY, |_, it| {
+        Some([it, &NEVER_RESTORED].concat())
+    })?;
     rewrite(db, vault, FORMER_PHONES, |_, it| {
         Some([it, &[NO_STANDING]].concat())
     })?;

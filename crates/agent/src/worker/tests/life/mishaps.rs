@@ -111,7 +111,7 @@ impl Life {
             false => std::fs::write(self.bench.dir.path().join("agent.db"), bytes).unwrap(),
         }
         let lost = std::mem::replace(&mut self.model, model);
-        self.owe_no_notices();
+        self.owe_notices_anew();
         self.bench.restart();
         for (text, alert) in self.model.alerts.clone() {
             if alert.phase == Phase::Scheduled && self.facts.due.contains(&text) {

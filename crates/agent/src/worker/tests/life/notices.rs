@@ -19,12 +19,18 @@ impl Life {
         (tenants.filter_map(|it| Some((it.phone.clone()?, it.person.name.clone())))).collect()
     }
 
-    /// Nothing is owed to pairs that were made by hand, nor for changes that a store has forgotten.
+    /// Nothing is owed to pairs that were made by hand.
     pub(super) fn owe_no_notices(&mut self) {
         self.words = Words {
             enrolled: self.enrolled(),
             owed: BTreeMap::new(),
         };
+    }
+
+    /// A store that has gone back owes a word to each phone that it still knows, and to no other.
+    pub(super) fn owe_notices_anew(&mut self) {
+        self.words = Words::default();
+        self.note_owed_notices();
     }
 
     pub(super) fn note_owed_notices(&mut self) {
