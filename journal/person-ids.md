@@ -28,8 +28,7 @@ A notice, which is proved, overrules it. A key for sealed replies or the directo
 | The restore's part chosen when a notice is sent | An old end that waited in the backup would outrank the enrolment that followed it |
 | **The time of the last restore, and then the time of the change** | Chosen. It takes 12 bytes. The first try had 8, as one number, and was changed before any agent sent it |
 
-A notice can still rank too low if a store goes back past a wrong clock twice over: a restore under a wrong clock that another restore then forgets, or a change under one that an unnoticed rollback forgets.
-The agent's time is held down by its receipts, so a fast clock counts only before the first of those.
+A notice can still rank too low if an unnoticed rollback forgets a change that was made under a fast clock, before the agent's first receipt (`rollback-past-a-fast-clock`, open).
 
 ## Where the prediction was wrong
 
@@ -37,12 +36,22 @@ The agent's time is held down by its receipts, so a fast clock counts only befor
   So that pair gets a fourth notice, `Renewed`. It is no news while the phone has her newer enrolment, and a warning otherwise. It also gives an old enrolment its id, which puts a wrong answer right.
 - **"Repeats are dropped by person."** One person may have two entries whose merged texts differ, and an answer can be wrong. So repeats are dropped by entry, and between entries only if the texts are equal.
 - **An entry that a restore forgets is never ended.** She is added again, says that she is the same person, and is later cut off. The first version then took her forgotten entry for one that still served her, and hid the warning.
-  The serial shows that a restore lies between the two, so her later entry now speaks for the earlier until that is heard of again. If both do exist and the later is removed, the warning is false.
-- **Old enrolments "need the same question",** but nobody is joining then. `identify` takes the answer later. Until then, two enrolments from before 0.5.0 that only a name had joined count as two people, and the ended one has a warning that says what to run.
+  The serial shows that a restore lies between the two, so her later entry now speaks for the earlier until that is heard of again.
+- **Old enrolments "need the same question",** but nobody is joining then. `identify` takes the answer later. Until then, two enrolments from before 0.5.0 that only a name had joined count as two people, and the phone asks about the ended one.
+
+## What a try on real processes found
+
+| Find | Change |
+| --- | --- |
+| A restore told nobody. A phone whose removal or move it forgot said `NO LONGER ENROLLED` for good while alerts came | The review owes every enrolled phone a notice, as a repair does. "Enrolled" takes the restore's part when it is sent, so no row is rewritten. Ends keep theirs, for the reason in the table above |
+| With the clock a year out at either of two restores, a removal was ignored for good | The restore gets its date with the first notices after it, which wait for a receipt anyway. Ends made before then are dated when they are sent |
+| An entry from 0.5.0 and a duplicate from 0.6.0 were taken for one, with no restore. Removing the duplicate warned for good | An alert that was sent later ends either guess about an entry. Dropping the guess would let an entry that 0.5.0's restore forgot hide her removal |
+| Someone who was removed and added again under 0.5.0 was told `NO LONGER ENROLLED` as a fact | The conversion notes where that release may have gone by the name, and the phone asks |
+| A phone whose enrolment a restore forgot says "enrolled" and gets nothing | It is `Unconfirmed` once another enrolment on that phone hears of the restore. Alone, it hears nothing, since the agent has no key for it (`restore-forgets-enrolment`, open). That needs a public mark of each restore, which tells relays of it, or a regular notice to everyone |
 
 **Not done.** Telling every phone its id at the upgrade would spare one question, and cost a notice for each of up to 600,000 people.
 
 **Old pages.** Notices without a serial rank by stamp among those with one token. That had been rejected, because an end could be stamped after her next enrolment, but 0.5.0 tells former phones first.
 So five of the bugs are gone on its pages too. Only a repair that sends an end again without the later enrolment's notice can give a false warning there.
 
-**Tests.** `crates/phone/src/simulation/{people,lives,tokens}.rs`, `crates/agent/src/worker/tests/{standings.rs,life/notices.rs}` and `crates/cli/tests/processes/member/people.rs`.
+**Tests.** `crates/phone/src/simulation/{people,restores,lives,tokens}.rs`, `crates/agent/src/worker/tests/{standings.rs,life/notices.rs}` and `crates/cli/tests/processes/member/people.rs`.

@@ -41,6 +41,7 @@ pub struct EnrolmentStatus {
     pub person: Option<String>,
     pub state: EnrolmentState,
     pub same_as: Option<u32>,
+    pub may_be: Option<u32>,
 }
 
 #[uniffi::remote(Enum)]

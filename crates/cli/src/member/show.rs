@@ -375,6 +375,10 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
                 ended_for(it).is_some() && later.any(|later| ended_for(later) == ended_for(it))
             };
             for enrolment in all.iter().filter(|it| !is_reached(it) && !is_repeat(it)) {
+                if let Some(other) = enrolment.may_be {
+                    same_person(out, organizer, enrolment, other)?;
+                    continue;
+                }
                 writeln!(out, "{}", enrolled(&organizer.name, enrolment))?;
                 if enrolment.state == EnrolmentState::Waiting && all.iter().any(is_enrolled) {
                     writeln!(
@@ -396,6 +400,26 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     let mut removed = (status.organizers.iter()).filter(|it| it.state == OrganizerState::Removed);
     removed.try_for_each(|it| revoked(out, &it.name))
+}
+
+fn same_person(
+    out: &mut impl Write,
+    organizer: &lantern_phone::OrganizerStatus,
+    ended: &EnrolmentStatus,
+    other: u32,
+) -> io::Result<()> {
+    let (name, whom, number) = (
+        plain(&organizer.name),
+        for_whom(&ended.person),
+        ended.number,
+    );
+    writeln!(
+        out,
+        "SAME PERSON? {name} has ended enrolment {number}{whom}, and sends to enrolment {other}. \
+         If that is someone else's, the first person gets no alerts here.\n  \
+         Answer with `lantern member identify {} --enrolment {number}` and `--same-as {other}` or `--someone-else`.",
+        organizer.id
+    )
 }
 
 fn unreadable(out: &mut impl Write, organizer: &str) -> io::Result<()> {
@@ -422,8 +446,8 @@ fn enrolled(organizer: &str, enrolment: &EnrolmentStatus) -> String {
             "NOT YET ENROLLED: {name} has not confirmed this phone. She must accept its reply code."
         ),
         EnrolmentState::Unconfirmed => format!(
-            "UNCONFIRMED: since the relays were repaired, {name} has not confirmed this phone's \
-             enrolment{whom}. If that lasts for more than an hour, ask her."
+            "UNCONFIRMED: since a repair of the relays or a restore of her list, {name} has not \
+             confirmed this phone's enrolment{whom}. If that lasts for more than an hour, ask her."
         ),
         EnrolmentState::Enrolled => format!("Enrolled with {name}{whom}."),
         EnrolmentState::Removed => {

@@ -88,6 +88,7 @@ fn the_question_is_put_until_it_has_an_answer_that_was_offered() {
         person: Some("Ana".into()),
         state: lantern_phone::EnrolmentState::Removed,
         same_as: None,
+        may_be: None,
     }];
     for (typed, who) in [
         ("\nyes\n1\n 2\n", Some(Who::SameAs { enrolment: 2 })),

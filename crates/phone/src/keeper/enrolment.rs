@@ -29,7 +29,8 @@ pub enum EnrolmentState {
     Removed,
     /// Another phone, or another enrolment on this one, took this one's place.
     Replaced,
-    /// She was enrolled, but nothing has come since a repair made pages void that may have held her end.
+    /// She was enrolled, but nothing has come since a repair made pages void that may have held her end,
+    /// or since a restore that others on this phone have heard of.
     Unconfirmed,
 }
 
@@ -41,6 +42,9 @@ pub struct EnrolmentStatus {
     pub state: EnrolmentState,
     /// The first enrolment on this phone that is for the same person, unless this is the first.
     pub same_as: Option<u32>,
+    /// For one that ended before release 0.6.0: an enrolment that gets alerts, and may be the same
+    /// person's. Ask the member, and give her answer to `identify`.
+    pub may_be: Option<u32>,
 }
 
 impl Enrolment {

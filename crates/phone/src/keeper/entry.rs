@@ -17,8 +17,12 @@ pub(crate) struct Entry {
     pub id: Option<PersonId>,
     /// What release 0.5.0's notices had in place of an id.
     pub token: Option<u64>,
-    /// An alert shows that the reply was accepted.
-    pub has_had_alert: bool,
+    /// An enrolment that an older release may have taken for her next, until the member says.
+    pub may_be: Option<u32>,
+    /// When the latest alert was sent. It shows that the organizer had this pair then.
+    pub last_alert_ms: Option<u64>,
+    /// When the earliest notice was sent.
+    pub first_notice_ms: Option<u64>,
     /// The number of the latest era in which anything came.
     pub heard_in: u32,
     pub notice: Option<(Rank, Notice)>,
@@ -57,7 +61,9 @@ impl Entry {
             person,
             id: None,
             token: None,
-            has_had_alert: false,
+            may_be: None,
+            last_alert_ms: None,
+            first_notice_ms: None,
             heard_in: 0,
             notice: None,
             name: None,
@@ -74,13 +80,28 @@ impl Entry {
 
     /// Whether `other`'s notices say how this one stands.
     ///
-    /// A later enrolment of the same person's does if it may be this very entry, or if a restore may
+    /// Another enrolment of the same person's does if it may be this very entry, or if a restore may
     /// have forgotten this one. Nothing would ever end it then, and it would hide her removal.
     pub fn is_spoken_for_by(&self, other: &Self) -> bool {
-        let may_be_same = self.id.is_none() && (self.token.is_none() || other.token.is_none());
-        let may_be_forgotten = self.restored_ms() < other.restored_ms();
-        let is_later_hers = self.person == other.person && self.number < other.number;
-        self.is_same_entry(other) || (is_later_hers && (may_be_same || may_be_forgotten))
+        let has_outlived = (other.first_notice_ms).is_some_and(|ms| self.has_had_alert_since(ms));
+        let may_be_same = self.id.is_none()
+            && (self.token.is_none() || other.token.is_none())
+            && self.number < other.number
+            && !has_outlived;
+        self.is_same_entry(other)
+            || (self.person == other.person && (may_be_same || self.has_missed_restore_of(other)))
+    }
+
+    /// Whether `other` has heard of a restore, and this one has had nothing since. A restored agent
+    /// tells every pair that it has.
+    pub fn has_missed_restore_of(&self, other: &Self) -> bool {
+        self.organizer == other.organizer
+            && self.restored_ms() < other.restored_ms()
+            && !self.has_had_alert_since(other.restored_ms())
+    }
+
+    fn has_had_alert_since(&self, ms: u64) -> bool {
+        self.last_alert_ms > Some(ms)
     }
 
     fn restored_ms(&self) -> u64 {
@@ -99,6 +120,7 @@ impl Entry {
         self.take(Self {
             id: content.standing.map(|it| it.person),
             token,
+            first_notice_ms: Some(content.sent_ms),
             notice: Some((rank, notice)),
             name: (notice == Notice::Enrolled).then(|| (rank, content.text.clone())),
             ..Self::new(self.number, self.organizer, self.person)
@@ -108,7 +130,12 @@ impl Entry {
     /// Adds what was heard elsewhere under the same enrolment.
     pub fn take(&mut self, heard: Self) {
         (self.id, self.token) = (heard.id.or(self.id), heard.token.or(self.token));
-        self.has_had_alert |= heard.has_had_alert;
+        self.last_alert_ms = self.last_alert_ms.max(heard.last_alert_ms);
+        self.first_notice_ms = (self
+            .first_notice_ms
+            .into_iter()
+            .chain(heard.first_notice_ms))
+        .min();
         self.heard_in = self.heard_in.max(heard.heard_in);
         self.notice = self.notice.max(heard.notice);
         self.name = self.name.take().max(heard.name);

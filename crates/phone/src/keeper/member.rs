@@ -92,7 +92,7 @@ impl Member {
     /// Adds an enrolment whose pair the organizer already holds.
     pub fn add_contact(&mut self, id: OrganizerId, pair: Pair) {
         let number = self.enrol(id, pair).number;
-        self.people.note_alert(number);
+        self.people.note_alert(number, 0);
     }
 
     /// Adds an enrolment for someone new, which waits to be accepted.
@@ -228,17 +228,23 @@ impl Member {
     }
 
     /// One that gets no alerts has the name of the one that does.
-    pub(super) fn status_of(&self, enrolment: &Enrolment) -> EnrolmentStatus {
+    pub(crate) fn status_of(&self, enrolment: &Enrolment) -> EnrolmentStatus {
         let (number, state) = (enrolment.number, self.people.state(enrolment.number));
         let serving =
             (self.reaching(enrolment).last()).filter(|_| state != EnrolmentState::Enrolled);
         let name = |it: &Enrolment| self.people.name(it.number);
         let first = self.hers(enrolment).next().map(|it| it.number);
+        let is_open = |it: &&Enrolment| {
+            self.people.may_be(number) == Some(it.number)
+                && !self.people.is_same_person(number, it.number)
+        };
+        let may_be = (self.enrolments.iter().find(is_open)).and_then(|it| self.reaching(it).last());
         EnrolmentStatus {
             number,
             person: serving.and_then(name).or_else(|| name(enrolment)),
             state,
             same_as: first.filter(|it| *it != number),
+            may_be: may_be.map(|it| it.number),
         }
     }
 
@@ -345,7 +351,10 @@ impl Member {
             news,
         };
         let Some(notice) = content.notice else {
-            return self.people.note_alert(number).then(|| changed(None));
+            return self
+                .people
+                .note_alert(number, content.sent_ms)
+                .then(|| changed(None));
         };
         let mut before = self.shown_standings(organizer);
         // An alert may have come first, and the member still waits to hear that she is enrolled.

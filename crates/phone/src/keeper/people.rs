@@ -40,10 +40,24 @@ impl People {
         self.change(number, |it| it.id = it.id.or(id));
     }
 
-    /// Returns whether it is the first under that enrolment.
-    pub fn note_alert(&mut self, number: u32) -> bool {
-        let entry = self.0.iter_mut().find(|it| it.number == number);
-        entry.is_some_and(|it| !std::mem::replace(&mut it.has_had_alert, true))
+    /// Returns whether that changes how the enrolment stands.
+    pub fn note_alert(&mut self, number: u32, sent_ms: u64) -> bool {
+        let standing = |all: &Self| (all.state(number), all.may_be_forgotten(number));
+        let before = standing(self);
+        self.change(number, |it| {
+            it.last_alert_ms = it.last_alert_ms.max(Some(sent_ms))
+        });
+        before != standing(self)
+    }
+
+    /// Whether others on this phone have heard of a restore, and this enrolment has not.
+    pub fn may_be_forgotten(&self, number: u32) -> bool {
+        (self.all(number, Entry::has_missed_restore_of).next()).is_some()
+    }
+
+    /// The enrolment of which the member has yet to say whether it is for the same person.
+    pub fn may_be(&self, number: u32) -> Option<u32> {
+        self.get(number)?.may_be
     }
 
     /// Returns whether it is the first thing to come under that enrolment in this era.
@@ -80,7 +94,7 @@ impl People {
         };
         if let Some((person, hers)) = person.zip(self.get(number).cloned()) {
             let same = self.0.iter_mut().filter(|it| it.is_same_entry(&hers));
-            same.for_each(|it| it.person = person);
+            same.for_each(|it| (it.person, it.may_be) = (person, None));
         }
     }
 
@@ -97,7 +111,7 @@ impl People {
     pub fn state(&self, number: u32) -> EnrolmentState {
         use EnrolmentState::*;
         let hers = self.get(number);
-        let Some(hers) = hers.filter(|it| it.has_had_alert || it.notice.is_some()) else {
+        let Some(hers) = hers.filter(|it| it.last_alert_ms.is_some() || it.notice.is_some()) else {
             return Waiting;
         };
         let notices = self.all(number, Entry::is_spoken_for_by);

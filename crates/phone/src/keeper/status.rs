@@ -261,7 +261,8 @@ impl State {
             let mut status = self.member.status_of(it);
             let has_heard =
                 voiding_era.is_none_or(|era| self.member.people.has_heard_in(it.number, era));
-            if status.state == EnrolmentState::Enrolled && !has_heard {
+            let is_sure = has_heard && !self.member.people.may_be_forgotten(it.number);
+            if status.state == EnrolmentState::Enrolled && !is_sure {
                 status.state = EnrolmentState::Unconfirmed;
             }
             status

@@ -13,7 +13,7 @@ use super::people::{Household, SOMEONE_ELSE, alert, correction, notice, same_as}
 use super::world::BEGINS_MS;
 use super::{at, seeds};
 use crate::store::Store;
-use crate::{EnrolmentState, Error, Event};
+use crate::{EnrolmentState, EnrolmentStatus, Error, Event};
 
 const HUMANS: usize = 3;
 const STEPS: u64 = 40;
@@ -102,7 +102,7 @@ impl Life {
                 (self.roster[human].id, self.roster[human].changed_ms) = (self.last_id, 0);
             }
             (7, _) => self.backup = self.roster.clone(),
-            (8, _) => (self.roster, self.restored_ms) = (self.backup.clone(), self.restored_ms + 1),
+            (8, _) => self.restore(),
             (9 | 10, Some(pair)) => {
                 // A repair sends an old one again.
                 let old = self.alerts.iter().choose(&mut self.rng).map(|it| it.0);
@@ -116,6 +116,13 @@ impl Life {
             (12, _) => self.restart(),
             _ => self.read(3),
         }
+    }
+
+    /// It is dated after every alert, so that only notices show who has outlasted it.
+    fn restore(&mut self) {
+        self.roster = self.backup.clone();
+        self.restored_ms = self.restored_ms.max(BEGINS_MS + 1000) + 1;
+        (0..HUMANS).for_each(|human| self.tell(human, Notice::Enrolled));
     }
 
     fn restart(&mut self) {
@@ -142,14 +149,8 @@ impl Life {
             hers.filter_map(|it| Some(it.1.standing?.serial.restored_ms))
                 .max()
         };
-        // Her next entry, after a restore, takes the place of one that has not been heard of since.
-        let may_be_forgotten = |number: u32| {
-            let mut later = self
-                .owners
-                .range(number..)
-                .filter(|it| it.1.0 == self.owners[&number].0);
-            later.any(|it| restored_ms(*it.0) > restored_ms(number))
-        };
+        let newest_ms = self.owners.keys().filter_map(|it| restored_ms(*it)).max();
+        let may_be_forgotten = |number: u32| restored_ms(number) < newest_ms;
         let serving = |id| {
             self.last_word[id]
                 .as_ref()
@@ -161,7 +162,8 @@ impl Life {
                 .any(|it| it.0 == human && serving(&it.1).is_some())
         };
         let warnings = self.phone.warnings();
-        for it in self.phone.status().enrolments {
+        let all = self.phone.status().enrolments;
+        for it in &all {
             let (human, id) = &self.owners[&it.number];
             let name = serving(id)
                 .filter(|(pair, _)| *pair == it.number)
@@ -172,7 +174,16 @@ impl Life {
                 "{it:?}"
             );
             assert!(name.is_none() || name == it.person, "{it:?}");
-            assert_eq!(warnings.contains(&it.number), !is_reached(*human), "{it:?}");
+            if newest_ms == Some(self.restored_ms) {
+                let is_served = self.roster[*human].pair == Some(it.number);
+                assert_eq!(name.is_some(), is_served, "{it:?}");
+            }
+            // The warning of one that is in doubt stands for those that it replaced.
+            let is_hers = |it: &&EnrolmentStatus| self.owners[&it.number].0 == *human;
+            let doubted =
+                (all.iter().filter(is_hers)).find(|it| it.state == EnrolmentState::Unconfirmed);
+            let warned = doubted.unwrap_or(it).number;
+            assert_eq!(warnings.contains(&warned), !is_reached(*human), "{it:?}");
         }
         for (enrolment, content) in self.sent.clone() {
             let events = self.phone.read(enrolment, content);

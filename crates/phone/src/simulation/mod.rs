@@ -25,6 +25,7 @@ mod repaired_clocks;
 mod repeated_warnings;
 mod replaced;
 mod replicas;
+mod restores;
 mod scenarios;
 mod schedules;
 mod short_runs;

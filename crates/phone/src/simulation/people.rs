@@ -134,7 +134,7 @@ impl Household {
 }
 
 /// Checks a phone that has read `history`, in each rotation and backwards. Reading it again is no news.
-fn in_any_order(
+pub(super) fn in_any_order(
     joins: &[(Option<u8>, Option<Who>)],
     history: &[(u32, Content)],
     check: impl Fn(Household),

@@ -115,7 +115,7 @@ impl OldRecord {
             }
             let number = enrolment.number;
             if inbox.iter().any(|(alert, _)| alert.organizer == id) {
-                member.people.note_alert(number);
+                member.people.note_alert(number, 0);
             }
         }
         member

@@ -72,10 +72,20 @@ fn people(enrolments: &[OldEnrolment], tokens: &Tokens) -> People {
         let stamps = enrolments.iter().filter(is_hers).map(|it| it.notice_ms);
         let sent_ms = stamps.max().flatten().unwrap_or(0);
         let rank = |notice| Rank::of_old_notice(notice, token.is_some(), sent_ms);
+        // That release went by the name. With no token, she may also have been renamed unseen.
+        let later = enrolments.iter().filter(|it| {
+            (it.organizer, it.state) == (old.organizer, EnrolmentState::Enrolled)
+                && it.number > old.number
+                && (it.name == old.name || token.is_none())
+        });
+        let may_be = later.max_by_key(|it| it.name == old.name);
+        let has_ended = notice.is_some_and(|it| it != Notice::Enrolled);
         people.add(old.number, old.organizer);
         people.change(old.number, |entry| {
             entry.token = token;
-            entry.has_had_alert = old.state == EnrolmentState::Enrolled;
+            entry.may_be = may_be.filter(|_| has_ended).map(|it| it.number);
+            entry.last_alert_ms = (old.state == EnrolmentState::Enrolled).then_some(0);
+            entry.first_notice_ms = old.notice_ms;
             entry.notice = notice.map(|it| (rank(it), it));
             entry.name = (old.name.clone()).map(|it| (rank(Notice::Enrolled), it));
         });
@@ -98,6 +108,10 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         (Replaced, Some("Obi"), Some(4), None, 4),
         (Enrolled, None, None, None, 5),
         (Waiting, None, None, None, 6),
+        (Enrolled, Some("Obi"), Some(5), Some(9), 7),
+        (Removed, Some("Obi"), Some(6), Some(10), 8),
+        (Replaced, Some("Ana Riuz"), Some(7), None, 9),
+        (Enrolled, Some("Ana Ruiz"), Some(8), Some(11), 10),
     ];
     let numbered = || (1u32..).zip(old);
     let enrolments = Vec::from_iter(numbered().map(|(number, (state, name, ms, ..))| {
@@ -118,10 +132,10 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         ..Default::default()
     };
     let tokens = Tokens::from_iter(numbered().map(|(number, it)| (number, it.3)));
-    let member = encode(&(&key, 6u32, enrolments, Vec::<Left>::new(), &preferences));
+    let member = encode(&(&key, 10u32, enrolments, Vec::<Left>::new(), &preferences));
     let mut rows = Rows([(OLD_MEMBER, member), (TOKENS, encode(&tokens))].into());
     convert(&mut rows);
-    let (member, kept): (crate::Member, crate::Preferences) = rows.get(MEMBER).unwrap();
+    let (mut member, kept): (crate::Member, crate::Preferences) = rows.get(MEMBER).unwrap();
     assert_eq!((rows.0.len(), kept.keep_ms), (1, Some(5)));
     for (number, (state, name, .., first)) in numbered() {
         let people = &member.people;
@@ -135,4 +149,13 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         );
         assert_eq!(member.enrolments[number as usize - 1].contact.pair(), &pair);
     }
+    // Only the member can say whether a later enrolment is hers.
+    let questions = |member: &crate::Member| {
+        let idle = (member.enrolments.iter()).filter(|it| member.reaching(it).next().is_none());
+        Vec::from_iter(idle.filter_map(|it| Some((it.number, member.status_of(it).may_be?))))
+    };
+    assert_eq!(questions(&member), [(3, 7), (4, 7), (9, 10)]);
+    member.people.identify(3, crate::Who::SomeoneElse);
+    (member.people).identify(7, crate::Who::SameAs { enrolment: 4 });
+    assert_eq!(questions(&member), [(9, 10)]);
 }
