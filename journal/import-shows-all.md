@@ -29,4 +29,6 @@ series now advances row by row. A full row whose id alone is of a new form was a
 
 ## Variants
 
-Six small lists were each saved in 47 to 72 other ways: separators, encodings, titles, dates and numbers. None was misread. Values stay as the sheet shows them, and each refusal names its row or the file's fault. A zero byte is blamed on the encoding.
+Six small lists were each saved in 47 to 72 other ways: separators, encodings, titles, dates and numbers. None was misread. Values stay as the sheet shows them, and each refusal names its row or the file's fault. A stray zero byte was blamed on the encoding, and is now named unless it lies where UTF-16 would have its first.
+
+A second try crossed 6 other lists with 14 other notes. Below a gap, 83 of the 84 asked, and the last was like a member in every cell. With no gap, 31 of the 84 were read as people.

@@ -21,10 +21,17 @@ pub fn read(file: &[u8], choices: Choices) -> Result<Table, Error> {
     let (text, encoding, malformed) = encoding.decode(file);
     if let Some(at) = text.find(|it| it == '\0' || (malformed && it == char::REPLACEMENT_CHARACTER))
     {
+        let line = text[..at].matches('\n').count() + 1;
+        // In UTF-16 there is one in the first row's separators, or else in its line break.
+        let is_wide = line == 1 || text[..at].find('\n') == Some(at - 1);
+        if text[at..].starts_with('\0') && !is_wide {
+            return Err(Error::Unreadable(format!(
+                "line {line} has a zero byte, so the file may be damaged; export it again, or take that out"
+            )));
+        }
         return Err(Error::Ambiguous(format!(
-            "line {} has bytes that are not {} text; choose the encoding that the file was saved in, \
+            "line {line} has bytes that are not {} text; choose the encoding that the file was saved in, \
              such as windows-1252 or utf-16, or save it as xlsx or \u{201c}CSV UTF-8\u{201d}",
-            text[..at].matches('\n').count() + 1,
             encoding.name(),
         )));
     }

@@ -40,6 +40,7 @@ fn an_encoding_is_marked_or_chosen_and_never_guessed() {
     assert_eq!(people(&western, "encoding=windows-1252"), TIDY_PEOPLE);
     assert_stops(&western, "", "line 2 has bytes that are not UTF-8");
     assert_stops(utf16("id\n1\n"), "", "choose the encoding");
+    assert_stops("id,name\n1,An\0a\n", "", "line 2 has a zero byte");
     assert_stops(TIDY, "encoding=morse", "is not an encoding");
 }
 
