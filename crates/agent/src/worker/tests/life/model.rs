@@ -137,21 +137,24 @@ impl Model {
     /// Whether anyone who stays has lost a group or a language that a scheduled alert names.
     pub fn has_departures_since(&self, before: &Self) -> bool {
         let mut alerts = before.alerts.values();
-        alerts.any(|alert| {
-            let (groups, only) = match &alert.aim {
-                Aim::Group(name) => (vec![name.clone()], None),
-                Aim::Mixed(it) => ([&it.groups[..], &it.except_groups].concat(), it.only),
-                _ => (Vec::new(), None),
-            };
-            let has_left = |(human, was): (&Human, &Tenant)| {
-                self.tenants.get(human).is_some_and(|is| {
-                    let lost = was.language().filter(|it| is.language() != Some(*it));
-                    lost.is_some_and(|it| only == Some(it) || alert.languages.contains(&it))
-                        || (groups.chunks(1)).any(|it| was.is_in(it) && !is.is_in(it))
-                })
-            };
-            alert.phase == Phase::Scheduled && before.tenants.iter().any(has_left)
-        })
+        alerts.any(|it| it.phase == Phase::Scheduled && self.has_left(it, before))
+    }
+
+    /// The same of one alert, in any phase.
+    pub fn has_left(&self, alert: &Alert, before: &Self) -> bool {
+        let (groups, only) = match &alert.aim {
+            Aim::Group(name) => (vec![name.clone()], None),
+            Aim::Mixed(it) => ([&it.groups[..], &it.except_groups].concat(), it.only),
+            _ => (Vec::new(), None),
+        };
+        let has_left = |(human, was): (&Human, &Tenant)| {
+            self.tenants.get(human).is_some_and(|is| {
+                let lost = was.language().filter(|it| is.language() != Some(*it));
+                lost.is_some_and(|it| only == Some(it) || alert.languages.contains(&it))
+                    || (groups.chunks(1)).any(|it| was.is_in(it) && !is.is_in(it))
+            })
+        };
+        before.tenants.iter().any(has_left)
     }
 
     pub fn enrolled(&self, aim: &Aim) -> Humans {

@@ -85,18 +85,21 @@ impl Life {
             outcome => outcome.map(|()| Vec::new()).unwrap(),
         };
         let is_for_correction = |question: &Departure| {
-            let mut translated = before.alerts.values().filter(|it| !it.languages.is_empty());
+            let mut named = before
+                .alerts
+                .values()
+                .filter(|it| it.id == question.alert.id);
             !matches!(question.about, Label::Group { .. })
-                && translated
-                    .any(|it| it.id == question.alert.id && matches!(it.aim, Aim::Holders(_)))
+                && named
+                    .any(|it| matches!(it.aim, Aim::Holders(_)) && self.model.has_left(it, before))
         };
         let (is_due, is_asked) = (
             self.model.has_departures_since(before),
             !questions.is_empty(),
         );
+        let is_needed = is_due || questions.iter().all(is_for_correction);
         let unasked = "people left what a scheduled alert names, and nobody was asked";
         self.require(is_asked || !is_due, unasked);
-        let is_needed = is_due || questions.iter().all(is_for_correction);
         self.require(is_needed, "a needless question was asked");
         questions
     }
