@@ -49,12 +49,21 @@ Nobody is asked once an alert has gone, so a correction that restates "all but L
 kept out, and a later version with the same exception keeps them out. That is a record and no guess: they never had the wrong text. The reverse was rejected. A correction to a group does not go
 to those who have left it, since she gave that audience in place of the alert's recipients.
 
-The migration runs 0.5.0's guess one last time and puts its result in the same record. On a backup made by 0.5.0, four alerts keep their 5, 6, 7 and 5 recipients. Someone who joins a guessed heir after the upgrade is not left out.
+The migration runs 0.5.0's guess one last time and puts its result in the same record. On a backup made by 0.5.0, four alerts keep their 5, 6, 7 and 5 recipients.
+That alone was too little. Tried on real processes, someone who joined a guessed heir after the upgrade got the alert, whom 0.5.0 kept out, and the advised `org rename` was refused once nobody had the old name.
+So the migration also writes the heir into the alert's exceptions, where she can see and undo it, and a name that only an alert still has can be renamed. It writes only an heir that has most of the old group or field:
+0.5.0 dropped a lesser guess as soon as an outsider joined, and making that one last would lose alerts.
 
 ## `{{Group}}`
 
 It showed hand-made groups to someone whom the column had given none, on the guess that she had been moved. A blank cell and a private label look the same, so the guess is gone.
 Taking it out whole broke a browser test that moves someone from North to a new South and expects `{{Group}}` to follow, as any organizer would. So that edit now notes the new group as her field.
-Labels that she has before or gets later never show. Someone who was moved under 0.5.0 has no such note, and a merge says that she has no value.
+Labels that she has before or gets later never show. Someone who was moved under 0.5.0 has no such note, and a merge says that she has no value until `--field Group=NAME` gives one.
+One guess is left: an edit that takes her group and adds just one label looks like a move, so `{{Group}}` shows that label.
+
+## Headings that are no fields
+
+`org rename field Name Nombre` changed nobody, since no person has such a field, but it rewrote `{{Name}}` in scheduled texts, which could then be made for nobody. A heading that stands for the id, the name or groups
+is now renamed only by a list that has the new heading in that role. A value under a heading for groups is renamed as its group.
 
 **Tests.** `worker/tests/renamings.rs`, `processes/console/renamings.rs` and `importing.test.js`. The organizer's life now predicts each question, and its model of who gets an alert has no exceptions for guesses.

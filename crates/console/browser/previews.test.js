@@ -172,8 +172,8 @@ scene("an import asks whether a group that a scheduled alert leaves out is renam
 });
 
 scene("so does the form for one person", async () => {
-  /** @param {string} name @param {string} group @param {string} choice */
-  const move = async (name, group, choice) => {
+  /** @param {string} name @param {string} group @param {string} choice @param {string} [effect] */
+  const move = async (name, group, choice, effect) => {
     await go("People");
     await page.getByLabel("Search").fill(name);
     await button(`Edit: ${name}`).click();
@@ -182,6 +182,7 @@ scene("so does the form for one person", async () => {
     await answer("Continue");
     await see("Choose an answer");
     await question().getByRole("radio", { name: choice }).check();
+    if (effect) await see(effect);
     await inspect("person-renaming");
     await answer("Continue");
     await page.locator("#person").waitFor({ state: "hidden" });
@@ -196,7 +197,8 @@ scene("so does the form for one person", async () => {
   }
   const alert = schedule("Surprise party.", "--all", "--except-group", "Stewards");
   await move("Gus Ek", "Retired", "They have left it");
-  await move("Hal Ng", "Wardens", "It is renamed");
+  org("add", "E4", "--name", "Jo Kim", "--group", "Wardens");
+  await move("Hal Ng", "Wardens", "It is renamed", "the two become one");
   hurry(alert);
   await reachesOnly("Surprise party.", ["E1"], ["E2", "E3"]);
 });

@@ -9,7 +9,7 @@ import { time } from "./time.js";
 /**
  * @typedef {{group?: string, field?: string, value?: string}} About
  * @typedef {{about: About, renamed_to: string | null, people: Affected, others: number, candidates: string[],
- *   alert: {text: string, send_ms: number}}} Departure
+ *   existing: string[], alert: {text: string, send_ms: number}}} Departure
  * @typedef {About & {renamed_to?: string, left?: boolean}} Answer
  * @typedef {{key: string, element: HTMLElement, answer: () => Answer | null}} Question
  */
@@ -24,7 +24,7 @@ function inWords({ group, field = "", value }) {
 }
 
 /** No answer is chosen for her. @param {Departure} departure @returns {Question} */
-export function question({ about, renamed_to, people: who, others, candidates, alert }) {
+export function question({ about, renamed_to, people: who, others, candidates, existing, alert }) {
   const key = JSON.stringify([about, renamed_to]);
   const called = who.count > who.first.length ? people(who.count) : names(who.first);
   const rest = others > 0 ? `, for the other ${number(others)} too` : "";
@@ -37,15 +37,25 @@ export function question({ about, renamed_to, people: who, others, candidates, a
   );
   const name = make("input", { dir: "auto", value: candidates[0] ?? "" });
   const naming = make("label", { hidden: true }, `New name of ${inWords(about)}`, name);
+  const merging = make("p");
+  const warn = () => {
+    merging.textContent = existing.includes(name.value.trim())
+      ? `Others have ${quoted(name.value)} already, so the two become one, in scheduled alerts too.`
+      : "";
+    merging.hidden = naming.hidden || !merging.textContent;
+  };
+  warn();
+  name.addEventListener("input", warn);
   const chosen = () => [...choices.querySelectorAll("input")].find((it) => it.checked)?.value;
   choices.addEventListener("input", () => {
     naming.hidden = chosen() !== "renamed";
+    warn();
   });
   const answer = () => {
     if (chosen() === "left") return { ...about, left: true };
     return chosen() && name.value.trim() ? { ...about, renamed_to: name.value } : null;
   };
-  const parts = renamed_to === null ? [choices, naming] : [choices];
+  const parts = renamed_to === null ? [choices, naming, merging] : [choices];
   return { key, element: make("div", { className: "stack" }, ...parts), answer };
 }
 

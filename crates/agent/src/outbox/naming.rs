@@ -1,5 +1,6 @@
 //! The groups, fields and values that an alert names, and giving them their new names.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::alert::{Draft, State};
@@ -9,6 +10,7 @@ use super::merge::Template;
 use super::stored::Stored;
 use super::texts::{Texts, check_text};
 use crate::error::Error;
+use crate::group_key;
 use crate::roster::departures::{Naming, Watched};
 use crate::roster::renamings::Renamings;
 use crate::roster::roles::Roles;
@@ -36,6 +38,17 @@ impl Audience {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Two names may have become one.
+    fn drop_repeats(&mut self) {
+        if let Self::Mix(mix) = self {
+            for names in [&mut mix.groups, &mut mix.except_groups] {
+                let mut seen = BTreeSet::new();
+                names.retain(|it| seen.insert(group_key(it)));
+            }
+            mix.only.dedup();
         }
     }
 }
@@ -71,6 +84,7 @@ impl Stored {
             };
         }
         new.to.follow(renamings, roles);
+        new.to.drop_repeats();
         new.left_out.follow(renamings);
         (new.texts.iter_mut()).for_each(|it| it.follow(renamings, roles));
         let checked = (new.texts.iter().try_for_each(Texts::check_limits))

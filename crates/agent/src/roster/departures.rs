@@ -33,6 +33,8 @@ pub struct Departure {
     pub others: u64,
     /// What these people gain in its place, the commonest first.
     pub candidates: Vec<String>,
+    /// Those of the candidates that people have already. Renaming to one makes the two one.
+    pub existing: Vec<String>,
     /// One of the scheduled alerts that name it.
     pub alert: Naming,
     /// What happens, in a sentence.
@@ -92,6 +94,16 @@ impl Watched {
         (watched.values.entry(value_key(value))).or_insert(alert.clone());
     }
 
+    fn names(&self, label: &Label) -> bool {
+        match label.key() {
+            Label::Group { group } => self.groups.contains_key(&group),
+            Label::Field { field } => self.fields.contains_key(&field),
+            Label::Value { field, value } => {
+                (self.fields.get(&field)).is_some_and(|it| it.values.contains_key(&value))
+            }
+        }
+    }
+
     /// Whether it has all that `other` has.
     pub fn covers(&self, other: &Self) -> bool {
         let has_values = |(key, theirs): (&String, &WatchedField)| {
@@ -114,7 +126,7 @@ impl Regrouping {
         let left = left.map(|it| Ok(it.label()?.map(|it| it.key())));
         let mut regrouping = Self {
             left: left.collect::<Result<_, Error>>()?,
-            renamings: Renamings::new(roster, store, answers)?,
+            renamings: Renamings::new(roster, store, answers, |it| watched.names(it))?,
             before: roster.roles.clone(),
             after: Roles::default(),
             open: BTreeMap::new(),
@@ -261,19 +273,28 @@ impl Regrouping {
 
     /// Fails with the questions that are open. `roster` is as it was before the change.
     pub(crate) fn check(&self, roster: &Roster, store: &Store) -> Result<(), Error> {
+        self.renamings.check_headings(&self.before, &self.after)?;
         let question = |open: &Open| {
             let (about, people) = (open.about.clone(), open.people.clone());
             let renamed_to = self.renamings.of(&self.after, &about).cloned();
             let mut gained = Vec::from_iter(&open.gained);
             gained.sort_by_key(|it| std::cmp::Reverse(it.1));
             let gained = gained.into_iter().take(OFFERED_NAMES);
+            let candidates = Vec::from_iter(gained.map(|it| it.0.clone()));
+            let mut existing = Vec::new();
+            for name in &candidates {
+                if !roster.having(store, &about.called(name))?.is_empty() {
+                    existing.push(name.clone());
+                }
+            }
             let mut text = format!("a scheduled alert names {about}, which is taken from {people}");
             if let Some(new) = &renamed_to {
                 text += &format!(", without the new name {new:?}");
             }
             Ok(Departure {
                 others: (roster.having(store, &about)?.len()).saturating_sub(people.count),
-                candidates: gained.map(|it| it.0.clone()).collect(),
+                candidates,
+                existing,
                 alert: Naming::clone(&open.alert),
                 about,
                 renamed_to,

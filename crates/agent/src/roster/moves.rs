@@ -1,7 +1,8 @@
 //! What `{{Group}}` gives someone who is moved by hand to a group that its column never gave.
 //!
 //! Such groups are the organizer's labels, which a merge must not show. Only the one that an edit puts in the
-//! place of her group is hers under that heading. She has it as a field, for as long as she is in it.
+//! place of her group, or under the heading itself, is hers there. She has it as a field, for as long as she is
+//! in it.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +28,13 @@ impl Roles {
         if let [only] = Vec::from_iter(gained)[..] {
             after.fields.insert(HEADING.into(), only.clone());
         }
+    }
+
+    /// Whether `value` under the heading with this key says which of the groups made by hand is hers.
+    pub(super) fn is_move(&self, person: &Person, key: &str, value: &str) -> bool {
+        key == KEY
+            && self.shown(person, KEY).is_some_and(|it| it.is_empty())
+            && keys(person).contains(&group_key(value))
     }
 
     pub(super) fn forget_move(&self, before: &Person, after: &mut Person) {

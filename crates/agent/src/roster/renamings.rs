@@ -78,6 +78,15 @@ impl Row for Renamings {
 }
 
 impl Label {
+    pub(super) fn called(&self, name: &str) -> Self {
+        let mut other = self.clone();
+        let (Self::Group { group: own }
+        | Self::Value { value: own, .. }
+        | Self::Field { field: own }) = &mut other;
+        name.clone_into(own);
+        other
+    }
+
     /// Equal for all spellings.
     pub(crate) fn key(&self) -> Self {
         match self {
@@ -122,16 +131,37 @@ impl Answer {
 }
 
 impl Renamings {
-    /// Fails unless someone has each old name, and each new one can be had.
-    pub(super) fn new(roster: &Roster, store: &Store, answers: &[Answer]) -> Result<Self, Error> {
+    /// Fails unless someone has each old name or an alert names it, and each new one can be had.
+    pub(super) fn new(
+        roster: &Roster,
+        store: &Store,
+        answers: &[Answer],
+        is_named: impl Fn(&Label) -> bool,
+    ) -> Result<Self, Error> {
         let mut all = Self::default();
         for answer in answers {
             let (Some(label), Some(new)) = (answer.label()?, &answer.renamed_to) else {
                 continue;
             };
+            let was_named = is_named(&label);
+            let label = match label {
+                Label::Value { field, value }
+                    if roster.roles.is_groups(&group_key(&field))
+                        && roster.group(&value).is_ok() =>
+                {
+                    Label::Group { group: value }
+                }
+                label => label,
+            };
             let refusal = |why: &str| Err(Error::Invalid(format!("{label} {why}")));
-            if roster.having(store, &label)?.is_empty() {
+            if !was_named && roster.having(store, &label)?.is_empty() {
                 return refusal("cannot be renamed, since nobody on the roster has it");
+            }
+            if let Label::Value { field, .. } = &label
+                && !roster.roles.gives_groups(field)
+                && let Some(what) = roster.roles.stands_for(&group_key(field))
+            {
+                return refusal(&format!("cannot be renamed, since that stands for {what}"));
             }
             let (old, key) = match &label {
                 Label::Value { value, .. } => (value_key(value), value_key(new)),
@@ -160,6 +190,24 @@ impl Renamings {
         let values = std::mem::take(&mut all.values);
         all.values = all.under_new_fields(values);
         Ok(all)
+    }
+
+    /// A heading that stands for something is no field that people have. Only a list whose column has the
+    /// new name can rename it.
+    pub(super) fn check_headings(&self, before: &Roles, after: &Roles) -> Result<(), Error> {
+        for (old, new) in &self.fields {
+            let key = group_key(new);
+            let reason = match (before.stands_for(old), before.stands_for(&key)) {
+                (Some(what), _) if after.stands_for(&key) != Some(what) => {
+                    format!("it stands for {what}; import a list that has {new:?} for that")
+                }
+                (None, Some(what)) => format!("that stands for {what}"),
+                _ => continue,
+            };
+            let reason = format!("{old:?} cannot be renamed to {new:?}, since {reason}");
+            return Err(Error::Invalid(reason));
+        }
+        Ok(())
     }
 
     fn under_new_fields(

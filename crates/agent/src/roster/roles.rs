@@ -85,6 +85,18 @@ impl Roles {
         (self.find(key)).is_some_and(|it| !it.is_field && matches!(it.meaning, Meaning::Groups(_)))
     }
 
+    /// What the heading with this key is another name for, in words. `None` for a field.
+    pub(super) fn stands_for(&self, key: &str) -> Option<&'static str> {
+        let heading = self.find(key).filter(|it| !it.needs_copy());
+        match (key, heading.map(|it| &it.meaning)) {
+            ("id", _) | (_, Some(Meaning::Id)) => Some("a person's id"),
+            ("name", _) | (_, Some(Meaning::Name)) => Some("a person's name"),
+            ("groups", _) => Some("all of a person's groups"),
+            (_, Some(Meaning::Groups(_))) => Some("groups"),
+            (_, Some(Meaning::NamePart) | None) => None,
+        }
+    }
+
     /// Whether the heading has given anyone a group.
     pub(super) fn gives_groups(&self, heading: &str) -> bool {
         (self.find(heading)).is_some_and(|it| matches!(it.meaning, Meaning::Groups(_)))
@@ -256,7 +268,7 @@ impl Roles {
                 }
                 _ if heading.is_field || (is_own && !is_new) => {}
                 _ if is_copy || !is_new => drop(fields.remove(name)),
-                _ if is_own => {}
+                _ if is_own || self.is_move(after, &key, value) => {}
                 Meaning::Groups(_) => return refusal("the groups, so change those"),
                 // Someone who is added by hand need not have an address for her id.
                 _ if before.id.is_empty() || (value.contains('@') && !after.id.contains('@')) => {}

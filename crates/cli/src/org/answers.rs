@@ -32,7 +32,7 @@ pub struct Args {
 /// `lantern org rename`.
 #[derive(clap::Subcommand)]
 pub enum Rename {
-    /// Rename a group.
+    /// Rename a group. If another has the new name, the two become one, in scheduled alerts too.
     Group { old: String, new: String },
     /// Rename a field.
     Field { old: String, new: String },
@@ -102,8 +102,19 @@ pub fn describe(departures: &[Departure]) -> Vec<String> {
             0 => String::new(),
             count => format!(", which renames it for the other {count} too"),
         };
-        let renamed = (it.renamed_to.is_none())
-            .then(|| format!("  If it is renamed, add `--rename-{option} {old} {new}`{others}."));
+        let merged = match it
+            .candidates
+            .first()
+            .filter(|new| it.existing.contains(new))
+        {
+            Some(_) => format!(
+                " Others have {new} already, so the two would become one, in scheduled alerts too."
+            ),
+            None => String::new(),
+        };
+        let renamed = (it.renamed_to.is_none()).then(|| {
+            format!("  If it is renamed, add `--rename-{option} {old} {new}`{others}.{merged}")
+        });
         let alert = format!("  The alert is {}: {}", it.alert.id, it.alert.text);
         let left = "  If they have left it, add `--left`.".into();
         [format!("Question: {}.", it.text), alert, left]

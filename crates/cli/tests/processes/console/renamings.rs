@@ -50,6 +50,9 @@ fn a_command_is_told_how_to_answer() {
     ] {
         assert!(complaint.contains(words), "{complaint}");
     }
+    assert!(!complaint.contains("become one"));
+    let moved = her.complaint("add 1 --leave Landlords --group North");
+    assert!(moved.contains(r#"Others have "North" already"#), "{moved}");
     her.run(&format!("{change} --rename-group Landlords Owners"));
     assert_eq!(her.due("Strike"), "3");
     her.assert_merges("2", "{{Group}}", "Owners");
@@ -176,9 +179,83 @@ fn alerts_from_0_5_0_keep_out_whom_its_guesses_did() {
     assert!(sent.contains(r#""Landlords" as it was"#) && sent.contains(r#""Paid" as it was"#));
     her.run("rename group Landlords Owners");
     her.run("rename field Paid Dues");
+    her.run("rename field Rent Levy");
     assert_eq!(
         texts.map(|it| her.due(it)),
         ["45678", "123678", "1234578", "12378"]
     );
     assert!(!her.run("sent").contains("as it was"));
+}
+
+/// Release 0.5.0 kept out later members of the new group too, and newcomers who had the new field.
+#[test]
+fn alerts_from_0_5_0_keep_out_those_who_get_the_new_name_later() {
+    let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/renamed.backup");
+    let her = Organizer::restore(&backup);
+    let texts = ["Partly renamed", "Wholly renamed", "Emptied"];
+    assert_eq!(her.due("Emptied"), "345678");
+    her.run("add 8 --group Owners --group Wardens --field Levy=June");
+    assert_eq!(texts.map(|it| her.due(it)), ["4567", "12367", "34567"]);
+    assert!(her.complaint("add 8 --leave Wardens").contains("--left"));
+    her.run("rename group Stewards Wardens");
+    let sent = her.run("sent");
+    assert!(sent.contains("except the group Wardens.") && !sent.contains("Stewards"));
+}
+
+#[test]
+fn a_renaming_can_be_said_after_everyone_has_the_new_name() {
+    let her = Organizer::with_scheduled("--all --except-group Landlords");
+    her.import(&LIST.replace("Landlords", "Owners"), "--left")
+        .unwrap();
+    assert_eq!(her.due("Strike"), "123");
+    her.run("rename group Landlords Owners");
+    assert_eq!(her.due("Strike"), "3");
+}
+
+#[test]
+fn a_heading_for_the_name_or_groups_is_not_renamed_as_a_field() {
+    let her = Organizer::with_scheduled("--all");
+    her.run("send --at 2h --all --merge {{Name}}/{{Group}}");
+    let names = [
+        "Name Nombre",
+        "Group Block",
+        "Language Group",
+        "Language Groups",
+    ];
+    for names in names {
+        let complaint = her.complaint(&format!("rename field {names}"));
+        assert!(complaint.contains("stands for"), "{complaint}");
+    }
+    assert!(
+        her.complaint("rename value Name Ana Anna")
+            .contains("stands for")
+    );
+    assert!(her.run("sent").contains("{{Name}}/{{Group}}"));
+    her.import(
+        &LIST.replace("Group", "Block"),
+        "--groups Block --rename-field Group Block",
+    )
+    .unwrap();
+    assert!(her.run("sent").contains("{{Name}}/{{Block}}"));
+    her.assert_merges("3", "{{Block}}", "North");
+}
+
+#[test]
+fn a_value_under_a_heading_for_groups_is_renamed_as_its_group() {
+    let her = Organizer::with_scheduled("--all --only Group=North");
+    her.run("rename value Group North Upper");
+    her.assert_merges("3", "{{Group}}", "Upper");
+    assert_eq!(her.due("Strike"), "3");
+}
+
+#[test]
+fn a_group_that_was_made_by_hand_is_merged_once_she_says_so() {
+    let her = Organizer::with_scheduled("--all");
+    her.run("add 4 --name Di --group South --group Doubtful");
+    her.enrol("4");
+    assert!(her.complaint("add 4 --field Group=East").contains("groups"));
+    her.run("add 4 --field Group=South");
+    her.assert_merges("4", "{{Group}}", "South");
+    her.run("add 4 --leave South --group North");
+    her.assert_merges("4", "{{Group}}", "North");
 }

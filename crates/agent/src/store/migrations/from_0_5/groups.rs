@@ -1,5 +1,6 @@
 //! Release 0.5.0 guessed which groups and fields had been renamed. Each alert keeps out whom the last
-//! guess kept out, and loses what the guessing needed.
+//! guess kept out, and loses what the guessing needed. A scheduled one names a firm guess from now on, so that
+//! it holds for later members too, and the organizer can see and undo it.
 
 mod heirs;
 mod roster;
@@ -18,6 +19,7 @@ use heirs::{FormerFields, FormerGroups};
 use roster::Roster;
 
 const SCHEDULED: u32 = 0;
+const MOST_FILTERS: usize = 4;
 
 pub(super) type Id = String;
 pub(super) type People = RoaringBitmap;
@@ -83,19 +85,56 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
         false => Roster::default(),
     };
     rewrite(db, vault, ALERTS, |_, plain| {
-        let (old, rest) = postcard::take_from_bytes::<Old>(plain).ok()?;
+        let (mut old, rest) = postcard::take_from_bytes::<Old>(plain).ok()?;
         let left_out = match &old.head.to {
             To::Mix(mix) => [by_groups(&old, mix, &roster), by_fields(&old, mix, &roster)],
             _ => Default::default(),
         };
+        if old.head.state == SCHEDULED && !roster.may_be_half {
+            name_heirs(&mut old, &roster);
+        }
         let new = (old.head, left_out, old.missing_and_waits, old.series);
         Some([&postcard::to_stdvec(&new).ok()?, rest].concat())
     })
 }
 
+impl Mix {
+    fn except_keys(&self) -> BTreeSet<String> {
+        self.except_groups.iter().map(|it| group_key(it)).collect()
+    }
+}
+
+fn passes_blanks(filter: &&Filter) -> bool {
+    filter.1.iter().any(|it| value_key(it).is_empty())
+}
+
+/// It names none that would keep out someone whom the alert is for today.
+fn name_heirs(old: &mut Old, roster: &Roster) {
+    let To::Mix(mix) = &mut old.head.to else {
+        return;
+    };
+    let exempt = old.former_groups.exempt();
+    for heir in old.former_groups.heirs(roster, &mix.except_keys()) {
+        if heir.is_firm && roster.groups[heir.key].is_disjoint(&exempt) {
+            (mix.except_groups).push(roster.group_names[heir.key].clone());
+        }
+    }
+    let filter = |(field, values): &Filter| {
+        let heir = old.former_fields.heir(roster, &group_key(field))?;
+        let is_safe = roster.fields[heir].is_disjoint(&(&old.head.recipients | &exempt));
+        is_safe.then(|| (roster.field_names[heir].clone(), values.clone()))
+    };
+    let more = Vec::from_iter(mix.only.iter().filter(passes_blanks).filter_map(filter));
+    let room = MOST_FILTERS.saturating_sub(mix.only.len());
+    mix.only.extend(more.into_iter().take(room));
+}
+
 fn by_groups(old: &Old, mix: &Mix, roster: &Roster) -> ByName {
-    let keys = BTreeSet::from_iter(mix.except_groups.iter().map(|it| group_key(it)));
-    let mut left_out = old.former_groups.heirs(roster, &keys);
+    let (keys, mut left_out) = (mix.except_keys(), ByName::new());
+    for heir in old.former_groups.heirs(roster, &keys) {
+        let theirs = left_out.entry(heir.forebear.clone()).or_default();
+        *theirs |= &roster.groups[heir.key] - old.former_groups.exempt();
+    }
     let excepted = old.excepted.clone().unwrap_or_default();
     let named = People::from_iter(mix.except_people.iter().filter_map(|it| number(it)));
     // The row does not say which of its groups these were in.
@@ -116,7 +155,6 @@ fn by_groups(old: &Old, mix: &Mix, roster: &Roster) -> ByName {
 }
 
 fn by_fields(old: &Old, mix: &Mix, roster: &Roster) -> ByName {
-    let passes_blanks = |it: &&Filter| it.1.iter().any(|it| value_key(it).is_empty());
     let mut left_out = ByName::new();
     for (field, _) in mix.only.iter().filter(passes_blanks) {
         let key = group_key(field);

@@ -28,35 +28,48 @@ pub(super) struct FormerFields {
     failed: ByName,
 }
 
+/// A group that was taken for one that is left out.
+pub(super) struct Heir<'a> {
+    pub key: &'a String,
+    pub forebear: &'a String,
+    /// It has most of that group. Any other stopped being an heir once an outsider joined it.
+    pub is_firm: bool,
+}
+
 impl FormerGroups {
     /// Those whom the organizer added by name while a guess kept them out.
     pub fn exempt(&self) -> People {
         self.members.get(EXEMPT).cloned().unwrap_or_default()
     }
 
-    /// For each group that is left out, the members of its heirs.
-    pub fn heirs(&self, roster: &Roster, left_out: &BTreeSet<String>) -> ByName {
+    pub fn heirs<'a>(&'a self, roster: &'a Roster, left_out: &BTreeSet<String>) -> Vec<Heir<'a>> {
         let members = self.members.iter().filter(|it| it.0 != EXEMPT);
         let forebears = Vec::from_iter(members.map(|(key, people)| {
             let (all, stayed) = (people & &roster.present, roster.groups.get(key));
             let left = stayed.map_or_else(|| all.clone(), |it| &all - it);
             (key, left, stayed.map(|_| all.len()))
         }));
-        let mut heirs = ByName::new();
+        let mut heirs = Vec::new();
         let is_new = |key: &String| !self.names.contains(key) && !left_out.contains(key);
-        for (_, people) in roster.groups.iter().filter(|it| is_new(it.0)) {
+        for (key, people) in roster.groups.iter().filter(|it| is_new(it.0)) {
             let likeness =
                 |it: &People| (people.intersection_len(it) << 32) / people.union_len(it).max(1);
-            let forebears = forebears.iter().filter(|(_, left, lasting)| match lasting {
+            let is_firm = |left: &People, lasting: &Option<u64>| match lasting {
                 None => has_most_of(people, left),
-                Some(all) => {
-                    people.is_subset(left)
-                        || (has_most_of(left, people) && 2 * people.intersection_len(left) > *all)
-                }
+                Some(all) => has_most_of(left, people) && 2 * people.intersection_len(left) > *all,
+            };
+            let likest = forebears.iter().filter_map(|(forebear, left, lasting)| {
+                let is_firm = is_firm(left, lasting);
+                let rank = (likeness(left), left_out.contains(*forebear), *forebear);
+                (is_firm || (lasting.is_some() && people.is_subset(left)))
+                    .then_some((rank, is_firm))
             });
-            let likest = forebears.map(|it| (likeness(&it.1), left_out.contains(it.0), it.0));
-            if let Some((_, true, key)) = likest.max() {
-                *heirs.entry(key.clone()).or_default() |= people - self.exempt();
+            if let Some(((_, true, forebear), is_firm)) = likest.max() {
+                heirs.push(Heir {
+                    key,
+                    forebear,
+                    is_firm,
+                });
             }
         }
         heirs
@@ -80,6 +93,19 @@ impl FormerFields {
         }
         let is_most = 2 * blanked.len() > failed.intersection_len(&roster.present);
         (blanked, is_most)
+    }
+
+    /// The new field that most of those who had this one have, and nobody who has it still.
+    pub fn heir<'a>(&self, roster: &'a Roster, key: &str) -> Option<&'a String> {
+        let (had, blank) = (self.failed.get(key)? & &roster.present, roster.blank(key));
+        let new = roster.fields.iter().filter(|it| !self.names.contains(it.0));
+        let mut heirs = new.filter(|(_, have)| {
+            have.is_subset(&blank) && 2 * have.intersection_len(&had) > had.len()
+        });
+        heirs
+            .next()
+            .filter(|_| heirs.next().is_none())
+            .map(|it| it.0)
     }
 }
 

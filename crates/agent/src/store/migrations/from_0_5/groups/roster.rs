@@ -40,6 +40,9 @@ pub(super) struct Roster {
     pub groups: ByName,
     /// Who has a value of her own under each.
     pub fields: ByName,
+    /// One spelling of each group and of each field.
+    pub group_names: BTreeMap<String, String>,
+    pub field_names: BTreeMap<String, String>,
     /// A list of people was under way.
     pub may_be_half: bool,
     named: People,
@@ -69,12 +72,15 @@ impl Roster {
         self.present.insert(number);
         self.named.extend((!name.is_empty()).then_some(number));
         for group in groups {
-            let members = self.groups.entry(group_key(&group)).or_default();
-            members.insert(number);
+            let key = group_key(&group);
+            self.groups.entry(key.clone()).or_default().insert(number);
+            self.group_names.entry(key).or_insert(group);
         }
         for (field, value) in fields {
-            let filled = self.fields.entry(group_key(&field)).or_default();
+            let key = group_key(&field);
+            let filled = self.fields.entry(key.clone()).or_default();
             filled.extend((!value_key(&value).is_empty()).then_some(number));
+            self.field_names.entry(key).or_insert(field);
         }
     }
 
