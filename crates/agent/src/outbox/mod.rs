@@ -13,6 +13,7 @@ mod correction;
 mod corrections;
 mod doubts;
 pub mod express;
+mod filling;
 mod foresight;
 mod ids;
 pub mod inherited;
