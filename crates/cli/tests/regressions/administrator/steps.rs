@@ -147,12 +147,23 @@ fn the_units_admin_address_can_be_overridden() {
 #[test]
 #[should_panic(expected = "open bug: plan-after-deaths")]
 fn a_plan_does_not_take_a_majority_that_the_shard_still_has() {
-    let mut world = World::founded_with(3, "--buckets 1");
-    world.init_relay_of(3, "c0");
-    world.ok("fed replace-relay 0 r3/request.json --in 5");
-    world.ok("fed publish");
-    // The newcomer never starts. Relays 0 and 2 are a majority of the voters throughout.
-    world.kill("r1");
+    let dies_before_the_plan = |delay_s: u32| {
+        let mut world = World::founded_with(3, "--buckets 1");
+        world.init_relay_of(3, "c0");
+        world.ok(&format!(
+            "fed replace-relay 0 r3/request.json --in {delay_s}"
+        ));
+        world.ok("fed publish");
+        // The newcomer never starts. Relays 0 and 2 are a majority of the voters throughout.
+        world.kill("r1");
+        let plan = world.newest();
+        (plan.settings.round_at(now_ms()) < plan.activation).then_some(world)
+    };
+    // A slow machine needs more notice.
+    let world = [5, 20, 80]
+        .into_iter()
+        .find_map(dies_before_the_plan)
+        .unwrap();
     let activation = world.newest().activation;
     world.wait_for("its time", || {
         world.newest().settings.round_at(now_ms()) > activation
