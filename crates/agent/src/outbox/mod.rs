@@ -13,7 +13,6 @@ mod correction;
 mod corrections;
 mod doubts;
 pub mod express;
-mod filling;
 mod foresight;
 mod ids;
 pub mod inherited;

@@ -104,7 +104,7 @@ impl Stored {
 impl Checker<'_> {
     pub fn watched(&self) -> Result<Watched, Error> {
         let mut watched = Watched::default();
-        for number in &self.outbox.watching | self.outbox.filling.some() {
+        for number in &self.outbox.watching {
             let Some(alert) = unless_damaged(self.outbox.read(self.store, number))? else {
                 continue;
             };
@@ -117,7 +117,6 @@ impl Checker<'_> {
             for (field, values) in filters.chain(texts) {
                 (values.iter()).for_each(|it| watched.add_value(field, it, &naming));
             }
-            (alert.filled_fields()).for_each(|it| watched.add_value(it, "", &naming));
         }
         Ok(watched)
     }

@@ -12,7 +12,6 @@ use super::alert::State;
 use super::behind::Behind;
 use super::booked::{self, Booked, ClockSetting};
 use super::doubts::Doubts;
-use super::filling::Filling;
 use super::lately::Lately;
 use super::series::{self, Series, Version};
 use super::stored::Stored;
@@ -70,7 +69,6 @@ pub struct Outbox {
     pub merging: RoaringBitmap,
     /// The scheduled alerts that name a group or a field.
     pub(super) watching: RoaringBitmap,
-    pub filling: Filling,
     /// For each queued alert, those whose text cannot be made. They are tried again when the
     /// outbox is next queued.
     pub held: BTreeMap<u32, RoaringBitmap>,
@@ -203,7 +201,6 @@ impl Outbox {
         if alert.is_watching() {
             self.watching.insert(number);
         }
-        self.filling.add(number, alert);
         if !alert.waits.is_empty() {
             self.with_waits.insert(number);
         }
@@ -220,7 +217,6 @@ impl Outbox {
         self.undecided.remove(&(alert.send_ms, number));
         self.merging.remove(number);
         self.watching.remove(number);
-        self.filling.remove(number);
         self.with_waits.remove(number);
         self.unproved.remove(number);
     }
@@ -245,7 +241,6 @@ impl Outbox {
         self.expiries.clear();
         self.merging.clear();
         self.watching.clear();
-        self.filling = Filling::default();
         self.with_waits.clear();
         self.unproved.clear();
         (self.followed, self.unproved_followed) = (None, None);

@@ -90,9 +90,7 @@ impl Watched {
 
     pub fn add_value(&mut self, field: &str, value: &str, alert: &Arc<Naming>) {
         let watched = self.fields.entry(group_key(field)).or_default();
-        if watched.name.is_empty() {
-            field.clone_into(&mut watched.name);
-        }
+        field.clone_into(&mut watched.name);
         (watched.values.entry(value_key(value))).or_insert(alert.clone());
     }
 

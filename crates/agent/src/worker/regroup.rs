@@ -62,10 +62,6 @@ impl Worker {
             }
         })?;
         self.roster.renamings = all;
-        for (number, alert) in &alerts {
-            self.outbox.filling.remove(*number);
-            self.outbox.filling.add(*number, alert);
-        }
         Ok(())
     }
 

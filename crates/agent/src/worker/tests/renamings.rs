@@ -335,25 +335,6 @@ fn nobody_passes_as_blank_because_a_field_is_renamed() {
 }
 
 #[test]
-fn a_field_that_only_a_merged_text_names_is_asked_about() {
-    let draft = Draft {
-        merge: true,
-        ..to_all("{{id}} paid in {{ paid }}")
-    };
-    let (mut bench, id) = scheduled(described(&["Paid=May", "Paid=May"]), draft);
-    bench.import(described(&["Paid=June"]), json!([])).unwrap();
-    for (old, new) in [("paid", "Dues"), ("Dues", "Rent")] {
-        let change = || described(&[&format!("{new}=June")]);
-        let question = asked(bench.import(change(), json!([])));
-        assert_eq!(json!(question.about), json!({"field": old}));
-        let answers = json!([{"field": old, "renamed_to": new}]);
-        bench.import(change(), answers).unwrap();
-    }
-    assert_eq!(bench.reached(id, "0 paid in June"), "0");
-    bench.import(described(&["", ""]), json!([])).unwrap();
-}
-
-#[test]
 fn a_heading_that_gives_groups_follows_their_renaming() {
     let mut roles = crate::Roles::default();
     let given = Meaning::Groups(["a".into(), "b".into()].into());
