@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::rc::Rc;
 use std::task::Poll;
 
-use lantern_protocol::{CertifiedPage, Directories, RelayEntry, RelayId};
+use lantern_protocol::{CertifiedPage, Directories, RelayEntry, RelayId, Round};
 
 use super::clock::Clock;
 use crate::buffered::{BufferedConnection, Lead};
@@ -25,6 +25,9 @@ const RACE_MS: u64 = 30_000;
 /// Long enough to bridge two stalls with one page between. Each takes a relay's room for a phone.
 const SPARE_MS: u64 = 8000;
 const MAX_SPARES: usize = 4;
+/// How long a relay's former address is still tried, so that a mistyped one strands nobody. Later it may be
+/// a stranger's, and a browser, which pins no key, would tell her its bucket.
+const FORMER_ADDRESS_MS: u64 = 7 * 86_400_000;
 
 /// A request fails at `at_ms`, unless bytes are still coming. Those put it off only so far, or a
 /// server could hold the phone with one now and then.
@@ -42,6 +45,8 @@ pub(super) struct Connections {
     network: Box<dyn Network>,
     clock: Rc<Clock>,
     pub deadline: Deadline,
+    /// Pages have shown that it has come.
+    pub reached: Round,
     /// The dialogue's is last. There may be one more, to a second opinion.
     open: Vec<(Source, BufferedConnection)>,
     /// Idle ones, each with the time at which it is closed.
@@ -58,11 +63,12 @@ pub(super) struct Connections {
 }
 
 impl Connections {
-    pub fn new(network: Box<dyn Network>, clock: Rc<Clock>) -> Self {
+    pub fn new(network: Box<dyn Network>, clock: Rc<Clock>, reached: Round) -> Self {
         Self {
             network,
             clock,
             deadline: Deadline::default(),
+            reached,
             open: Vec::new(),
             spares: Vec::new(),
             patience_ms: LEAST_PATIENCE_MS,
@@ -165,7 +171,7 @@ impl Connections {
         let relay = match source {
             Source::Cache => None,
             Source::Relay(id) => {
-                let entries = listings(directories, id, self.clock.now_ms.get());
+                let entries = listings(directories, id, self.clock.now_ms.get(), self.reached);
                 let unanswered = self.unanswered.get(&source).copied().unwrap_or(0);
                 entries.iter().copied().cycle().nth(unanswered % 2)
             }
@@ -279,9 +285,20 @@ impl Deadline {
 
 /// The relay as it is listed now, and then under other addresses. A wrong clock may pick the wrong
 /// one first, so a phone that gets no answer tries the second too.
-fn listings(directories: &Directories, id: RelayId, now_ms: u64) -> Vec<&RelayEntry> {
+fn listings(
+    directories: &Directories,
+    id: RelayId,
+    now_ms: u64,
+    reached: Round,
+) -> Vec<&RelayEntry> {
+    let reached_ms = directories.latest().settings.round_start_ms(reached);
+    let oldest = directories.at_time(reached_ms.saturating_sub(FORMER_ADDRESS_MS));
     let versions = (directories.current_and_coming(now_ms)).chain(directories.iter().rev());
-    let mut entries: Vec<_> = versions.filter_map(|version| version.relay(id)).collect();
+    let recent = versions.filter(|it| it.version >= oldest.version);
+    let mut entries: Vec<_> = recent.filter_map(|version| version.relay(id)).collect();
     entries.dedup_by_key(|entry| (&entry.public_address, &entry.web_address));
+    if entries.is_empty() {
+        entries.extend(directories.iter().rev().find_map(|it| it.relay(id)));
+    }
     entries
 }

@@ -106,6 +106,7 @@ impl Reading {
             Some(_) if !start.has_lookback => with_lookback(cursor),
             _ => cursor,
         });
+        let reached = start.cursor.map_or(Round(0), |it| it.round);
         let needed_from = cursor.map_or(0, |it| it.next.0);
         let cursor = cursor.map(|it| match start.goes_back {
             true => Cursor::well_before(it.next),
@@ -114,7 +115,7 @@ impl Reading {
         Self {
             age_ms: start.age_ms,
             began_ms: clock.now_ms.get(),
-            connections: Connections::new(resources.network, clock.clone()),
+            connections: Connections::new(resources.network, clock.clone(), reached),
             clock,
             reports,
             pool: resources.pool,
@@ -494,7 +495,7 @@ impl Reading {
         if (self.newest).is_some_and(|newest| newest.number >= header.number) {
             return;
         }
-        self.newest = Some(*header);
+        (self.newest, self.connections.reached) = (Some(*header), header.round);
         let now_ms = self.now_ms();
         (self.opinions.iter_mut()).for_each(|it| it.add((*header, now_ms)));
         let on_time = self.timetable.saw_page(self.schedule(header), now_ms);

@@ -9,7 +9,9 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::Trial;
+use super::faults::{Fault, FaultPeriod};
 use super::network::{Request, Simulated};
+use super::too_old::later_file;
 use super::world::{BEGINS_MS, ORDINARY, World};
 use crate::{AlertId, Clocks, Error, Event, KeeperHalf, ReaderHalf};
 
@@ -30,6 +32,7 @@ struct Browser {
     /// When the keeper gets no turn.
     busy_ms: Range<u64>,
     is_full: bool,
+    later_file: Option<bytes::Bytes>,
     shown: Vec<AlertId>,
     requests: Vec<Request>,
     went_back: usize,
@@ -48,6 +51,7 @@ impl Browser {
             false => self.open().unwrap(),
         };
         let wires = Rc::new(RefCell::new(Trial::new(world, 0).wires(world, open_ms.end)));
+        wires.borrow_mut().replicas.later_file = self.later_file.clone();
         let begin = |start: Vec<u8>| {
             let (network, rng) = (Simulated(wires.clone()), StdRng::seed_from_u64(0));
             ReaderHalf::new(&start, Box::new(network), Box::new(rng), NOW_MS.get())
@@ -178,4 +182,68 @@ fn no_lost_row_and_no_other_format_passes_for_a_whole_store() {
     }
     let later = KeeperHalf::open(KeeperHalf::FORMAT + 1, browser.rows, CLOCKS);
     assert!(matches!(later, Err(Error::UnknownFormat(_))));
+}
+
+#[test]
+fn a_former_web_address_is_tried_for_a_week_and_never_afterwards() {
+    for (days, is_tried) in [(6, true), (8, false)] {
+        let mut world = World::new(1, |_| {});
+        for address in ["https://former.example", "https://present.example"] {
+            world.amend(|next| {
+                (next.relays.iter_mut()).for_each(|it| it.web_address = Some(address.into()))
+            });
+            world.publish(5);
+        }
+        let settings = &world.directories.latest().settings;
+        world.round = settings.round_at(world.now_ms() + days * 86_400_000);
+        let began_ms = world.now_ms();
+        world.publish(20);
+        let (mut trial, now_ms) = (Trial::new(&world, 0), world.now_ms());
+        trial.run(&world, began_ms..now_ms, 0);
+        trial.periods =
+            Vec::from_iter(
+                world
+                    .directories
+                    .latest()
+                    .relays
+                    .iter()
+                    .map(|it| FaultPeriod {
+                        relay: it.id,
+                        during: now_ms..u64::MAX,
+                        fault: Fault::Dead,
+                    }),
+            );
+        // A slow clock must not bring it back.
+        for ahead_ms in [0, -10 * 86_400_000] {
+            trial.link.web_addresses.clear();
+            trial.phone_ahead_ms = ahead_ms;
+            trial.run(&world, now_ms..now_ms + 60_000, 0);
+            let tried = |name| trial.link.web_addresses.iter().any(|it| it.contains(name));
+            assert!(tried("present") || is_tried, "{days} days, {ahead_ms} ms");
+            assert!(
+                ahead_ms < 0 && is_tried || tried("former") == is_tried,
+                "{days} days, {ahead_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_app_that_is_too_old_says_so_when_opened_again_and_loses_nothing() {
+    let (mut world, mut browser) = (World::new(1, |_| {}), Browser::default());
+    world.publish(40);
+    world.amend(|_| {});
+    let sent = world.send(ORDINARY);
+    world.publish(60);
+    browser.later_file = Some(later_file(&world.local.federation));
+    let running = browser.run(&world, BEGINS_MS..world.now_ms());
+    for status in [running.status(), browser.open().unwrap().status()] {
+        assert!(status.too_old && status.cut_off);
+    }
+    let upgraded_ms = world.now_ms();
+    world.publish(20);
+    browser.later_file = None;
+    let status = browser.run(&world, upgraded_ms..world.now_ms()).status();
+    assert!(!status.too_old && !status.cut_off);
+    assert_eq!(browser.shown, [sent]);
 }

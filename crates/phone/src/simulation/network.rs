@@ -43,6 +43,8 @@ pub struct Link {
     pub senders: Vec<(u64, RelayId)>,
     /// When each connection was opened, and to whom.
     pub dials: Vec<(u64, RelayId)>,
+    /// Where a browser would have opened them.
+    pub web_addresses: Vec<String>,
     /// If it is `Some`, the dials for heads in the second after the first page are counted here instead.
     /// They ask for opinions of the time.
     pub opinions: Option<usize>,
@@ -88,6 +90,7 @@ struct Wire {
 impl Network for Simulated {
     fn dial(&mut self, relay: Option<&RelayEntry>) -> Box<dyn Connection> {
         let wires = &mut *self.0.borrow_mut();
+        (wires.link.web_addresses).extend(relay.and_then(|it| it.web_address.clone()));
         let relay = relay.map(|it| it.id).or(wires.link.cache).unwrap();
         wires.link.dials.push((wires.now_ms, relay));
         Box::new(Wire {

@@ -9,6 +9,13 @@ use super::{Trial, at};
 use crate::store::Store;
 use crate::{Event, Light, Reads};
 
+pub fn later_file(signer: &Identity) -> bytes::Bytes {
+    let json = r#"{"version":2,"settings":{"record_format":9}}"#;
+    let signature = signer.sign("lantern directory", json.as_bytes());
+    let digits = String::from_iter(signature.0.map(|byte| format!("{byte:02x}")));
+    format!("lantern-directory-2 {digits}\n{json}\n").into()
+}
+
 /// An alert goes under version 2, of which relays serve a file in format 9 that `signer` has signed.
 fn meet_later_format(reads: Reads, signer: impl Fn(&World) -> &Identity) -> (World, Trial) {
     let mut world = World::new(1, |_| {});
@@ -16,12 +23,9 @@ fn meet_later_format(reads: Reads, signer: impl Fn(&World) -> &Identity) -> (Wor
     world.amend(|_| {});
     world.send(ORDINARY);
     world.publish(60);
-    let json = r#"{"version":2,"settings":{"record_format":9}}"#;
-    let signature = signer(&world).sign("lantern directory", json.as_bytes());
-    let digits = String::from_iter(signature.0.map(|byte| format!("{byte:02x}")));
     let mut trial = Trial::new(&world, 0);
     trial.reads = reads;
-    trial.later_file = Some(format!("lantern-directory-2 {digits}\n{json}\n").into());
+    trial.later_file = Some(later_file(signer(&world)));
     trial.run(&world, BEGINS_MS..world.now_ms(), 0);
     (world, trial)
 }
