@@ -12,6 +12,7 @@ import {
   confirm,
   inspect,
   newPhone,
+  notified,
   press,
   replyCode,
   see,
@@ -33,12 +34,8 @@ const requests = [];
 phone.on("request", (it) => requests.push(it.url()));
 let link = "";
 
-const notified = () =>
-  page.evaluate(async () =>
-    (await (await navigator.serviceWorker.ready).getNotifications()).map((it) => it.body),
-  );
 /** @param {string} text */
-const isNotified = async (text) => (await notified()).some((it) => it.includes(text));
+const isNotified = async (text) => (await notified(page)).includes(text);
 
 step("the first load is under 1.5 MB compressed", async () => {
   const folder = join(REPOSITORY, "dist/app");
@@ -196,8 +193,18 @@ step("a second person on the phone is asked who she is, and alerts then say whom
   await card(page, "For the second").getByText("ليلى حداد").waitFor();
 });
 
-step("she is told when she is no longer enrolled, and leaving gives a code that opts her out", async () => {
+step("she is told of an ended enrolment unless she says that it was hers, and can opt out", async () => {
   await org("remove", "8");
+  await status(page, "no longer enrolled here");
+  await press(page, /^Who is this.*Inés/);
+  await inspect(page, "identify");
+  await confirm(page, "The same person as");
+  await status(page, "Up to date");
+  await page.reload();
+  await status(page, "Up to date");
+  await inspect(page, "one-person");
+  await press(page, /^Who is this.*Inés/);
+  await confirm(page, "Someone else");
   await status(page, "no longer enrolled here");
   await page
     .locator("#organizer-list")

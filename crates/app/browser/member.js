@@ -6,7 +6,7 @@ import { delimiter, join } from "node:path";
 import { test } from "node:test";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
-import { TIMEOUT_MS } from "./federation.js";
+import { TIMEOUT_MS, until } from "./federation.js";
 
 /** @import {Browser, BrowserContextOptions, Page} from "playwright-core" */
 
@@ -56,6 +56,16 @@ export const card = (page, text) =>
   page.locator("#alerts li", { has: page.locator(".message", { hasText: text }) });
 /** @param {Page} page */
 export const texts = (page) => page.locator("#alerts .message").allTextContents();
+/** The titles and bodies of its notifications. @param {Page} page */
+export const notified = (page) =>
+  page.evaluate(async () =>
+    (await (await navigator.serviceWorker.ready).getNotifications())
+      .map((it) => `${it.title} ${it.body}`)
+      .join(),
+  );
+/** @param {Page} page @param {string} name */
+export const workerOf = (page, name) =>
+  until(name, () => page.workers().find((it) => it.url().endsWith(name)));
 /** @param {Page} page */
 export const replyCode = (page) => page.locator("#reply-list code").innerText();
 

@@ -69,6 +69,12 @@ enum Change {
         organizer: OrganizerId,
         enrolment: Option<u32>,
     },
+    Identify {
+        organizer: OrganizerId,
+        enrolment: u32,
+        #[serde(rename = "sameAs")]
+        same_as: u32,
+    },
     Delete {
         ids: Vec<AlertId>,
     },
@@ -180,12 +186,8 @@ impl Keeper {
         json!(candidates.unwrap_or_default()).to_string()
     }
 
-    /// `same_as` is her answer: an enrolment's number, or 0 for someone else.
     pub fn join(&mut self, joining: &Joining, same_as: Option<u32>) -> Result<(), JsError> {
-        let who = same_as.map(|enrolment| match enrolment {
-            0 => Who::SomeoneElse,
-            _ => Who::SameAs { enrolment },
-        });
+        let who = same_as.map(who);
         let rng = &mut rand::rng();
         let directories =
             (joining.directories.as_ref()).ok_or_else(|| fault(Error::NoDirectory))?;
@@ -209,6 +211,11 @@ impl Keeper {
                 organizer,
                 enrolment,
             } => phone.leave(organizer, enrolment).map(drop),
+            Change::Identify {
+                organizer,
+                enrolment,
+                same_as,
+            } => phone.identify(organizer, enrolment, who(same_as)),
             Change::Delete { ids } => phone.delete(&ids).map(drop),
             Change::Prefer {
                 muted,
@@ -281,6 +288,14 @@ impl Joining {
     }
 }
 
+/// Her answer is an enrolment's number, or 0 for someone else.
+fn who(same_as: u32) -> Who {
+    match same_as {
+        0 => Who::SomeoneElse,
+        enrolment => Who::SameAs { enrolment },
+    }
+}
+
 /// What may raise a notification. The status has all else.
 fn news(event: Event) -> Option<Value> {
     Some(match event {
@@ -294,6 +309,7 @@ fn news(event: Event) -> Option<Value> {
         Event::Revoked { organizer_name, .. } | Event::Unreadable { organizer_name, .. } => {
             json!({ "is": "unreachable", "organizer": organizer_name })
         }
+        Event::TooOld => json!({ "is": "tooOld" }),
         Event::CutOff => json!({ "is": "cutOff" }),
         Event::Current => json!({ "is": "current" }),
         _ => return None,

@@ -71,15 +71,23 @@ export const button = (id, label, subject, work) =>
 /** @param {string} text */
 export const announce = (text) => $("p", "announcer").replaceChildren(text);
 
-/** @param {string} title @param {string} text @param {string} yes @returns {Promise<boolean>} */
-export function confirmed(title, text, yes) {
+/** Resolves to the index of her answer, or to nothing if she goes back.
+ * @param {string} title @param {string} text @param {string[]} answers @returns {Promise<number | undefined>} */
+export function choice(title, text, answers) {
   const dialog = $("dialog", "confirm");
   $("h2", "confirm-title").textContent = title;
   $("p", "confirm-text").textContent = text;
-  $("button", "confirm-yes").textContent = yes;
+  const className = answers.length === 1 ? "primary" : "";
+  $("div", "confirm-answers").replaceChildren(
+    make("button", { value: "" }, words.goBack),
+    ...answers.map((label, index) => make("button", { value: String(index), className }, label)),
+  );
   dialog.returnValue = "";
   dialog.showModal();
   return new Promise((resolve) => {
-    dialog.onclose = () => resolve(dialog.returnValue === "yes");
+    dialog.onclose = () => resolve(dialog.returnValue ? Number(dialog.returnValue) : undefined);
   });
 }
+
+/** @param {string} title @param {string} text @param {string} yes */
+export const confirmed = async (title, text, yes) => (await choice(title, text, [yes])) === 0;

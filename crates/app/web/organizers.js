@@ -1,7 +1,7 @@
 // Her organizers, and the codes that she has yet to hand to them.
 
 import { ask } from "./connection.js";
-import { $, announce, button, confirmed, fill, make } from "./dom.js";
+import { $, announce, button, choice, confirmed, fill, make } from "./dom.js";
 import { warnings } from "./status.js";
 import { own, personOf, words } from "./words.js";
 
@@ -33,6 +33,27 @@ function leaveButton({ id, name }, only) {
   return button(`leave-${id}-${only?.number ?? "all"}`, words.leave, whose, leave);
 }
 
+/** Lets her change her answer to "Whom is this invitation for?".
+ * @param {Organizer} organizer @param {Enrolment} enrolment */
+function identifyButton({ id, enrolments }, enrolment) {
+  const others = enrolments.filter((it) => it !== enrolment);
+  // Each person by her latest enrolment.
+  const people = [...new Map(others.map((it) => [it.same_as ?? it.number, it])).values()];
+  async function identify() {
+    const answers = [...people.map((it) => words.sameAs(personOf(it))), words.someoneElse];
+    const index = await choice(words.identifyTitle(personOf(enrolment)), words.identifyText, answers);
+    if (index === undefined) return;
+    await ask({
+      do: "identify",
+      organizer: id,
+      enrolment: enrolment.number,
+      sameAs: people[index]?.number ?? 0,
+    });
+  }
+  const name = ["identify", id, enrolment.number, ...people.map((it) => `${it.number}${personOf(it)}`)];
+  return button(encodeURIComponent(name.join("-")), words.identify, personOf(enrolment), identify);
+}
+
 /** @param {Organizer} organizer */
 function card(organizer) {
   const { id, name, standing, superseded, left } = organizer;
@@ -43,9 +64,17 @@ function card(organizer) {
   const person = (it) =>
     make(
       "div",
-      { className: "row apart" },
+      { className: "stack" },
       make("p", {}, `${personOf(it)}: ${words.states[it.state]}`),
-      enrolments.length > 1 && leaveButton(organizer, it),
+      ...organizer.enrolments
+        .filter((other) => other.number === it.same_as)
+        .map((first) => make("p", { className: "hint" }, words.sameAs(personOf(first)))),
+      make(
+        "div",
+        { className: "row" },
+        organizer.enrolments.length > 1 && identifyButton(organizer, it),
+        enrolments.length > 1 && leaveButton(organizer, it),
+      ),
     );
   return make(
     "li",

@@ -26,6 +26,8 @@ interface Alert {
 interface Enrolment {
   number: number;
   person: string | null;
+  /** The first enrolment that is for the same person, unless this is the first. */
+  same_as: number | null;
   state: "waiting" | "unconfirmed" | "enrolled" | "removed" | "replaced";
 }
 
@@ -96,7 +98,7 @@ type News =
   | { is: "alert"; alert: Alert }
   | { is: "enrolment"; organizer: string; enrolment: Enrolment }
   | { is: "unreachable"; organizer: string }
-  | { is: "silent" | "cutOff" | "current" };
+  | { is: "silent" | "tooOld" | "cutOff" | "current" };
 
 type Command =
   | { do: "show" }
@@ -106,6 +108,7 @@ type Command =
   | { do: "join"; text: string; sameAs?: number }
   | { do: "block"; organizer: number; blocked: boolean }
   | { do: "leave"; organizer: number; enrolment?: number }
+  | { do: "identify"; organizer: number; enrolment: number; sameAs: number }
   | { do: "delete"; ids: string[] }
   | ({ do: "prefer" } & Preferences);
 
@@ -113,9 +116,14 @@ type FromKeeper =
   | { is: "view"; view: View }
   | { is: "inbox"; inbox: Alert[] }
   | { is: "erased" }
+  | { is: "alive" }
   | { is: "answer"; id: string; value?: unknown; error?: string };
 
-type ToOwnTab = { is: "ready" } | { is: "ended"; error?: unknown } | { is: "news"; news: News[] };
+type ToOwnTab =
+  | { is: "ready" }
+  | { is: "ended"; error?: unknown }
+  | { is: "news"; news: News[] }
+  | { is: "standing"; alerts: Alert[] };
 
 type ToReader =
   | { do: "begin"; run: number; start: Uint8Array; module: WebAssembly.Module }

@@ -135,6 +135,13 @@ export const en = {
     removed: "no longer enrolled",
     replaced: "moved to a newer enrolment",
   },
+  identify: "Who is this?",
+  /** @type {One} */
+  identifyTitle: (person) => `Who is ${person}?`,
+  identifyText: "One person gets each alert once, and no warning about an old enrolment while another works.",
+  /** @type {One} */
+  sameAs: (person) => `The same person as ${person}`,
+  someoneElse: "Someone else",
   block: "Block",
   unblock: "Unblock",
   blocked: "Blocked. Alerts sent meanwhile are skipped for good, and the organizer cannot tell.",

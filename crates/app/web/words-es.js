@@ -116,6 +116,12 @@ export const es = {
     removed: "inscripción terminada",
     replaced: "pasó a una inscripción más reciente",
   },
+  identify: "¿Quién es?",
+  identifyTitle: (person) => `¿Quién es ${person}?`,
+  identifyText:
+    "Una persona recibe cada alerta una vez, y ningún aviso por una inscripción antigua mientras otra funcione.",
+  sameAs: (person) => `La misma persona que ${person}`,
+  someoneElse: "Otra persona",
   block: "Bloquear",
   unblock: "Desbloquear",
   blocked:

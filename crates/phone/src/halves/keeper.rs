@@ -214,6 +214,11 @@ impl KeeperHalf {
             .filter_map(|it| Some((it.number, &it.answer.as_ref()?.1)))
     }
 
+    /// As [`crate::Phone::identify`].
+    pub fn identify(&mut self, id: OrganizerId, enrolment: u32, who: Who) -> Result<(), Error> {
+        self.change(|state| state.member.identify(id, enrolment, who))
+    }
+
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
         self.change(|state| state.member.leave(organizer, only))
     }
