@@ -54,5 +54,15 @@ So the store names its owner, and each transaction checks.
 
 The tests were to hand nginx its listening sockets, so that no port could be taken meanwhile. It announced that it had inherited them and refused every connection. The cause was not found. They now start it again on other ports.
 
-Twins that compare two browsers' requests were not built: each draws its own relays and meets its own delays, so the comparison would fail now and then.
-A browser test shows instead that an alert sends the reader nothing, and a seeded test compares twins of the two halves request by request.
+Two browsers draw their own relays and meet their own delays, so a comparison of all their requests would fail now and then. Browser twins compare only where they begin again
+after being closed on an alert. Another browser test shows that an alert sends the reader nothing, and a seeded test compares twins of the two halves request by request.
+
+Five things looked right and were not:
+
+| What was built | What happened | Now |
+| --- | --- | --- |
+| Opening the store wrote its owner | Under a real quota the app did not start. The first test had broken `put` only in a running keeper | Each write needs the stamp of the last, so opening may fail to write |
+| The keeper's views were its sign of life | A slow write of an alert silenced them, and 8 s later relays saw a new reader | A beat that waits for nothing |
+| An alert was announced once the tab had been sent it | A tab that died then never notified | The tab answers once the browser has the notification |
+| Every tab took back notifications that its inbox lacked | A late inbox took back a new one | Only the tab that raises them does |
+| A phone tried a relay's former address when the present one was silent | It did so for ever, and a browser pins no key, so the name's next owner would learn buckets | For a week, by the pages' time. Never trying it would strand every browser after one mistyped directory |

@@ -5,10 +5,20 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after } from "node:test";
 import { startFederation, until } from "./federation.js";
-import { startFront } from "./fronts.js";
-import { card, enrol, inspect, newPhone, press, see, startBrowser, status, step, texts } from "./member.js";
-
-/** @import {Page} from "playwright-core" */
+import { listFronts, startFront } from "./fronts.js";
+import {
+  card,
+  enrol,
+  inspect,
+  newPhone,
+  press,
+  see,
+  startBrowser,
+  status,
+  step,
+  texts,
+  workerOf,
+} from "./member.js";
 
 const browser = await startBrowser();
 const federation = await startFederation();
@@ -24,11 +34,9 @@ const send = (text) => federation.send("you", text);
 function allBecome(mode) {
   for (const front of fronts) front.become(mode);
 }
-/** @param {Page} tab @param {string} name */
-const workerOf = (tab, name) => until(name, () => tab.workers().find((it) => it.url().endsWith(name)));
 
 step("she joins from the link that the demo prints", async () => {
-  await federation.setWebAddresses(fronts.map((it) => it.address));
+  await listFronts(fronts, federation.setWebAddresses);
   await enrol(page, federation.link, federation.org);
 });
 

@@ -5,6 +5,13 @@ import { createServer, get } from "node:http";
 
 /** @typedef {"sound" | "dead" | "lying"} Mode */
 
+/** Lists each twice, since a phone that gets no answer also tries a relay's former address.
+ * @param {{address: string}[]} fronts @param {(addresses: string[]) => Promise<void>} setWebAddresses */
+export async function listFronts(fronts, setWebAddresses) {
+  await setWebAddresses(fronts.map((it) => it.address.replace("127.0.0.1", "localhost")));
+  await setWebAddresses(fronts.map((it) => it.address));
+}
+
 /** @param {string} relay its web address */
 export async function startFront(relay) {
   /** @type {Mode} */

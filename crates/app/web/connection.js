@@ -27,8 +27,8 @@ export function ask(command) {
 /** Nobody waits for the answer. @param {Command} command */
 const hint = (command) => tabs.postMessage({ id: "hint", command });
 
-/** @param {(message: FromKeeper | ToOwnTab) => void} hear */
-export function connect(hear) {
+/** @param {(message: FromKeeper | ToOwnTab) => void} hear @param {(news: News[]) => Promise<unknown>} raise */
+export function connect(hear, raise) {
   /** @type {Worker | undefined} */
   let worker;
   let [isReady, silentS, keeper, restartMs] = [false, 0, "", RESTART_MS];
@@ -48,7 +48,8 @@ export function connect(hear) {
         own.terminate();
         setTimeout(() => worker === own && start(false), restartMs);
       }
-      hear(message);
+      if (message.is === "news") raise(message.news).then(() => own.postMessage("raised"));
+      else hear(message);
     };
     own.onmessage = ({ data }) => onMessage(data);
     own.onerror = (event) => onMessage({ is: "ended", error: event.message ?? "the keeper did not load" });
@@ -68,6 +69,7 @@ export function connect(hear) {
       keeper = from;
       hint({ do: "show" });
     }
+    if (data.is === "alive") return;
     if (data.is !== "answer") return hear(data);
     const asker = waiting.get(data.id);
     waiting.delete(data.id);

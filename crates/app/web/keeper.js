@@ -3,7 +3,7 @@
 import { wallMs } from "./clocks.js";
 import { initSync, Keeper } from "./core.js";
 import { ANONYMOUS } from "./line.js";
-import { NotOwner, Storage } from "./storage.js";
+import { Storage } from "./storage.js";
 
 const NAME = `lantern ${new URL(".", location.href).pathname}`;
 const WORKER = crypto.randomUUID();
@@ -56,6 +56,8 @@ class Run {
   /** All that changes the keeper takes its turn here. @type {Promise<unknown>} */
   turns = Promise.resolve();
   isDue = false;
+  /** How many messages with news the tab has yet to raise. */
+  unraised = 0;
 
   /** @param {Storage} storage @param {WebAssembly.Module} module */
   constructor(storage, module) {
@@ -115,25 +117,27 @@ class Run {
     const back = this.keeper.goBack();
     if (back) this.tellReader({ do: "goBack", run: this.readerRun, start: back });
     await this.store();
-    this.show(isChanged || news.length > 0);
-    if (news.length > 0) tellOwn({ is: "news", news });
-    if (news.some((it) => it.is === "alert" || it.is === "silent")) {
-      this.keeper.announced();
-      await this.store();
+    if (news.length > 0) {
+      this.unraised += 1;
+      tellOwn({ is: "news", news });
     }
+    this.show(isChanged || news.length > 0);
     if (this.keeper.isBehind) this.wake();
+  }
+
+  /** Until this is stored, the next keeper announces the same alerts. */
+  async noteRaised() {
+    this.unraised -= 1;
+    if (this.unraised > 0) return;
+    this.keeper.announced();
+    await this.store();
   }
 
   async store() {
     if (!this.keeper.beginWrite()) return;
     const head = { format: Keeper.format(), usage: this.usage };
-    const failure = await this.storage
-      .write(head, (rows) => this.keeper.write(rows))
-      .catch((error) => {
-        if (error instanceof NotOwner) throw error;
-        return String(error);
-      });
-    this.keeper.written(failure ?? undefined);
+    const failure = await this.storage.write(head, (rows) => this.keeper.write(rows));
+    this.keeper.written(failure);
     this.cannotStore = Boolean(failure);
   }
 
@@ -143,7 +147,12 @@ class Run {
     // The inbox goes first, so that no tab says "up to date" above an old one.
     if (isChanged || nowMs > told.inboxMs + INBOX_REVIEW_MS) {
       const inbox = this.keeper.inbox();
-      if (inbox !== told.inbox) tell({ is: "inbox", inbox: JSON.parse(inbox) });
+      if (inbox !== told.inbox) {
+        /** @type {Alert[]} */
+        const alerts = JSON.parse(inbox);
+        tell({ is: "inbox", inbox: alerts });
+        tellOwn({ is: "standing", alerts: alerts.filter((it) => !it.corrected_by) });
+      }
       Object.assign(told, { inbox, inboxMs: nowMs });
     }
     if (isChanged || nowMs > told.beatMs + BEAT_MS / 2) {
@@ -184,20 +193,29 @@ class Run {
   }
 
   async erase() {
-    await this.storage.write({}, (rows) => rows.clear());
+    await this.storage.erase();
     tell({ is: "erased" });
     end();
   }
 }
 
 /** @param {WebAssembly.Module} module */
-async function keep(module) {
+async function begin(module) {
   const run = new Run(await Storage.open(NAME, () => end()), module);
   await run.load();
+  return run;
+}
+
+/** @param {WebAssembly.Module} module */
+async function keep(module) {
+  // Else a slow disk would pass for a frozen tab, and relays would see a new reader after an alert.
+  setInterval(() => tell({ is: "alive" }), BEAT_MS);
+  const begun = begin(module);
   /** @param {MessageEvent<{id?: string, command: Command}>} message */
   tabs.onmessage = ({ data: { id, command } }) => {
     if (!id || !command) return;
-    run.obey(command).then(
+    const obeyed = begun.then((run) => run.obey(command));
+    obeyed.then(
       (value) => tell({ is: "answer", id, value }),
       (error) => {
         tell({ is: "answer", id, error: error.message });
@@ -205,6 +223,9 @@ async function keep(module) {
       },
     );
   };
+  const run = await begun;
+  // All that the tab says from now on is that it has raised some news.
+  self.onmessage = () => run.inTurn(() => run.noteRaised()).catch(end);
   await run.inTurn(() => run.step(true));
   setInterval(() => run.wake(), BEAT_MS);
   // The lock is held until the worker ends.

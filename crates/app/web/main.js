@@ -4,7 +4,7 @@ import { connect, NAME, script } from "./connection.js";
 import { $, act } from "./dom.js";
 import { showInbox } from "./inbox.js";
 import { considerLink, isJoining, showOffer } from "./joining.js";
-import { followInbox, raise, showPermission, tellOfEviction, withdrawAll } from "./notices.js";
+import * as notices from "./notices.js";
 import { showOrganizers } from "./organizers.js";
 import { showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
@@ -22,7 +22,7 @@ let [hadPhone, hasInbox] = [localStorage.getItem(HAD_PHONE) !== null, false];
 function show() {
   const phone = view?.phone;
   showStatus(hasInbox ? view : undefined, failure, hadPhone);
-  showPermission(Boolean(phone));
+  notices.showPermission(Boolean(phone));
   $("div", "standing").hidden = isJoining() && !phone && !hadPhone && !failure;
   for (const id of ["inbox", "organizers"]) $("section", id).hidden = !phone || !hasInbox;
   $("form", "settings").hidden = !phone;
@@ -40,7 +40,8 @@ function hear(message) {
     const isFirst = !view;
     if (message.view.phone?.status.too_old && !view?.phone?.status.too_old)
       navigator.serviceWorker?.ready.then((it) => it.update()).catch(reportError);
-    if (view?.phone && !message.view.phone && hadPhone) tellOfEviction();
+    if (view?.phone && !message.view.phone && hadPhone) notices.tellOfEviction();
+    if (isFirst || failure) notices.withdrawStop();
     [view, failure] = [message.view, undefined];
     if (isFirst) considerLink();
     if (view.phone && !hadPhone) {
@@ -50,15 +51,16 @@ function hear(message) {
   } else if (message.is === "inbox") {
     hasInbox = true;
     showInbox(message.inbox);
-    followInbox(message.inbox);
-  } else if (message.is === "news") {
-    message.news.forEach(raise);
+    notices.announceNew(message.inbox);
+  } else if (message.is === "standing") {
+    notices.withdrawAllBut(message.alerts);
   } else if (message.is === "ended") {
     failure = message.error;
+    if (failure && hadPhone) notices.tellOfStop();
   } else if (message.is === "erased") {
     localStorage.removeItem(HAD_PHONE);
     [hadPhone, view] = [false, undefined];
-    Promise.resolve(withdrawAll()).then(() => location.replace(location.pathname));
+    Promise.resolve(notices.withdrawAll()).then(() => location.replace(location.pathname));
   }
   show();
 }
@@ -75,7 +77,7 @@ addEventListener("hashchange", () => view && considerLink());
 setInterval(show, 1000);
 document.addEventListener("visibilitychange", show);
 if (navigator.locks && "WebAssembly" in window) {
-  connect(hear);
+  connect(hear, notices.raise);
   navigator.serviceWorker?.register(script("service-worker.js")).catch(reportError);
 } else {
   failure = words.unfitBrowser;

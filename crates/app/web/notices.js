@@ -5,7 +5,7 @@ import { marks, original, recipient } from "./inbox.js";
 import { askToPersist } from "./settings.js";
 import { own, personOf, words } from "./words.js";
 
-const CUT_OFF = "cut off";
+const [CUT_OFF, TOO_OLD, STOPPED] = ["cut off", "too old", "stopped"];
 
 const permission = () => ("Notification" in window ? Notification.permission : "denied");
 /** @param {Alert} alert */
@@ -39,8 +39,8 @@ function titleOf(alert) {
   return [...marks(alert), words[alert.kind], own(alert.organizer_name)].join(" · ");
 }
 
-/** Only the tab that has the keeper hears news, so nothing is raised twice. @param {News} news */
-export function raise(news) {
+/** @param {News} news */
+function raiseOne(news) {
   if (news.is === "alert" && !news.alert.corrected_by) {
     const { alert } = news;
     const body = [recipient(alert), original(alert), alert.text].filter(Boolean).join("\n");
@@ -52,10 +52,23 @@ export function raise(news) {
     notify(words.notAll, { body: own(news.organizer), tag: `organizer ${news.organizer}`, silent: true });
   } else if (news.is === "cutOff") {
     notify(words.cutOff, { body: words.cutOffText, tag: CUT_OFF, silent: true });
+  } else if (news.is === "tooOld") {
+    notify(words.tooOld, { body: words.tooOldText, tag: TOO_OLD });
   } else if (news.is === "current") {
-    withdraw((tag) => tag === CUT_OFF);
+    withdraw((tag) => tag === CUT_OFF || tag === TOO_OLD);
   }
 }
+
+/** Only the tab that has the keeper hears news, so nothing is raised twice. Resolves once the browser has it.
+ * @param {News[]} news */
+export function raise(news) {
+  news.forEach(raiseOne);
+  return turns;
+}
+
+export const tellOfStop = () =>
+  notify(words.stopped, { body: words.stoppedText, tag: STOPPED, silent: true });
+export const withdrawStop = () => withdraw((tag) => tag === STOPPED);
 
 export const tellOfEviction = () => notify(words.evicted, { body: words.evictedText, tag: "evicted" });
 
@@ -67,17 +80,19 @@ export function withdrawAll() {
 
 /** @type {Set<string> | undefined} */
 let known;
-/** Those that no correction has replaced. @type {Set<string>} */
-let standing = new Set();
 
-/** Tells a screen reader of new alerts, and takes back the notifications of deleted and corrected ones.
- * @param {Alert[]} inbox */
-export function followInbox(inbox) {
+/** Tells a screen reader of new alerts. @param {Alert[]} inbox */
+export function announceNew(inbox) {
   const fresh = inbox.filter((it) => known?.has(tagOf(it)) === false);
   if (fresh.length > 0) announce(words.newAlerts(fresh.map(titleOf).join("; ")));
   known = new Set(inbox.map(tagOf));
-  standing = new Set(inbox.filter((it) => !it.corrected_by).map(tagOf));
-  withdraw((tag) => tag.startsWith("alert ") && !standing.has(tag));
+}
+
+/** Takes back the notifications of deleted and corrected alerts. Only the tab that raises them does, since
+ * another's inbox may be older than they are. @param {Alert[]} standing */
+export function withdrawAllBut(standing) {
+  const tags = new Set(standing.map(tagOf));
+  withdraw((tag) => tag.startsWith("alert ") && !tags.has(tag));
 }
 
 /** @param {boolean} hasPhone */

@@ -1,9 +1,9 @@
 // The keeper's rows, in IndexedDB.
 //
-// Whoever opens them becomes their owner, and each write checks that it still is. So a tab that was
-// frozen while another took over, or whose storage the browser has erased, can store nothing.
+// Each write leaves a new stamp, and needs the last one that its keeper saw. So a tab that was frozen
+// while another took over, or whose storage the browser has erased, can store nothing.
 
-/** @typedef {{owner: string, format: number, usage: Usage}} Head */
+/** @typedef {{stamp: string, format: number, usage: Usage}} Head */
 
 /** @template T @param {IDBRequest<T>} request @returns {Promise<T>} */
 const answer = (request) =>
@@ -12,12 +12,13 @@ const answer = (request) =>
     request.onerror = () => reject(request.error);
   });
 
-export class NotOwner extends Error {
+class NotOwner extends Error {
   message = "another tab has taken the storage over, or it was erased";
 }
 
 export class Storage {
-  #owner = crypto.randomUUID();
+  /** @type {string | undefined} */
+  #stamp;
   #database;
 
   /** @param {IDBDatabase} database */
@@ -35,28 +36,45 @@ export class Storage {
   }
 
   /** Becomes the owner, and returns what is stored. */
-  take() {
-    return this.#transact(async (rows, head) => {
+  async take() {
+    const { held, rows } = await this.#transact("readonly", async (rows, head) => {
       /** @type {Partial<Head>} */
       const held = (await answer(head.get(0))) ?? {};
-      head.put({ ...held, owner: this.#owner }, 0);
       const [keys, values] = await Promise.all([answer(rows.getAllKeys()), answer(rows.getAll())]);
-      return { ...held, rows: keys.map((key, index) => ({ key: String(key), value: values[index] })) };
+      return { held, rows: keys.map((key, index) => ({ key: String(key), value: values[index] })) };
     });
+    this.#stamp = held.stamp;
+    // On a full disk, the first write that succeeds does this.
+    await this.write(held, () => {});
+    return { ...held, rows };
   }
 
-  /** @param {Partial<Head>} fields @param {(rows: IDBObjectStore) => void} change */
-  write(fields, change) {
-    return this.#transact(async (rows, head) => {
-      if ((await answer(head.get(0)))?.owner !== this.#owner) throw new NotOwner();
-      head.put({ ...fields, owner: this.#owner }, 0);
-      change(rows);
-    });
+  /** Returns why it failed, if another try may succeed.
+   * @param {Partial<Head>} fields @param {(rows: IDBObjectStore) => void} change */
+  async write(fields, change) {
+    const stamp = crypto.randomUUID();
+    try {
+      await this.#transact("readwrite", async (rows, head) => {
+        if ((await answer(head.get(0)))?.stamp !== this.#stamp) throw new NotOwner();
+        head.put({ ...fields, stamp }, 0);
+        change(rows);
+      });
+      this.#stamp = stamp;
+    } catch (error) {
+      if (error instanceof NotOwner) throw error;
+      return String(error);
+    }
   }
 
-  /** @template T @param {(rows: IDBObjectStore, head: IDBObjectStore) => Promise<T>} work */
-  async #transact(work) {
-    const transaction = this.#database.transaction(["rows", "head"], "readwrite", { durability: "strict" });
+  /** It needs no room. */
+  erase() {
+    return this.#transact("readwrite", (rows, head) => Promise.all([rows.clear(), head.clear()].map(answer)));
+  }
+
+  /** @template T @param {IDBTransactionMode} mode
+   * @param {(rows: IDBObjectStore, head: IDBObjectStore) => Promise<T>} work */
+  async #transact(mode, work) {
+    const transaction = this.#database.transaction(["rows", "head"], mode, { durability: "strict" });
     const committed = new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error);

@@ -1,0 +1,66 @@
+// Two browsers with one bucket and one history. Only one gets alerts, and relays must not see which.
+
+import assert from "node:assert/strict";
+import { after } from "node:test";
+import { startFederation, until } from "./federation.js";
+import { listFronts, startFront } from "./fronts.js";
+import { card, confirm, enrol, newPhone, press, startBrowser, status, step, texts } from "./member.js";
+
+/** @import {BrowserContext, Page} from "playwright-core" */
+
+const browser = await startBrowser();
+const federation = await startFederation();
+const fronts = await Promise.all(federation.relays.map((it) => startFront(it.web_address)));
+after(() => Promise.all([browser.close(), federation.stop(), ...fronts.map((it) => it.stop())]));
+const app = new URL(".", federation.link).href;
+/** @type {BrowserContext[]} */
+const twins = [];
+
+/** Returns the tab, and where its reading began. @param {BrowserContext} twin */
+async function open(twin) {
+  const page = await twin.newPage();
+  const feed = twin.waitForEvent("request", (it) => it.url().includes("/feed"));
+  await page.goto(app);
+  const { pathname, search } = new URL((await feed).url());
+  return { page, start: pathname + search };
+}
+
+/** @param {Page} page */
+const asOf = (page) => page.locator("#as-of time").getAttribute("datetime");
+
+step("her twin is a copy that has left the organizer", async () => {
+  await listFronts(fronts, federation.setWebAddresses);
+  const alerted = await newPhone(browser, { permissions: ["notifications"] });
+  const first = await alerted.newPage();
+  await enrol(first, federation.link, federation.org);
+  await first.close();
+  const quiet = await newPhone(browser, { storageState: await alerted.storageState({ indexedDB: true }) });
+  const { page } = await open(quiet);
+  await press(page, /^Leave: /);
+  await confirm(page, "Leave");
+  await status(page, "You have blocked or left every organizer");
+  await page.close();
+  twins.push(alerted, quiet);
+});
+
+step("twins that are closed just after an alert begin again at the same page", async () => {
+  let sent = 0;
+  // One may have got a page more than the other before the relays went, which relays know.
+  await until("twins that stopped at one page", async () => {
+    for (const front of fronts) front.become("sound");
+    const [alerted, quiet] = (await Promise.all(twins.map(open))).map((it) => it.page);
+    await status(quiet, "Alerts may not reach you");
+    await federation.send("you", `Alert ${++sent}. ${"It is long. ".repeat(50)}`, "--urgent");
+    await card(alerted, `Alert ${sent}.`).waitFor();
+    for (const front of fronts) front.become("dead");
+    await Promise.all([alerted, quiet].map((it) => status(it, "Cut off")));
+    assert.deepEqual(await texts(quiet), []);
+    const isLevel = (await asOf(alerted)) === (await asOf(quiet));
+    await Promise.all([alerted.close(), quiet.close()]);
+    return isLevel;
+  });
+  for (const front of fronts) front.become("sound");
+  const [alerted, quiet] = await Promise.all(twins.map(open));
+  assert.match(alerted.start, /from=\d/);
+  assert.equal(alerted.start, quiet.start);
+});
