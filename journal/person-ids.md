@@ -49,6 +49,8 @@ A notice can still rank too low if an unnoticed rollback forgets a change that w
 | Someone who was removed and added again under 0.5.0 was told `NO LONGER ENROLLED` as a fact | The conversion notes where that release may have gone by the name, and the phone asks |
 | A phone whose enrolment a restore forgot says "enrolled" and gets nothing | It is `Unconfirmed` once another enrolment on that phone hears of the restore. Alone, it hears nothing, since the agent has no key for it (`restore-forgets-enrolment`, open). That needs a public mark of each restore, which tells relays of it, or a regular notice to everyone |
 
+Telling everyone again has a cost. With 300 people at the default pace, in one run of each, an alert to all that was sent 3 s after the review took 24 s in place of 12 s. An urgent one, sent a little later, took 4 s in both.
+
 **Not done.** Telling every phone its id at the upgrade would spare one question, and cost a notice for each of up to 600,000 people.
 
 **Old pages.** Notices without a serial rank by stamp among those with one token. That had been rejected, because an end could be stamped after her next enrolment, but 0.5.0 tells former phones first.
