@@ -20,13 +20,22 @@ The directory gains no field, since eras follow from the repairs that it has. A 
 
 **Upgrading.** Release 0.5.0 erased the chain of enrolment daily, so the two sides hold different values of it. They meet at a horizon, 366 days after the version that upgrades. That costs 366 hashes for each pair, once, and mends pairs that false clocks had moved by up to a year.
 We first meant to meet on the day of the upgrade, but a version can be published days after its activation. A pair that was moved past the horizon stays broken: the agent holds its alerts and says so, and the phone says `UNREADABLE`.
-Pairs keep their stored form until they enter an era, so the migrations only drop the record of jumps.
+Pairs keep their stored form until they enter an era, so the migrations touch only the record of jumps.
 
 **A wrong guess.** We thought that the agent could go on erasing all pairs by any shard's receipts. But a shard whose clocks were right gets no repair, and so no new era. Each pair now follows its own shard.
 
 **Audience keys** are dropped at a repair, on both sides. They only bring alerts sooner, and void pages may have delivered them.
 
-**Cost.** A phone of this release no longer doubts jumps, even while its federation is still in format 3. If clocks pass midnight early in that time, it says `UNREADABLE` until the upgrade or that midnight, where 0.5.0 would have kept the key.
+**Before the upgrade** a repair begins no era, since an agent of 0.5.0 knows none. We first erased on time there too, which lost alerts that 0.5.0 had shown.
+
+| Option for a phone in format 3 | Loses alerts if clocks are ahead |
+| --- | --- |
+| Keep each key a day longer | By over a day, which 0.5.0 bore for a day |
+| Doubt jumps for a day, as 0.5.0 did | For over a day, or at a phone's first page |
+| **Count only the time that pages cover** | Not in the tests: up to 20,000 days ahead, for two days, and at the first page |
+
+The price is that erasing is late by all outages and missed rounds, and by the time from her invitation to her first page, until the upgrade. The first page in format 4 makes that up.
+The count is one for the phone. If her first invitation was made under false clocks, it starts there, and a second organizer's true key can still go too soon. The phone then says `UNREADABLE`.
 
 **Tests.** `notification/src/tests/eras.rs` has the rule, and `phone/src/simulation/eras.rs` random lives with false clocks, repairs, upgrades and new phones. The agent's are in `worker/tests/eras.rs`, and its life has repairs too.
 

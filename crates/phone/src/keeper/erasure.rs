@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_notification::Era;
+use lantern_protocol::PageNumber;
 use serde::{Deserialize, Serialize};
 
 use super::enrolment::{Enrolment, EnrolmentState};
@@ -14,12 +15,54 @@ pub(crate) struct Erasure {
     /// The enrolments that have lost a day's key before record format 4. Another may begin on a day that
     /// has not come, and then does so for the organizer too.
     moved: BTreeSet<u32>,
+    covered: Option<Covered>,
+}
+
+/// Before record format 4 a repair begins no era, so keys that void pages erased would be needed again.
+/// False clocks can make the log's time jump, but cannot add pages. So only time that pages cover counts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Covered {
+    page: PageNumber,
+    page_ms: u64,
+    /// That page's time, less all jumps. An outage looks like one.
+    sure_ms: u64,
+}
+
+impl Covered {
+    /// `gap_ms` is the most that lies between two pages of a shard that runs well. A repair goes back.
+    fn move_to(&mut self, page: PageNumber, page_ms: u64, gap_ms: u64) -> u64 {
+        let most_ms = page.0.abs_diff(self.page.0).saturating_mul(gap_ms);
+        let sure_ms = match page >= self.page {
+            true => self.sure_ms + page_ms.saturating_sub(self.page_ms).min(most_ms),
+            false => {
+                (self.sure_ms).saturating_sub(self.page_ms.saturating_sub(page_ms).min(most_ms))
+            }
+        };
+        (self.page, self.page_ms, self.sure_ms) = (page, page_ms, sure_ms.min(page_ms));
+        self.sure_ms
+    }
 }
 
 impl State {
     /// Erasing cannot be undone, so neither the relays' clock nor the phone's decides it alone.
-    pub(super) fn forget_before(&mut self, era: Era, page_ms: u64, now: Moment) {
-        let time_ms = page_ms.min(now.wall_ms);
+    pub(super) fn forget_before(&mut self, era: Era, page: PageNumber, page_ms: u64, now: Moment) {
+        let sure_ms = if era == Era::EARLY {
+            let gap_ms = self.directories.at_time(page_ms).settings.page_gap_ms();
+            // The first page may be false too.
+            let first = || Covered {
+                page,
+                page_ms,
+                sure_ms: self.member.first_day_ms().unwrap_or(page_ms),
+            };
+            let covered = self.record.erasure.covered.get_or_insert_with(first);
+            covered.move_to(page, page_ms, gap_ms)
+        } else {
+            page_ms
+        };
+        self.erase_keys_before(era, sure_ms.min(now.wall_ms));
+    }
+
+    pub(crate) fn erase_keys_before(&mut self, era: Era, time_ms: u64) {
         if self.record.overflow.is_some() {
             return;
         }

@@ -23,6 +23,8 @@ pub(crate) use announcements::{Announcement, Announcements};
 pub(crate) use blocks::Blocks;
 pub use enrolment::{EnrolmentState, EnrolmentStatus};
 pub(crate) use entry::Rank;
+#[cfg(test)]
+pub(crate) use erasure::Erasure;
 pub use event::{Event, Fork};
 pub use inbox::{Alert, InboxEntry};
 pub(crate) use inbox::{Deleted, Inbox, NO_ENROLMENT};

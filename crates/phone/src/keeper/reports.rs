@@ -282,7 +282,7 @@ impl State {
         let found = self.member.search(&self.window, Pass::InOrder);
         self.keep(found, now, events);
         self.undo_drift(page.time_ms(), now);
-        self.forget_before(page.era(), page.time_ms(), now);
+        self.forget_before(page.era(), number, page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = Some(page.encoded());
         self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
@@ -334,7 +334,7 @@ impl State {
                 false => CHECKPOINT_PAGES,
             };
             self.move_cursor(Cursor::before(oldest.link()), every);
-            self.forget_before(oldest.era(), oldest.time_ms(), now);
+            self.forget_before(oldest.era(), oldest.number(), oldest.time_ms(), now);
         }
     }
 

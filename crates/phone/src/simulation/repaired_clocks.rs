@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lantern_notification::{Content, RATCHET_MS};
+use lantern_notification::{Content, Era, RATCHET_MS};
 use lantern_protocol::{PageNumber, RecordFormat, Repair, Round};
 
 use super::interrupted::pages;
@@ -48,13 +48,13 @@ pub(super) fn restarted(mut state: State) -> State {
     Store::open(folder.path()).unwrap().1
 }
 
-/// The relays' clocks and the phone's are so many rounds ahead for so many pages. Returns the repaired
-/// log and the phone, once an alert has been sent there.
+/// The relays' clocks and the phone's are so many rounds ahead for so many pages, and the repair comes so
+/// many rounds after the last true one. Returns the repaired log and the phone, once an alert has been sent there.
 fn after_false_pages(
     format: RecordFormat,
-    (ahead, count): (u64, u64),
-    events: &mut Vec<Event>,
+    (ahead, count, repaired_after): (u64, u64, u64),
 ) -> (World, State) {
+    let events = &mut Vec::new();
     let (mut void, mut repaired) = (world_in(format), world_in(format));
     let mut state = Trial::new(&void, 0).state;
     (state.apply(pages(&void, 0..5), at(void.now_ms()), events)).unwrap();
@@ -63,7 +63,7 @@ fn after_false_pages(
     let (mut state, report) = (restarted(state), pages(&void, 5..5 + count as usize));
     state.apply(report, at(void.now_ms()), events).unwrap();
 
-    repair(&mut repaired, 0);
+    repair(&mut repaired, repaired_after);
     send_under_latest(&mut repaired, &mut state, events);
     assert_eq!(state.next_page(), Some(PageNumber(7)));
     (repaired, restarted(state))
@@ -83,8 +83,7 @@ fn send_under_latest(world: &mut World, state: &mut State, events: &mut Vec<Even
 fn a_phone_gets_alerts_after_clocks_were_ahead_by_however_much_and_for_however_long() {
     for ahead in [10, DAY, 3 * DAY, 20_000 * DAY] {
         for count in [1, DAY + 1] {
-            let (world, state) =
-                after_false_pages(RecordFormat::Revised, (ahead, count), &mut Vec::new());
+            let (world, state) = after_false_pages(RecordFormat::Revised, (ahead, count, 0));
             let status = state.status(at(world.now_ms()));
             assert_eq!(status.alerts, 1, "{ahead}");
             assert!(status.is_healthy(), "{ahead}: {status:?}");
@@ -92,12 +91,74 @@ fn a_phone_gets_alerts_after_clocks_were_ahead_by_however_much_and_for_however_l
     }
 }
 
+/// There a repair begins no era, and an agent of release 0.5.0 goes on with the same keys.
+#[test]
+fn so_does_one_whose_federation_still_has_an_old_format() {
+    for ahead in [10, DAY, 3 * DAY, 20_000 * DAY] {
+        for count in [1, 2 * DAY] {
+            let (world, state) = after_false_pages(RecordFormat::Bundled, (ahead, count, count));
+            let status = state.status(at(world.now_ms()));
+            assert_eq!(status.alerts, 1, "{ahead} {count}");
+            assert!(status.is_healthy(), "{ahead}: {status:?}");
+        }
+    }
+}
+
+#[test]
+fn in_an_old_format_a_first_page_from_the_future_erases_nothing() {
+    let [mut void, mut repaired] = [(); 2].map(|()| world_in(RecordFormat::Bundled));
+    let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
+    void.round.0 += 3 * DAY;
+    void.publish(2);
+    for report in [Report::Placed(PageNumber(5)), pages(&void, 5..7)] {
+        state.apply(report, at(void.now_ms()), events).unwrap();
+    }
+    repair(&mut repaired, 2);
+    send_under_latest(&mut repaired, &mut state, events);
+    assert_eq!(state.inbox.iter().len(), 1);
+}
+
+#[test]
+fn in_an_old_format_keys_are_erased_late_by_an_outage_and_on_time_again_after_the_upgrade() {
+    let mut world = world_in(RecordFormat::Bundled);
+    let mut state = Trial::new(&world, 0).state;
+    let mut days_kept_after = |world: &mut World, count: u64| {
+        world.publish(count as _);
+        let next = state.next_page().map_or(0, |it| it.0 as usize);
+        let directory = Report::Directory(world.directories.latest().clone());
+        for report in [directory, pages(world, next..world.pages.len())] {
+            (state.apply(report, at(world.now_ms()), &mut Vec::new())).unwrap();
+        }
+        (world.now_ms() - state.member.first_day_ms().unwrap()) / RATCHET_MS
+    };
+    // This phone's first page was not of its keys' first day, which counts as an outage.
+    let late = days_kept_after(&mut world, 3 * DAY);
+    assert!(late <= 2);
+    assert_eq!(days_kept_after(&mut world, DAY), late);
+    world.round.0 += 2 * DAY;
+    assert_eq!(days_kept_after(&mut world, DAY), late + 2);
+    world.amend(|it| it.settings.record_format = RecordFormat::Revised);
+    assert_eq!(days_kept_after(&mut world, 1), 0);
+}
+
+/// As release 0.5.0 left it, once clocks had been so many days ahead for over a day.
+pub(super) fn having_erased_too_soon(world: &World, days: u64) -> State {
+    let mut state = Trial::new(world, 0).state;
+    let report = pages(world, 0..5);
+    (state.apply(report, at(world.now_ms()), &mut Vec::new())).unwrap();
+    state.erase_keys_before(Era::EARLY, world.now_ms() + days * RATCHET_MS);
+    restarted(state)
+}
+
 #[test]
 fn a_phone_that_erased_todays_key_in_an_old_format_says_so_unless_the_upgrade_has_mended_it() {
     for (days, is_mended) in [(3, true), (400, false)] {
         let events = &mut Vec::new();
-        let (mut world, mut state) =
-            after_false_pages(RecordFormat::Bundled, (days * DAY, 1), events);
+        let mut world = world_in(RecordFormat::Bundled);
+        let mut state = having_erased_too_soon(&world, days);
+        repair(&mut world, 0);
+        state.begin_run(Reads::Stream, at(world.now_ms()));
+        send_under_latest(&mut world, &mut state, events);
         events.retain(|it| matches!(it, Event::Unreadable { .. }));
         assert_eq!(events.len(), 1);
         let status = state.status(at(world.now_ms()));

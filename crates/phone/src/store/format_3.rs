@@ -32,27 +32,34 @@ pub(super) fn convert(mut rows: Rows) -> Rows {
     // Each change of shape is one call here, which takes out old rows and puts in new ones.
     give_revisions(&mut rows);
     people::convert(&mut rows);
-    drop_jumps(&mut rows);
+    add_up_jumps(&mut rows);
     if let Some(generation) = generation {
         rows.seal(generation);
     }
     rows
 }
 
-/// Only the enrolments whose keys were moved are kept, and not the jumps in the log's time.
-fn drop_jumps(rows: &mut Rows) {
+/// The jumps in the log's time are taken off the last page's, and no longer listed.
+fn add_up_jumps(rows: &mut Rows) {
     type Old = (Option<(u64, u64)>, Vec<(u64, u64)>, Vec<u32>);
-    if let Some((.., moved)) = rows.get::<Old>(OLD_ERASURE) {
-        rows.0.insert(ERASURE, encode(&moved));
+    if let Some((last, jumps, moved)) = rows.get::<Old>(OLD_ERASURE) {
+        let jumped_ms: u64 = jumps
+            .iter()
+            .map(|(from, to)| to.saturating_sub(*from))
+            .sum();
+        let covered = last.map(|(page, ms)| (page, ms, ms.saturating_sub(jumped_ms)));
+        rows.0.insert(ERASURE, encode(&(moved, covered)));
     }
     rows.0.remove(&OLD_ERASURE);
 }
 
 #[test]
-fn the_enrolments_whose_keys_release_0_5_moved_are_kept() {
+fn the_enrolments_whose_keys_release_0_5_moved_are_kept_and_so_is_its_doubt() {
     let old = vec![1, 9, 100, 1, 5, 6, 2, 1, 4];
     let new = convert(Rows([(OLD_ERASURE, old.into())].into()));
-    assert_eq!((new.0.len(), new.get(ERASURE)), (1, Some(vec![1u32, 4])));
+    let expected = (vec![1u32, 4], Some((9u64, 100u64, 99u64)));
+    let erasure: crate::keeper::Erasure = new.get(ERASURE).unwrap();
+    assert!(new.0.len() == 1 && encode(&erasure) == encode(&expected));
 }
 
 /// Versions were ordered by when they were sent, so that is each one's revision.
