@@ -99,11 +99,12 @@ fn fork_and_repair(
 ) {
     let with = |honest: &[RelayId]| [liars, honest, outsiders].concat();
     let (all, version) = (with(&[a, b, c, d]), world.newest().version);
-    assert!(
-        world
-            .ok("fed repair 0")
+    // A shard whose replicas have just changed may stop for a moment. Without `--yes` that signs nothing.
+    world.wait_for("a shard that needs no repair", || {
+        String::from_utf8_lossy(&world.run("fed repair 0").stdout)
             .contains("nothing was signed. That shard has not stopped")
-    );
+    });
+    assert_eq!(world.newest().version, version);
     kill(world, &all);
     start(world, &all);
     world.wait_until_clean();
@@ -118,6 +119,7 @@ fn fork_and_repair(
     world.kill("phone");
     world.ok("org --dir ana send --to m1 --wait unread");
     let end = world.pages(a).len();
+    world.wait_for("both to hold it", || world.pages(b).len() >= end);
     kill(world, &with(&[a, b]));
 
     for liar in liars {
@@ -128,6 +130,10 @@ fn fork_and_repair(
     world.ok("org --dir ana send --to m1 --wait other");
     world.start("phone", "member --dir phone run");
     start(world, &[a, b]);
+    // Either of them is enough for a dispute, while the other is still starting.
+    world.wait_for("the first branch", || {
+        [a, b].iter().all(|it| world.pages(*it).len() >= end)
+    });
     world.wait_for("the dispute", || {
         String::from_utf8_lossy(&world.run("fed status").stdout).contains("fed repair")
     });
@@ -158,19 +164,21 @@ fn fork_and_repair(
     inbox.sort();
     assert_eq!(inbox, ["after", "before", "one", "other", "unread"]);
 
+    // A replica that the majority did not need may still be on its old branch, however long.
+    let has_repair = |relay| {
+        let next = world.pages(relay).into_iter().nth(fork);
+        next.is_some_and(|it| it.page.header.directory == version + 1)
+    };
+    world.wait_for("the repaired log", || has_repair(a));
     let log = world.pages(a);
     assert!(log[..fork].iter().zip(&one).all(|(a, b)| a.page == b.page));
-    assert_eq!(log[fork].page.header.directory, version + 1);
     let replicas = world.newest().shards[0].clone().into_iter();
     for relay in replicas.filter(|it| !liars.contains(it)) {
-        world.wait_for("one log", || world.pages(relay).len() >= log.len());
-        assert!(
-            world
-                .pages(relay)
-                .iter()
-                .zip(&log)
-                .all(|(a, b)| a.page == b.page)
-        );
+        world.wait_for("one log", || {
+            has_repair(relay) && world.pages(relay).len() >= log.len()
+        });
+        let held = world.pages(relay);
+        assert!((held[..log.len()].iter().zip(&log)).all(|(a, b)| a.page == b.page));
     }
     assert!(world.ok("fed repair").contains("nothing was signed"));
 }
