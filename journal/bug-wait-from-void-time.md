@@ -11,5 +11,6 @@
 
 **Fix.** A wait now keeps its clock's setting after receipts have borne that out, with the time at which they did. A repair of pages from that time makes it follow the clock again, if the clock has gone back since or that time is after the repair's. So a pause still moves nothing.
 If the machine has rebooted in between, the setting is lost, and the wait is counted from the repair at the latest. It can then still end late, by at most the time from its giving to the repair.
+That stays, as a stated limit. All that survives the reboot is that it was given between the last true page and the repair. Counting the void pages gives only the earliest that it can have been, since false clocks often follow an outage, and an expiry that is early loses an alert.
 
-**Tests.** `a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair`, and the one after it. None reboots.
+**Tests.** `a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair`, and the two after it. One pins the limit.

@@ -20,6 +20,21 @@ fn send_by(bench: &mut Bench, ahead_ms: i64, draft: Draft) -> AlertId {
     accepted.unwrap().alert
 }
 
+/// As far as the alerts' waits can tell.
+fn reboot(bench: &mut Bench) {
+    let worker = bench.worker();
+    for number in worker.outbox.open.numbers.clone() {
+        let changed = worker.outbox.change(&worker.store, number, |it| {
+            for basis in it.waits.send.iter_mut().chain(&mut it.waits.expires) {
+                basis.setting.boot = Default::default();
+            }
+        });
+        changed.unwrap();
+    }
+    worker.outbox.flush(&worker.store).unwrap();
+    bench.stop_and_start();
+}
+
 fn expiring(text: &str, wait_ms: u64) -> Draft {
     Draft {
         expires_in_ms: Some(wait_ms),
@@ -189,6 +204,27 @@ fn a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair
             assert!(time_ms.abs_diff(now_ms() + HOUR_MS) < SOON_MS);
         }
         assert_eq!(bench.alert(timed).send_ms, timed_ms);
+    }
+}
+
+/// A limit that the threat model states: after a reboot, nothing shows how long before the repair it was given.
+#[test]
+fn after_a_reboot_such_a_wait_is_counted_from_the_repair_at_the_latest() {
+    for ahead_ms in [2 * HOUR_MS, 1000 * HOUR_MS] {
+        let mut bench = Bench::new(1);
+        bench.worker().clock.handle_receipt(now_ms() + ahead_ms);
+        let drafts = [later(to_all("Vote"), HOUR_MS), expiring("Gas", HOUR_MS)];
+        let [vote, gas] = drafts.map(|it| send_by(&mut bench, ahead_ms as i64, it));
+        reboot(&mut bench);
+        let first = bench.local.directory.clone();
+        let repaired_ms = now_ms() + HOUR_MS / 4;
+        bench.void_all_pages_at(first.settings.round_at(repaired_ms));
+        bench.worker().clock.handle_receipt(now_ms());
+        bench.work();
+        let (vote, gas) = (bench.alert(vote), bench.alert(gas));
+        for time_ms in [vote.send_ms, gas.expires_ms.unwrap()] {
+            assert!(time_ms.abs_diff(repaired_ms + HOUR_MS) < SOON_MS);
+        }
     }
 }
 

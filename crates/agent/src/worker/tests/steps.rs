@@ -75,8 +75,12 @@ impl Bench {
 
     /// The administrator repairs every shard, back to before the test began.
     pub fn void_all_pages(&mut self) {
+        self.void_all_pages_at(Round(self.round.0 + 100_000));
+    }
+
+    pub fn void_all_pages_at(&mut self, activation: Round) {
         let first = self.local.directory.clone();
-        let mut next = first.successor(Round(self.round.0 + 100_000));
+        let mut next = first.successor(activation);
         let repair = |shard| lantern_protocol::Repair {
             shard,
             page: PageNumber(1_000),
