@@ -16,6 +16,8 @@ pub enum Concern {
     NeedsReview,
     NotListed,
     WrongEntry,
+    /// Programs know it by the name that it got for record format 1.
+    #[serde(rename = "long_records")]
     OldFormat,
     SecondCopy,
     Clock,

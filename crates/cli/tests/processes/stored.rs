@@ -300,7 +300,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     // Until the upgrade, agents take alerts and hold them.
     org("send --all Held");
     let problems = stores.status(agent)["problems"].to_string();
-    assert!(problems.contains("old_format") && problems.contains("lantern fed upgrade"));
+    assert!(problems.contains("long_records") && problems.contains("lantern fed upgrade"));
     assert!(stores.run("fed show").contains("agents hold"));
     if !stores.has_long_records {
         stores.run("fed recover recovery.key --in 2");

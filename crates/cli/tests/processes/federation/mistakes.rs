@@ -25,7 +25,9 @@ fn mistakes_are_refused_with_their_cause() {
     world.refused(&format!("{found} r0/identity.key"), "not a request");
     world.refused(&format!("{found} --epsilon=-1"), "--epsilon");
     world.refused(&format!("{found} --pace 0"), "pace");
-    assert!(world.ok(&format!("{found} --epsilon 1")).contains("shows"));
+    world.refused(&format!("{found} --record-format 2"), "--record-format");
+    let as_in_release_0_5 = format!("{found} --epsilon 1 --record-format 3");
+    assert!(world.ok(&as_in_release_0_5).contains("shows"));
     let signed = fs::metadata(world.path("federation/directories/1.directory")).unwrap();
     assert_eq!(signed.mode() & 0o777, 0o644);
     world.refused(&found, "already signed");
