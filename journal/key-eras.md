@@ -35,7 +35,7 @@ Pairs keep their stored form until they enter an era, so the migrations touch on
 | **Count only the time that pages cover** | Not in the tests: up to 20,000 days ahead, for two days, and at the first page |
 
 The price is that erasing is late by all outages and missed rounds, and by the time from her invitation to her first page, until the upgrade. The first page in format 4 makes that up.
-The count is one for the phone. If her first invitation was made under false clocks, it starts there, and a second organizer's true key can still go too soon. The phone then says `UNREADABLE`.
+The count is one for the phone, and an invitation can be false too, so it starts again from a new enrolment's first day.
 
 **Tests.** `notification/src/tests/eras.rs` has the rule, and `phone/src/simulation/eras.rs` random lives with false clocks, repairs, upgrades and new phones. The agent's are in `worker/tests/eras.rs`, and its life has repairs too.
 

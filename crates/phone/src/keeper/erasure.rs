@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lantern_notification::Era;
+use lantern_notification::{Era, RATCHET_MS};
 use lantern_protocol::PageNumber;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,17 @@ struct Covered {
     sure_ms: u64,
 }
 
+impl Erasure {
+    /// Releases up to 0.4.0 erased by each page's time, and kept no count.
+    pub(super) fn count_from(&mut self, page: PageNumber, page_ms: u64) {
+        self.covered = Some(Covered {
+            page,
+            page_ms,
+            sure_ms: page_ms,
+        });
+    }
+}
+
 impl Covered {
     /// `gap_ms` is the most that lies between two pages of a shard that runs well. A repair goes back.
     fn move_to(&mut self, page: PageNumber, page_ms: u64, gap_ms: u64) -> u64 {
@@ -48,13 +59,15 @@ impl State {
     pub(super) fn forget_before(&mut self, era: Era, page: PageNumber, page_ms: u64, now: Moment) {
         let sure_ms = if era == Era::EARLY {
             let gap_ms = self.directories.at_time(page_ms).settings.page_gap_ms();
-            // The first page may be false too.
-            let first = || Covered {
+            // The first page may be false too, and so may an invitation: the count starts from the oldest key.
+            let first_ms = self.member.first_day_ms().unwrap_or(page_ms);
+            let covered = &mut self.record.erasure.covered;
+            covered.take_if(|it| it.sure_ms >= first_ms + RATCHET_MS);
+            let covered = covered.get_or_insert(Covered {
                 page,
                 page_ms,
-                sure_ms: self.member.first_day_ms().unwrap_or(page_ms),
-            };
-            let covered = self.record.erasure.covered.get_or_insert_with(first);
+                sure_ms: first_ms,
+            });
             covered.move_to(page, page_ms, gap_ms)
         } else {
             page_ms

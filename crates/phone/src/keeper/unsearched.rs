@@ -41,6 +41,9 @@ impl State {
             round => RATCHET_MS + settings.round_start_ms(round).saturating_sub(1) % RATCHET_MS,
         };
         let rounds = |ms: u64| ms.div_ceil(settings.round_ms.into()) + 1;
+        if let Some(page_ms) = self.progress.as_of_ms {
+            self.record.erasure.count_from(cursor.next, page_ms);
+        }
         self.record.told_before = self.record.overflow.unwrap_or(cursor.next);
         self.record.unsearched = self.progress.as_of_ms.map(|_| Unsearched {
             pages: cursor.next.0.saturating_sub(rounds(back_ms))..cursor.next.0 + rounds(WAIT_MS),

@@ -119,6 +119,24 @@ fn in_an_old_format_a_first_page_from_the_future_erases_nothing() {
 }
 
 #[test]
+fn in_an_old_format_an_invitation_from_the_future_erases_no_other_ones_keys() {
+    let [mut void, mut repaired] = [(); 2].map(|()| world_in(RecordFormat::Bundled));
+    let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
+    let true_member = state.member.clone();
+    void.round.0 += 3 * DAY;
+    void.publish(4);
+    (state.member).forget_before(Era::EARLY, void.now_ms());
+    for report in [Report::Placed(PageNumber(5)), pages(&void, 5..7)] {
+        state.apply(report, at(void.now_ms()), events).unwrap();
+    }
+    state.member = true_member;
+    (state.apply(pages(&void, 7..9), at(void.now_ms()), events)).unwrap();
+    repair(&mut repaired, 4);
+    send_under_latest(&mut repaired, &mut state, events);
+    assert_eq!(state.inbox.iter().len(), 1);
+}
+
+#[test]
 fn in_an_old_format_keys_are_erased_late_by_an_outage_and_on_time_again_after_the_upgrade() {
     let mut world = world_in(RecordFormat::Bundled);
     let mut state = Trial::new(&world, 0).state;

@@ -1,7 +1,7 @@
 //! One situation at a time.
 
 use lantern_notification::Content;
-use lantern_protocol::{CertifiedPage, Identity, PageNumber, Repair, Round};
+use lantern_protocol::{CertifiedPage, Identity, PageNumber, RecordFormat, Repair, Round};
 
 use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, BUCKET, ORGANIZER, SHARD, World};
@@ -169,7 +169,9 @@ fn opens_first_page(trial: &Trial, world: &World) -> bool {
 
 #[test]
 fn old_secrets_are_erased_once_the_pages_and_the_phones_clock_have_both_moved_on() {
-    let mut world = world();
+    let mut world = World::new(1, |settings| {
+        settings.set_columns(RecordFormat::Revised, 204)
+    });
     world.send(100);
     world.publish(1);
     let mut trial = Trial::new(&world, 0);
@@ -197,7 +199,10 @@ fn old_secrets_are_erased_once_the_pages_and_the_phones_clock_have_both_moved_on
 
 #[test]
 fn an_outage_does_not_put_the_erasure_off() {
-    let mut world = World::new(1, |settings| settings.round_ms = 60_000);
+    let mut world = World::new(1, |settings| {
+        settings.round_ms = 60_000;
+        settings.set_columns(RecordFormat::Revised, 204);
+    });
     // The alert comes just after a midnight.
     world.round.0 += 5;
     world.send(100);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lantern_notification::RATCHET_MS;
+use lantern_notification::{Era, RATCHET_MS};
 use lantern_protocol::{PageNumber, Repair, Round};
 
 use super::interrupted::pages;
@@ -50,6 +50,8 @@ fn upgraded(world: &World, read: usize) -> Trial {
     let (state, now) = (&mut trial.state, at(world.pages[UPGRADED - 1].saved_ms));
     let report = pages(world, UPGRADED - read..UPGRADED);
     state.apply(report, now, &mut Vec::new()).unwrap();
+    // Those releases erased by each page's time.
+    state.erase_keys_before(Era::EARLY, state.progress.as_of_ms.unwrap());
     state.note_upgrade();
     state.end_run();
     trial
