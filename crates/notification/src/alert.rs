@@ -98,8 +98,8 @@ pub struct Content {
     pub standing: Option<Standing>,
     /// When the agent began to send it, which for a late alert is after it was due.
     pub sent_ms: u64,
-    /// When this version was written, if that was not `sent_ms`. Of the versions whose ids have one
-    /// [stem](AlertId::stem), the last written is right. A count would tell of versions that she never got.
+    /// Of the versions whose ids have one [stem](AlertId::stem), that with the highest is right. It counts
+    /// milliseconds from a secret base, so it is no time. Without one, `sent_ms` stands for it.
     pub revision_ms: Option<u64>,
     pub expires_ms: Option<u64>,
     /// The earlier alert that this one corrects. In a notice from release 0.5.0 it is a token, which

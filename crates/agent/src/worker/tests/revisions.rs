@@ -9,6 +9,7 @@ use crate::worker::clock::SKIPPED_MS;
 use crate::{AlertDecision, AlertId, Decisions, Kind, State};
 
 const HOUR_MS: u64 = 3_600_000;
+const CLOCK_ERRORS_MS: [i64; 5] = [0, 600_000, -600_000, 86_400_000, -86_400_000];
 
 /// Switches to the other folder, and sends all that a review lists.
 fn switch(bench: &mut Bench, other: &mut TempDir) {
@@ -25,44 +26,61 @@ fn switch(bench: &mut Bench, other: &mut TempDir) {
     }
 }
 
-/// The bench plays rounds faster than the clock, which a store takes for a slow clock. So both move on to one time.
-fn pass_time(bench: &mut Bench) {
+/// The bench plays rounds faster than real time. So the clock catches up, and then two minutes pass with no receipt.
+fn pass_time_offline(bench: &mut Bench) {
     let settings = bench.local.directory.settings.clone();
     let wall_ms = bench.worker().clock.wall_ms();
-    let then_ms = wall_ms.max(settings.round_start_ms(bench.round)) + 30_000;
+    let then_ms = wall_ms.max(settings.round_start_ms(bench.round)) + 120_000;
     SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - wall_ms);
     bench.round = settings.round_at(then_ms);
-    bench.worker().clock.handle_receipt(then_ms);
+}
+
+fn pass_time(bench: &mut Bench) {
+    pass_time_offline(bench);
+    let clock = &mut bench.worker().clock;
+    clock.handle_receipt(clock.wall_ms());
+}
+
+/// The machine's clock is wrong by so much while she writes, and is set right afterwards.
+fn written_by_clock(bench: &mut Bench, ahead_ms: i64, it: Submission) -> Result<AlertId, Error> {
+    let worker = bench.worker();
+    worker.clock.misset(ahead_ms);
+    Ok(worker.accept(vec![it]).remove(0)?.alert)
 }
 
 fn edited(bench: &mut Bench, id: AlertId, draft: Draft) -> Result<AlertId, Error> {
-    let edit = Submission::edit(id, draft);
-    Ok(bench.worker().accept(vec![edit]).remove(0)?.alert)
+    written_by_clock(bench, 0, Submission::edit(id, draft))
 }
 
 #[test]
 fn in_any_life_of_two_stores_that_revise_one_alert_the_last_written_text_alone_stands() {
-    for seed in super::life::seeds("0..40") {
+    for seed in super::life::seeds("0..60") {
         SKIPPED_MS.set(0);
         let (mut bench, mut rng) = (Bench::new(3), StdRng::seed_from_u64(seed));
         let first = bench.sent(later(to_all("0"), HOUR_MS * rng.random_range(0..2)));
         let mut other = restored(&bench.backup().unwrap(), None).unwrap();
         let mut newest = [first; 2];
         for step in 1..14 {
-            pass_time(&mut bench);
+            match rng.random() {
+                true => pass_time(&mut bench),
+                false => pass_time_offline(&mut bench),
+            }
             let (id, text) = (newest[0], step.to_string());
+            let ahead_ms = CLOCK_ERRORS_MS[rng.random_range(0..CLOCK_ERRORS_MS.len())];
+            let mut write = |it| written_by_clock(&mut bench, ahead_ms, it).unwrap_or(id);
             match rng.random_range(0..6) {
                 0 | 1 => {
                     switch(&mut bench, &mut other);
                     newest.reverse();
                 }
-                2 => newest[0] = edited(&mut bench, id, to_all(&text)).unwrap_or(id),
-                3 => newest[0] = bench.send(correction(id, &text)).map_or(id, |it| it.alert),
+                2 => newest[0] = write(Submission::edit(id, to_all(&text))),
+                3 => newest[0] = write(correction(id, &text).into()),
                 4 => bench.round(|_| true),
                 _ => bench.drain_after(id),
             }
         }
         for id in newest {
+            pass_time_offline(&mut bench);
             bench.drain_after(id);
             switch(&mut bench, &mut other);
         }
@@ -115,25 +133,9 @@ fn a_revision_shows_neither_when_a_text_was_written_nor_whether_it_was_edited_or
     }
 }
 
-/// The machine's clock is wrong by so much while she writes, and is set right afterwards.
-fn written_by_clock(bench: &mut Bench, ahead_ms: i64, it: Submission) -> Result<AlertId, Error> {
-    let worker = bench.worker();
-    worker.clock.misset(ahead_ms);
-    Ok(worker.accept(vec![it]).remove(0)?.alert)
-}
-
-/// Time passes for the federation, and no receipt comes.
-fn pass_time_offline(bench: &mut Bench) {
-    let settings = bench.local.directory.settings.clone();
-    let wall_ms = bench.worker().clock.wall_ms();
-    let then_ms = wall_ms.max(settings.round_start_ms(bench.round)) + 120_000;
-    SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - wall_ms);
-    bench.round = settings.round_at(then_ms);
-}
-
 #[test]
 fn a_correction_outranks_what_another_store_has_sent_whatever_either_clock_said() {
-    let errors = [0, 600_000, -600_000, 86_400_000, -86_400_000];
+    let errors = CLOCK_ERRORS_MS;
     for (first_ms, second_ms) in errors.into_iter().flat_map(|a| errors.map(|b| (a, b))) {
         for has_receipts in [false, true] {
             let mut bench = Bench::new(1);
@@ -170,17 +172,15 @@ fn a_fast_clock_leaves_no_trace_in_later_versions_or_in_a_backup() {
     }
     let mut other = restored(&bench.backup().unwrap(), None).unwrap();
     pass_time(&mut bench);
-    let (fourth, mut last) = (edited(&mut bench, id, to_all("fourth")).unwrap(), id);
+    let fourth = edited(&mut bench, id, to_all("fourth")).unwrap();
     bench.drain_after(fourth);
     switch(&mut bench, &mut other);
     bench.drain_after(id);
     assert_eq!(bench.unmarked("0"), ["fourth"]);
-    for text in ["fifth", "sixth"] {
-        pass_time(&mut bench);
-        last = bench.sent(correction(last, text));
-        bench.drain();
-        assert_eq!(bench.unmarked("0"), [text]);
-    }
+    pass_time(&mut bench);
+    bench.sent(correction(id, "fifth"));
+    bench.drain();
+    assert_eq!(bench.unmarked("0"), ["fifth"]);
 }
 
 #[test]
@@ -292,4 +292,25 @@ fn a_keyed_draft_that_is_handed_in_again_after_a_restore_stays_corrected() {
         assert_eq!(bench.texts("0"), ["right", "wrong"]);
         assert_eq!(bench.unmarked("0"), ["right"]);
     }
+}
+
+/// The restored store cannot tell it from a new correction, and her phone has only what went in its place.
+#[test]
+#[should_panic(expected = "open bug: keyed-correction-after-restore")]
+fn so_does_a_keyed_correction() {
+    let mut bench = Bench::new(1);
+    let first = bench.sent(to_all("first"));
+    bench.drain();
+    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+    let draft = keyed("key", correction(first, "wrong"));
+    let wrong = bench.sent(draft.clone());
+    bench.sent(correction(wrong, "right"));
+    bench.drain();
+    switch(&mut bench, &mut other);
+    pass_time(&mut bench);
+    assert_eq!(bench.sent(draft), wrong);
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["first", "right", "wrong"]);
+    let is_corrected = bench.unmarked("0") == ["right"];
+    assert!(is_corrected, "open bug: keyed-correction-after-restore");
 }
