@@ -214,9 +214,12 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
              replace its directories folder with theirs"
         ))
     } else if held < newest {
-        Some(format!(
-            "it lacks directory version {newest}; run `lantern fed publish`"
-        ))
+        Some(match crate::releases::needed_by(survey, relay) {
+            Some(release) => format!(
+                "it cannot read directory version {newest}; its volunteer must upgrade it to {release} or later"
+            ),
+            None => format!("it lacks directory version {newest}; run `lantern fed publish`"),
+        })
     } else {
         let why =
             "it answers here, but no other relay hears it; check its release and its mesh port";

@@ -27,6 +27,12 @@ pub fn oldest_reader(version: &Directory) -> Release {
     }
 }
 
+/// The release that a relay needs to read the newest version, if it says that it runs an earlier one.
+pub fn needed_by(survey: &Survey, relay: RelayId) -> Option<Release> {
+    let release: Release = survey.answer(relay)?.report.release.parse().ok()?;
+    Some(oldest_reader(survey.directories.latest())).filter(|it| release < *it)
+}
+
 /// `is_upgrade` means that the administrator has asked to leave the old releases behind.
 pub fn check(
     survey: &Survey,
@@ -95,6 +101,16 @@ mod tests {
             next.settings.record_format = RecordFormat::Short;
             assert_eq!(new_size(&survey, &next), Some(Doubt::NewSize(replicas)));
         }
+    }
+
+    #[test]
+    fn a_relay_that_cannot_read_the_newest_version_is_to_be_upgraded() {
+        let mut survey = crate::health::tests::sound_with(6, 5);
+        for (n, answer) in survey.answers.values_mut().flatten().enumerate() {
+            answer.report.release = ["0.5.0", "0.6.0"][n.min(1)].into();
+        }
+        let needed = [0, 1].map(|it| needed_by(&survey, RelayId(it)));
+        assert_eq!(needed, [Some(Release(0, 6, 0)), None]);
     }
 
     #[test]
