@@ -37,6 +37,9 @@ Pairs keep their stored form until they enter an era, so the migrations touch on
 The price is that erasing is late by all outages and missed rounds, and by the time from her invitation to her first page, until the upgrade. The first page in format 4 makes that up.
 The count is one for the phone, and an invitation can be false too, so it starts again from a new enrolment's first day.
 
+**Expiries.** False clocks on the agent and the relays also made alerts expire, and the repair left them so. It now opens again each one whose time has not come by the repair's.
+So that none goes that the organizer has called off meanwhile, cancelling an expired alert now makes it `cancelled`.
+
 **Tests.** `notification/src/tests/eras.rs` has the rule, and `phone/src/simulation/eras.rs` random lives with false clocks, repairs, upgrades and new phones. The agent's are in `worker/tests/eras.rs`, and its life has repairs too.
 
 ## Notices on void pages

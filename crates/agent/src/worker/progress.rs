@@ -28,6 +28,13 @@ impl Worker {
     /// Stops what is unsent. Columns that are already offered may still be saved.
     pub fn cancel(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, alert) = self.checker().find_cancellable(id)?;
+        if let Some((State::Expired, ended_ms)) = alert.end {
+            // If it expired by false clocks, a repair would otherwise send it.
+            let cancel = |it: &mut Stored| it.end = Some((State::Cancelled, ended_ms));
+            self.outbox.change(&self.store, number, cancel)?;
+            self.outbox.lately.expired.take_if(|it| it.0 == number);
+            self.outbox.flush(&self.store)?;
+        }
         // On disk first, so that what is listed as cancelled never goes after a restart.
         if alert.is_open() {
             let cancelled = Stored {

@@ -27,6 +27,7 @@ impl Worker {
             (by.repairs.iter()).map(|it| (it.clone(), by.voids_pages.contains(&it.shard)))
         }));
         if !repairs.is_empty() {
+            self.undo_early_expiries()?;
             self.doubt_waits()?;
             self.outbox.flush(&self.store)?;
             let reopened = repairs
@@ -39,6 +40,31 @@ impl Worker {
         }
         let latest = self.listing.directories.latest().version;
         (self.profile).change(&self.store, |it| it.repaired_through = latest)
+    }
+
+    /// An alert that has expired before its time did so by void pages. One that she has corrected since stays as it is.
+    fn undo_early_expiries(&mut self) -> Result<(), Error> {
+        let mut versions = self.listing.directories.iter();
+        let last = versions.rfind(|it| !it.repairs.is_empty());
+        let repaired_ms = last.map(|it| it.settings.round_start_ms(it.activation));
+        let is_early = |it: &Stored| {
+            it.state() == State::Expired && it.expires_ms > repaired_ms && it.place.next.is_none()
+        };
+        let mut early = Vec::new();
+        self.outbox.flush(&self.store)?;
+        self.store.scan(0, |number, alert: Option<Stored>| {
+            early.extend(alert.filter(is_early).map(|_| number));
+            ControlFlow::Continue(())
+        })?;
+        for number in early {
+            let alert = self.outbox.change(&self.store, number, |alert| {
+                alert.end = None;
+                alert.clone()
+            })?;
+            self.outbox.doubts.handle_reopened(number, &alert);
+            self.outbox.lately.expired.take_if(|it| it.0 == number);
+        }
+        Ok(())
     }
 
     /// Void pages may have borne out a clock that was as wrong as they were.

@@ -224,3 +224,42 @@ fn in_any_life_of_false_clocks_and_repairs_what_is_saved_is_shown() {
         }
     }
 }
+
+#[test]
+fn an_alert_that_expired_only_by_false_clocks_goes_after_the_repair() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut bench = Bench::new(2);
+    bench.round(|_| true);
+    let draft = |text, send_ms| Draft {
+        send_ms,
+        expires_ms: Some(now_ms() + 2 * HOUR_MS),
+        ..to_all(text)
+    };
+    let send_ms = Some(now_ms() + HOUR_MS);
+    let drafts = [
+        draft("Now", None),
+        draft("Later", send_ms),
+        draft("Called off", None),
+    ];
+    let alerts @ [now, later, called_off] = drafts.map(|it| bench.sent(it));
+    bench.set_clocks(3);
+    let worker = bench.worker();
+    worker.clock.read();
+    worker.clock.handle_receipt(worker.clock.wall_ms());
+    bench.work();
+    assert_eq!(alerts.map(|it| bench.alert(it).state), [State::Expired; 3]);
+    bench.worker().cancel(called_off).unwrap();
+
+    bench.set_clocks(0);
+    bench.stop_and_start();
+    bench.repair(&SHARDS);
+    (0..10).for_each(|_| bench.round(|_| true));
+    assert_eq!(
+        [now, later, called_off].map(|it| bench.alert(it).state),
+        [State::Saved, State::Scheduled, State::Cancelled]
+    );
+    let shown = ["Now", "Later", "Called off"].map(|it| bench.phones_with(it));
+    assert_eq!(shown, [2, 0, 0]);
+    let warnings = bench.status().warnings;
+    assert!(warnings.iter().all(|it| it.kind != Concern::Expired));
+}
