@@ -91,7 +91,7 @@ fn confirm(preview: Report) -> Result<String> {
         bail!(plain(problem));
     }
     if preview.removed > 0 || !preview.cut_off.is_empty() {
-        eprintln!("{}", lines(describe_losses(&preview, true)));
+        eprintln!("{}", lines(describe_changes(&preview, true)));
         eprint!("Import? [y/N] ");
         let mut answer = String::new();
         stdin().read_line(&mut answer)?;

@@ -259,3 +259,26 @@ fn a_group_that_was_made_by_hand_is_merged_once_she_says_so() {
     her.run("add 4 --leave South --group North");
     her.assert_merges("4", "{{Group}}", "North");
 }
+
+/// A colleague may have just removed someone whom the list brings back.
+#[test]
+fn the_question_at_a_terminal_names_those_who_are_added_too() {
+    let her = Organizer::with_scheduled("--all");
+    let list = her.root.path().join("short.csv");
+    std::fs::write(&list, "ID,Name\n1,Ana\n2,Bo\n4,Di\n").unwrap();
+    let import = org(&her.root, "import short.csv --remove-missing");
+    let words = [import.get_program()].into_iter().chain(import.get_args());
+    let line = Vec::from_iter(words.map(|it| format!("'{}'", it.display()))).join(" ");
+    let mut terminal = std::process::Command::new("script");
+    terminal
+        .args(["-qec", &line, "/dev/null"])
+        .current_dir(&her.root);
+    terminal.envs(import.get_envs().filter_map(|it| Some((it.0, it.1?))));
+    let shown = String::from_utf8(terminal.output().unwrap().stdout).unwrap();
+    let (question, rest) = shown.split_once("Import? [y/N]").expect(&shown);
+    assert!(
+        question.contains("4  Di") && question.contains("3  Cy"),
+        "{question}"
+    );
+    assert!(rest.contains("nothing was imported"));
+}
