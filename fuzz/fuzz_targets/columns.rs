@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, &[u8])| {
         urgent: false,
         notice: None,
         standing: None,
-        revision_ms: None,
+        revision: None,
         sent_ms: 0,
         expires_ms: None,
         corrects: None,

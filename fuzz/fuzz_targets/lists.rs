@@ -30,7 +30,7 @@ fn pack(layout: Layout, (count, words, merges): List, reader: usize) -> (Vec<Vec
         urgent: false,
         notice: None,
         standing: None,
-        revision_ms: None,
+        revision: None,
         sent_ms: 0,
         expires_ms: None,
         corrects: None,

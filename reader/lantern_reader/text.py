@@ -47,7 +47,7 @@ class Alert:
     standing: Standing | None
     id: str
     sent_ms: int
-    revision_ms: int | None
+    revision: int | None
     expires_ms: int | None
     corrects: str | None
     text: str
@@ -64,7 +64,7 @@ def parse(message: bytes, padded_values: bytes) -> Alert:
     if more >> 7:
         standing = Standing(list(fields.take(8)), Serial(fields.number(6), fields.number(6)))
     alert_id, sent_ms = fields.take(8).hex(), fields.number(6)
-    revision_ms = fields.number(6) if more & 64 else None
+    revision = fields.number(6) if more & 64 else None
     expires_ms = fields.number(6) if flags & 4 else None
     corrects = fields.take(8).hex() if flags & 8 else None
     text = decode(flags >> 4 & 7, bytes(fields.rest))
@@ -73,7 +73,7 @@ def parse(message: bytes, padded_values: bytes) -> Alert:
     if len(text) > MAX_TEXT:
         raise Invalid("the text is too long")
     try:
-        rest = alert_id, sent_ms, revision_ms, expires_ms, corrects, text.decode()
+        rest = alert_id, sent_ms, revision, expires_ms, corrects, text.decode()
     except UnicodeDecodeError as error:
         raise Invalid("the text is malformed") from error
     return Alert(KINDS[kind], bool(flags >> 7), NOTICES[notice], standing, *rest)

@@ -100,7 +100,7 @@ pub struct Content {
     pub sent_ms: u64,
     /// Of the versions whose ids have one [stem](AlertId::stem), that with the highest is right. It counts
     /// milliseconds from a secret base, so it is no time. Without one, `sent_ms` stands for it.
-    pub revision_ms: Option<u64>,
+    pub revision: Option<u64>,
     pub expires_ms: Option<u64>,
     /// The earlier alert that this one corrects. In a notice from release 0.5.0 it is a token, which
     /// is the same for all of one person's enrolments on this phone.
@@ -143,7 +143,7 @@ impl Alert {
         let urgent = u8::from(content.urgent) * URGENT;
         let mut message = vec![urgent | content.kind as u8];
         let more = u8::from(content.standing.is_some()) * HAS_STANDING
-            + u8::from(content.revision_ms.is_some()) * HAS_REVISION
+            + u8::from(content.revision.is_some()) * HAS_REVISION
             + content.notice.map_or(0, |it| (it as u8) << NOTICE_SHIFT);
         if more != 0 {
             message[0] |= KIND_BITS;
@@ -152,8 +152,8 @@ impl Alert {
         message.extend(content.standing.into_iter().flat_map(Standing::encode));
         message.extend(content.id.0.to_be_bytes());
         put_time(&mut message, content.sent_ms)?;
-        if let Some(revision_ms) = content.revision_ms {
-            put_time(&mut message, revision_ms)?;
+        if let Some(revision) = content.revision {
+            put_time(&mut message, revision)?;
         }
         if let Some(expires_ms) = content.expires_ms {
             message[0] |= EXPIRES;
@@ -236,7 +236,7 @@ impl Content {
             notice: None,
             standing: None,
             sent_ms,
-            revision_ms: None,
+            revision: None,
             expires_ms: None,
             corrects: None,
             text: text.into(),
@@ -274,7 +274,7 @@ impl Content {
         };
         let id = AlertId(number(true, ID_BYTES)??);
         let sent_ms = number(true, TIME_BYTES)??;
-        let revision_ms = number(more & HAS_REVISION != 0, TIME_BYTES)?;
+        let revision = number(more & HAS_REVISION != 0, TIME_BYTES)?;
         let expires_ms = number(flags & EXPIRES != 0, TIME_BYTES)?;
         let corrects = number(flags & CORRECTS != 0, ID_BYTES)?.map(AlertId);
         let mut text = text::decompress((flags & !URGENT) >> CODING_SHIFT, rest)?;
@@ -288,7 +288,7 @@ impl Content {
             notice,
             standing,
             sent_ms,
-            revision_ms,
+            revision,
             expires_ms,
             corrects,
             text: String::from_utf8(text).ok()?,

@@ -283,8 +283,7 @@ impl Stored {
         let sent_ms = self.started_ms().unwrap_or(self.send_ms);
         Content {
             urgent: self.urgent,
-            revision_ms: Some(self.revision.number())
-                .filter(|it| *it != sent_ms && !self.is_notice),
+            revision: Some(self.revision.number()).filter(|it| *it != sent_ms && !self.is_notice),
             expires_ms: self.expires_ms,
             corrects: (self.delivery()).map_or(self.place.corrects, |it| it.threads.usual()),
             ..Content::new(self.id, self.kind, sent_ms, text)

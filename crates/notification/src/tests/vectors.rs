@@ -50,7 +50,7 @@ fn example(layout: Layout) -> Value {
         kind: Kind::Vote,
         urgent: true,
         expires_ms: Some(NOW_MS + 3_600_000),
-        revision_ms: Some(NOW_MS - 60_000),
+        revision: Some(NOW_MS - 60_000),
         corrects: Some(AlertId(1)),
         ..content(
             2,

@@ -23,7 +23,7 @@ const REMEMBER_DELETED_MS: u64 = 30 * 86_400_000;
 #[non_exhaustive]
 pub struct Alert {
     /// Of two versions of one alert, that with the higher is right.
-    pub revision_ms: u64,
+    pub revision: u64,
     pub organizer: OrganizerId,
     /// From the signed directory.
     pub organizer_name: String,
@@ -79,7 +79,7 @@ pub(crate) struct Inbox {
 pub(crate) struct Deleted {
     pub got_ms: u64,
     /// Zero if it never came.
-    pub revision_ms: u64,
+    pub revision: u64,
 }
 
 pub(super) type Identity = (OrganizerId, u32, AlertId);
@@ -95,7 +95,7 @@ impl Alert {
         let published_ms = Some(verified.published_ms());
         let content = verified.into_content();
         Self {
-            revision_ms: content.revision_ms.unwrap_or(content.sent_ms),
+            revision: content.revision.unwrap_or(content.sent_ms),
             organizer: to.organizer,
             organizer_name: name.into(),
             enrolment: to.number,
@@ -126,7 +126,7 @@ impl Alert {
     }
 
     fn place(&self) -> (u64, u64, AlertId) {
-        (self.revision_ms, self.sent_ms, self.id)
+        (self.revision, self.sent_ms, self.id)
     }
 }
 
@@ -195,12 +195,9 @@ impl Inbox {
                     .corrects
                     .map(|id| (alert.organizer, alert.enrolment, id));
                 let to_come = original.filter(|it| !self.alerts.contains_key(it));
-                let note = |revision_ms| Deleted {
-                    got_ms,
-                    revision_ms,
-                };
+                let note = |revision| Deleted { got_ms, revision };
                 self.deleted.extend(to_come.map(|it| (it, note(0))));
-                self.deleted.push((identity, note(alert.revision_ms)));
+                self.deleted.push((identity, note(alert.revision)));
             }
         }
         before - self.alerts.len()
@@ -210,7 +207,7 @@ impl Inbox {
     pub fn is_outdated(&self, member: &Member, alert: &Alert) -> bool {
         self.deleted.iter().any(|((organizer, enrolment, id), it)| {
             id.stem() == alert.id.stem()
-                && it.revision_ms > alert.revision_ms
+                && it.revision > alert.revision
                 && member.is_same_reader((*organizer, *enrolment), alert.reader())
         })
     }

@@ -80,7 +80,7 @@ fn all_but_the_latest_are_marked_and_a_correction_of_nothing_held_says_so() {
 fn revised(nth: u64, sent: u64, is_plain: bool) -> Content {
     let id = |nth| AlertId(7).version(100 - nth as u16);
     Content {
-        revision_ms: Some(BEGINS_MS - 100 + nth),
+        revision: Some(BEGINS_MS - 100 + nth),
         corrects: (nth > 0 && !is_plain).then(|| id(0)),
         ..Content::new(id(nth), Kind::Vote, BEGINS_MS + sent, nth.to_string())
     }

@@ -412,7 +412,7 @@ fn what_she_deleted_does_not_come_back_under_her_next_enrolment() {
     let mut phone = Household::with(&ANA_TWICE);
     let version = |nth: u16| Content {
         id: AlertId(5).version(nth),
-        revision_ms: Some(BEGINS_MS + u64::from(nth)),
+        revision: Some(BEGINS_MS + u64::from(nth)),
         ..alert(5, "Text")
     };
     phone.read(1, version(2));

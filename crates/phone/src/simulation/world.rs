@@ -142,7 +142,7 @@ impl World {
             urgent: false,
             notice: None,
             standing: None,
-            revision_ms: None,
+            revision: None,
             sent_ms: self.now_ms(),
             expires_ms: None,
             corrects: None,

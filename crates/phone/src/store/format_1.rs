@@ -125,7 +125,7 @@ impl OldRecord {
 impl From<OldAlert> for Alert {
     fn from(old: OldAlert) -> Self {
         Self {
-            revision_ms: old.sent_ms,
+            revision: old.sent_ms,
             organizer: old.organizer,
             organizer_name: old.organizer_name,
             enrolment: NO_ENROLMENT,

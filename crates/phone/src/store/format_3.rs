@@ -75,16 +75,10 @@ fn give_revisions(rows: &mut Rows) {
         }
     }
     if let Some(old) = rows.get::<Vec<(Identity, u64)>>(OLD_DELETED) {
-        let revision_ms = 0;
-        let new = old.into_iter().map(|(it, got_ms)| {
-            (
-                it,
-                Deleted {
-                    got_ms,
-                    revision_ms,
-                },
-            )
-        });
+        let revision = 0;
+        let new = old
+            .into_iter()
+            .map(|(it, got_ms)| (it, Deleted { got_ms, revision }));
         rows.0.insert(DELETED, encode(&Vec::from_iter(new)));
     }
     rows.0.remove(&OLD_DELETED);
@@ -118,7 +112,7 @@ fn an_alert_of_release_0_5_has_its_time_for_its_revision_and_a_deleted_one_stays
     let new = convert(Rows(old.into()));
     let (alert, got_ms): (crate::Alert, u64) = new.get((ALERT, 8)).unwrap();
     assert_eq!(
-        (alert.revision_ms, &*alert.text, got_ms),
+        (alert.revision, &*alert.text, got_ms),
         (5_000, "Hall", 7_000)
     );
     let deleted: Vec<((u32, u32, crate::AlertId), Deleted)> = new.get(DELETED).unwrap();

@@ -124,7 +124,7 @@ fn a_revision_shows_neither_when_a_text_was_written_nor_whether_it_was_edited_or
         let theirs = bench.phones["0"].inbox.iter().filter(|it| it.text == text);
         let revisions = HashSet::<_>::from_iter(theirs.map(|it| {
             assert_eq!(it.corrects, None);
-            it.revision_ms.expect("each has a revision")
+            it.revision.expect("each has a revision")
         }));
         let (least, most) = (revisions.iter().min(), revisions.iter().max());
         assert_eq!(revisions.len(), 40, "{text}");

@@ -114,7 +114,7 @@ impl Bench {
 
 /// By their stems and revisions alone, whatever either names.
 pub fn is_marked_by(old: &Content, new: &Content) -> bool {
-    let place = |it: &Content| (it.revision_ms.unwrap_or(it.sent_ms), it.sent_ms);
+    let place = |it: &Content| (it.revision.unwrap_or(it.sent_ms), it.sent_ms);
     old.id != new.id && old.id.stem() == new.id.stem() && place(old) < place(new)
 }
 

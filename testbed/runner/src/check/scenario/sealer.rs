@@ -43,7 +43,7 @@ impl Sealer<'_> {
             urgent: false,
             notice: None,
             standing: None,
-            revision_ms: None,
+            revision: None,
             sent_ms: now_ms(),
             expires_ms: None,
             corrects: None,

@@ -108,7 +108,7 @@ impl Old {
         self.started_ms.or(has_started.then_some(self.send_ms))
     }
 
-    fn converted(mut self, revision_ms: u64) -> Option<Vec<u8>> {
+    fn converted(mut self, revision: u64) -> Option<Vec<u8>> {
         let is_keyed = self.fingerprint != [0; 16];
         // The first releases gave an alert its key's id.
         let key = is_keyed.then(|| match self.aliases.is_empty() {
@@ -134,7 +134,7 @@ impl Old {
         let origin = (self.sent_by, key, self.aliases, None::<()>);
         let head = (
             self.id,
-            (revision_ms, None::<()>),
+            (revision, None::<()>),
             origin,
             self.is_notice,
             self.to,
@@ -171,19 +171,19 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
         let new = old.into_iter().map(|(number, erased)| {
             let started_ms =
                 (erased.as_ref()).map_or(starts.get(&number).copied(), |it| it.started_ms);
-            let revision_ms = started_ms.unwrap_or(last_ms + 1);
-            last_ms = last_ms.max(revision_ms);
-            revisions.insert(number, revision_ms);
+            let revision = started_ms.unwrap_or(last_ms + 1);
+            last_ms = last_ms.max(revision);
+            revisions.insert(number, revision);
             let saved = |it: &Trace| (it.state == SAVED).then(|| it.holders.clone());
             let saved = erased.as_ref().and_then(saved).unwrap_or_default();
-            (number, erased.map(|it| (it, revision_ms, saved)))
+            (number, erased.map(|it| (it, revision, saved)))
         });
         postcard::to_stdvec(&Vec::from_iter(new)).ok()
     })?;
     rewrite(db, vault, ALERTS, |number, plain| {
         let old: Old = postcard::from_bytes(plain).ok()?;
-        let revision_ms = old.start_ms().or(revisions.get(&number).copied());
-        old.converted(revision_ms.unwrap_or(0))
+        let revision = old.start_ms().or(revisions.get(&number).copied());
+        old.converted(revision.unwrap_or(0))
     })?;
     db.execute("DELETE FROM rows WHERE place >> 32 = ?", [COPIED])?;
     inherit(db, vault, &scheduled)
