@@ -81,6 +81,8 @@ fn in_any_life_of_two_stores_that_revise_one_alert_the_last_written_text_alone_s
         }
         for id in newest {
             pass_time_offline(&mut bench);
+            // Its time may have yet to follow the clock.
+            bench.work();
             bench.drain_after(id);
             switch(&mut bench, &mut other);
         }
