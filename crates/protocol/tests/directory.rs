@@ -204,7 +204,8 @@ fn altered_changes_are_refused_and_relays_take_no_abridged_directory() {
     }
 
     assert!(SignedDirectory::parse(rebuilt.bytes().clone()).is_err());
-    let relabelled = String::from_utf8_lossy(rebuilt.bytes()).replace("-abridged", "");
+    let relabelled =
+        String::from_utf8_lossy(rebuilt.bytes()).replace("-abridged-directory-1", "-directory-2");
     let outcome = SignedDirectory::parse(relabelled.into());
     assert!(matches!(outcome, Err(DirectoryError::BadSignature)));
 }

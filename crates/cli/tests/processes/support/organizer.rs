@@ -75,7 +75,8 @@ impl Organizer {
 
     pub fn enrol(&self, id: &str) {
         let invitation = self.run(&format!("invite {id}"));
-        let join = format!("member join --dir {id} --federation directories {invitation}");
+        let join =
+            format!("member join --dir {id} --federation directories --someone-else {invitation}");
         let reply = printed(command(&self.root, &join).output().unwrap());
         self.run(&format!("accept {reply}"));
     }
