@@ -1,6 +1,6 @@
 # The journal
 
-What was tried, what failed and why. Entries tell of their own day, so the [manual](../README.md#documentation) may differ. The README lists [the bugs that are still open](../README.md#known-issues).
+What was tried, what failed and why. Entries tell of their own day, so the [manual](../README.md#documentation) may differ. It lists [the bugs that are still open](../docs/known-issues.md).
 
 ## Designs, reviews and measurements
 
@@ -12,6 +12,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Any relay serves any bucket](any-relay.md)
 - [Audience keys in the agent](audience-keys.md)
 - [The baseline](baseline.md)
+- [The phone in a browser](browser-app.md)
 - [How often one claim is exposed](budget-exposures.md)
 - [What `lantern check` found](bugs-found.md)
 - [A review of bundles' tags and of light reads](bundle-tags-review.md)
@@ -24,14 +25,17 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Checking release 0.4.0 against its promises](checking-0.4.0.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
 - [Checking an altered relay from outside](checking-an-altered-relay.md)
+- [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)
 - [Checking the rota](checking-the-rota.md)
 - [Which relay a phone reads, and when it dials another](choosing-a-relay.md)
 - [Simulating the city's serving](city-simulation.md)
 - [Codes that survive being passed on](codes.md)
 - [Four relays choose the page](committee.md)
+- [Showing the organizer what she is deciding](console-decisions.md)
 - [The web console](console.md)
 - [Noticing a folder that was copied back](copied-folders.md)
 - [Getting a new directory to two million phones](directory-changes.md)
+- [Shards of two, four and six](even-shards.md)
 - [Getting a lone alert through](express.md)
 - [Choosing a gatherer that is alive](fallback-gatherer.md)
 - [One fault proxy, and a lossy network on one machine](fault-proxy-and-lossy-network.md)
@@ -52,8 +56,11 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [HTTP clients](http-clients.md)
 - [A person is not her id](identity.md)
 - [An import's guess may only raise a question](import-asks.md)
+- [An import shows all that it does, and doubts what is below a gap](import-shows-all.md)
 - [Reading workbooks as a stream](import-workbooks.md)
 - [Spreadsheet import](import.md)
+- [A repair begins a new chain of keys](key-eras.md)
+- [Rounds that come after a revocation](late-rounds.md)
 - [What light reads cost, and the least that they can](light-cost.md)
 - [Light reads that keep the 10 s](light-fetches.md)
 - [K26: what light reads cannot do in 10 s](light-limits.md)
@@ -72,6 +79,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [From noisy sums to a pace](pace-controller.md)
 - [Packing: the fewest bytes in a bucket](packing.md)
 - [The page header](page-header.md)
+- [Who someone is, is settled when she joins, and the highest notice wins](person-ids.md)
 - [A phone's clocks](phone-clocks.md)
 - [How a phone reads, and when it gives up on a replica](phone-reading.md)
 - [A phone's storage: few writes, and flipped bits](phone-store.md)
@@ -83,11 +91,14 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Why the 34-byte record is secure](record-security.md)
 - [Replicas that come back](recovery.md)
 - [Where a relay's processor time goes, and what happens when it runs out](relay-cpu.md)
+- [Only the organizer says what is a renaming](renamings.md)
 - [Timing 600,000 deliveries without 600,000 phones](replay.md)
 - [A short log and a long archive](replica-storage.md)
+- [Links survive a repeated nonce](resumed-links.md)
 - [A review of returning phones, greedy clients and light reads](returning-phones-review.md)
 - [Phones that come back in mid-surge](returning-phones.md)
 - [A model's review of the cryptography and the round](review.md)
+- [An alert keeps one id, and a replaced device never returns](revisions.md)
 - [Making "saved" mean that the right people can read it](right-recipients.md)
 - [K30 and K31: the rota is the default](rota-by-default.md)
 - [A review of the committee's privacy argument](round-review.md)
@@ -100,7 +111,10 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Short records, and the width that suits them](short-records.md)
 - [K14, K17: six replicas](six-replicas.md)
 - [Spoiled copies, and generators that repeat](snapshots.md)
+- [No program waits for whoever reads its output](stalled-output.md)
+- [One step from 0.5.0 to 0.6.0](step-to-0.6.0.md)
 - [A reader that can be stepped](stepped-reader.md)
+- [Three bugs that are limits](store-limits.md)
 - [Proving that a release's files still open](stored-formats.md)
 - [One table of columns](table-of-columns.md)
 - [The time that the tests take](test-time.md)
@@ -112,6 +126,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Five tests that were weakened](weakened-tests.md)
 - [What the fixes since 0.4.0 cost in time](what-the-fixes-cost.md)
 - [Who may have an alert](who-may-have-it.md)
+- [A store is used only if it proves itself whole](whole-store.md)
 
 ## Bugs
 
@@ -123,7 +138,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Answering a question about one column of groups or names changed another](bug-answer-demotes-its-fellow.md)
 - [An alert waits while a backup copies the store (open)](bug-backup-holds-alerts.md)
 - [N70: a crash left a hidden backup that nothing erased](bug-backup-left-behind.md)
-- [A running agent makes no backup while its disk is full or read-only (open)](bug-backup-needs-room.md)
+- [A running agent makes no backup while its disk is full or read-only](bug-backup-needs-room.md)
 - [N16: an agent that started with no network made no backups](bug-backup-offline.md)
 - [A bad sector in one copy of an older phone's store read as a full disk](bug-bad-sector-seems-full.md)
 - [N104 in part, and two new ones: a block hid the wrong alerts](bug-block-by-page.md)
@@ -134,10 +149,10 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N93: a change before the launch left a federation that never started](bug-change-before-launch.md)
 - [Words for one person went to other people, after a colleague's change](bug-change-follows-replacement.md)
 - [On six cores, `lantern check` starved its own clusters and called promises broken](bug-check-starves-itself.md)
-- [`lantern check` fails promise 5 when a backlog meets a budget's floor (open)](bug-check-stops-waiting.md)
+- [`lantern check` fails promise 5 when a backlog meets a budget's floor](bug-check-stops-waiting.md)
 - [N36: a correction kept an expiry that she had cleared](bug-cleared-expiry.md)
 - [N89: a follower whose clock was behind stopped the shard once it restarted](bug-clock-behind-after-restart.md)
-- [Clocks that were ahead together erase keys that a repair needs again (partly open)](bug-clocks-ahead-erase-keys.md)
+- [Clocks that were ahead together erase keys that a repair needs again (fixed)](bug-clocks-ahead-erase-keys.md)
 - [K18: clocks that were ahead together stopped a shard until that time came](bug-clocks-ahead-together.md)
 - ["Yes, use mine" sent her correction only to the group that a colleague had corrected](bug-console-correction-narrowed.md)
 - [N108: small faults of the console](bug-console-statuses.md)
@@ -151,7 +166,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N37: a correction was silenced and its original announced](bug-correction-silenced.md)
 - [N33: someone who was shown an alert, cut off and enrolled again got no correction](bug-correction-skips-reenrolled.md)
 - [A correction went beyond the audience of the version that it corrected](bug-correction-widens.md)
-- [`collusion` told an alert from silence by the relays' counters (open)](bug-counters-read-late.md)
+- [`collusion` told an alert from silence by the relays' counters](bug-counters-read-late.md)
 - [N90: a kill during a compaction made a replica wait at the gate](bug-crash-in-compaction.md)
 - [A crash between the two copies, on a full disk, left an erased text in `mirror.db`](bug-crash-leaves-erased-text.md)
 - [K12: a crash left an alert in the inbox unannounced](bug-crash-unannounced.md)
@@ -182,7 +197,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N17: a backup that failed counted as made](bug-failed-backup-counts.md)
 - [N7: a commit that failed was taken for undone](bug-failed-sync.md)
 - [N57: a false "Your earlier try did go out"](bug-false-earlier-try.md)
-- [A new group can be taken for one that a scheduled alert leaves out (open)](bug-false-heir.md)
+- [A new group can be taken for one that a scheduled alert leaves out](bug-false-heir.md)
 - [A phone that had enrolled again said NO LONGER ENROLLED once her name changed](bug-false-no-longer-enrolled.md)
 - [A returning phone said that a correction's original was missing, and then showed it](bug-false-original-missing.md)
 - [Pages from the future prolonged a block, and emptied an inbox](bug-false-time-on-a-phone.md)
@@ -227,7 +242,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K7: a failed allocation in an import ended the agent](bug-import-out-of-memory.md)
 - [Five small faults of importing and printing](bug-import-small-misreadings.md)
 - [A crash in a restore left a journal full of people, which nothing erased](bug-journal-left-behind.md)
-- [`--delete-after` waits until the phone knows the time (open)](bug-kept-until-a-page.md)
+- [`--delete-after` waits until the phone knows the time (narrowed, and now a stated limit)](bug-kept-until-a-page.md)
 - [A relay deleted a copy that was still needed](bug-last-copy-deleted.md)
 - [Gaps in the fixes to imports, corrections and handovers](bug-last-import-and-handover-finds.md)
 - [K28: pages were late after all relays restarted](bug-late-after-all-restart.md)
@@ -276,7 +291,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N54 and K7: notes became people, and a person was taken for a note](bug-notes-and-people.md)
 - [N39: a phone that was cut off under a slow clock was never told](bug-notice-stamps.md)
 - [N42: number formats gave minutes for the month, or lost the number or its sign](bug-number-formats.md)
-- [An old device that gets its place back sends what the successor cancelled (open)](bug-old-device-returns.md)
+- [An old device that gets its place back sends what the successor cancelled](bug-old-device-returns.md)
 - [A tenant who moved kept his old flat](bug-old-flat-stays.md)
 - [A heading that once gave ids stood for everyone's id](bug-old-id-heading.md)
 - [K5: an older store's opt-out was tried in four spellings](bug-old-opt-out-spellings.md)
@@ -289,7 +304,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N47: `--opt-out` ignored yes under a heading that ends in "status"](bug-opt-out-status.md)
 - [Ordinary lists were refused, or asked needless questions](bug-ordinary-lists-refused.md)
 - [N30: an outdated correction went out after the last one](bug-outdated-correction.md)
-- [A replacement agent with no backup takes its own alerts for inherited ones (open)](bug-own-alerts-wait.md)
+- [A replacement agent with no backup takes its own alerts for inherited ones](bug-own-alerts-wait.md)
 - [No warning came when a scheduled alert's group was renamed for all but one](bug-partly-renamed-group.md)
 - [A stuck leader did not hand over to one that it had passed over](bug-passed-over-successor.md)
 - [One pause in a swap of voters stopped a shard for good](bug-pause-in-a-swap.md)
@@ -341,9 +356,10 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N92: `fed rebalance` waited for a far plan, an undone step or a passed-over replica](bug-rebalance-waits.md)
 - [N87: one reboot during a replacement stopped the shard](bug-reboot-during-replacement.md)
 - [After reboots a shard waited for a dead successor, and the advice went in a circle (mended in part)](bug-reboots-await-successor.md)
-- [K35: a member's wait tells her that others were sent an alert (open)](bug-recipients-learn.md)
+- [K35: a member's wait tells her that others were sent an alert (a limit)](bug-recipients-learn.md)
 - [After enrolling again, a correction said `[ORIGINAL MISSING]` beside its unmarked original](bug-reenrolled-correction.md)
 - [After a short sleep the status said that the relays refuse her offers](bug-refused-after-sleep.md)
+- [A relay blamed the wrong disk, or a sound one](bug-relay-folder.md)
 - [N109, a small one: a relay with a full disk ignored new directories](bug-relay-full-disk-directory.md)
 - [Four small faults of a relay and its status](bug-relay-small-faults.md)
 - [K6: off loopback a reload lost the draft's key, and any reload lost the refusals](bug-reload-loses-key.md)
@@ -352,7 +368,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K4: a left-out group that was renamed let its new members in](bug-renamed-exclusion.md)
 - [N56: a renamed language value sent the main text with no warning](bug-renamed-language.md)
 - [A repair did not resend a phone's notice (fixed for a week)](bug-repair-drops-notices.md)
-- [A repair shows an alert twice to someone who enrolled again (open)](bug-repair-repeats-for-reenrolled.md)
+- [A repair shows an alert twice to someone who enrolled again](bug-repair-repeats-for-reenrolled.md)
 - [A repair never resent an alert that had any correction](bug-repair-skips-corrected.md)
 - [N91: after a longer retention and a repair, an empty disk never recovered](bug-repair-strands-replica.md)
 - [N3, N4: `fed repair` voided a whole log, and said that it voided nothing](bug-repair-takes-silence-for-nothing.md)
@@ -363,7 +379,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K11: replays after a restart pushed out a waiting record](bug-replays-after-restart.md)
 - [K33: a restore understated the budget that was spent](bug-restore-forgets-spending.md)
 - [After a restore, a correction missed someone who was entered before the review](bug-restore-group-grew.md)
-- [K34: a machine that was resumed from a memory snapshot reused noise and packet numbers (the second is open)](bug-resumed-snapshot.md)
+- [K34: a machine that was resumed from a memory snapshot reused noise and packet numbers](bug-resumed-snapshot.md)
 - [Retiring relays could change to a rota without the reminder about lanes](bug-retire-omits-lanes.md)
 - [K24: phones that return in a crowd missed the 10 s](bug-returning-phones-late.md)
 - [Colleagues who waited for the review locked its owner out](bug-review-locks-owner-out.md)
@@ -431,7 +447,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N69: the service undid a later proxy](bug-unit-forgets-proxy.md)
 - [No alert was saved while a lone replica's successor copied the archive](bug-unlisted-leader-publishes-filler.md)
 - [After a backup from a full disk, a corrected text came back as the last word](bug-unnoted-backup.md)
-- [Corrections after restoring a backup from an unwritable disk (open)](bug-unnoted-correction.md)
+- [Corrections after restoring a backup from an unwritable disk](bug-unnoted-correction.md)
 - [N34: a correction, cancel or edit replaced a colleague's version unseen](bug-unseen-version.md)
 - [The upgrade erased a `Group` value, and showed a member the organizer's own groups](bug-upgrade-changes-group.md)
 - [The upgrade erased a real column, and scheduled alerts went to the wrong people](bug-upgrade-erases-column.md)
@@ -443,7 +459,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A valid address was refused, and a refusal gave a false reason](bug-valid-cell-refused.md)
 - [An unrelated change to the directory held a successor's scheduled alert](bug-void-plan-holds-alerts.md)
 - [With a committee, an agent waits after a crash (open)](bug-wait-after-crash.md)
-- [A wait that was given while all clocks were ahead ends late (open)](bug-wait-from-void-time.md)
+- [A wait that was given while all clocks were ahead ends late (fixed)](bug-wait-from-void-time.md)
 - [N20: `fed withdraw` said that a change of keys would not happen, and it had](bug-withdraw-key-change.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](bug-withdrawn-handover.md)
 - [The wrong column was taken for ids, with no question](bug-wrong-id-unasked.md)

@@ -17,4 +17,8 @@ With a committee that is `slow-after-outage`. On a rota it is the budget's slow 
 Promise 5 sets no time, and the 45 s stood for "the agent had its turns and used none". The checker now excuses, for each page under a budget, the time that the full pace would not have needed for it,
 and for at most the floor's gap between pages. It takes the least of all buckets. Without a budget, at the full pace, or while any bucket has no pages, the limit is 45 s as before.
 
+**A second reader** found it as strict without a budget, and more patient with one: up to twelve times 45 s at the floor. It still requires that everything is saved.
+It no longer fails a pace that is wrongly stuck at the floor while the backlog drains, which the old limit did only when an alert was long enough.
+`a_surge_lifts_every_shard_and_is_counted_once_although_a_relay_on_duty_dies` tests that on real processes.
+
 **Test.** `only_what_a_budget_kept_from_every_bucket_is_excused`.

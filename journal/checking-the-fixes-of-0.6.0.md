@@ -1,0 +1,40 @@
+# Checking the fixes of 0.6.0
+
+Each change was tried once on real processes by a model that had not written it, which then fixed what it found. Those second fixes have tests, and no further reader.
+
+## What the second readers found
+
+| Change | Faults | The worst |
+| --- | --- | --- |
+| [The store](whole-store.md), [output](stalled-output.md) and [the relay's folder](bug-relay-folder.md) | 7 | A write lost from both copies of the index, under a running agent, let a retry be accepted again |
+| [Even shards](even-shards.md) and [late rounds](late-rounds.md) | 3 | The rule for late rounds stalled a live majority in 7 of 700 schedules, and dropped a committed round in one. Its first test had allowed both |
+| [Person ids](person-ids.md) | 5 | A restore told no phone again, so a false warning stayed for good |
+| [Renamings](renamings.md) and [imports](import-shows-all.md) | 6 | After the upgrade, a newcomer to a group that 0.5.0 had guessed at got an alert that left it out |
+| [The app](browser-app.md) | 6 | A slow write of an alert restarted the reader, which relays could see |
+
+## The check `collusion`
+
+These are all the runs since [its cause](bug-counters-read-late.md) was removed, on commit ddac0445 with that change. They had four cores of their own on a busy machine.
+
+| Run | Seed | All relays and an organizer guessed | Verdict |
+| --- | --- | --- | --- |
+| Five minutes | 20270108, on which it had failed | 74 of 149 | Held |
+| Twenty minutes | 3850523712, fresh | 309 of 599 | Held |
+| Its control, a committee | 20270108 | 36 of 39 | Caught, as were the other five controls |
+
+## Promise 5 at a budget's floor
+
+Three short scripts that turn a budget on under a backlog passed with both the old checker and the new, so they did not reproduce [the failure](bug-check-stops-waiting.md).
+
+## What the fixes cost
+
+`SLICE=8 benches/targets.sh LANTERN lists`, in turns, on 32 idle cores of an AMD EPYC. All 75,100 notifications were right in every run.
+
+| | 0.5.0 (6cc86eb4) | With the six changes (326d4f4e) |
+| --- | --- | --- |
+| p99, s | 96.8, 96.5, 95.0 | 95.5, 97.0, 96.3 |
+| A lone alert's p99, s | 75, 52, 55 | 57, 75, 50 |
+| Processor time, s | 410, 429, 422 | 443, 455, 461 |
+| The process that holds the agents, MiB | 818, 869, 877 | 955, 926, 958 |
+
+The wait is the rota's, and has not moved. We did not find out how the 8% of processor time divides among the store's sums, the links' cipher and the rest.
