@@ -28,7 +28,7 @@ The plain time of writing had three faults.
   took it for a fault of the test and gave every step a receipt. The life now has steps with no receipt and with wrong clocks. An unproved time is counted back from the next receipt by the uptime, and a queued alert is signed again.
 
 Bases lie above every time that 0.5.0 sent, so phones and the format needed no change. Leaving the revision out of a first version that goes at once would save the 7 bytes, but a correction in an urgent alert's place would then stand out by having one.
-So the coded text that fits beside a cohort's record fell from 133 bytes to 126.
+So the coded text that fits beside a cohort's record fell from 133 bytes to 126. Two columns to one person hold 287 bytes that do not compress, down from 294, or 273 in a correction that expires, down from 280.
 
 ## Where the prediction was wrong
 

@@ -128,7 +128,7 @@ pub fn replicas(cooperatives: usize) -> u8 {
     }
 }
 
-/// The most columns that an alert of 280 bytes to one person takes.
+/// The most columns that an alert of 280 bytes to one person takes. A correction of over 273 may take one more.
 pub fn lone_alert_columns(settings: &Settings) -> u16 {
     (costs(settings.record_format).lone_alert_bytes).div_ceil(settings.column_bytes)
 }

@@ -276,16 +276,23 @@ fn any_lone_alert_of_280_bytes_takes_two_columns_and_ordinary_language_one() {
     let notice = "The water will be off on Thursday from nine until about four, while the pipes under the \
         car park are replaced. Please fill a few bottles the night before, and look in on any neighbour \
         who may not see this. The hall will be open all day, with tea and working toilets. Thank you.";
-    for (layout, columns) in layouts().into_iter().flat_map(|it| [(it, 2), (it, 1)]) {
+    // A correction's longer header leaves less for a text that does not compress.
+    let corrected = Some(AlertId(9));
+    let cases = [(2, 280, None), (2, 273, corrected), (1, 0, corrected)];
+    let all = layouts()
+        .into_iter()
+        .flat_map(|it| cases.map(|case| (it, case)));
+    for (layout, (columns, noise_bytes, corrects)) in all {
         let mut world = World::of(7, 1, layout);
         let text = if columns == 1 {
             notice.into()
         } else {
-            world.noise(280)
+            world.noise(noise_bytes)
         };
         let sent = Content {
             expires_ms: Some(NOW_MS),
-            corrects: Some(AlertId(9)),
+            revision: Some(1 << 47),
+            corrects,
             ..content(1, &text)
         };
         world.push(&sent, Priority::Express, [0]);
