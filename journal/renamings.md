@@ -57,9 +57,9 @@ So the migration also writes the heir into the alert's exceptions, where she can
 ## `{{Group}}`
 
 It showed hand-made groups to someone whom the column had given none, on the guess that she had been moved. A blank cell and a private label look the same, so the guess is gone.
-Taking it out whole broke a browser test that moves someone from North to a new South and expects `{{Group}}` to follow, as any organizer would. So that edit now notes the new group as her field.
-Labels that she has before or gets later never show. Someone who was moved under 0.5.0 has no such note, and a merge says that she has no value until `--field Group=NAME` gives one.
-One guess is left: an edit that takes her group and adds just one label looks like a move, so `{{Group}}` shows that label.
+Taking it out whole broke a browser test that moves someone from North to a new South and expects `{{Group}}` to follow, as any organizer would. So for a time that edit noted the new group as her field.
+That was a guess too: an edit that takes her group and adds just one private label looks the same, and the merge showed her the label.
+Now a merge says that she has no value until `--field Group=NAME` gives one.
 
 ## Headings that are no fields
 

@@ -99,6 +99,10 @@ step("the form has one id, one name and one list of groups", async () => {
   await box("Last name").fill("Newby");
   assert.equal((await box("Group").count()) + (await box("Member number").count()), 0);
   await page.getByLabel("Groups, with").fill("South");
+  // No list has given this group, so it may be a private label.
+  await page.locator("#person-new-field").fill("Group");
+  await page.locator("#person-add-field").click();
+  await box("Group").fill("South");
   await button("Save").click();
   await answer("The same person");
   await button("Edit: Ann Newby").waitFor();

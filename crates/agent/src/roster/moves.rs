@@ -1,8 +1,7 @@
 //! What `{{Group}}` gives someone who is moved by hand to a group that its column never gave.
 //!
-//! Such groups are the organizer's labels, which a merge must not show. Only the one that an edit puts in the
-//! place of her group, or under the heading itself, is hers there. She has it as a field, for as long as she is
-//! in it.
+//! Such groups are the organizer's labels, which a merge must not show. Only the one that an edit puts under
+//! the heading itself is hers there. She has it as a field, for as long as she is in it.
 
 use std::collections::BTreeSet;
 
@@ -10,26 +9,9 @@ use super::names::group_key;
 use super::person::Person;
 use super::roles::{Roles, field};
 
-const HEADING: &str = "Group";
 const KEY: &str = "group";
 
 impl Roles {
-    /// For an edit by hand. An import says itself what is under each heading.
-    pub(super) fn note_move(&self, before: &Person, after: &mut Person) {
-        let is_blank = self.shown(after, KEY).is_some_and(|it| it.is_empty());
-        if !self.has_left_her_group(before, after) || !is_blank || !field(after, KEY).is_empty() {
-            return;
-        }
-        let had = keys(before);
-        let gained = after
-            .groups
-            .iter()
-            .filter(|it| !had.contains(&group_key(it)));
-        if let [only] = Vec::from_iter(gained)[..] {
-            after.fields.insert(HEADING.into(), only.clone());
-        }
-    }
-
     /// Whether `value` under the heading with this key says which of the groups made by hand is hers.
     pub(super) fn is_move(&self, person: &Person, key: &str, value: &str) -> bool {
         key == KEY

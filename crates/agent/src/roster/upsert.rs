@@ -114,7 +114,6 @@ impl Roster {
             let nobody = Person::default();
             let before = known.as_ref().map_or(&nobody, |it| &it.person);
             self.roles.settle(before, &mut person, false)?;
-            self.roles.note_move(before, &mut person);
             check_new_id(before, &person)?;
             check_name_parts(before, &person)?;
             person.check()?;

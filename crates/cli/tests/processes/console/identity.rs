@@ -262,7 +262,7 @@ fn a_merge_shows_no_group_made_by_hand_to_someone_whose_cell_was_blank() {
 }
 
 #[test]
-fn a_merge_shows_a_group_made_by_hand_only_if_it_took_the_place_of_hers() {
+fn a_merge_shows_a_group_made_by_hand_only_if_it_is_named_as_hers() {
     let her = Organizer::start();
     let list = |group| format!("ID,Name,Group\n1,Ana Ruiz,{group}\n2,Bo Li,North\n");
     her.import(&list("North"), "").unwrap();
@@ -276,13 +276,24 @@ fn a_merge_shows_a_group_made_by_hand_only_if_it_took_the_place_of_hers() {
     };
     for (change, group) in [
         ("add 1 --group Informers", Some("North")),
-        ("add 1 --leave North --group South", Some("South")),
+        ("add 1 --leave North --group Suspects", None),
+        ("add 1 --group South --field Group=South", Some("South")),
         ("add 1 --group Debtors", Some("South")),
-        ("add 1 --leave South --group East", Some("East")),
+        ("add 1 --leave South --group East", None),
+        ("add 1 --field Group=East", Some("East")),
         ("rename group East West", Some("West")),
         ("add 1 --leave West --group North", Some("North")),
         ("add 1 --leave North --group South --group Spies", None),
         ("add 1 --group Others", None),
+        ("add 1 --group North", Some("North")),
+        (
+            "add 1 --leave North --group Elm --field Group=Elm",
+            Some("Elm"),
+        ),
+        (
+            "add 1 --leave Elm --group Oak --field Group=Oak",
+            Some("Oak"),
+        ),
     ] {
         her.run(change);
         assert_eq!(shown(), group.map(Value::from), "{change}");
