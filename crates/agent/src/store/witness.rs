@@ -265,6 +265,27 @@ mod tests {
         assert!(put_back.is_some_and(|it| !it.had_no_proxy && it.state_ms.is_none()));
     }
 
+    /// Not counting those commits would end the reviews, but hide a copy that is put back in place.
+    #[test]
+    #[should_panic(expected = "open bug: no-room-for-witness")]
+    fn a_sound_store_is_not_doubted_because_its_witness_had_no_room() {
+        let (dir, lock) = (tempfile::tempdir().unwrap(), Lock::key([1; 32]));
+        let witnesses = dir.path().join("witnesses");
+        Store::create(dir.path(), &lock, |_| Ok(())).unwrap();
+        let store = Store::open(dir.path(), &lock).unwrap();
+        let path = store.origin().unwrap().unwrap().path(&witnesses);
+        std::fs::create_dir(&witnesses).unwrap();
+        // As on a full disk, the file opens and takes no bytes.
+        std::os::unix::fs::symlink("/dev/full", path).unwrap();
+        let _unkept = store.keep_witness(&witnesses, false);
+        store.mark_change_of_key().unwrap();
+        drop(store);
+        // Or a witness that was left would be read for ever.
+        std::fs::remove_dir_all(&witnesses).unwrap();
+        let is_doubted = is_doubted(dir.path(), &witnesses);
+        assert!(!is_doubted, "open bug: no-room-for-witness");
+    }
+
     #[test]
     fn a_store_whose_witness_is_gone_is_doubted_once() {
         let dir = tempfile::tempdir().unwrap();
