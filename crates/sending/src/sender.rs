@@ -277,7 +277,13 @@ impl Sender {
     }
 
     /// No later offer has the alert.
-    pub fn cancel(&mut self, alert: AlertId, buckets: &BTreeSet<Bucket>, now_ms: u64) {
+    pub fn cancel(&mut self, alert: AlertId, now_ms: u64) {
+        let tables = (0..).map(Bucket).zip(&self.tables);
+        let buckets = tables.filter(|it| it.1.queue.holds(alert)).map(|it| it.0);
+        self.cancel_in(alert, &buckets.collect(), now_ms);
+    }
+
+    fn cancel_in(&mut self, alert: AlertId, buckets: &BTreeSet<Bucket>, now_ms: u64) {
         buckets
             .iter()
             .for_each(|it| self.tables[usize::from(it.0)].cancel(alert));
@@ -295,7 +301,7 @@ impl Sender {
                 .packer
                 .abandon(alert);
         }
-        self.cancel(alert, buckets, now_ms);
+        self.cancel_in(alert, buckets, now_ms);
     }
 
     /// Those in the bucket whose text has yet to be made.

@@ -196,9 +196,8 @@ impl Agent {
 
     pub fn cancel(&mut self, nth: u32, now_ms: u64) {
         let (id, now) = (self.disk.alerts[nth as usize].0.id(), self.now(now_ms));
-        let buckets = BTreeSet::from_iter(self.unsaved(nth).into_keys());
         self.disk.cancelled.insert(nth);
-        self.sender.cancel(id, &buckets, now.unix_ms);
+        self.sender.cancel(id, now.unix_ms);
     }
 
     /// Those whom a correction of her `nth` alert would go to.

@@ -3,7 +3,7 @@
 pub mod budget;
 mod filled;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lantern_notification::{Alert, Layout, Priority, Spacing};
 use lantern_protocol::{Bucket, fresh};
@@ -117,12 +117,6 @@ pub fn needs(
         })
     };
     Ok(buckets.iter().filter_map(in_bucket).flatten().collect())
-}
-
-/// Columns that are already offered may still be saved.
-pub fn withdraw(sender: &mut Sender, alert: &Stored, roster: &Roster, now_ms: u64) {
-    let buckets = BTreeSet::from_iter(alert.unsaved().iter().filter_map(|it| roster.bucket(it)));
-    sender.cancel(alert.id, &buckets, now_ms);
 }
 
 /// Signs for the few buckets that can least wait, on up to `threads` threads.

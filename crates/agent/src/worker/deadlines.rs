@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Included};
 use super::Worker;
 use super::clock::Certified;
 use crate::outbox::booked::ClockSetting;
-use crate::{Error, State, sending};
+use crate::{Error, State};
 
 /// Deadlines of each kind that one step deals with.
 const DEADLINE_SLICE: usize = 2_000;
@@ -79,11 +79,8 @@ impl Worker {
             return self.requeue();
         }
         for number in misjudged {
-            let (sender, alert) = (
-                &mut self.dispatch.sender,
-                self.outbox.read(&self.store, number)?,
-            );
-            sending::withdraw(sender, &alert, &self.roster, self.clock.wall_ms());
+            let id = self.outbox.read(&self.store, number)?.id;
+            self.dispatch.sender.cancel(id, self.clock.wall_ms());
         }
         self.outbox.lapsed_ms = now_ms;
         Ok(())

@@ -9,7 +9,7 @@ use super::clock::Certified;
 use super::keys::KEY;
 use crate::outbox::Stored;
 use crate::store::unless_damaged;
-use crate::{AlertStatus, AlertsPage, AlertsQuery, Error, Event, State, sending};
+use crate::{AlertStatus, AlertsPage, AlertsQuery, Error, Event, State};
 
 impl Worker {
     pub fn alert(&self, id: AlertId) -> Result<AlertStatus, Error> {
@@ -45,8 +45,7 @@ impl Worker {
                 (self.store).marked_transaction(|| self.store.put(number, &cancelled))
             });
             if written.is_err() && self.dispatch.held_back.insert(number, id) != Some(id) {
-                let (sender, now_ms) = (&mut self.dispatch.sender, self.clock.wall_ms());
-                sending::withdraw(sender, &cancelled, &self.roster, now_ms);
+                self.dispatch.sender.cancel(id, self.clock.wall_ms());
             }
             written?;
         }
@@ -74,12 +73,9 @@ impl Worker {
         if !alert.is_open() {
             return Ok(());
         }
-        sending::withdraw(
-            &mut self.dispatch.sender,
-            alert,
-            &self.roster,
-            self.clock.wall_ms(),
-        );
+        if state != State::Saved {
+            self.dispatch.sender.cancel(alert.id, self.clock.wall_ms());
+        }
         let alert = self.outbox.read(&self.store, number)?;
         self.outbox.doubts.handle_end(number, &alert);
         let ended_ms = self.ended_ms(&alert);

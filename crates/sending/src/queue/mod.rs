@@ -310,6 +310,11 @@ impl Queue {
         self.take(alert);
     }
 
+    /// Whether anything of the alert is queued or out.
+    pub fn holds(&self, id: AlertId) -> bool {
+        self.jobs.contains_key(&id)
+    }
+
     /// Those whose text and pair have yet to be looked up.
     pub fn unread(&self, id: AlertId) -> impl Iterator<Item = Notification> {
         let texts = match self.jobs.get(&id).map(|it| &it.backlog) {

@@ -418,3 +418,8 @@ fn so_it_does_where_a_group_that_is_left_out_is_renamed_and_its_name_used_again(
 fn so_it_does_where_a_leader_has_kept_a_column_of_a_cancelled_alert() {
     [67, 71, 112, 140, 173].into_iter().for_each(assert_sound);
 }
+
+#[test]
+fn so_it_does_where_a_cancelled_alert_has_a_column_left_in_a_bucket_that_is_saved() {
+    assert_sound(43);
+}
