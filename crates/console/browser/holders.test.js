@@ -225,7 +225,7 @@ step("in a review, a decision about an invitation follows its person", async () 
       const json = await (await route.fetch()).json();
       await route.fulfill({ json: json && { ...json, invitations: json.invitations.slice(0, 1) } });
     });
-    await page.getByRole("link", { name: "Review the restore" }).click();
+    await page.getByRole("link", { name: "Open the review" }).click();
     await button("Show more of them").click();
     for (const [who, name] of Object.entries({ Quin: "Keep it", Rosa: "Withdraw it" }))
       await page.getByRole("group", { name: who }).getByRole("radio", { name }).check();

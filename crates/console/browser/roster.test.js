@@ -143,7 +143,7 @@ step("a restored agent sends nothing until each alert and invitation is decided"
   try {
     await logIn(restored.url);
     await see("Not sending");
-    await page.getByRole("link", { name: "Review the restore" }).click();
+    await page.getByRole("link", { name: "Open the review" }).click();
     await see("This backup or copy was made on");
     const decide = (/** @type {string} */ about, /** @type {string} */ name) =>
       page.getByRole("group", { name: about }).getByRole("radio", { name }).check();

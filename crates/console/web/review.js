@@ -1,4 +1,5 @@
-// The review after a restore. Nothing is sent until each open alert and invitation is decided.
+// The review of a store that may lack recent changes.
+// Nothing is sent until each open alert and invitation is decided.
 
 /** @import {Alert, Identified, PeoplePage} from "./api.js" */
 import { get, post } from "./api.js";

@@ -13,7 +13,7 @@ const SEEN = "lantern-outage-seen";
 const SENDING = { all: "Connected", some: "Held up", none: "Not sending" };
 /** Where to go about a trouble of each kind. @type {Record<string, string[]>} */
 const REMEDIES = {
-  needs_review: ["#review", "Review the restore"],
+  needs_review: ["#review", "Open the review"],
   held: ["#sent", "See Sent"],
   no_recipients: ["#sent", "See Sent"],
   expired: ["#sent", "See Sent"],
